@@ -1,0 +1,125 @@
+"""Holds a record against the promises. Each function yields the breaches of one."""
+
+import json
+from collections import Counter, defaultdict
+
+from tests.faults.audit.programs import BATCH, EPOCHS, token, weight
+
+PARTIAL_S = 10
+
+
+class Record:
+    """`record[kind]` lists the entries in the order of their times."""
+
+    def __init__(self, folder):
+        self.folder, self._entries, self._offsets = folder, defaultdict(list), Counter()
+        folder.mkdir(exist_ok=True)
+
+    def refresh(self):
+        for path in self.folder.glob("*.jsonl"):
+            with path.open("rb") as file:
+                file.seek(self._offsets[path])
+                lines = file.read().split(b"\n")[:-1]
+            self._offsets[path] += sum(map(len, lines)) + len(lines)
+            for entry in map(json.loads, lines):
+                self._entries[entry["kind"]].append(entry)
+        for entries in self._entries.values():
+            entries.sort(key=lambda entry: entry["at"])
+        return self
+
+    def __getitem__(self, kind):
+        return self._entries[kind]
+
+
+def batches(record):
+    return {(each["step"], each["rank"]): each["ids"] for each in record["took"]}
+
+
+def exact_members(record, clean):
+    ids, ranks = batches(record), range(len(clean["trained"][0]["values"]))
+    for got in record["got"]:
+        step, rows = got["step"], [ids.get((got["step"], rank), []) for rank in ranks]
+        if got["tokens"] != [[token(got["generation"], step, rank, rows[rank]) for rank in ranks]]:
+            yield f"an all_reduce does not have one token of each rank: {got}"
+        if got["sums"][:2] != [sum(map(len, rows)), sum(weight(each, got["key"]) for each in rows)]:
+            yield f"a map_reduce does not have each row once: {got}"
+    for trained in record["trained"]:
+        final = trained["values"][0][2]
+        for loaded in record["loaded"]:
+            made = [each for each in final.split() if int(each.split("@")[1]) < loaded["step"]]
+            if loaded["generations"].split() != made:
+                yield f"a checkpoint has work that the result, of{final}, has not: {loaded}"
+
+
+def each_row_once(record, clean):
+    ids, epochs = batches(record), {each["step"]: each["epoch"] for each in record["took"]}
+    for took in record["took"]:
+        if took["ids"] != ids[took["step"], took["rank"]] or not took["is_whole"]:
+            yield f"a batch is damaged, or differs from another of its step and rank: {took}"
+    for trained in record["trained"][:1]:
+        count = len(trained["values"]) * BATCH * trained["steps"] // EPOCHS - 5
+        for epoch in range(EPOCHS):
+            seen = sorted(id for (step, _), each in ids.items() if epochs[step] == epoch for id in each)
+            if seen != list(range(count)):
+                yield f"epoch {epoch} has {len(set(seen))} of {count} rows, in {len(seen)} places"
+
+
+def saved_for_good(record, clean):
+    confirmed = [(each["at"], each["step"]) for each in record["loaded"]]
+    confirmed += [(each["at"], each["saved_step"]) for each in record["status"] if each["saved_step"]]
+    firsts = {began["life"]: began for began in reversed(record["began"])}
+    for began in firsts.values():
+        if began["step"] < (saved := max((step for at, step in confirmed if at < began["at"]), default=0)):
+            yield f"step {saved} was saved, and then a gang began lower: {began}"
+    steps = [each["step"] for each in record["loaded"]]
+    if steps != sorted(steps):
+        yield f"the loaded step fell: {steps}"
+
+
+def all_slots_or_none(record, clean):
+    since = None
+    for status in record["status"]:
+        since = (since or status["at"]) if 0 < status["slots_held"] < status["workers"] else None
+        if since and status["at"] - since > PARTIAL_S:
+            yield f"a gang has held part of its slots for too long: {status}"
+
+
+def bounded_memory(record, clean):
+    yield from (f"a store is past its capacity: {each}" for each in record["status"] if each["overfull"])
+
+
+def same_bits(record, clean):
+    models = {each["step"] + 1: each["model"] for each in clean["got"]} | {0: [0, 0, 0]}
+    spoilt = min((each["step"] for each in record["spoilt"]), default=len(models))
+    for got in record["got"]:
+        if got["model"] != models[got["step"] + 1] and got["step"] < spoilt:
+            yield f"a member's model is not the clean run's: {got}"
+    for loaded in record["loaded"]:
+        if loaded["model"] != models[loaded["step"]]:
+            yield f"a checkpoint is not the clean run's: {loaded}"
+    [right] = clean["trained"]
+    for trained in record["trained"]:
+        if [each[:2] for each in trained["values"]] != [each[:2] for each in right["values"]]:
+            yield f"the result is {trained['values']}, not {right['values']}"
+        if trained["metrics"] != right["metrics"]:
+            odd = set(map(tuple, trained["metrics"])) ^ set(map(tuple, right["metrics"]))
+            yield f"the reports differ from the clean run's in {sorted(odd)}"
+
+
+def done_once(record, clean):
+    if len(values := {each["value"] for each in record["once"]}) > 1:
+        yield f"dl.once returned {values}"
+    for once in record["once"][:1]:
+        yield from (f"dl.once called again: {each}" for each in record["drew"] if each["at"] > once["at"])
+    for urgent in record["urgent"]:
+        if set(urgent["values"]) != {len(urgent["values"])}:
+            yield f"the urgent job got {urgent}"
+
+
+PROMISES = exact_members, each_row_once, saved_for_good, all_slots_or_none, bounded_memory, same_bits, done_once
+
+
+def breaches(record, clean):
+    """The first breach of each promise that was broken."""
+    found = {promise.__name__: next(promise(record.refresh(), clean), None) for promise in PROMISES}
+    return {name: breach for name, breach in found.items() if breach}

@@ -1,0 +1,113 @@
+"""The programs under audit. Each process appends what it sent and got back to a file of its own in $RECORD."""
+
+import json
+import os
+import secrets
+import sys
+import time
+import zlib
+
+import numpy as np
+
+import drumline as dl
+
+EPOCHS, BATCH, MODULUS = 3, 6, 1_000_003
+
+
+def note(kind, **fields):
+    entry = {"kind": kind, "pid": os.getpid(), "group": os.getpgrp(), "at": time.monotonic(), **fields}
+    with open(os.path.join(os.environ["RECORD"], f"{os.getpid()}.jsonl"), "a") as file:
+        file.write(json.dumps(entry) + "\n")
+
+
+def is_set(switch):
+    return os.path.exists(os.path.join(os.environ["RECORD"], switch))
+
+
+def token(generation, step, rank, ids):
+    return zlib.crc32(repr((generation, step, rank, ids)).encode())
+
+
+def weight(ids, key):
+    """Exact in a float, so the judge can add it up in any order."""
+    return int(((np.asarray(ids, np.int64) * 7919 + key) ** 2 % MODULUS).sum())
+
+
+def payload(ids):
+    return (ids[:, None] + 1) * (np.arange(int(os.environ["COLUMNS_OF_X"])) + 11) ** 5 * 2654435761
+
+
+def widen(frame):
+    return frame.with_columns(x=payload(frame["id"].to_numpy()))
+
+
+def fit(gang):
+    model, history = np.zeros(3), {"generations": ""}
+    gang.track(model=model, history=history)
+    note("began", rank=gang.rank, life=gang.broadcast(secrets.token_hex(4)), step=gang.step)
+    own = 0
+
+    def sums_of(rows):
+        rounded = np.cos(rows["id"] + model[1]).sum() + np.random.random()
+        return np.array([len(rows["id"]), weight(rows["id"], int(model[0])), rounded])
+
+    for epoch in gang.epochs(EPOCHS):
+        for batch in epoch.batches(BATCH):
+            if is_set("slow"):
+                time.sleep(float(os.environ["DELAY"]))
+            ids, key = batch["id"].tolist(), int(model[0])
+            sent = np.zeros((int(os.environ["WIDTH"]), gang.size))  # Every slice has each rank's token.
+            sent[:, gang.rank] = token(gang.generation, gang.step, gang.rank, ids)
+            own = (own * 31 + sum(ids) + int(np.random.randint(100))) % MODULUS
+            where = {"rank": gang.rank, "generation": gang.generation, "step": gang.step}
+            is_whole = bool((batch["x"] == payload(batch["id"])).all())
+            note("took", **where, epoch=epoch.index, ids=ids, is_whole=is_whole)
+            sums = gang.map_reduce(sums_of, batch, 2)
+            tokens = np.unique(gang.all_reduce(sent), axis=0).tolist()
+            if is_spoilt := is_set(f"spoil-{os.getpid()}"):
+                note("spoilt", **where)
+            owns = gang.all_reduce(np.array([own + is_spoilt]))
+            model[:] = (key * 31 + sums[1] + owns[0]) % MODULUS, model[1] / 2 + sums[2], model[2] + sums[0]
+            if not history["generations"].rpartition(" ")[2].startswith(f"{gang.generation}@"):
+                history["generations"] += f" {gang.generation}@{gang.step}"
+            note("got", **where, key=key, sums=sums.tolist(), tokens=tokens, model=model.tolist(), **history)
+            if gang.step % 20 == 0:
+                gang.report(key=model[0])
+    note("ended", rank=gang.rank)
+    return model.tolist(), own, history["generations"]
+
+
+def draw():
+    note("drew", value=(value := secrets.token_hex(4)))
+    return value
+
+
+def train(name, workers, steps, replicas, resume=""):
+    note("once", value=dl.once("draw", draw))
+    rows = dl.range(int(workers) * BATCH * int(steps) // EPOCHS - 5, blocks=12)
+    rows = rows.map_batches(widen).repartition(16)
+    options = {"workers": int(workers), "replicas": int(replicas), "resume": bool(resume), "max_restarts": 30}
+    result = dl.train(fit, rows, name=name, **options)
+    note("trained", values=result.values, steps=result.steps, metrics=result.metrics.rows())
+
+
+def load(name):
+    saved = dl.load_checkpoint(name)
+    note("loaded", step=saved.step, model=saved.state["model"].tolist(), **saved.state["history"])
+
+
+def watch(name):
+    while True:
+        try:
+            load(name)
+        except dl.Error:  # There is none yet, or its holders are away.
+            pass
+        time.sleep(0.2)
+
+
+def urgent(workers):
+    note("urgent", values=dl.train(lambda gang: int(gang.all_reduce(np.ones(1))[0]), workers=int(workers)).values)
+
+
+if __name__ == "__main__":
+    globals()[sys.argv[1]](*sys.argv[2:])

@@ -1,0 +1,67 @@
+"""A short form of `audit/campaign.py`, and defects that its judge must catch."""
+
+import contextlib
+import shutil
+from pathlib import Path
+
+import pytest
+
+import drumline
+from tests.faults.audit.campaign import Audit, BackedUpHosts
+from tests.support.network import namespaces_work
+from tests.support.seccomp import skip_without_file_guard
+
+
+@pytest.fixture
+def begin(tmp_path):
+    """`begin(file, old, new)` starts the job on the source with that replacement."""
+    if not namespaces_work():
+        pytest.skip("needs iproute2, nftables and the right to make network namespaces")
+    skip_without_file_guard()
+    with contextlib.closing(BackedUpHosts(tmp_path, nodes=4, slots=2, memory="64MB")) as hosts:
+
+        def begin(file=None, old=None, new=None, steps=300):
+            if file:
+                path = shutil.copytree(Path(drumline.__file__).parent, tmp_path / "drumline") / file
+                assert path.read_text().count(old) == 1, f"{file} has changed: plant the same defect again"
+                path.write_text(path.read_text().replace(old, new))
+                hosts.env["PYTHONPATH"] = str(tmp_path)
+            audit = Audit(hosts, teams=2, slots=2, replicas=2, steps=steps, delay_s=0.1)
+            audit.begin()
+            stack.callback(audit.stop_watching)
+            return audit
+
+        with contextlib.ExitStack() as stack:
+            yield begin
+
+
+def test_lost_copies_an_urgent_job_a_drain_and_a_rebuilt_cluster_break_no_promise(begin):
+    audit = begin(steps=1200)
+    audit.await_replicas()
+    audit.hosts.pause(sleeper := audit.homes(0)[0])
+    audit.await_progress()
+    audit.hosts.resume(sleeper)
+    audit.submit("urgent", 8, options=["--priority=5"]).wait()
+    audit.await_progress()
+    audit.strike("drain", False)
+    audit.hosts.kill(*(homes := audit.homes(0)))
+    audit.hosts.restart(*homes)
+    assert audit.is_running()
+    audit.finish()
+    audit.rebuild()
+    assert audit.load() == 1200
+    assert audit.verdict() == {}
+
+
+def test_the_judge_catches_copies_that_are_not_compared(begin):
+    compared = "return bool(one and other and one != other)"
+    audit = begin("training/collectives/relay/team_end.py", compared, "return False", steps=600)
+    audit.spoil_a_replica(stop_s=0.7)
+    audit.finish()
+    assert "same_bits" in audit.verdict()
+
+
+def test_the_judge_catches_a_piece_that_is_left_out(begin):
+    audit = begin("training/collectives/pieces.py", "for other in others:", "for other in others[-1:]:")
+    audit.finish()
+    assert "map_reduce" in audit.verdict()["exact_members"]
