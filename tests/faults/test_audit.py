@@ -26,7 +26,7 @@ def begin(tmp_path):
                 assert path.read_text().count(old) == 1, f"{file} has changed: plant the same defect again"
                 path.write_text(path.read_text().replace(old, new))
                 hosts.env["PYTHONPATH"] = str(tmp_path)
-            audit = Audit(hosts, teams=2, slots=2, replicas=2, steps=steps, delay_s=0.1)
+            audit = Audit(hosts, teams=2, slots=2, replicas=2, steps=steps, delay=0.1)
             audit.begin()
             stack.callback(audit.stop_watching)
             return audit

@@ -22,8 +22,9 @@ from tests.faults.hosts import Hosts
 from tests.support.throttle import throttled
 from tests.support.waiting import wait_for
 
-CANCELLED = {143, 125}
 UNREACHABLE = 69
+# Rows of an all-reduce, seconds of sleep in a step, numbers in a row, and steps between checkpoints.
+SETTINGS = {"width": 1, "delay": 0.01, "numbers": 2, "checkpoint_every": 0}
 
 
 class BackedUpHosts(Hosts):
@@ -35,11 +36,11 @@ class BackedUpHosts(Hosts):
 class Audit:
     """One cluster, one submitted job, a program that loads its checkpoints, and a thread that asks for the status."""
 
-    def __init__(self, hosts, teams, slots, replicas, steps, width=1, seed=0, delay_s=0.01, columns=2):
+    def __init__(self, hosts, teams, slots, replicas, steps, seed=0, **settings):
         self.hosts, self.random, self.workers = hosts, random.Random(seed), teams * slots
         self.nodes = [id for id in hosts.machines if id.startswith("n")]
         self.teams, self.slots, self.replicas, self.steps = teams, slots, replicas, steps
-        self._settings = {"WIDTH": str(width), "DELAY": str(delay_s), "COLUMNS_OF_X": str(columns)}
+        self._settings = {name.upper(): str(value) for name, value in (SETTINGS | settings).items()}
         self.program = hosts.write(Path(programs.__file__).read_text(), "programs.py")
         self.record, self.clean = Record(hosts.work / "record"), Record(hosts.work / "clean")
         self.faults, self.complaints, self._done = [], [], threading.Event()
@@ -247,6 +248,19 @@ class Audit:
         if new := self.await_copy(10):
             self._in_mid_change(new)
 
+    def near_the_end(self):
+        """In the last steps, below the loop, or in the final commit."""
+        kind, since = self.random.choice(["took", "took", "left", "ended"]), time.monotonic()
+
+        def is_there():
+            new = [each for each in self.record.refresh()[kind][-9:] if each["at"] > since]
+            return not self.is_running() or any(each.get("step", self.steps) > self.steps - 12 for each in new)
+
+        with contextlib.suppress(AssertionError):  # It may be past that place.
+            wait_for(is_there, timeout=30)
+        if self.is_running():
+            self.one()
+
     def spoil_a_replica(self, stop_s):
         """It sends a wrong number, perhaps while its twin is stopped, so that the wrong one counts."""
         self.await_replicas()
@@ -330,7 +344,8 @@ PLANS = {
     "replicas": (5, 2, 2, 2, AMONG_REPLICAS),
     "three": (7, 3, 2, 2, AMONG_REPLICAS),
     "wide": (13, 10, 1, 2, AMONG_REPLICAS),
-    "differ": (5, 2, 2, 2, "one"),
+    "ending": (5, 2, 2, 2, "near_the_end"),
+    "differ": (5, 2, 2, 2, ""),
     "replace": (5, 3, 2, 1, "slow_machine slow_machine slow_machine one"),
     "jobs": (4, 2, 2, 1, "urgent_job urgent_job scheduler_retry one"),
     "jobs2": (5, 2, 2, 2, "urgent_job urgent_job scheduler_retry one"),
@@ -343,13 +358,19 @@ def campaign(folder, plan, seed):
     nodes, teams, slots, replicas, faults = PLANS[plan]
     size = {"nodes": nodes, "slots": slots, "memory": "64MB", "controllers": 3 if seed % 4 == 3 else 1}
     with contextlib.closing(BackedUpHosts(folder, **size)) as hosts:
-        audit = Audit(hosts, teams, slots, replicas, 3000, [1, 1500, 1][seed % 3], seed, columns=[2, 1024][seed >= 100])
+        draw = random.Random(seed).choice
+        settings = {"width": draw([1, 1500, 20_000]), "numbers": draw([2, 1024]), "delay": draw([0.01, 0.002])}
+        steps = 900 if plan == "ending" else 3000
+        audit = Audit(hosts, teams, slots, replicas, steps, seed, checkpoint_every=draw([0, 0, 70]), **settings)
+        if draw([False, True]):
+            (audit.record.folder / "save").touch()
         try:
             audit.begin()
-            deadline = time.monotonic() + (seed % 4 * 4 if plan == "differ" else 100)
+            deadline = time.monotonic() + (0 if plan == "differ" else 100)
             while audit.is_running() and time.monotonic() < deadline:
-                audit.await_progress()
-                time.sleep(audit.random.choice([0, 1, 3]))
+                if plan != "ending":
+                    audit.await_progress()
+                    time.sleep(audit.random.choice([0, 1, 3]))
                 if audit.is_running():
                     audit.strike(audit.random.choice(faults.split()))
             if plan == "differ":

@@ -3,7 +3,7 @@
 import json
 from collections import Counter, defaultdict
 
-from tests.faults.audit.programs import BATCH, EPOCHS, token, weight
+from tests.faults.audit.programs import BATCH, EPOCHS, SAVE_EVERY, token, weight
 
 PARTIAL_S = 10
 
@@ -39,7 +39,7 @@ def exact_members(record, clean):
     ids, ranks = batches(record), range(len(clean["trained"][0]["values"]))
     for got in record["got"]:
         step, rows = got["step"], [ids.get((got["step"], rank), []) for rank in ranks]
-        if got["tokens"] != [[token(got["generation"], step, rank, rows[rank]) for rank in ranks]]:
+        if got["tokens"] != [[token(got["generation"], step, rank, rows[rank]) for rank in ranks]] * 2:
             yield f"an all_reduce does not have one token of each rank: {got}"
         if got["sums"][:2] != [sum(map(len, rows)), sum(weight(each, got["key"]) for each in rows)]:
             yield f"a map_reduce does not have each row once: {got}"
@@ -111,6 +111,12 @@ def done_once(record, clean):
         yield f"dl.once returned {values}"
     for once in record["once"][:1]:
         yield from (f"dl.once called again: {each}" for each in record["drew"] if each["at"] > once["at"])
+    for trained in record["trained"][:1]:
+        if {each["rank"] for each in record["ended"]} != set(range(len(trained["values"]))):
+            yield f"some rank never ran the code below the loop: {record['ended']}"
+        due = set(range(SAVE_EVERY - 1, trained["steps"], SAVE_EVERY))
+        if (record.folder / "save").exists() and (missed := due - {each["step"] for each in record["wrote"]}):
+            yield f"no copy saved its file in steps {missed}"
     for urgent in record["urgent"]:
         if set(urgent["values"]) != {len(urgent["values"])}:
             yield f"the urgent job got {urgent}"

@@ -11,7 +11,7 @@ import numpy as np
 
 import drumline as dl
 
-EPOCHS, BATCH, MODULUS = 3, 6, 1_000_003
+EPOCHS, BATCH, MODULUS, SAVE_EVERY = 3, 6, 1_000_003, 300
 
 
 def note(kind, **fields):
@@ -34,11 +34,17 @@ def weight(ids, key):
 
 
 def payload(ids):
-    return (ids[:, None] + 1) * (np.arange(int(os.environ["COLUMNS_OF_X"])) + 11) ** 5 * 2654435761
+    return (ids[:, None] + 1) * (np.arange(int(os.environ["NUMBERS"])) + 11) ** 5 * 2654435761
 
 
 def widen(frame):
     return frame.with_columns(x=payload(frame["id"].to_numpy()))
+
+
+def save(step):
+    with open(os.path.join(os.environ["RECORD"], "saved"), "w") as file:
+        file.write(str(step))
+    note("wrote", step=step)
 
 
 def fit(gang):
@@ -63,7 +69,11 @@ def fit(gang):
             is_whole = bool((batch["x"] == payload(batch["id"])).all())
             note("took", **where, epoch=epoch.index, ids=ids, is_whole=is_whole)
             sums = gang.map_reduce(sums_of, batch, 2)
-            tokens = np.unique(gang.all_reduce(sent), axis=0).tolist()
+            summed = gang.all_reduce_async(sent).wait() if gang.step % 3 else gang.all_reduce(sent)
+            tokens = [summed.min(0).tolist(), summed.max(0).tolist()]
+            if gang.step % 50 == 49:  # Rows of its own, and an object that takes many frames.
+                own += int(gang.map_reduce(sums_of, {"id": np.arange(own % 9)}, 2)[1])
+                own += zlib.crc32(gang.broadcast(b"%d" % own * 200_000, root=gang.step % gang.size))
             if is_spoilt := is_set(f"spoil-{os.getpid()}"):
                 note("spoilt", **where)
             owns = gang.all_reduce(np.array([own + is_spoilt]))
@@ -73,6 +83,12 @@ def fit(gang):
             note("got", **where, key=key, sums=sums.tolist(), tokens=tokens, model=model.tolist(), **history)
             if gang.step % 20 == 0:
                 gang.report(key=model[0])
+            if gang.rank == 0 and gang.step % SAVE_EVERY == SAVE_EVERY - 1 and is_set("save"):
+                save(gang.step)
+        own += int(gang.all_reduce(np.array([sum(each["id"].sum() for each in gang.validation(8))]))[0])
+    note("left", rank=gang.rank)
+    time.sleep(is_set("slow"))
+    gang.barrier()
     note("ended", rank=gang.rank)
     return model.tolist(), own, history["generations"]
 
@@ -87,7 +103,8 @@ def train(name, workers, steps, replicas, resume=""):
     rows = dl.range(int(workers) * BATCH * int(steps) // EPOCHS - 5, blocks=12)
     rows = rows.map_batches(widen).repartition(16)
     options = {"workers": int(workers), "replicas": int(replicas), "resume": bool(resume), "max_restarts": 30}
-    result = dl.train(fit, rows, name=name, **options)
+    options["checkpoint_every"] = int(os.environ["CHECKPOINT_EVERY"]) or None
+    result = dl.train(fit, rows, name=name, validation=dl.range(400), **options)
     note("trained", values=result.values, steps=result.steps, metrics=result.metrics.rows())
 
 
