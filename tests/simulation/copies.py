@@ -138,7 +138,7 @@ class Copies:
             self.world.run_until(self.world.now + m.TICK_S)
             self.deliver(m.Ticked())
             limit_s = LONGEST_PAUSE_S + 4 * (self.struck_at is not None)
-            if len(self.able_teams()) < self.size:  # A team's only copy is paused, and must be waited for.
+            if self.fault == "paused" and len(self.able_teams()) < self.size:  # It has to be waited for.
                 self.excused_at = self.world.now
             still_s = self.world.now - max(self.excused_at, *self.answered_at[-1:], 0)
             require(self.end or still_s < limit_s, "copy pause", f"no call has ended for {still_s:.1f} s")

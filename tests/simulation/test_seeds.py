@@ -51,7 +51,7 @@ def test_a_seed_replays_exactly(capsys):
 
 def wrapped(owner, name, wrapper):
     original = getattr(owner, name)
-    return owner, name, lambda *args: wrapper(original, *args)
+    return owner, name, lambda *args, **options: wrapper(original, *args, **options)
 
 
 def without_record(outbox_store, outbox, key, value):
@@ -149,6 +149,10 @@ DEFECTS = {
     "a race is always won": ("needless move", (choosing, "race", lambda *_: (True, 1, 1))),
     "slow nodes are not found": ("move progress", (choosing.Watch, "suspects", lambda *_: {})),
     "the gang waits for good": ("copy pause", (CopiesState, "_take_over", lambda *_: None)),
+    "a last copy's loss is passed over": (
+        "copy pause",
+        wrapped(CopiesState, "_drop", lambda drop, *given, **options: drop(*given, **options) or True),
+    ),
     "spares keep their slots": ("spare slots", (Moves, "give_way", lambda _: None)),
     "launches too early": ("exact members", wrapped(GenerationState, "_on_started", launch_without_one)),
     "a saved end is lost": ("saved end", wrapped(GenerationState, "_lose", lose_while_finishing)),
