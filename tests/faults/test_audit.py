@@ -14,18 +14,20 @@ from tests.support.seccomp import skip_without_file_guard
 
 @pytest.fixture
 def begin(tmp_path):
-    """`begin(file, old, new)` starts the job on the source with that replacement."""
+    """`begin((file, old, new), ...)` starts the job on the source with those replacements."""
     if not namespaces_work():
         pytest.skip("needs iproute2, nftables and the right to make network namespaces")
     skip_without_file_guard()
     with contextlib.closing(BackedUpHosts(tmp_path, nodes=4, slots=2, memory="64MB")) as hosts:
 
-        def begin(file=None, old=None, new=None, steps=300):
-            if file:
-                path = shutil.copytree(Path(drumline.__file__).parent, tmp_path / "drumline") / file
-                assert path.read_text().count(old) == 1, f"{file} has changed: plant the same defect again"
-                path.write_text(path.read_text().replace(old, new))
+        def begin(*edits, steps):
+            if edits:
+                shutil.copytree(Path(drumline.__file__).parent, tmp_path / "drumline")
                 hosts.env["PYTHONPATH"] = str(tmp_path)
+            for file, old, new in edits:
+                text = (path := tmp_path / "drumline" / file).read_text()
+                assert text.count(old) == 1, f"{file} has changed: plant the same defect in its new code"
+                path.write_text(text.replace(old, new))
             audit = Audit(hosts, teams=2, slots=2, replicas=2, steps=steps, delay=0.1)
             audit.begin()
             stack.callback(audit.stop_watching)
@@ -53,15 +55,11 @@ def test_lost_copies_an_urgent_job_a_drain_and_a_rebuilt_cluster_break_no_promis
     assert audit.verdict() == {}
 
 
-def test_the_judge_catches_copies_that_are_not_compared(begin):
-    compared = "return bool(one and other and one != other)"
-    audit = begin("training/collectives/relay/team_end.py", compared, "return False", steps=600)
+def test_the_judge_catches_copies_that_are_not_compared_and_a_piece_that_is_left_out(begin):
+    uncompared = "training/collectives/relay/team_end.py", "bool(one and other and one != other)", "False"
+    left_out = "training/collectives/pieces.py", "for other in others:", "for other in others[-1:]:"
+    audit = begin(uncompared, left_out, steps=600)
     audit.spoil_a_replica(stop_s=0.7)
     audit.finish()
-    assert "same_bits" in audit.verdict()
-
-
-def test_the_judge_catches_a_piece_that_is_left_out(begin):
-    audit = begin("training/collectives/pieces.py", "for other in others:", "for other in others[-1:]:")
-    audit.finish()
-    assert "map_reduce" in audit.verdict()["exact_members"]
+    found = audit.verdict()
+    assert "map_reduce" in found["exact_members"] and "same_bits" in found

@@ -34,7 +34,7 @@ class BackedUpHosts(Hosts):
 
 
 class Audit:
-    """One cluster, one submitted job, a program that loads its checkpoints, and a thread that asks for the status."""
+    """One submitted job, a program that loads its checkpoints, and a thread that asks for the status."""
 
     def __init__(self, hosts, teams, slots, replicas, steps, seed=0, **settings):
         self.hosts, self.random, self.workers = hosts, random.Random(seed), teams * slots
@@ -84,7 +84,12 @@ class Audit:
             overfull = [n["id"] for n in status.get("nodes", []) if n["store_bytes"] > n["store_capacity"]]
             for gang in [each for each in status.get("gangs", []) if each["name"] == "night"][-1:]:
                 entry = {name: gang[name] for name in ("state", "saved_step", "saved_on", "slots_held")}
-                entry |= {"kind": "status", "at": time.monotonic(), "workers": self.workers, "overfull": overfull}
+                entry |= {
+                    "kind": "status",
+                    "at": time.monotonic(),
+                    "workers": self.workers,
+                    "overfull": overfull,
+                }
                 with open(self.record.folder / "status.jsonl", "a") as file:
                     file.write(json.dumps(entry) + "\n")
 
@@ -105,20 +110,26 @@ class Audit:
     def members(self):
         """The `began` entries of the newest generation's processes that live."""
         began = self.record.refresh()["began"]
-        return [each for each in began if each["life"] == began[-1]["life"] and psutil.pid_exists(each["pid"])]
+        return [
+            each for each in began if each["life"] == began[-1]["life"] and psutil.pid_exists(each["pid"])
+        ]
 
     def node_of(self, entry):
         return next((id for id in self.nodes if self.hosts.pid(id) == entry["group"]), None)
 
     def homes(self, rank=None):
-        return sorted({self.node_of(each) for each in self.members() if rank in (None, each["rank"])} - {None})
+        return sorted(
+            {self.node_of(each) for each in self.members() if rank in (None, each["rank"])} - {None}
+        )
 
     def await_progress(self):
-        """Until a checkpoint of a later step has been loaded, so that the next fault is within the limits."""
+        """Until a later step's checkpoint has been loaded, so that the next fault is within the limits."""
         step = max((each["step"] for each in self.record.refresh()["got"]), default=0)
 
         def is_saved():
-            return not self.is_running() or any(each["step"] > step for each in self.record.refresh()["loaded"])
+            return not self.is_running() or any(
+                each["step"] > step for each in self.record.refresh()["loaded"]
+            )
 
         wait_for(is_saved, f"a checkpoint after step {step}", 120)
 
@@ -126,7 +137,9 @@ class Audit:
         """The entry of the next process that joins the running generation, if one does."""
         deadline, known = time.monotonic() + patience_s, self.members()
         while known and time.monotonic() < deadline and self.is_running():
-            if new := [each for each in self.members() if each not in known and each["life"] == known[0]["life"]]:
+            if new := [
+                each for each in self.members() if each not in known and each["life"] == known[0]["life"]
+            ]:
                 return new[0]
             time.sleep(0.03)
 
@@ -181,7 +194,7 @@ class Audit:
         self.hosts.reconnect(id)
 
     def cut_link(self, id):
-        other = self.random.choice([each for each in self.homes() + ["c0"] if each != id] or self.nodes)
+        other = self.random.choice([each for each in [*self.homes(), "c0"] if each != id] or self.nodes)
         harm = self.random.choice(["all", "all", "reset", "large"])
         self.faults[-1] += other, harm
         self.hosts.cut(id, other, harm)
@@ -213,7 +226,18 @@ class Audit:
         self.pause_member(id, is_member=False)
 
     def strike_one(self, ids):
-        faults = "kill wipe pause pause cut_off cut_link kill_member pause_member kill_relay pause_relay".split()
+        faults = [
+            "kill",
+            "wipe",
+            "pause",
+            "pause",
+            "cut_off",
+            "cut_link",
+            "kill_member",
+            "pause_member",
+            "kill_relay",
+            "pause_relay",
+        ]
         id = self.random.choice(ids or self.nodes)
         self.strike(self.random.choice(["kill", "pause", "cut_off"] if id.startswith("c") else faults), id)
 
@@ -254,7 +278,9 @@ class Audit:
 
         def is_there():
             new = [each for each in self.record.refresh()[kind][-9:] if each["at"] > since]
-            return not self.is_running() or any(each.get("step", self.steps) > self.steps - 12 for each in new)
+            return not self.is_running() or any(
+                each.get("step", self.steps) > self.steps - 12 for each in new
+            )
 
         with contextlib.suppress(AssertionError):  # It may be past that place.
             wait_for(is_there, timeout=30)
@@ -286,18 +312,19 @@ class Audit:
         self.job.wait(check=False)
         self.retry()
 
-    def drain(self, with_a_fault=None):
+    def drain(self, may_add_a_fault=True):
         """Once a drain has returned, the machine's loss costs nothing."""
         id = self.random.choice(self.homes() or self.nodes)
         self.faults[-1] += (id,)
         drain = self.hosts.start_cli("drain", id, "--timeout=60")
-        if self.random.random() < 0.5 if with_a_fault is None else with_a_fault:
-            if new := self.await_copy(5):
-                self._in_mid_change(new)
+        if may_add_a_fault and self.random.random() < 0.5 and (new := self.await_copy(5)):
+            self._in_mid_change(new)
         if drain.wait(check=False).returncode == 0:
             took = len(self.record.refresh()["took"])
             time.sleep(0.5)
-            if any(self.node_of(each) == id for each in self.record.refresh()["took"][took + 2 * self.workers :]):
+            if any(
+                self.node_of(each) == id for each in self.record.refresh()["took"][took + 2 * self.workers :]
+            ):
                 self.complaints.append(f"{id} was drained, and trains on")
             self.await_progress()
             self.hosts.wipe(id)
@@ -311,7 +338,8 @@ class Audit:
         id = self.random.choice(self.homes() or self.nodes)
         os.kill(pid := self.hosts.pid(id), signal.SIGTERM)
         wait_for(lambda: not psutil.pid_exists(pid) or psutil.Process(pid).status() == "zombie", "its end")
-        self.hosts.kill(id) if psutil.pid_exists(pid) else None
+        with contextlib.suppress(ProcessLookupError):
+            self.hosts.kill(id)
         self.hosts.restart(id)
 
     # Endings.
@@ -359,9 +387,15 @@ def campaign(folder, plan, seed):
     size = {"nodes": nodes, "slots": slots, "memory": "64MB", "controllers": 3 if seed % 4 == 3 else 1}
     with contextlib.closing(BackedUpHosts(folder, **size)) as hosts:
         draw = random.Random(seed).choice
-        settings = {"width": draw([1, 1500, 20_000]), "numbers": draw([2, 1024]), "delay": draw([0.01, 0.002])}
+        settings = {
+            "width": draw([1, 1500, 20_000]),
+            "numbers": draw([2, 1024]),
+            "delay": draw([0.01, 0.002]),
+        }
         steps = 900 if plan == "ending" else 3000
-        audit = Audit(hosts, teams, slots, replicas, steps, seed, checkpoint_every=draw([0, 0, 70]), **settings)
+        audit = Audit(
+            hosts, teams, slots, replicas, steps, seed, checkpoint_every=draw([0, 0, 70]), **settings
+        )
         if draw([False, True]):
             (audit.record.folder / "save").touch()
         try:

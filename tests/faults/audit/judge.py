@@ -122,7 +122,15 @@ def done_once(record, clean):
             yield f"the urgent job got {urgent}"
 
 
-PROMISES = exact_members, each_row_once, saved_for_good, all_slots_or_none, bounded_memory, same_bits, done_once
+PROMISES = (
+    exact_members,
+    each_row_once,
+    saved_for_good,
+    all_slots_or_none,
+    bounded_memory,
+    same_bits,
+    done_once,
+)
 
 
 def breaches(record, clean):

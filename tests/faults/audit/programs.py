@@ -1,5 +1,6 @@
-"""The programs under audit. Each process appends what it sent and got back to a file of its own in $RECORD."""
+"""The programs under audit. Each process appends what it sent and got back to its own file in $RECORD."""
 
+import contextlib
 import json
 import os
 import secrets
@@ -115,15 +116,16 @@ def load(name):
 
 def watch(name):
     while True:
-        try:
+        with contextlib.suppress(dl.Error):  # There is none yet, or its holders are away.
             load(name)
-        except dl.Error:  # There is none yet, or its holders are away.
-            pass
         time.sleep(0.2)
 
 
 def urgent(workers):
-    note("urgent", values=dl.train(lambda gang: int(gang.all_reduce(np.ones(1))[0]), workers=int(workers)).values)
+    note(
+        "urgent",
+        values=dl.train(lambda gang: int(gang.all_reduce(np.ones(1))[0]), workers=int(workers)).values,
+    )
 
 
 if __name__ == "__main__":

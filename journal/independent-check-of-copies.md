@@ -1,0 +1,60 @@
+# An independent check of copies, priorities, drains and backups
+
+The authors' fault tests read private state to tell a copy from a first member. This check, in `tests/faults/audit`, uses only what a user can see.
+It shares their cluster plumbing and none of their checkers. Its job and judge were first written before the source of these mechanisms was read.
+
+## The promises, and how each is judged
+
+| Promise | The judge |
+|---|---|
+| Each sum has one contribution from each rank | Each rank sends a token of its generation, step, rank and rows in every slice. `map_reduce` sums an exact integer of each row and the model. Both are computed again from the recorded rows, for every process that got a sum |
+| Aborted work reaches no checkpoint | The tracked state lists the generation that made each step. Every loaded checkpoint must be a prefix of the result |
+| Each row once | Every epoch's ids and payloads. All processes of one rank must see one batch in one step |
+| Saved for good | No generation begins below a step that `status` or `load_checkpoint` had shown, and loaded steps never fall |
+| All slots or none, and bounded stores | `status`, once a second |
+| The same bits | Each process's model after each step, each loaded checkpoint, the result and the reports, against a clean run with one copy |
+| Copies that differ | One replica sends a wrong number, often while its twin is stopped. The run must stop with a clean checkpoint, or end with the clean bits |
+| A takeover skips nothing | Every due file is saved, and every rank runs the code below its loop |
+| `dl.once` and keys | One value over all attempts and retries, and no call after a value has been returned |
+| Drains | No member steps on a drained node, which is then wiped |
+| Backups | After each job every disk is wiped, and the new cluster must load the last step |
+
+The job is submitted with a key to 4 to 13 nodes in network namespaces, with one or three controllers. Nodes are killed, wiped, rolled back, paused, cut off, slowed and
+drained. Links drop or reset packets. Members, relays and controllers are killed and paused. Some faults wait for a new copy's first sign of life, or for the run's last steps.
+Urgent jobs take the gang's slots, and `submit` is killed and retried. Seeds vary the size of a sum, of a row, and the spacing of checkpoints.
+
+`tests/faults/test_audit.py` is a short form. It also plants two defects, which the judge catches: copies that are not compared, and a piece that is left out of a sum.
+
+## Runs
+
+All ran on one host of 32 cores, with a load average of 50 to 105.
+
+| Commits | Runs | Faults | New copies, moves, takeovers | Aborted generations | Result |
+|---|---|---|---|---|---|
+| 2122849 to 8a368a8 | 44 | 522 | 606, 21, 117 | 174 | No breach. One run missed its last fault, by a mistake in the check |
+
+Small programs tried single promises, once each, and all held:
+
+| Program | What it met |
+|---|---|
+| Four `submit --key` at once, for 8 keys, with the controller killed for 7 | One job, one call and one value each. A timeout held across a controller's restart |
+| 30 calls of `dl.once`, whose node was paused or cut off inside 6 | One value for each key |
+| Named runs in a row, with 12 kills and 4 losses of every disk | Each run that `train` had returned was in the backup |
+| Two losses of every disk in mid-run, with replicas | Each resume named the backup, and the bits were the clean run's |
+| Two holders of a checkpoint drained at once and wiped, three times in each of two programs | The checkpoint, random materialized rows and task results were the same. Results that cannot be made again held up the drain by name |
+| 15 single faults among ready replicas, away from the program's node | No restart, and no step waited over 0.3 s |
+
+## Findings
+
+**A dropped leader can overwrite a newer file.** Rank 0 saved a file in steps 700 and 900. Its node was paused just before the first, the replica took over and saved both, and the run ended.
+When the node woke, the old member wrote step 700 over step 900. The documents said that only one copy may overwrite a file, and that the new leader waits until its twin has been ended.
+It cannot wait for a machine that may never return, and a guard cannot stop a call that it has already allowed. Members of an aborted generation have always had this limit. The documents now state it for copies.
+
+**A checker of the simulator had been loosened too far.** It excused a gang that stood still whenever a team had no live copy, so that a paused sole copy could be waited for.
+That also excused killed copies. With the escalation of a last copy's loss removed, 31 of the 35 seeds that hung passed. The excuse now needs a pause, all 35 fail, and that defect is among the planted ones.
+
+**A drain does not keep random results of `dl.remote` tasks.** They are made again, as documented, and one that differs raises `DataLostError`.
+
+## Not covered
+
+Real machines, power losses, S3 as the backup, PyTorch under faults, gangs that change size, and the refusals of `map_reduce`. Memory is judged only by the stores' own figures.
