@@ -129,6 +129,7 @@ its work at a fault, although the function is usually pure.
 other is an obstacle as before. Only a call makes an entry, so a restore gives the function other code for a moment, which returns the saved
 results. A cache around something that is not a Python function stays an obstacle, and so does one that the loop makes. What set-up cached is now
 walked like other state, so a cached object that cannot be saved is an obstacle too. The counts of `cache_info` are not restored.
+The first version replaced the code of `__wrapped__`, which a cache that was sent by value calls only indirectly. It passed its own tests, but 7 of the 14 generated loops with a cache kept their obstacle.
 
 ## A tracked object with two holders
 

@@ -402,6 +402,11 @@ def limited_cache():
     ]
 
 
+def limited_cache_that_was_sent():
+    cached = pickle.loads(dumps(functools.lru_cache(3)(lambda key: random.random()), "a function"))
+    return lambda: cached(random.randrange(4))
+
+
 def limited_cache_by_type():
     keys = random.Random(0)
     cached = functools.lru_cache(4, typed=True)(lambda *_, **__: keys.random())
@@ -513,7 +518,7 @@ def test_what_is_attached_to_a_buffer_comes_back_only_from_set_up(program):
     assert write(baseline).obstacle.startswith("fit.step holds")
 
 
-@pytest.mark.parametrize("program", [limited_cache, limited_cache_by_type])
+@pytest.mark.parametrize("program", [limited_cache, limited_cache_by_type, limited_cache_that_was_sent])
 def test_a_limited_cache_comes_back_with_its_entries_in_their_order_of_use(program):
     check(program)
 

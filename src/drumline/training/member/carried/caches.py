@@ -16,11 +16,11 @@ Call = tuple[tuple[Any, ...], dict[str, Any], Any]  # Its arguments, keywords an
 def entries_of(cache: Any) -> list[Any] | None:
     """Keys and results in turn, the oldest first. None if they cannot be read, or could not be put back."""
     info, parts = cache.cache_info(), gc.get_referents(cache)
-    if info.maxsize is None or type(function := cache.__wrapped__) is not FunctionType:
+    if info.maxsize is None:
         return None
     # The collector sees the class, each entry's key, result and class, then the table and the function.
     end = 1 + 3 * info.currsize
-    if len(parts) < end + 2 or parts[end + 1] is not function or type(parts[end]) is not dict:
+    if len(parts) < end + 2 or type(parts[end]) is not dict or type(parts[end + 1]) is not FunctionType:
         return None
     keys, results = parts[1:end:3], parts[2:end:3]
     if set(map(id, keys)) != set(map(id, parts[end])):
@@ -42,7 +42,8 @@ def calls_of(cache: Any, entries: list[Any]) -> list[Call]:
 
 def refill(cache: Any, calls: Iterable[Call]) -> None:
     """Only a call makes an entry, so the function gets other code meanwhile, which gives the saved result."""
-    function, results = cache.__wrapped__, list[Any]()
+    # In a cache that was sent by value, it is not `__wrapped__` but a function that calls that.
+    function, results = gc.get_referents(cache)[2 + 3 * cache.cache_info().currsize], list[Any]()
     code, stub = function.__code__, _stub.__code__
     constants = tuple(results.pop if each is ... else each for each in stub.co_consts)
     cache.cache_clear()
