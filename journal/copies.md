@@ -95,3 +95,10 @@ These runs shared a host of 32 cores with a load of 20 to 100, so they show what
 | 4 members on one host, 0.7 ms of work and 42 KB; median step | Direct links 2.6, 2.3 and 1.8 ms. Relays, in turn with them, 3.1, 2.3 and 3.0 |
 
 The last row is what a gang on one host pays after its first new copy. It could return to direct links, but those would have to form again inside live processes.
+
+## A spare that was no faster than a healthy node
+
+On a host with a load of 70, noise made a healthy node a suspect, and the only spare lost the race with turns of 6.2 ms against 5.1.
+It was passed over for 2 minutes. Seconds later a test moved another node far away, and the gang fell from about 700 rows a second to 118, and stayed
+there, with the spare idle. A lost race shows only that a node is no faster than that one. So its turn is remembered, and a team whose
+turns take over twice as long may try it at once.

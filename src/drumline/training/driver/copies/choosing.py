@@ -22,6 +22,7 @@ SHARE_REPLACED_AT_ONCE = 1 / 16
 FIRST_MILD_WAIT_S = 15.0  # Between the gang's attempts to leave machines that are only a little slow.
 RACE_S, LEAST_GAIN = 1.0, 0.04  # Of a step.
 SHUNNED_S, SHUNNED_BY_REPLICAS_S = 120.0, 20.0  # A node that was left, or that lost a race.
+FAR_SLOWER = 2  # A team may still try the loser of a race, if its turns take this many times the loser's.
 # After an attempt, a team's next one waits. The wait doubles each time, and halves with each calm spell.
 FIRST_WAIT_S, FIRST_REPLICA_WAIT_S, LONGEST_WAIT_S, CALM_S = 4.0, 0.5, 600.0, 60.0
 NO_ROOM_WAIT_S = 4.0

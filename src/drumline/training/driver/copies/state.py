@@ -48,6 +48,7 @@ class CopiesState:
         self._ids, self._watch = count(len(teams)), choosing.Watch()
         self._mild = Backoff(choosing.FIRST_MILD_WAIT_S)
         self._shunned: dict[str, float] = {}  # Until when.
+        self._losing_turns_s: dict[str, float] = {}  # Of the nodes that are shunned for a lost race.
         self._now_s = self._no_room_until_s = 0.0
         self._has_stepped = self._is_ending = self._wants_relays = self._spans_machines = False
         # From then on no copy may take over. The end would stop it in the middle of the code below the loop.
@@ -150,7 +151,7 @@ class CopiesState:
                 )
                 if suspicion.is_mild:
                     self._mild.begin(self._now_s)
-                self._add(team)
+                self._add(team, takes_s)
 
     def _leave(self, node: str, reason: str) -> None:
         """The controller places no copy on that node."""
@@ -161,12 +162,17 @@ class CopiesState:
                 team.must_leave, team.cause, team.slowness, team.is_mild = True, reason, 1, False
                 team.refusal, team.backoff = "", Backoff(team.backoff.first_s)
 
-    def _add(self, team: Team) -> None:
+    def _add(self, team: Team, takes_s: float = 0) -> None:
         if self._obstacle:
             return self._stay(team, self._obstacle)
         team.second = copy = Copy(next(self._ids), since_s=self._now_s, heard_s=self._now_s)
         self._team_of[copy.id] = team
-        shunned = [node for node, until_s in self._shunned.items() if until_s > self._now_s]
+        faster = {
+            node for node, turn_s in self._losing_turns_s.items() if choosing.FAR_SLOWER * turn_s < takes_s
+        }
+        shunned = [
+            node for node, until in self._shunned.items() if until > self._now_s and node not in faster
+        ]
         shunned += [each.leader.node for each in self.teams if each.second and each.cause]
         self._out.append(m.Place(copy.id, self.teams.index(team), [] if team.must_leave else shunned))
 
@@ -371,6 +377,7 @@ class CopiesState:
     def _lose_race(self, team: Team, copy: Copy, old_s: float, new_s: float) -> None:
         reason = f"a turn took {_ms(new_s)} on node {copy.node}, against {_ms(old_s)}"
         self._drop(team, copy, reason, is_shunned=True)
+        self._losing_turns_s[copy.node] = new_s
 
     def _take_over(self, team: Team, copy: Copy) -> None:
         old = team.leader
@@ -443,6 +450,7 @@ class CopiesState:
         if is_shunned:
             for_s = choosing.SHUNNED_BY_REPLICAS_S if self._keeps_replicas else choosing.SHUNNED_S
             self._shunned[copy.node] = max(self._shunned.get(copy.node, 0), self._now_s + for_s)
+            self._losing_turns_s.pop(copy.node, None)
         team.second = team.waiting = None
         del self._team_of[copy.id]
         self._arrange()  # First, so that no relay takes the copy's end for a loss.
