@@ -141,3 +141,6 @@ This also stops a sound program that updates `w` in place and rebinds `best`. A 
 
 If two holders have the name, it follows the one that is rebound, since `self.w = w` is ordinary. The run stops if the array that it left goes on
 changing. If both are rebound to different objects, it follows the nearest, unchecked.
+
+With these rules, `python -m tests.training.loops` found no difference in 589 programs from seeds 10000 and 11000 on, 150 of them after the last change to caches.
+Of them, 25 were refused a further epoch. Seed 11077 fails by itself: its `break` leaves a NumPy array in the variable that it then gives to a layer.
