@@ -53,6 +53,10 @@ It cannot wait for a machine that may never return, and a guard cannot stop a ca
 **A checker of the simulator had been loosened too far.** It excused a gang that stood still whenever a team had no live copy, so that a paused sole copy could be waited for.
 That also excused killed copies. With the escalation of a last copy's loss removed, 31 of the 35 seeds that hung passed. The excuse now needs a pause, all 35 fail, and that defect is among the planted ones.
 
+**A wrong number counts if its twin is lost before the comparison.** In one run the check stopped a leader while its replica sent a wrong number, and the leader's node killed it for being stopped.
+The checkpoint had waited, and was committed 20 ms after the takeover. Seven later copies disagreed with the survivor and were dropped, the run said so, and it ended with wrong bits. It takes a faulty
+copy and a loss together, and a run with one copy is no safer. The documents now state the limit, and the judge passes over the bits only if the takeover came before that checkpoint.
+
 **A drain does not keep random results of `dl.remote` tasks.** They are made again, as documented, and one that differs raises `DataLostError`.
 
 ## Not covered

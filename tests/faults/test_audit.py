@@ -8,6 +8,7 @@ import pytest
 
 import drumline
 from tests.faults.audit.campaign import Audit, BackedUpHosts
+from tests.faults.audit.judge import breaches
 from tests.support.network import namespaces_work
 from tests.support.seccomp import skip_without_file_guard
 
@@ -61,5 +62,5 @@ def test_the_judge_catches_copies_that_are_not_compared_and_a_piece_that_is_left
     audit = begin(uncompared, left_out, steps=600)
     audit.spoil_a_replica(stop_s=0.7)
     audit.finish()
-    found = audit.verdict()
+    found = breaches(audit.record, audit.clean)
     assert "map_reduce" in found["exact_members"] and "same_bits" in found
