@@ -27,11 +27,13 @@ Urgent jobs take the gang's slots, and `submit` is killed and retried. Seeds var
 
 ## Runs
 
-All ran on one host of 32 cores, with a load average of 50 to 105.
+All ran on one host of 32 cores, with a load average of 12 to 107.
 
 | Commits | Runs | Faults | New copies, moves, takeovers | Aborted generations | Result |
 |---|---|---|---|---|---|
 | 2122849 to 8a368a8 | 44 | 522 | 606, 21, 117 | 174 | No breach. One run missed its last fault, by a mistake in the check |
+| 0896368 | 20 | 220 | 221, 14, 23 | 75 | One run had a wrong number with no twin to compare it. See below |
+| be7484b | 13 | 111 | 133, 8, 22 | 32 | No breach. Two runs with a wrong number lost its twin first, so their bits were not judged |
 
 Small programs tried single promises, once each, and all held:
 
