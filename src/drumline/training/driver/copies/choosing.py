@@ -19,7 +19,8 @@ LAGGARD_ON_ONE_HOST = 1.8
 LEAST_SAVED_S, SHORTEST_REST_OF_RUN_S = 0.5, 3.0
 # A new copy fetches all its rows, which slows others and makes them suspects too. See journal/steps.md.
 SHARE_REPLACED_AT_ONCE = 1 / 16
-FIRST_MILD_WAIT_S = 15.0  # Between the gang's attempts to leave machines that are only a little slow.
+FIRST_DOUBTFUL_WAIT_S = 15.0  # Between the gang's attempts that are unlikely to pay.
+CLEARLY_SLOW = 1.8
 RACE_S, LEAST_GAIN = 1.0, 0.04  # Of a step.
 SHUNNED_S, SHUNNED_BY_REPLICAS_S = 120.0, 20.0  # A node that was left, or that lost a race.
 FAR_SLOWER = 2  # A team may still try the loser of a race, if its turns take this many times the loser's.
@@ -66,6 +67,10 @@ class Suspicion(NamedTuple):
     @property
     def is_mild(self) -> bool:
         return self.share < SUSPICIONS[0][1]
+
+    @property
+    def is_doubtful(self) -> bool:
+        return self.is_mild or self.takes_s < CLEARLY_SLOW * self.usual_s
 
 
 @dataclass

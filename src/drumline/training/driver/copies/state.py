@@ -46,7 +46,7 @@ class CopiesState:
         self._team_of = dict(enumerate(self.teams))  # By the id of each copy that has not been dropped.
         self._judge, self._keeps_replicas, self._obstacle = judge, keeps_replicas, obstacle
         self._ids, self._watch = count(len(teams)), choosing.Watch()
-        self._mild = Backoff(choosing.FIRST_MILD_WAIT_S)
+        self._doubtful = Backoff(choosing.FIRST_DOUBTFUL_WAIT_S)
         self._shunned: dict[str, float] = {}  # Until when.
         self._losing_turns_s: dict[str, float] = {}  # Of the nodes that are shunned for a lost race.
         self._now_s = self._no_room_until_s = 0.0
@@ -140,7 +140,7 @@ class CopiesState:
         room -= sum(team.second is not None for team in self.teams)
         for id, suspicion in sorted(suspects.items(), key=lambda each: -each[1].share):
             team = self._team_of[id]
-            if suspicion.is_mild and (tick.rows_need_slots or self._now_s < self._mild.until_s):
+            if suspicion.is_doubtful and (tick.rows_need_slots or self._now_s < self._doubtful.until_s):
                 continue
             if room > 0 and team in free and not team.second and choosing.would_pay(suspicion, tick.left_s):
                 room, (_, takes_s, usual_s) = room - 1, suspicion
@@ -149,8 +149,8 @@ class CopiesState:
                 team.cause = (
                     f"node {team.leader.node} is slow, with turns of {_ms(takes_s)} against {_ms(usual_s)}"
                 )
-                if suspicion.is_mild:
-                    self._mild.begin(self._now_s)
+                if suspicion.is_doubtful:
+                    self._doubtful.begin(self._now_s)
                 self._add(team, takes_s)
 
     def _leave(self, node: str, reason: str) -> None:
