@@ -71,8 +71,8 @@ has begun, it now asks for 1,024.
 
 ## What has been timed
 
-The run of 54.2 s is the only one on 48 machines, and 0.3.0 did not run beside it. It came before the native call, the sites, the second pass's fetching
-ahead, plain `pickle` and the smaller first demand. Their gains on real machines have not been measured.
+The run of 54.2 s came before the native call, the sites, the second pass's fetching ahead, plain `pickle` and the smaller first demand. With all of them,
+[later runs](steps.md#with-rows) took 44 to 49 s, and 0.3.0 took 68 and 73 in turn with them. That is 1.5 times as soon, against a target of 2.5. Only the smaller demand was tried alone: 47 s with it, and 49 without.
 
 Left as they are: the driver lists the input twice, which took 1.2 s; it plans for 0.4 to 0.5 s between large stages, while all machines wait; and it spent 3 s of CPU
 on handshakes, two for each executor and member.

@@ -114,7 +114,7 @@ to make room for their copies. No machine was killed in these runs, and the long
 
 ## The final rounds
 
-[The manual](../docs/machines.md) has the three rounds. `night` ran on 252857e, and its run with a destroyed machine on c0b2fff. `machines` ran on 01c1e1b.
+[Another entry](machines-0.3.0.md) has the three rounds. `night` ran on 252857e, and its run with a destroyed machine on c0b2fff. `machines` ran on 01c1e1b.
 All five full runs with 256 workers, on four commits, ended with the same weights.
 
 - **We gave 0.2.0 one epoch, not three.** We had planned on its 124 s and 40 ms from half the size. At a terabyte it took about 200 s, and then
@@ -179,7 +179,7 @@ from unequal processors. Comparisons between releases keep the image as it is. A
 
 ## The last runs, and what they could not show
 
-The final code ran on 48 fresh machines with the kernel set free. We hoped for about 9 ms, and [got 16](../docs/machines.md#in-a-slow-spell), with a first step after
+The final code ran on 48 fresh machines with the kernel set free. We hoped for about 9 ms, and [got 16](machines-0.3.0.md#in-a-slow-spell), with a first step after
 65 to 71 s in place of 41 to 47. The shuffle had changed since the earlier rounds, so this could have been a regression.
 
 | Check | Earlier code (2be1250) | Final code |

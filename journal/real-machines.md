@@ -3,7 +3,7 @@
 This entry covers 0.1.0 and 0.2.0. Since then, [the exchange](exchange.md) uses hubs for vectors of any size, rows are
 [compressed and kept](row-traffic.md), and gangs [avoid slow machines](placement.md). A hand is now called a shuffle buffer.
 
-Until these runs, every Drumline cluster had been on one host. [docs/machines.md](../docs/machines.md) has the
+Until these runs, every Drumline cluster had been on one host. [Another entry](machines-0.3.0.md) has the
 current figures and the hardware. Figures here are single runs on shared virtual machines, and the same case
 varied by a tenth or more within minutes.
 
