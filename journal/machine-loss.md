@@ -45,7 +45,7 @@ And every rank asked for six buffers together, so the first step waited for most
   closed sound connections at every start of a large gang.
 - **They are sent evenly, and slowly to a node with members.** At first a node fetched a whole block at once, and rested to average 64 MiB/s. On the 12 machines, steps took
   18 to 33 ms for the 32 s of copying, against 13 to 21 in the run with no copies. A machine was being replaced for part of that time, but the copying probably cost more than a loss. Now the source sends 128 KiB at a time, at 16 MiB/s if the
-  receiver has members. At 40 TB, 19 machines in 20 have none. The paced copies have not been timed on real machines.
+  receiver has members. At 40 TB, 19 machines in 20 have none. On 48 machines, [single runs](steps.md#with-rows) with and without the paced copies differed by 0.4 ms, which is within their noise.
 - **They leave some disk free.** The first rule was a tenth of it. The machines had 22 GB free of 252, so nothing was copied, and nothing said so. That is the run
   of the timeline above. The reserve is now at most the store's size, and the run prints a refusal.
 - **The last epoch releases nothing** if an earlier one kept all rows. It used to release them behind the slowest rank, and a restart goes back to a checkpoint.

@@ -41,3 +41,14 @@ runs show the direction and cannot judge the target of 1.25. Each cell has two r
 
 That host's disk read 2.3 to 3 GB/s, twice what four cores parse. There the scan of 4.4 GB from a cold disk took 1.03, 1.03 and 1.09 times as long as from memory.
 With 0.3.0 it took 0.8 to 1.0 times, in a noisier spell, so reading ahead gained nothing that we could see on so fast a disk.
+
+## On real machines
+
+7.5 GB of logs, with the versions in turn. For S3, four machines ran SeaweedFS and seven of 8 cores scanned. For the disk, three machines each ran alone.
+
+| The scan, over the slower of plain reading and parsing from memory | 0.3.0 | Now |
+|---|---|---|
+| S3, where plain downloading took 7.1 to 7.3 s | 1.43, 1.57 | 1.39, 1.25 |
+| A cold disk | 1.58, 1.55, 1.58 | 0.94, 0.88, 1.31 |
+
+So the target of 1.25 is met in three runs of five. The scans are short, and we did not profile the misses. Two of the disk's ratios are below one because the scan from memory was slow in those turns.

@@ -23,13 +23,18 @@ Mean ms, with the p99 in brackets.
 | | First round | Last round |
 |---|---|---|
 | MPICH | | 24.5 (39) |
-| 0.3.0 | 12.0 (19) | @V@ |
-| Relays and replacements | 12.0 (36) | @P@ |
-| And pieces | 11.2 (31) | @T@ |
-| And replicas, with 168 workers | 10.4 (15) | @R@ |
-| 64 workers: 0.3.0; plain; with pieces | | @W@ |
+| 0.3.0 | 12.0 (19) | 12.4 (20) |
+| Relays and replacements | 12.0 (36) | 13.9 (24) |
+| And pieces | 11.2 (31) | 12.5 (34) |
+| And replicas, with 168 workers | 10.4 (15) | 16.3 (251), a median of 10.7; twins were still catching up |
+| 64 workers: 0.3.0; plain; with pieces | | 20.4; 28.0; 14.9 |
 
-Pieces gain about 7%, and replicas 7% more. Replicas also halve the p99.
+Pieces gain 7 to 10% over relays alone, and far more with 64 workers, whose batches have 16 pieces. The plain form gains nothing, and with 64 workers it lost by a third in its one turn of 300 steps. We do not know why.
+In the first round replicas gained 7% more, and halved the p99. Two longer turns with them took 11.6 and 12.5 ms, with medians of 10.2: the gang waits a quarter of a second for a twin
+that lags, up to every other second. Against MPICH that is 2.0 to 2.4 times, where the target was 2.5. Pieces are within a tenth of `tails.py`, and replicas are not.
+
+On one quiet machine with eight workers, `map_reduce` took 2.66, 2.58 and 2.86 ms for batches of 2,048 rows, and `all_reduce` 2.46, 2.73 and 2.73. For 512 rows, which is one piece,
+it took 0.95, 0.92 and 0.98 against 0.75, 0.70 and 0.90. So "no slower" is missed, by up to 0.2 ms a call.
 
 ## With rows
 
@@ -54,14 +59,14 @@ The whole `night`, 1 TB and two epochs, in the order of running:
 | Pieces, two nodes at once | 47 | 18.0 | 14.7 | 46 | 186 |
 | 0.3.0 | 73 | 17.1 | 15.7 | 32 | 206 |
 | Pieces, with rows made ahead while the gang starts | 49 | 17.4 | 13.9 | 42 | 184 |
-| Pieces, and doubtful replacements tried rarely | @N@ |
+| Pieces, and doubtful replacements tried rarely | 45 | **15.7** | 12.2 | 50 | **166** |
 
 ## What went wrong
 
 **Replacements cost more than they gave.** The replay that promised 2 ms from them had no rows. A member keeps nine tenths of its rows on its own node, and a new copy has none.
 It must fetch them all, and faster than the gang in order to catch up, so its turns took 10 to 22 ms against 4 to 7. In one run 17 attempts led to 2 moves, and one was under way
 nearly all the time. The fetching delays the nodes that serve it, which are then suspected too. Between attempts that run's steps took 12 to 14 ms.
-So one node in 16 is tried at once, and unless a node is 1.8 times slower, the whole gang backs off between attempts. The real cure is to fetch a new copy's rows before it races.
+So one node in 16 is tried at once, and unless a node is 1.8 times slower, the whole gang backs off between attempts. The one run with that rule is the last row above, and its second epoch took 12.3 ms a step. The real cure is to fetch a new copy's rows before it races.
 
 **Replicas took the slots that made their rows.** The gang and its twins left 40 of 376 slots. The last stage fell to 12 million rows a second, 2,304 of its tasks were cut off, and the
 gang starved. With under three times the gang's slots, copies now wait until the first epoch's rows exist.
@@ -91,7 +96,7 @@ With no rows. [`slow_cores.py`](../benchmarks/faults/slow_cores.py) takes three 
 | One core, with pieces and no replacing | 12.6 | 13.4 | The control is poor: 0.3.0 went only from 17 to 18, in a noisy spell |
 | A whole machine | 12 to 15 | 24 to 36, for 4 s | Suspected after 1.4 s and replaced after 4.0. The longest step was 114 ms. With the first backoff rule |
 | A whole machine, with replicas | 11 | 10 | The longest step was 40 ms |
-@D@
+| A machine is destroyed, with replicas | 11 | 13 | No restart, and a new twin 1.6 s after the takeover. One step took 1.1 s, which we did not trace |
 
 ## Not measured
 
