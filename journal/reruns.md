@@ -269,3 +269,9 @@ Both programs skip finished days by marks of their own, and both ended with a wr
 
 The digest of the first rule at first dropped some numbers too: those in a set, a `Decimal` or a Polars table, whose forms are text, and any
 between 1e9 and 4e9, which passed for times. They count now, and a number is a time only within a month of the present.
+
+## Files have a coarser clock
+
+A program that saved a run's result over that run's input was once trained on its own result after a restart, in a full test run. The rule refuses a file that changed after the run's end.
+But the kernel stamps files from a clock that lags by up to a tick, so a write just after the end seemed to precede it. The rule now allows a second. A change that really came
+before the end is in the digest, and never reaches the rule. The test sets the two clocks apart, and fails without the allowance.

@@ -310,8 +310,12 @@ answer(*results)
     assert (cluster.work / "begun").read_text().split() == ["1", "2", "3", "3"]
 
 
-def test_a_result_that_was_saved_over_the_runs_input_is_not_trained_on(cluster):
-    program = """
+@pytest.mark.parametrize("file_clock_lag_s", [0, 0.3])
+def test_a_result_that_was_saved_over_the_runs_input_is_not_trained_on(cluster, file_clock_lag_s):
+    program = f"""
+import types
+from drumline.training.reruns import calls
+calls.time = types.SimpleNamespace(time=lambda: time.time() + {file_clock_lag_s})
 if not again:
     stage(1)
 answer_refusals()

@@ -134,7 +134,7 @@ class Matcher:
             return True
         started_at = self.present.note.interval.start
         for path, changed_at in side_files.changes(old.files | old.named_files).items():
-            if not old.ended_at <= changed_at < started_at:
+            if not old.ended_at - side_files.CLOCK_LAG_S <= changed_at < started_at:
                 self.changed_file = path
                 return False
             if path in old.files:
