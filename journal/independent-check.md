@@ -173,6 +173,7 @@ It makes no resize and uses no Lightning. CI runs every ninth seed of one round.
 |---|---|---|---|---|
 | Python 3.11 | 588 | 567 | 21 | 0 |
 | Python 3.15, without PyTorch | 448 | 427 | 21 | 0 |
+| The same on 53925ed, with seeds from 20,000 | 740 | 709 | 31 | 0 |
 
 The first 165 programs, with one habit each, gave five silent differences. Objects made in the loop and the check of `load_checkpoint` gave three more.
 
