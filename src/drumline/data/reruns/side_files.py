@@ -11,7 +11,7 @@ from collections.abc import Iterable, Mapping, Set
 MOST_FILES = 256  # Settings are read first. Any more are data.
 LARGEST_DIGESTED_BYTES = 16 << 20  # A larger file counts by its size and time.
 CLOCK_LAG_S = 1.0  # Files get their times from a coarse clock, so a change may seem to be this much earlier.
-_MOST_TEXTS = 4096
+_MOST_TEXTS = 4096  # As with files, any more are data.
 _MOST_FOLDERS = 16
 
 
