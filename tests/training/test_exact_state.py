@@ -30,8 +30,9 @@ from drumline.training.member import generators, polars_seeds
 from drumline.training.member.carried import arrays
 from drumline.training.member.carried.baseline import Baseline
 from drumline.training.member.carried.bytecode import site_at
-from drumline.training.member.carried.changes import ChangeReader, ChangeWriter
 from drumline.training.member.carried.frames import calls_below, hidden_state
+from drumline.training.member.carried.reader import ChangeReader
+from drumline.training.member.carried.writer import ChangeWriter
 from drumline.training.member.tracking import Tracker
 from tests.formats.test_carried_state import run
 

@@ -13,8 +13,8 @@ from lightning.pytorch.loops.fetchers import _DataFetcher
 from lightning.pytorch.trainer.states import RunningStage, TrainerFn
 
 from drumline.lightning.logs import join_epoch, logging_batch, numbers_in
+from drumline.training.member.epoch import Batch
 from drumline.training.member.handle import Gang
-from drumline.training.member.steps import Batch
 
 STOPPER_LIMITS = "monitor", "patience", "min_delta", "stopping_threshold", "divergence_threshold"
 

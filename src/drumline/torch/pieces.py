@@ -6,8 +6,8 @@ from typing import Any
 import numpy as np
 import torch
 
+from drumline.training.member.epoch import Batch
 from drumline.training.member.handle import Gang
-from drumline.training.member.steps import Batch
 
 
 def shared_backward(

@@ -8,9 +8,10 @@ import numpy as np
 
 from drumline.runtime.arguments import whole_number
 from drumline.training.collectives.group import CollectiveGroup
+from drumline.training.member.epoch import Batch, Epoch, Pending
 from drumline.training.member.map_reduce.purity import refuse_in_piece
 from drumline.training.member.map_reduce.sharing import Function
-from drumline.training.member.steps import Batch, Epoch, Pending, StepController
+from drumline.training.member.steps import StepController
 from drumline.training.member.tracking import Tracker
 from drumline.training.messages import Launch
 

@@ -1,6 +1,5 @@
 """A member's step controller: where its loop stands, and what happens between two steps."""
 
-import sys
 import weakref
 from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import Future
@@ -20,6 +19,7 @@ from drumline.training.loader.resizing import Resizes
 from drumline.training.member.awaited_order import AwaitedOrder
 from drumline.training.member.copying import Copying
 from drumline.training.member.driver_link import DriverLink
+from drumline.training.member.epoch import Batch, Epoch, Pending
 from drumline.training.member.epoch_values import EpochValues
 from drumline.training.member.map_reduce.purity import Purity, refuse_in_piece
 from drumline.training.member.map_reduce.sharing import Function, MapReduce
@@ -36,80 +36,10 @@ from drumline.training.messages import Launch, NoEpochsLeft
 from drumline.training.relay_messages import HAND_OVER_FLAG
 
 T = TypeVar("T")
-Batch = dict[str, np.ndarray]
 
 SNAPSHOT_FLAG, RELAYS_FLAG = 1, 2
 SWITCH_START_FLAG = 4  # Begin or cease to keep each epoch's first state.
 SHARE_BATCH_ROWS = 2**16
-
-
-class Epoch:
-    """One pass over the rows. `index` counts from 0."""
-
-    def __init__(self, steps: "StepController", index: int) -> None:
-        self.index = index
-        self._steps = steps
-        self._batches: Iterator[Batch] | None = None
-
-    def batches(self, size: int) -> "EpochBatches":
-        """Yield this rank's remaining batches, as dicts of arrays by column that are the caller's to keep.
-
-        Every rank gets the same number of batches. Each has at most `size` rows, and may have none.
-        """
-        if "data" not in self._steps.loaders:
-            raise RuntimeError("there are no batches, because dl.train was given no data")
-        self._check_unread()
-        return EpochBatches(self, whole_number(size, "the batch size", 1))
-
-    def _check_unread(self) -> None:
-        if self._batches is not None:
-            raise RuntimeError(
-                "batches() may be called once in each epoch, apart from len(): a second pass is another epoch"
-            )
-
-
-class EpochBatches(Iterator[Batch]):
-    """An epoch's batches. `len` counts those before a restart too, and waits until all rows are made."""
-
-    def __init__(self, epoch: Epoch, size: int) -> None:
-        self._batches = epoch._steps.batches(epoch, size)
-        self._epoch, self._size = epoch, size
-
-    def __iter__(self) -> Iterator[Batch]:
-        """The generator itself, so that a `for` loop pays for no further call."""
-        if self._epoch._batches is not self._batches:
-            self._epoch._check_unread()
-            self._epoch._batches = self._batches
-        return self._batches
-
-    def __next__(self) -> Batch:
-        return next(iter(self))
-
-    def __len__(self) -> int:
-        # A progress bar asks only for its total, which is not worth making every row before the first step.
-        caller = sys._getframe(1)
-        if (caller.f_globals.get("__name__"), caller.f_code.co_name) == ("tqdm.std", "__init__"):
-            raise TypeError("the batches are not counted for a progress bar")
-        return self._epoch._steps.count_batches(self._epoch, self._size)
-
-    def __bool__(self) -> bool:
-        return True
-
-
-class Pending:
-    """An all-reduce that is under way. It finishes by the end of its step, whether or not it is awaited."""
-
-    def __init__(self, steps: "StepController", future: Future[np.ndarray]) -> None:
-        self._steps, self._future, self._begun_in = steps, future, steps.place
-
-    def wait(self) -> np.ndarray:
-        """Block until the result is there, and return it. Call it in the step that began the all-reduce."""
-        if self._steps.place != self._begun_in:
-            raise RuntimeError(
-                "wait() must be called in the step that called all_reduce_async: no checkpoint holds a call "
-                "that is under way"
-            )
-        return self._steps.wait_for(self._future)
 
 
 class StepController:
@@ -131,46 +61,55 @@ class StepController:
         switch: RelaySwitch,
         save_order: AwaitedOrder[None],
     ) -> None:
-        resumption = self._resumption = launch.resumption
-        start = resumption.position if resumption else Position()
-        self.step = start.step
-        self.epoch_rows = resumption.rows if resumption else 0  # Finished since the epoch's last resize.
-        self.shown_step: int | None = (
-            None  # The epoch's first, while the code above its batch loop runs again.
-        )
-        self.resizer: Resizer | None = None  # Until the first step after a change of size has ended.
-        self._survey: Survey | None = None  # Until the first snapshot.
+        spec, resumption, handed = launch.spec, launch.resumption, copying.handed
+        self._link, self._group, self._tracker, self._snapshots = link, group, tracker, snapshots
+        self._copying, self._switch, self._save_order = copying, switch, save_order
+        self.guarded, self.halt_for, self.one_model = link.guarded, link.halt_for, snapshots.one_model
+        self.reporter = Reporter(link, group)
+        self.loaders = {name: Loader(ticket, group.rank) for name, ticket in spec.tickets.items()}
+        self.pieces = MapReduce(group, Purity(group, tracker, self.one_model.arithmetic), spec.seed)
+        self._summariser = Summariser(link, tracker, snapshots, spec.deterministic)
+        self._values = EpochValues(tracker, snapshots, resumption)
+
+        # Where this generation began. None of these changes.
+        self._resumption = resumption  # The checkpoint, if there is one.
+        self._start = start = resumption.position if resumption else Position()
         # Whether the checkpoint is an earlier run's, whose function may have been another.
         self._is_resumed = bool(resumption and resumption.saved.artifact.owner != link.sender.run)
-        self._wants_survey = launch.spec.may_shrink and (self._is_resumed or not resumption)
-        self._values = EpochValues(tracker, snapshots, resumption)
-        self._has_batched = False  # In this generation.
-        if resumption and resumption.compared:
-            self.resizer = Resizer(resumption, launch.spec.seed, link, group, tracker, snapshots.tell)
-            tracker.resize = self.resizer.restore
-        self.batch_rows: int | None = None
-        self._is_in_batch = False  # A training batch, and not one for validation.
-        self.is_validating = False
-        self.guarded, self.halt_for = link.guarded, link.halt_for
-        self.reporter = Reporter(link, group)
-        self.loaders = {name: Loader(ticket, group.rank) for name, ticket in launch.spec.tickets.items()}
-        self._link, self._group, self._tracker, self._snapshots = link, group, tracker, snapshots
-        self._copying, self._switch = copying, switch
-        self._keeps_start = copying.handed.keeps_start if copying.handed else "data" in self.loaders
-        self._save_order = save_order
-        self._start, self._batch_size = start, start.batch_size
-        self._next_epoch, self._next_batch = start.epoch, start.batch
-        self._resizes = start.resizes
-        self._epoch: Epoch | None = None
-        self._epochs_called = False
-        self._epochs_iterator: Callable[[], object] = lambda: None
         self._had_finished = bool(resumption and resumption.saved.artifact.final)
-        self._summariser = Summariser(link, tracker, snapshots, launch.spec.deterministic)
-        self.one_model = snapshots.one_model
-        self.pieces = MapReduce(group, Purity(group, tracker, self.one_model.arithmetic), launch.spec.seed)
+
+        # Where a restart would go on, if a snapshot were taken now.
+        self.step = start.step  # The batches finished, over all epochs.
+        # The batch is None between two epochs.
+        self._next_epoch, self._next_batch = start.epoch, start.batch
+        self._batch_size = start.batch_size
+        self._resizes = start.resizes  # This epoch's changes of the gang's size or the batch size.
+        self.epoch_rows = resumption.rows if resumption else 0  # Finished since the last of those.
+        # Whether epochs keep their first state. Without it, a snapshot waits for the epoch's end.
+        self._keeps_start = handed.keeps_start if handed else "data" in self.loaders
+
+        # Where the training function is.
+        self._epochs_called = False
+        self._epochs_iterator: Callable[[], object] = lambda: None  # A weak reference.
+        self._epoch: Epoch | None = None  # None outside the epoch loop's body.
+        self._has_batched = False  # Whether a batch loop has begun in this generation.
+        self.batch_rows: int | None = None  # Of the batch in hand, for training or validation.
+        self._is_in_batch = False  # Whether a training batch is in hand, even during validation.
+        self.is_validating = False
+        # While the code above the batch loop runs again, `gang.step` is this: the epoch's first step.
+        self.shown_step: int | None = None
+
+        # A survey finds what would keep the gang from shrinking. It ends at the first snapshot.
+        self._wants_survey = spec.may_shrink and (self._is_resumed or not resumption)
+        self._survey: Survey | None = None
+        self.resizer: Resizer | None = None  # After a change of size, until the first step has ended.
+        if resumption and resumption.compared:
+            self.resizer = Resizer(resumption, spec.seed, link, group, tracker, snapshots.tell)
+            tracker.resize = self.resizer.restore
+
         self._summariser.begin_at(start.step)
-        if copying.handed:
-            self.pieces.counts = copying.handed.piece_counts
+        if handed:
+            self.pieces.counts = handed.piece_counts
         tracker.carrier.epoch_index = lambda obj: obj.index if isinstance(obj, Epoch) else None
         tracker.carrier.epoch_at = self._epoch_at
         group.epoch = start.epoch
@@ -213,7 +152,7 @@ class StepController:
         future.add_done_callback(halt_if_failed)
         return Pending(self, future)
 
-    def wait_for(self, call: Future[T]) -> T:
+    def wait_for(self, call: Future[np.ndarray]) -> np.ndarray:
         return self.guarded(lambda: self._group.background.wait(call))
 
     def on_reduced(self, result: np.ndarray) -> None:

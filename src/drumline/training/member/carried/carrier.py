@@ -14,9 +14,10 @@ from drumline.training.checkpoints.packing import pack, unpack
 from drumline.training.member.carried import arrays, frames
 from drumline.training.member.carried.arrays import Path
 from drumline.training.member.carried.baseline import Baseline
-from drumline.training.member.carried.changes import ChangeReader, ChangeWriter
 from drumline.training.member.carried.frames import ActiveCall
 from drumline.training.member.carried.kinds import Globals, contents, count_as_users, put_back
+from drumline.training.member.carried.reader import ChangeReader
+from drumline.training.member.carried.writer import ChangeWriter
 
 LATE = "<tracked>"  # Stands for a function's name, before the names that were tracked inside the loop.
 TrackedArrays = Mapping[Path, Any]

@@ -1,0 +1,207 @@
+"""Applying what `ChangeWriter` pickled to the baseline of another process."""
+
+import contextlib
+import io
+import pickle
+from collections.abc import Callable, Mapping
+from types import FrameType, FunctionType
+from typing import Any
+
+import numpy as np
+
+from drumline.errors import ResumeError
+from drumline.pickled import StoredUnpickler
+from drumline.training.checkpoints import set_layouts
+from drumline.training.member import in_place
+from drumline.training.member.carried import arrays, buffers, by_value, caches, overlaps, random_states
+from drumline.training.member.carried.baseline import (
+    MISSING,
+    Baseline,
+    SeenObject,
+    is_same,
+)
+from drumline.training.member.carried.exempt import UNKNOWN, read_position
+from drumline.training.member.carried.frames import cell_of
+from drumline.training.member.carried.kinds import (
+    CACHE,
+    CONTAINERS,
+    contents,
+    extras,
+    kind_of,
+    put_back,
+)
+from drumline.training.member.carried.writer import EXTRAS, HOOKS, OVERLAPS, SETS, VARIABLE
+from drumline.training.member.generators import global_generators
+
+
+class ChangeReader(StoredUnpickler):
+    """Serves one restore."""
+
+    def __init__(
+        self,
+        baseline: Baseline,
+        streams: Mapping[str, bytes],
+        data: Mapping[str, list[Any]],
+        epoch_at: Callable[[int], object],
+        frames: Mapping[str, FrameType],
+    ) -> None:
+        self._frames = frames
+        streams = dict(streams)
+        self._placed = pickle.loads(streams.pop(OVERLAPS)) if OVERLAPS in streams else {}
+        self._blocks: dict[int, Any] = {}
+        super().__init__(io.BytesIO(b"".join(streams.values())))
+        self._baseline, self._entries, self._data, self._epoch_at = baseline, len(streams), data, epoch_at
+        self._arrays: dict[int, Any] = {}
+        self._has_gaps = False
+
+    def apply(self, variables: Mapping[str, Any]) -> dict[str, Any]:
+        """Restore the baseline's objects in place, and return the values for the frames' variables."""
+        nodes, roots = self._baseline.nodes, self._baseline.roots
+        values = {name: roots[name] for name in variables.keys() & roots.keys()}
+        changes: dict[int, list[Any]] = {}
+        changed_extras: dict[int, list[Any]] = {}
+        for path, kind, *change in [change for _ in range(self._entries) for change in self.load()]:
+            if kind == SETS:
+                set_layouts.arrange(*change)
+            elif kind == EXTRAS and not path:
+                obj, saved = change
+                put_back(obj, "attributes", contents(obj, "attributes") | _without_gaps(saved))
+            elif kind == HOOKS:
+                arrays.next_hook_id(at_least=change[0])
+            elif kind == EXTRAS:
+                changed_extras[id(self._baseline.find(path))] = change
+            elif kind == VARIABLE:
+                values[path[0]] = self._merged(change[0], variables.get(path[0], MISSING))
+            elif (node := nodes.get(id(self._baseline.find(path)))) and node.kind == kind:
+                changes[id(node.obj)] = change
+        # The unchanged go first, since one may be a view of memory that has changed.
+        for node in sorted(nodes.values(), key=lambda node: id(node.obj) in changes):
+            change, of_extras = changes.get(id(node.obj)), changed_extras.get(id(node.obj))
+            # Up to 0.3.0, a subclass's own methods had to keep its attributes in step with its contents.
+            is_exact = bool(of_extras or not change or node.kind not in ("mapping", "sequence"))
+            self._restore(node, change, is_exact)
+            if is_exact:
+                self._restore_extras(node, *(of_extras or ({}, [], None)))
+        for node in nodes.values():  # Last, since a key's hash may depend on what has just been restored.
+            if node.cls is CACHE and node.copy is not None:
+                [calls] = changes.get(id(node.obj)) or [caches.calls_of(node.obj, node.copy)]
+                caches.refill(node.obj, [call for call in calls if call[-1] is not MISSING])
+        return {name: value for name, value in values.items() if value is not MISSING}
+
+    def persistent_load(self, pid: Any) -> Any:
+        match pid:
+            case "path", path if (found := self._baseline.find(pickle.loads(path))) is not MISSING:
+                return found
+            case "cell", label, name:
+                return cell_of(self._frames.get(label), name)
+            case "function", name:
+                return by_value.FUNCTIONS[name]
+            case "global", name:
+                return global_generators(imports_torch=name == "torch.random")[name]
+            case "epoch", index:
+                return self._epoch_at(index)
+            case ("array" | "view", number, *_) if number in self._arrays:
+                return self._arrays[number]
+            case "array", number, (name, index), autograd:
+                array = self._array_at((name, index))
+            case "view", number, owner, layout, autograd if owner is not MISSING:
+                array = arrays.view_of(owner, layout)
+            case _:
+                self._has_gaps = True
+                return MISSING
+        self._arrays[number] = arrays.with_autograd(array, autograd)
+        return self._arrays[number]
+
+    def _restore(self, node: SeenObject, change: list[Any] | None, natively: bool) -> None:
+        if node.kind == "array":
+            self._restore_array(node, *(change or ()))
+        elif node.kind == "generator" and change:
+            saved = pickle.loads(change[-1])  # Up to 0.3.0, it is the generator itself.
+            random_states.set_state(node.obj, random_states.state_of(saved) if change[0] else saved)
+        elif node.kind == "fixed" and read_position(node.obj) is not None:
+            if (position := change[0] if change else node.digest) not in (None, UNKNOWN):
+                node.obj.seek(position)
+        elif node.cls in buffers.CLASSES and (state := buffers.state_of(node.obj)) is not None:
+            if state != (wanted_state := change[0] if change else node.copy):
+                buffers.set_state(node.obj, wanted_state)
+        elif node.kind in CONTAINERS:
+            changed, removed, *layout = change or ({}, [], node.layout)
+            changed = pickle.loads(changed) if isinstance(changed, bytes) else changed
+            now = contents(node.obj, node.kind)
+            wanted = {} if removed is None else {k: v for k, v in node.held.items() if k not in removed}
+            wanted |= {key: self._merged(value, now.get(key, MISSING)) for key, value in changed.items()}
+            if not is_same(now, wanted):
+                put_back(node.obj, node.kind, _without_gaps(wanted), natively)
+            if node.layout and layout:
+                set_layouts.arrange(node.obj, list(wanted.values()), *layout)
+
+    def _restore_extras(
+        self, node: SeenObject, changed: dict[str, Any], removed: list[str], cls: Any
+    ) -> None:
+        if node.kind in CONTAINERS and type(node.obj) is not (cls or node.cls):
+            object.__setattr__(node.obj, "__class__", cls or node.cls)
+        if node.extras is not None:
+            now = extras(node.obj)
+            wanted = {name: each for name, each in node.extras.items() if name not in removed}
+            wanted |= {name: self._merged(each, now.get(name, MISSING)) for name, each in changed.items()}
+            if not is_same(now, wanted):
+                put_back(node.obj, "attributes", _without_gaps(wanted))
+
+    def _restore_array(
+        self,
+        node: SeenObject,
+        place: tuple[str, int] | None = None,
+        autograd: Any = None,
+        unchanged: bytes = b"",
+        has_moved: bool = False,
+    ) -> None:
+        data = self._array_at(place) if place else node.copy
+        if has_moved:  # Another tensor may still lie in its first memory.
+            node.obj.data = data
+        elif data is not None and not arrays.fill(node.obj, data):
+            name, problem = ".".join(map(str, node.path)), in_place.misfit(node.obj, data)
+            raise ResumeError(f"{name} does not fit the checkpoint: {problem}")
+        # An element that the loop never wrote belongs to set-up, like any other constant.
+        if unchanged and node.copy is not None:
+            np.copyto(node.obj, node.copy, where=arrays.mask_of(unchanged, node.obj.shape))
+        arrays.with_autograd(node.obj, autograd)
+
+    def _array_at(self, place: tuple[str, int]) -> Any:
+        data, placement = self._data[place[0]][place[1]], self._placed.get(place)
+        return overlaps.place(data, placement, self._baseline.find, self._blocks) if placement else data
+
+    def _merged(self, saved: Any, fresh: Any, depth: int = 0) -> Any:
+        """Code above the batch loop has run again, so it may have remade what could not be saved."""
+        if saved is MISSING:
+            return fresh
+        if saved is fresh or type(saved) is not type(fresh) or id(saved) in self._baseline.nodes:
+            return saved
+        if isinstance(saved, FunctionType):
+            return self._merged_function(saved, fresh, depth + 1) if depth < 4 else saved
+        if self._has_gaps and depth < 4 and (kind := kind_of(saved)) in CONTAINERS:
+            held, others = contents(saved, kind), contents(fresh, kind)
+            merged = {key: self._merged(held[key], others.get(key, MISSING), depth + 1) for key in held}
+            if not is_same(merged, held):
+                put_back(saved, kind, merged, natively=True)
+        return saved
+
+    def _merged_function(self, saved: FunctionType, fresh: FunctionType, depth: int) -> FunctionType:
+        if saved.__code__ != fresh.__code__ or id(fresh) in self._baseline.nodes:
+            return saved
+        if saved.__globals__ is fresh.__globals__:
+            for ours, theirs in zip(saved.__closure__ or (), fresh.__closure__ or (), strict=True):
+                self._merged(ours, theirs, depth)
+            self._merged(saved.__kwdefaults__, fresh.__kwdefaults__, depth)
+            pairs = zip(saved.__defaults__ or (), fresh.__defaults__ or (), strict=True)
+            saved.__defaults__ = tuple(self._merged(*pair, depth) for pair in pairs) or None
+            return saved
+        # Up to 0.3.0, a saved function had cells and globals of its own.
+        for theirs, ours in zip(saved.__closure__ or (), fresh.__closure__ or (), strict=True):
+            with contextlib.suppress(ValueError):  # An empty cell.
+                if theirs.cell_contents is not MISSING:
+                    ours.cell_contents = theirs.cell_contents
+        return fresh
+
+
+def _without_gaps(held: Mapping[Any, Any]) -> dict[Any, Any]:
+    return {key: value for key, value in held.items() if value is not MISSING}

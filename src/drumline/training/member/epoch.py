@@ -1,0 +1,94 @@
+"""What a gang hands to the training function: an epoch, its batches, and an all-reduce that is under way."""
+
+import sys
+from collections.abc import Iterator
+from concurrent.futures import Future
+from typing import Protocol
+
+import numpy as np
+
+from drumline.runtime.arguments import whole_number
+from drumline.training.loader.batches import Loader
+
+Batch = dict[str, np.ndarray]
+
+
+class Steps(Protocol):
+    """The part of `StepController` that these classes call."""
+
+    loaders: dict[str, Loader]
+
+    @property
+    def place(self) -> tuple[int, int]: ...
+    def batches(self, epoch: "Epoch", size: int) -> Iterator[Batch]: ...
+    def count_batches(self, epoch: "Epoch", size: int) -> int: ...
+    def wait_for(self, call: Future[np.ndarray]) -> np.ndarray: ...
+
+
+class Epoch:
+    """One pass over the rows. `index` counts from 0."""
+
+    def __init__(self, steps: Steps, index: int) -> None:
+        self.index = index
+        self._steps = steps
+        self._batches: Iterator[Batch] | None = None
+
+    def batches(self, size: int) -> "EpochBatches":
+        """Yield this rank's remaining batches, as dicts of arrays by column that are the caller's to keep.
+
+        Every rank gets the same number of batches. Each has at most `size` rows, and may have none.
+        """
+        if "data" not in self._steps.loaders:
+            raise RuntimeError("there are no batches, because dl.train was given no data")
+        self._check_unread()
+        return EpochBatches(self, whole_number(size, "the batch size", 1))
+
+    def _check_unread(self) -> None:
+        if self._batches is not None:
+            raise RuntimeError(
+                "batches() may be called once in each epoch, apart from len(): a second pass is another epoch"
+            )
+
+
+class EpochBatches(Iterator[Batch]):
+    """An epoch's batches. `len` counts those before a restart too, and waits until all rows are made."""
+
+    def __init__(self, epoch: Epoch, size: int) -> None:
+        self._batches = epoch._steps.batches(epoch, size)
+        self._epoch, self._size = epoch, size
+
+    def __iter__(self) -> Iterator[Batch]:
+        """The generator itself, so that a `for` loop pays for no further call."""
+        if self._epoch._batches is not self._batches:
+            self._epoch._check_unread()
+            self._epoch._batches = self._batches
+        return self._batches
+
+    def __next__(self) -> Batch:
+        return next(iter(self))
+
+    def __len__(self) -> int:
+        # A progress bar asks only for its total, which is not worth making every row before the first step.
+        caller = sys._getframe(1)
+        if (caller.f_globals.get("__name__"), caller.f_code.co_name) == ("tqdm.std", "__init__"):
+            raise TypeError("the batches are not counted for a progress bar")
+        return self._epoch._steps.count_batches(self._epoch, self._size)
+
+    def __bool__(self) -> bool:
+        return True
+
+
+class Pending:
+    """An all-reduce that is under way. It finishes by the end of its step, whether or not it is awaited."""
+
+    def __init__(self, steps: Steps, future: Future[np.ndarray]) -> None:
+        self._steps, self._future, self._begun_in = steps, future, steps.place
+
+    def wait(self) -> np.ndarray:
+        """Block until the result is there, and return it. Call it in the step that began the all-reduce."""
+        if self._steps.place != self._begun_in:
+            raise RuntimeError(
+                "wait() must be called in the step that called all_reduce_async: no checkpoint holds a call "
+                "that is under way"
+            )
+        return self._steps.wait_for(self._future)
