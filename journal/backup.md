@@ -36,6 +36,9 @@ drives 60 random histories, with deletions and rebuilds, and compares the three 
 
 A damaged copy is an error. Falling back on the run before would start tonight from the wrong model without a word.
 
+At first the description was the only sign that a copy had been completed, so removing it did fall back. Each copy now has a receipt too, outside its folder, so the loss of any one file or
+of the whole folder is refused by name. A mark on *unfinished* copies was the other choice. It misses a lost folder, and a late writer's packs in a folder that was just deleted would look like damage.
+
 ## A running run
 
 Its checkpoint is pruned as soon as the next is saved, about a second later. Holding back all pruning would pile up a checkpoint a second during a slow upload. So

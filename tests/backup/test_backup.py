@@ -51,7 +51,7 @@ def test_a_new_cluster_loads_starts_from_and_resumes_runs_with_their_bits(make_c
     warm = train(old, "tuesday", "init_from='monday'").wait().stdout
     slow.touch()
     train(old, "monday", slow=slow)
-    wait_for(lambda: list(backup.glob("runs/r3.*.generation0.*/run-*")), "a copy of the running run")
+    wait_for(lambda: list(backup.glob("completed/r3.*.generation0.*")), "a copy of the running run")
     lose(old)
 
     new = make_cluster(up=False)
@@ -128,6 +128,23 @@ def test_a_run_that_raises_is_copied_before_its_program_goes_on(make_cluster, tm
     running.wait()
     assert make_cluster(backup=tmp_path / "backup").run(LOAD, "stopped").stdout == "r1 raised\n"
     assert not any(b"made-up" in path.read_bytes() for path in tmp_path.glob("backup/runs/*/*"))
+
+
+def test_a_lost_description_is_refused_by_name_until_its_run_is_given_up(make_cluster, tmp_path):
+    old = make_cluster(backup=(backup := tmp_path / "backup"))
+    for _ in range(2):
+        train(old, "monday").wait()
+    wait_for(lambda: len(list(backup.glob("runs/*"))) == 2, "the running copies to be pruned")
+    lose(old)
+    (description,) = backup.glob("runs/r2.*/run-*")
+    description.unlink()
+
+    new = make_cluster(up=False)
+    named = f"{description.parent} is damaged"
+    assert named in new.cli("up", "--nodes=3", "--slots=2", f"--backup={backup}", check=False).stderr
+    assert named in new.run(LOAD, "monday", check=False).stderr
+    (backup / "completed" / description.parent.name).unlink()
+    wait_for(lambda: new.run(LOAD, "monday", check=False).stdout == "r1 finished\n", "the run before")
 
 
 def test_the_next_leader_goes_on_copying_and_an_agent_ends_with_its_controller(make_cluster, tmp_path):

@@ -3,6 +3,7 @@
 The fixture is the backup of a cluster that ran PROGRAM. It was lost during the run "half".
 """
 
+import shutil
 import tarfile
 from pathlib import Path
 
@@ -55,8 +56,21 @@ def test_a_copy_that_lacks_a_file_or_some_bytes_is_not_whole(folder):
     pack = next(folder.glob("runs/r2.*/pack-0"))
     pack.write_bytes(pack.read_bytes()[:-1])
     (folder / "runs/notes.txt").write_text("Not Drumline's.")
-    found = sorted((copy.run, copy.is_described, copy.is_whole) for copy in backup.listing().copies)
-    assert found == [(1, False, False), (2, True, False)]
+    found = sorted((copy.run, copy.was_completed, copy.is_whole) for copy in backup.listing().copies)
+    assert found == [(1, True, False), (2, True, False)]
+
+
+def test_a_lost_folder_is_noticed_and_an_unfinished_one_is_not_damage(folder):
+    backup = Backup(Folder(str(folder)))
+    shutil.rmtree(lost := next(folder.glob("runs/r1.*")))
+    for last in next(folder.glob("completed/r2.*")), next(folder.glob("runs/r2.*/run-*")):
+        last.unlink()
+    assert sorted((copy.run, copy.was_completed) for copy in backup.listing().copies) == [
+        (1, True),
+        (2, False),
+    ]
+    with pytest.raises(DataLostError, match=f"{lost.name} is damaged"):
+        backup.description(lost.name)
 
 
 def test_a_changed_description_is_noticed(folder):

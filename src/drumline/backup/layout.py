@@ -49,7 +49,8 @@ class Backup:
         self._place.write(f"clusters/{number}-{cluster}.v{VERSION}", b"")
 
     def listing(self) -> BackupListing:
-        folders: dict[str, dict[str, int]] = defaultdict(dict)
+        receipts = self._place.sizes("completed")
+        folders: dict[str, dict[str, int]] = defaultdict(dict, {folder: {} for folder in receipts})
         for path, size in self._place.sizes("runs").items():
             folder, _, name = path.partition("/")
             folders[folder][name] = size
@@ -60,7 +61,10 @@ class Backup:
                 stated = [int(each[1]) for name in files if (each := _DESCRIPTION.fullmatch(name))]
                 packed = sum(size for name, size in files.items() if _PACK.fullmatch(name))
                 version = RunVersion(generation, step, match[5] == "ended")
-                copies.append(RunCopy(folder, run, version, claim, bool(stated), stated == [packed]))
+                was_completed, is_whole = bool(stated) or folder in receipts, stated == [packed]
+                copies.append(
+                    RunCopy(folder, run, version, claim, was_completed, is_whole and folder in receipts)
+                )
         # Claims are read last, so that they include the writer of every listed copy.
         return BackupListing(self.claims(), copies)
 
@@ -74,13 +78,14 @@ class Backup:
             raise self.damage(folder, f"pack-{number} is missing") from None
 
     def describe(self, folder: str, stored: StoredRun) -> None:
-        """Completes the copy."""
+        """Completes the copy. Its receipt tells a lost description or folder from one never written."""
         text = msgspec.json.format(msgspec.json.encode(stored)) + b"\n"
         self._place.write(f"runs/{folder}/run-{stored.size}", f"{digest_of(text)}\n".encode() + text)
+        self._place.write(f"completed/{folder}", b"")
 
     def description(self, folder: str) -> StoredRun:
         if not (name := next(filter(_DESCRIPTION.fullmatch, self._place.sizes(f"runs/{folder}")), None)):
-            raise self.damage(folder, "its description is missing")
+            raise self.damage(folder, f"its run-BYTES file is missing, though completed/{folder} exists")
         digest, _, text = self._place.read(f"runs/{folder}/{name}").partition(b"\n")
         if digest != digest_of(text).encode():
             raise self.damage(folder, f"{name} does not match its digest")
@@ -88,7 +93,8 @@ class Backup:
         return msgspec.json.decode(text, type=StoredRun)
 
     def delete(self, folder: str) -> None:
-        """The description goes first, so that what an interruption leaves is not taken for damage."""
+        """In the reverse order of writing, so that what an interruption leaves is not taken for damage."""
+        self._place.delete(f"completed/{folder}")
         for name in sorted(
             self._place.sizes(f"runs/{folder}"), key=lambda name: not _DESCRIPTION.match(name)
         ):

@@ -258,7 +258,7 @@ class Backups:
         if not self._has_adopted:
             # A copy that has lost files counts too, or its name would silently mean an older checkpoint.
             newest = {
-                copy.run: copy.folder for copy in sorted(listing.copies, key=_rank) if copy.is_described
+                copy.run: copy.folder for copy in sorted(listing.copies, key=_rank) if copy.was_completed
             }
             yield "", messages.DescribeRuns(list(newest.values()))
             return

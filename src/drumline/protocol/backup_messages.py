@@ -22,7 +22,7 @@ class RunCopy(Struct, frozen=True):
     run: int
     version: RunVersion
     claim: int  # Of the cluster that wrote it.
-    is_described: bool  # Its description is written last.
+    was_completed: bool  # It has its description or its receipt, which are written last.
     is_whole: bool
 
 
