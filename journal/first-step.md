@@ -47,6 +47,22 @@ On one busy host, with 6,000 copied files of 2 MB, the two versions ran in turn:
 | 0.3.0 | 0.14, 0.12, 0.12 | 0.63, 0.56, 0.65 |
 | Now | 0.13, 0.12, 0.10 | 0.17, 0.14, 0.16 |
 
+## An old copy that passed for the program's
+
+A digit is corrected in the program's file, and its time is set back, as `cp -p` of a file with a fixed time does. `rsync -a` then skips it, and the hosts keep the old one.
+Eight samples miss one digit, so a test read the old bytes with no error.
+
+| Option | Verdict |
+|---|---|
+| Compare every byte | The program's host reads the whole input, for every job |
+| Keep each file's digest, by inode and ctime | Each night's logs are new, so it would help only our hard-linked benchmark |
+| Two hosts compare their copies | It doubles the reading, and both may be old |
+| **Sample only a copy whose ctime is later than the program's file's** | No program can set a ctime, so such a copy at least could have been made from that file. It needs no further call or read |
+
+Each reply bounds the difference of the clocks from both sides, and each test takes the bound that compares more. The cost falls on equal copies that all came from a third
+place: those that arrived before the program's are compared whole, with a warning. `link_copies.py` makes just such copies, so the benchmark renews their ctimes.
+A later copy of an outdated source with the same size and time still passes. Nothing but all its bytes tells it apart.
+
 ## Rows crossed the network twice
 
 A reducer reads only the second pass's outputs of one coarse bucket. Those were on nine nodes, and the reducer on a tenth.

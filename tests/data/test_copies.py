@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+from time import sleep
 from types import SimpleNamespace
 
 import polars as pl
@@ -61,6 +62,13 @@ def test_a_stale_copy_is_refused_by_name(shared_cluster, tmp_path, values):
     assert "rsync" in result.stderr
 
 
+def changed_later(path, listed):
+    """Moves the file's ctime well past the listed one's, whatever a loaded host adds to a call."""
+    while path.stat().st_ctime_ns < listed.version.changed_ns + 10**9:
+        sleep(0.1)
+        os.utime(path, (1000, 1000))
+
+
 @pytest.mark.parametrize(
     ("input_bytes", "changed_at", "most_read"),
     [(1 << 20, 50_000, 1 << 20), (1 << 40, -1, 32 << 10), (1 << 40, None, 32 << 10)],
@@ -78,6 +86,7 @@ def test_an_old_copy_with_the_right_size_and_time_is_compared(
             data[changed_at] = 1
     monkeypatch.chdir(tmp_path / "program")
     listed = storage.find("a")
+    changed_later(tmp_path / "node" / "a", listed)
     monkeypatch.chdir(tmp_path / "node")
 
     def counted(*given, real=local.read_ranges):
@@ -143,6 +152,20 @@ def test_a_stale_copy_is_reported_in_place_of_the_error_that_it_caused(hosts, tm
         raise dl.InputError("a bad value")
 
 
+def test_a_copy_from_before_a_correction_that_kept_the_size_and_time_is_refused(hosts, tmp_path, monkeypatch):
+    monkeypatch.setattr(local, "_SECOND_NS", -(10**15))  # As if the copy had been there for days.
+    storage, corrected = local.LocalStorage(None, 1 << 40), tmp_path / "program" / "13"
+    corrected.write_bytes(bytes(50_000) + b"x" + bytes(249_999))  # Between the samples.
+    changed_later(corrected, storage.find("13"))
+    with contextlib.chdir("../program"):
+        listed = storage.find("13")
+    with (
+        pytest.raises(dl.DataLostError, match="copy of 13 on node n1 differs"),
+        storage.open(listed) as stream,
+    ):
+        stream.read()
+
+
 def test_a_change_to_the_programs_file_during_the_task_is_noticed(hosts, tmp_path):
     with pytest.raises(dl.DataLostError, match="has changed since"), local.checking_copies():
         hosts.read_all()
@@ -151,20 +174,25 @@ def test_a_change_to_the_programs_file_during_the_task_is_noticed(hosts, tmp_pat
 
 @pytest.mark.parametrize("ahead_s", [-3600, 3600])
 def test_a_copy_that_is_newer_than_the_listing_is_compared_whole_whatever_the_clocks(
-    hosts, monkeypatch, ahead_s
+    hosts, tmp_path, monkeypatch, ahead_s
 ):
     first_false, shift_ns = local._first_false, ahead_s * 10**9
 
+    def shifted(file, by_ns):
+        number, changed_ns, links, seen_ns = file.version
+        return file._replace(version=local.Inode(number, changed_ns + by_ns, links, seen_ns + by_ns))
+
     def by_another_clock(claims):
-        differing, now_ns = first_false(claims)
+        differing, now_ns = first_false(
+            [each._replace(listed=shifted(each.listed, -shift_ns)) for each in claims]
+        )
         return differing, now_ns + shift_ns
 
     monkeypatch.setattr(local, "_first_false", by_another_clock)
     storage = local.LocalStorage(None, 1 << 40)
     with contextlib.chdir("../program"):
         listed = storage.find("0")
-    listed = listed._replace(version=listed.version._replace(seen_ns=listed.version.seen_ns + shift_ns))
-    os.utime("0", (1000, 1000))
-    with storage.open(listed) as stream:
+    changed_later(tmp_path / "node" / "0", listed)
+    with storage.open(shifted(listed, shift_ns)) as stream:
         stream.read()
-    assert hosts.calls[-1][0].ranges == [(0, 300_000)]
+    assert (hosts.calls[-1][0].ranges, hosts.calls[-1][0].doubt) == ([(0, 300_000)], None)

@@ -2,9 +2,9 @@
 
 Sizes and times cannot tell: a lookup table in which one digit was corrected has its old size, and `cp -p`,
 `rsync -a` and `tar` set the time. So a worker that finds another inode than the listed one asks the process
-that listed it whether that one is unchanged. If the file or the whole input is small, or the worker's copy
-has another time or has changed since the listing, the bytes that it reads are compared too. Otherwise a
-sample is, since the lister cannot read a terabyte for its workers. A task asks once, for all its files.
+that listed it whether that one is unchanged, and has it compare the bytes that were read. The lister cannot
+read a terabyte for its workers, so a sample serves for a large input's copy that has the right time and was
+made after the listed file's last change and before the listing. A task asks once, for all its files.
 """
 
 import contextlib
@@ -40,6 +40,8 @@ _SMALL_BYTES = 256 << 10  # Comparing this much costs about as much as asking wh
 _SMALL_INPUT_BYTES = 256 << 20
 _SAMPLES, _SAMPLE_BYTES = 8, 4 << 10
 _SECOND_NS = 10**9
+_OTHER_TIMES = "have different times"
+_OLDER = "are older than the last change to the program's files"
 
 
 class _Claim(NamedTuple):
@@ -48,7 +50,7 @@ class _Claim(NamedTuple):
     listed: File
     ranges: Ranges | None  # None for the sample.
     digest: bytes
-    is_time_kept: bool
+    doubt: str | None = None  # Why a sample would not do, if the user can mend that.
 
 
 _unchecked: ContextVar["dict[LocalStorage, list[_Claim]]"] = ContextVar("unchecked")
@@ -76,7 +78,7 @@ class LocalStorage:
     def __init__(self, lister: str | None = None, input_bytes: int = 0) -> None:
         self.input_bytes = input_bytes  # Of all the files that were last listed.
         self._lister = lister  # The session that lists the files, unless that is the driver's.
-        self._clock_offset_ns: int | None = None  # The lister's clock is at most this far ahead of ours.
+        self._clock_offsets_ns: tuple[int, int] | None = None  # The least and most that its clock is ahead.
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A task that runs a query lists its own host's files, and then sends this to the executors."""
@@ -116,7 +118,7 @@ class LocalStorage:
         with raw:
             here = _file(file.path, os.fstat(raw.fileno()))
             is_copy = not _is_same(file, here)
-            must_compare = is_copy and self._must_compare(file, here)
+            must_compare, doubt = self._must_compare(file, here) if is_copy else (False, None)
             # Its own descriptor is not closed with it, since decompressors close what they read.
             stream = io.FileIO(raw.fileno(), closefd=False)
             watched = _WatchedReads(stream) if must_compare else None
@@ -124,17 +126,16 @@ class LocalStorage:
                 yield io.BufferedReader(watched or stream, BUFFER_BYTES)
             finally:
                 if is_copy and not watched and isinstance(file.version, Inode):  # Its pages are cached now.
-                    self._claim(_Claim(file, None, _digests([(here, None)])[0], True))
+                    self._claim(_Claim(file, None, _digests([(here, None)])[0]))
                 _check(here, _look_up(file.path))  # By its path, which a reader may have opened again.
                 if watched:
-                    is_time_kept = _same_time(here.modified_ns, file.modified_ns)
-                    self._claim(_Claim(file, watched.ranges, watched.digest.digest(), is_time_kept))
+                    self._claim(_Claim(file, watched.ranges, watched.digest.digest(), doubt))
 
     def check(self, claims: "Sequence[_Claim]") -> None:
         """Has the lister compare these with its own files."""
         asked_ns = time.time_ns()
         differing, lister_ns = call_in_session(self._lister, _first_false, claims)
-        self._clock_offset_ns = lister_ns - asked_ns
+        self._clock_offsets_ns = lister_ns - time.time_ns(), lister_ns - asked_ns
         if differing:
             raise _differs(differing)
 
@@ -144,20 +145,25 @@ class LocalStorage:
         else:
             unchecked[self].append(claim)
 
-    def _must_compare(self, listed: File, here: File) -> bool:
-        """Whether a sample is too little for what may be this host's own copy."""
+    def _must_compare(self, listed: File, here: File) -> tuple[bool, str | None]:
+        """Whether a sample is too little for what may be this host's own copy, and the doubt to warn of."""
         if here.size != listed.size or not in_worker():
             raise changed(listed, here)
-        is_small = here.size <= _SMALL_BYTES or self.input_bytes <= _SMALL_INPUT_BYTES
-        if is_small or not _same_time(here.modified_ns, listed.modified_ns):
-            return True
+        if not _same_time(here.modified_ns, listed.modified_ns):
+            return True, _OTHER_TIMES
+        if here.size <= _SMALL_BYTES or self.input_bytes <= _SMALL_INPUT_BYTES:
+            return True, None
         if not isinstance(listed.version, Inode) or not isinstance(here.version, Inode):
-            return False
-        if self._clock_offset_ns is None:
+            return False, None
+        if self._clock_offsets_ns is None:
             self.check([])
-        assert self._clock_offset_ns is not None
+        assert self._clock_offsets_ns is not None
+        earliest_ns, latest_ns = (here.version.changed_ns + offset for offset in self._clock_offsets_ns)
+        # A ctime that equals the copy's mtime shows that the listed file has not changed since then.
+        if earliest_ns < listed.version.changed_ns != here.modified_ns:
+            return True, _OLDER
         # Some file systems round the ctime down to a second.
-        return here.version.changed_ns + self._clock_offset_ns + _SECOND_NS > listed.version.seen_ns
+        return latest_ns + _SECOND_NS > listed.version.seen_ns, None
 
 
 def _differs(listed: File) -> DataLostError:
@@ -198,17 +204,18 @@ class _WatchedReads(io.RawIOBase):
 def _first_false(claims: Sequence[_Claim]) -> tuple[File | None, int]:
     """The first file whose copy differs, and the time."""
     found = _digests([(claim.listed, claim.ranges) for claim in claims])
-    if not all(claim.is_time_kept for claim in claims):
-        _advise_once()
+    for doubt in {claim.doubt for claim in claims} - {None}:
+        _advise_once(doubt)
     differing = (claim.listed for claim, digest in zip(claims, found, strict=True) if digest != claim.digest)
     return next(differing, None), time.time_ns()
 
 
 @functools.cache
-def _advise_once() -> None:
+def _advise_once(doubt: str) -> None:
     log.warning(
-        "The hosts' copies of the input have different times, so this host reads its own to compare them. "
-        "Copies that keep their times, as with `rsync -a`, are read faster."
+        "The hosts' copies of the input %s, so this host reads its own to compare them. "
+        "Copies that were made from this host's and keep their times, as with `rsync -a`, are read faster.",
+        doubt,
     )
 
 
