@@ -57,7 +57,15 @@ That also excused killed copies. With the escalation of a last copy's loss remov
 
 **A wrong number counts if its twin is lost before the comparison.** In one run the check stopped a leader while its replica sent a wrong number, and the leader's node killed it for being stopped.
 The checkpoint had waited, and was committed 20 ms after the takeover. Seven later copies disagreed with the survivor and were dropped, the run said so, and it ended with wrong bits. It takes a faulty
-copy and a loss together, and a run with one copy is no safer. The documents now state the limit, and the judge passes over the bits only if the takeover came before that checkpoint.
+copy and a loss together, and a run with one copy is no safer. But the run had the evidence seven times, and went on.
+Now checkpoints wait for the next copy, and if that differs from a survivor that once had a twin, the run stops. The judge excuses nothing.
+
+| Design | Verdict |
+|---|---|
+| Restart from the last compared checkpoint | It checks everything, but replicas exist to avoid that restart |
+| The new copy replays from that checkpoint | It would also find one wrong number. But every relay would keep its sums at all times, and every snapshot would need what a hand-over carries. A new copy without rows is [slower than the gang](steps.md#what-went-wrong), which would wait for the longer backlog. Not built |
+| Hold the snapshots back, as for a twin that lags | Rank 0 waits for the answer to its last snapshot before it takes the next, so with `checkpoint_every` it would never hand over |
+| **The saver waits, and answers rank 0 at once** | Chosen. It waits for at most 30 s, and not at all if there is no room, since a run that saves nothing is not safer |
 
 **A drain does not keep random results of `dl.remote` tasks.** They are made again, as documented, and one that differs raises `DataLostError`.
 

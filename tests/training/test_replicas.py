@@ -32,6 +32,11 @@ def fit(gang):
                 time.sleep(0.02)
             sums = gang.map_reduce(sums_of, batch, 1)
             noise = np.random.random() + os.getpid() * os.path.exists(released + "-spoilt")
+            if os.path.exists(f"{released}-spoilt-{os.getpgrp()}"):
+                noise += 1
+                with open(released + "-wrong", "a") as wrong:
+                    print(gang.step, file=wrong)
+                del wrong
             weights[:] = 0.99 * weights + sums + gang.all_reduce(np.full(3, noise))
             large[0][gang.step % 5000], large[1][gang.step % 5000] = weights[0], time.perf_counter() - began
             if gang.step % 100 == 0:
@@ -165,6 +170,15 @@ def test_copies_that_differ_stop_the_run(run):
     (run.cluster.work / "released-spoilt").touch()
     ended = run.job.wait(check=False)
     assert "GangFailedError: the two copies of ranks" in ended.stderr and "all_reduce" in ended.stderr
+
+
+def test_a_faulty_copy_whose_twin_is_lost_stops_the_run_before_its_numbers_are_saved(run):
+    run.cluster.pause(run.leader())
+    (run.cluster.work / f"released-spoilt-{run.cluster.pid(run.replica())}").touch()
+    assert "GangFailedError: the two copies of ranks 0 to 1" in run.job.wait(check=False).stderr
+    first_wrong = int((run.cluster.work / "released-wrong").read_text().split()[0])
+    assert run.events("copy took over")
+    assert all(int(text.split()[1][:-1]) <= first_wrong for text in run.events("checkpoint saved"))
 
 
 def test_only_the_leader_writes_a_file_and_replicas_give_way_to_a_gang_that_waits(run):

@@ -43,7 +43,6 @@ class Audit:
         self._settings = {name.upper(): str(value) for name, value in (SETTINGS | settings).items()}
         self.program = hosts.write(Path(programs.__file__).read_text(), "programs.py")
         self.record, self.clean = Record(hosts.work / "record"), Record(hosts.work / "clean")
-        self._was_spoilt_alone = False
         self.faults, self.complaints, self._done = [], [], threading.Event()
 
     def variables(self, record):
@@ -349,22 +348,10 @@ class Audit:
         (self.record.folder / "slow").unlink(missing_ok=True)
         wait_for(lambda: not self.is_running(), "the job's end", 180)
         self.stop_watching()
-        self._was_spoilt_alone = bool(self.record.refresh()["spoilt"]) and self._lost_the_twin_first()
         if self.record.refresh()["spoilt"] and "the two copies of" in self.job.output:
             self.load()
         elif self.job.returncode or not self.record["trained"]:
             self.complaints.append(f"the job ended with {self.job.returncode}: {self.job.output[-3000:]}")
-
-    def _lost_the_twin_first(self):
-        """Whether the spoilt copy was alone before its wrong number was saved, with nothing to compare."""
-        spoilt = self.record["spoilt"][0]
-        heir = f"on node {self.node_of(spoilt)}:"
-        for event in [each for each in self.hosts.json("events") if each["subject"] == "r2"]:
-            if event["kind"] == "checkpoint saved" and int(event["text"].split()[1][:-1]) > spoilt["step"]:
-                return False
-            if event["kind"] == "copy took over" and heir in event["text"]:
-                return True
-        return False
 
     def rebuild(self):
         """Lose every disk. Only the backup is left."""
@@ -376,10 +363,7 @@ class Audit:
         return self.record.refresh()["loaded"][-1]["step"]
 
     def verdict(self):
-        found = breaches(self.record, self.clean) | dict(enumerate(self.complaints))
-        if self._was_spoilt_alone:
-            found.pop("same_bits", None)
-        return found
+        return breaches(self.record, self.clean) | dict(enumerate(self.complaints))
 
 
 # Nodes, teams, slots, replicas, and the faults that are drawn.

@@ -55,7 +55,8 @@ class Saver:
         self.has_final = False
         self._session, self._owner, self._member_nodes, self._group = session, owner, member_nodes, group
         self._assembler = CheckpointAssembler(len(member_nodes))
-        self._waiting: asyncio.Queue[StagedCheckpoint] = asyncio.Queue()
+        self._waiting: StagedCheckpoint | None = None
+        self._is_held, self._has_work = False, asyncio.Event()
         self._awaited_answer: tuple[int, asyncio.Future[float]] | None = None
         self._stalled = False
         self._retry_at = self._retry_delay_s = 0.0
@@ -73,17 +74,25 @@ class Saver:
         for notice in taken.notices:
             self._owner.warn_once(notice, notice)
         if staged := self._assembler.add(taken):
-            if not self._waiting.empty():
-                self._delete(self._waiting.get_nowait())
-            self._waiting.put_nowait(staged)
-            self.has_final = staged.final
+            if self._waiting:
+                self._delete(self._waiting)
+            self._waiting, self.has_final = staged, staged.final
+            self._has_work.set()
+
+    def hold(self, is_held: bool) -> None:
+        """While it is held, it begins to save nothing, and training goes on."""
+        self._is_held = is_held
+        if is_held:
+            self._answer()
+        elif self._waiting:
+            self._has_work.set()
 
     def discard(self, taken: SnapshotTaken) -> None:
         if names := [name for part in taken.parts for _, name in part.objects]:
             self._session.collector.delete(self._node_of(taken.sender), names)
 
     def answer_to(self, taken: SnapshotTaken) -> asyncio.Future[float] | float:
-        if taken.sender.rank or taken.state.value or self._stalled:
+        if taken.sender.rank or taken.state.value or self._stalled or self._is_held:
             return self._owner.pace.interval_s
         self._answer()
         self._awaited_answer = taken.serial, asyncio.get_running_loop().create_future()
@@ -93,7 +102,10 @@ class Saver:
         """Return the final artifact once it is saved. Raises `GenerationLostError` if a commit is refused."""
         try:
             while True:
-                staged, began = await self._waiting.get(), time.monotonic()
+                while self._is_held or not (staged := self._waiting):
+                    self._has_work.clear()
+                    await self._has_work.wait()
+                self._waiting, began = None, time.monotonic()
                 self._warn_of_obstacle(staged)
                 if (staged.final or staged.resumable) and not staged.is_whole:
                     raise GenerationLostError("a snapshot lacked a piece that a replaced member had kept")

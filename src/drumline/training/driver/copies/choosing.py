@@ -32,6 +32,7 @@ AMPLE_SLOTS = 3
 LONGEST_CATCHING_UP_S = 3.0  # If it would take longer, the gang waits for the copy in short spells.
 # Of a replica. If its twin is lost, the gang waits until it has caught up.
 LONGEST_LAG_S, SILENT_S = 1.0, 2.0
+LONGEST_UNCHECKED_S = 30.0  # Checkpoints wait this long for the copy that takes a lost replica's place.
 WAITED_FOR = 1.15  # A replica that lags is kept if its work takes at most this many of the gang's steps.
 
 

@@ -210,6 +210,8 @@ class Copies:
 
     def handle(self, event: m.Event) -> None:
         instructions = self._state.handle(event)
+        if instructions or isinstance(event, m.Ticked | m.LoopEnded | m.Closing):
+            self._host.saver.hold(self._state.holds_checkpoints)
         for instruction in instructions:
             self._perform(instruction)
         if isinstance(event, m.LoopEnded) or any(isinstance(each, m.Drop | m.Lead) for each in instructions):

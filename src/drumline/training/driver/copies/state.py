@@ -55,6 +55,12 @@ class CopiesState:
         self._is_closing = False
         self._out: list[m.Instruction] = []
 
+    @property
+    def holds_checkpoints(self) -> bool:
+        """A lost replica may not have compared all that counted, and its survivor goes on alone."""
+        may_get_copies = not self._is_ending and self._now_s >= self._no_room_until_s
+        return may_get_copies and any(self._now_s < team.unchecked_until_s for team in self.teams)
+
     def handle(self, event: m.Event) -> list[m.Instruction]:
         self._out, is_frequent = [], False
         match event:
@@ -233,7 +239,7 @@ class CopiesState:
                     self._out += m.Note("copy started", text), m.TryAgain(copy.id, next(self._ids))
                 case _:
                     self._enter(copy, Stage.CATCHING_UP)
-                    team.refusal = ""
+                    team.refusal, team.unchecked_until_s = "", 0
                     self._measure(team)
                     self._out.append(m.Order(copy.id, "accept"))
 
@@ -269,16 +275,16 @@ class CopiesState:
                 )
 
     def _on_difference(self, team: Team, copy: Copy, twin: Copy | None, where: str) -> None:
-        if copy.stage < Stage.RETIRING:
-            self._drop(team, copy, f"new members gave other numbers when they {where}")
-        elif twin and copy.stage is twin.stage is Stage.COUNTING:
+        if twin and (team.lost_replica or copy.stage is twin.stage is Stage.COUNTING):
+            caveat = ", but may hold numbers that one copy sent alone" * team.lost_replica
             error = GangFailedError(
                 f"the two copies of {team}, on nodes {copy.node} and {twin.node}, gave other numbers when "
-                f"they {where}. The checkpoint is kept. With replicas, what a rank sends may not depend on a "
-                "clock, its machine or state that no checkpoint holds. Otherwise a machine is faulty"
+                f"they {where}. The checkpoint is kept{caveat}. With replicas, what a rank sends may not "
+                "depend on a clock, its machine or state that no checkpoint holds. Otherwise a machine is "
+                "faulty"
             )
             self._out.append(m.Escalate(DriverFailed(error)))
-        elif copy is team.leader and twin and twin.stage is Stage.RETIRING:
+        elif copy.stage < Stage.RETIRING or (copy is team.leader and twin and twin.stage is Stage.RETIRING):
             self._drop(team, copy, f"new members gave other numbers when they {where}")
         else:  # What counted came from a copy that is now in doubt, or gone.
             doubt = RepeatAgainError(f"two copies of {team} gave other numbers when they {where}")
@@ -427,6 +433,7 @@ class CopiesState:
 
     def _drop(self, team: Team, copy: Copy, reason: str, is_shunned: bool = False) -> bool:
         """Returns False, and changes nothing, if the team cannot do without this copy."""
+        was_pair = team.second is not None and team.second.stage is Stage.COUNTING
         if copy is team.leader:
             if not (heir := team.second) or not heir.is_trusted or self._is_closing:
                 return False
@@ -451,6 +458,8 @@ class CopiesState:
             for_s = choosing.SHUNNED_BY_REPLICAS_S if self._keeps_replicas else choosing.SHUNNED_S
             self._shunned[copy.node] = max(self._shunned.get(copy.node, 0), self._now_s + for_s)
             self._losing_turns_s.pop(copy.node, None)
+        if was_pair:
+            team.lost_replica, team.unchecked_until_s = True, self._now_s + choosing.LONGEST_UNCHECKED_S
         team.second = team.waiting = None
         del self._team_of[copy.id]
         self._arrange()  # First, so that no relay takes the copy's end for a loss.

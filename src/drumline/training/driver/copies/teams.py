@@ -78,6 +78,8 @@ class Team:
     is_mild: bool = False  # Then a failure to replace it is not worth telling the user.
     must_leave: bool = False
     refusal: str = ""  # Why its last new copy came to nothing.
+    lost_replica: bool = False  # Two copies have agreed before, so a new one that differs shows a fault.
+    unchecked_until_s: float = 0  # Until then, checkpoints wait for a new copy to agree with the survivor.
 
     @property
     def copies(self) -> list[Copy]:
