@@ -71,6 +71,19 @@ Both libraries' areas under curves were averages of the ranks' own areas, and co
 their predictions. XGBoost evaluates them itself, as the base margins of a model without trees. LightGBM's two areas are computed
 in NumPy, and a test compares both with the library on one machine. The cost of the gathering was not measured.
 
+A user's metric was still the mean of the ranks' values, which is wrong for F1, RMSE, a median or a sum, and could stop training at another round.
+
+| Option | Verdict |
+|---|---|
+| Test in the first round whether it is a mean | A metric can pass by chance, as F1 does while it is 0 on every rank |
+| Always give it all ranks' rows | A metric that adds up its parts, as the manual advised, would count each row once for every rank |
+| Call it with the rank's rows, and again with all if it made no collective | Every ordinary metric gets an extra call, which one that keeps a list would show |
+| **Give it all rows, and stop it at its first collective** | Chosen. Only a metric that combines its own parts is begun twice, once in a run, since the state notes it |
+
+Either way the ranks must return one value, or the metric is refused. That catches one that holds arrays of its own share. It is given the
+program's own matrix with other getters, and not a copy, because metrics ask `rows is training` and a copy would need the features.
+A run of version 1 keeps the mean, since its saved best score is one.
+
 ## The library's own answer, or a refusal
 
 Both libraries' distributed modes were trusted, and only a few settings were refused. Small programs then showed silent errors: categories

@@ -12,6 +12,7 @@ from drumline.boosting import lightgbm_rows
 from drumline.boosting.lightgbm_metrics import Evaluation
 from drumline.boosting.lightgbm_network import connect
 from drumline.boosting.lightgbm_settings import boosting_of, by_main_name, is_on, objective_of, settle
+from drumline.boosting.own_metrics import OwnMetrics
 from drumline.boosting.ranks import SAME_VALUE, check_queries, count_rows, gathered, require_same
 from drumline.boosting.rounds import Callback, Saved, Score, boost, refuse_stopping_dart
 from drumline.errors import ResumeError
@@ -92,6 +93,7 @@ class _LightGBMTrainer:
         self._follows_first_only = is_on(params, "first_metric_only")
 
     def begin(self, saved: Saved, rounds_done: int, objective: Callback) -> int:
+        self._own_metrics = OwnMetrics(self._gang, saved)
         counts = {name: self._count(rows, name) for name, rows in self._valid_sets.items()}
         repeated = 0 if self._is_continuable() else rounds_done
         if not rounds_done:
@@ -119,7 +121,7 @@ class _LightGBMTrainer:
         self._update(number, objective)
         scores, first = [], None
         for each in self._evaluations:
-            for kind, value, is_higher_better in each.results(metric):
+            for kind, value, is_higher_better in each.results(metric, self._own_metrics):
                 first = first or kind
                 is_followed = not each.is_training and (kind == first or not self._follows_first_only)
                 scores.append(Score(f"{each.name}-{kind}", value, is_higher_better, is_followed))

@@ -3,7 +3,7 @@
 import contextlib
 import io
 from collections.abc import Mapping, Sequence
-from functools import cache
+from functools import cache, partial
 from typing import Any
 
 import numpy as np
@@ -11,14 +11,13 @@ import xgboost as xgb
 from xgboost.tracker import RabitTracker
 
 from drumline.boosting import xgboost_settings
+from drumline.boosting.own_metrics import OwnMetrics, Share, joined
 from drumline.boosting.ranks import (
     SAME_COLUMNS,
     SAME_VALUE,
     check_queries,
     count_rows,
-    mean_of_ranks,
     require_same,
-    without_rows,
 )
 from drumline.boosting.rounds import Callback, Saved, Score, boost, refuse_stopping_dart
 from drumline.boosting.tunnel import Tunnel, address_of
@@ -29,6 +28,7 @@ __all__ = ["connect", "load_booster", "train"]
 NEVER_S = 20 * 24 * 3600  # XGBoost's own time limit. `step_timeout` decides when a rank is hung.
 HIGHER_IS_BETTER = ("auc", "aucpr", "map", "ndcg", "pre", "interval-regression-accuracy")
 OWN_TO_A_RANK = ("nthread", "n_jobs", "verbosity")
+FIELDS = ("label", "weight", "base_margin", "label_lower_bound", "label_upper_bound")
 SAMPLING = ("subsample", "colsample_bytree", "colsample_bylevel", "colsample_bynode", "rate_drop", "one_drop")
 
 
@@ -132,6 +132,7 @@ class _XGBoostTrainer:
         self._samples = any(name in params for name in SAMPLING)
 
     def begin(self, saved: Saved, rounds_done: int, objective: Callback) -> int:
+        self._own_metrics = OwnMetrics(self._gang, saved, [(xgb.collective, "allreduce")])
         model = bytearray(saved.model) if rounds_done else self.load(saved) if saved.model else None
         matrices = [self._dtrain, *(matrix for matrix, _ in self._evals)]
         self._booster = xgb.Booster(self._params, matrices, model)
@@ -147,7 +148,7 @@ class _XGBoostTrainer:
         values = {
             (name, kind): value
             for matrix, name in self._evals
-            for kind, value in self._evaluate(matrix, number, metric, objective is not None).items()
+            for kind, value in self._evaluate(matrix, name, number, metric, objective is not None).items()
         }
         scores = []
         for index, ((name, kind), value) in enumerate(values.items(), 1):
@@ -158,7 +159,7 @@ class _XGBoostTrainer:
         return scores
 
     def _evaluate(
-        self, matrix: xgb.DMatrix, number: int, metric: Callback, is_margin: bool
+        self, matrix: xgb.DMatrix, name: str, number: int, metric: Callback, is_margin: bool
     ) -> dict[str, float]:
         gang, rows = self._gang, matrix.num_row()
         line = self._booster.eval_set([(matrix, "")], number)
@@ -170,15 +171,24 @@ class _XGBoostTrainer:
                 values[kind] = self._over_all_rows(matrix, kind)
         if not metric:
             return values
-        own, predictions = [], self._booster.predict(matrix, output_margin=is_margin)
-        with contextlib.nullcontext() if rows else without_rows():
-            own = found if isinstance(found := metric(predictions, matrix), list) else [found]
-        if not all(counts := self._counts[id(matrix)]):
-            lent = gang.broadcast(own, int(np.argmax(counts)))
-            own = own if rows else lent
+        predictions = self._booster.predict(matrix, output_margin=is_margin)
         weight = float(np.sum(weights, dtype=np.float64)) if len(weights := matrix.get_weight()) else rows
+        share = Share(
+            name, self._counts[id(matrix)], predictions, matrix, weight, partial(self._whole, matrix)
+        )
         # XGBoost rounds these, which decides whether early stopping sees an improvement.
-        return values | {kind: round(mean_of_ranks(gang, float(value), weight), 6) for kind, value in own}
+        return values | {kind: round(value, 6) for kind, value in self._own_metrics.results(metric, share)}
+
+    def _whole(self, matrix: xgb.DMatrix) -> dict[str, object]:
+        counts = self._counts[id(matrix)]
+        getters = {
+            name: getattr(matrix, f"get_{name}", partial(matrix.get_float_info, name)) for name in FIELDS
+        }
+        fields = {name: joined(self._gang, counts, getter) for name, getter in getters.items()}
+        return {f"get_{name}": each.copy for name, each in fields.items()} | {
+            "get_float_info": lambda field: fields[field].flatten(),
+            "num_row": lambda: sum(counts),
+        }
 
     def predictions(self) -> np.ndarray:
         return np.asarray(self._booster.predict(self._dtrain, output_margin=True))

@@ -4,7 +4,8 @@ import lightgbm as lgb
 import numpy as np
 
 from drumline.boosting.lightgbm_rows import weights_of
-from drumline.boosting.ranks import mean_of_ranks, without_rows
+from drumline.boosting.own_metrics import OwnMetrics, Share, joined
+from drumline.boosting.ranks import mean_of_ranks
 from drumline.boosting.rounds import Callback
 from drumline.training.api import Gang
 
@@ -25,32 +26,49 @@ class Evaluation:
         self._index = 0 if self.is_training else len(booster.valid_sets)
         self._weights = weights_of(rows) if self._has_rows else np.empty(0, np.float32)
 
-    def results(self, metric: Callback) -> list[tuple[str, float, bool]]:
+    def results(self, metric: Callback, own_metrics: OwnMetrics) -> list[tuple[str, float, bool]]:
         """Each metric's name, its value, and whether higher is better."""
-        own = []
-        if self._has_rows:
-            own = [tuple(each[1:4]) for each in self._booster.eval(self._rows, self.name, metric)]
-        else:
-            classes = self._booster.num_model_per_iteration()
-            for function in [metric] if callable(metric) else metric or ():
-                with without_rows():
-                    function(np.empty((0, classes) if classes > 1 else 0), self._rows)
+        own = (
+            [tuple(each[1:4]) for each in self._booster.eval(self._rows, self.name)] if self._has_rows else []
+        )
         if not all(self._counts):
             lent = self._gang.broadcast(own, int(np.argmax(self._counts)))
             own = own or [(kind, 0.0, is_higher_better) for kind, _, is_higher_better in lent]
-        built_in = len(getattr(self._booster, "_Booster__name_inner_eval", ()))  # Unset if there are none.
-        return [
-            (kind, self._over_all_ranks(kind if index < built_in else "custom", value), is_higher_better)
-            for index, (kind, value, is_higher_better) in enumerate(own)
-        ]
+        results = [(kind, self._over_all_ranks(kind, value), is_higher) for kind, value, is_higher in own]
+        for index, function in enumerate(filter(None, [metric] if callable(metric) else metric or ())):
+            weight = float(np.sum(self._weights, dtype=np.float64))
+            share = Share(self.name, self._counts, self._predictions(), self._rows, weight, self._whole)
+            results += own_metrics.results(function, share, index)
+        return results
+
+    def _predictions(self) -> np.ndarray:
+        if self._has_rows:
+            return np.asarray(self._booster._Booster__inner_predict(data_idx=self._index))
+        classes = self._booster.num_model_per_iteration()
+        return np.empty((0, classes) if classes > 1 else 0)
+
+    def _whole(self) -> dict[str, object]:
+        gang, rows, counts = self._gang, self._rows, self._counts
+        has = (
+            self._has_rows and rows.get_weight() is not None,
+            self._has_rows and rows.get_init_score() is not None,
+        )
+        # LightGBM drops a share's weights if they are all 1.
+        is_weighted, has_scores = np.any(gang.all_gather(has), axis=0)
+        fields = {
+            "label": joined(gang, counts, rows.get_label),
+            "weight": joined(gang, counts, lambda: self._weights) if is_weighted else None,
+            "init_score": joined(gang, counts, rows.get_init_score) if has_scores else None,
+        }
+        return fields | {
+            "get_field": lambda field_name: fields.get(field_name),
+            "num_data": lambda: sum(counts),
+        }
 
     def _over_all_ranks(self, kind: str, value: float) -> float:
         gang, weights = self._gang, self._weights
         if gang.size > 1 and kind in ("auc", "average_precision"):
-            scores = (
-                self._booster._Booster__inner_predict(data_idx=self._index) if self._has_rows else weights
-            )
-            parts = gang.all_gather((scores, self._rows.get_label(), weights))
+            parts = gang.all_gather((self._predictions(), self._rows.get_label(), weights))
             return area(kind, *map(np.concatenate, zip(*parts, strict=True)))
         if kind == "gamma_deviance":  # A sum, unlike the others.
             return float(gang.all_reduce(np.array([value]))[0])

@@ -1,8 +1,6 @@
 """What the ranks' shares must have in common for their trees to be those of all rows."""
 
-import contextlib
-import warnings
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from typing import TypeVar
 
 import numpy as np
@@ -60,13 +58,3 @@ def mean_of_ranks(gang: Gang, value: float, weight: float) -> float:
     """A rank without weight is left out, since its own mean is not a number."""
     total, total_weight = gang.all_reduce(np.array([value * weight if weight else 0, weight], np.float64))
     return float(total / total_weight)
-
-
-@contextlib.contextmanager
-def without_rows() -> Iterator[None]:
-    """Around a user's metric on a rank that has nothing to evaluate.
-
-    It is called since it may take part in a collective. Its result is not used, and many fail on no rows.
-    """
-    with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
-        yield

@@ -29,6 +29,7 @@ class Saved:
     first_round: int = 0  # This run's.
     best_rounds: int | None = None  # Under early stopping, the length of the best model.
     bests: dict[str, tuple[int, float]] = field(default_factory=dict)  # By score: its best length and loss.
+    combining_metrics: list[str] = field(default_factory=list)  # The user's that call a collective.
     version: int = VERSION  # A run that began with version 1 keeps it, and that version's bins and stopping.
 
     @classmethod
@@ -140,7 +141,7 @@ def boost(
     gang._steps.track_booster({TRACKED_NAME: (state := _State(trainer))})
     saved = state.saved
     if not gang.step:
-        saved.version = VERSION
+        saved.version, saved.combining_metrics = VERSION, []
     saved.first_round, state.has_begun = trainer.begin(saved, gang.step, objective), True
     if not gang.step or not patience:  # Another run's best score says nothing about this one's.
         saved.best_rounds, saved.bests = None, {}
