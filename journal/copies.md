@@ -61,6 +61,25 @@ all members, and a replica that took that for its twin's loss would be killed in
 A test that replaces every team again and again found a relay that stood still after about 70 refused attempts. Each had told the leader's guard to lift, and a first
 member has no guard to read that, so the socket filled. A guard is now told once.
 
+## A dropped leader and files
+
+A leader whose machine was paused could not be ended. Its twin wrote after 2 s, and the leader woke and wrote an older model over that. `test_lease.py` showed it, with
+the pause between `open` and `write`.
+
+| Design | Why not |
+|---|---|
+| The guard on first members too, which checks a lease or asks the driver at each open, rename and removal | It misses a write to a file that is already open, which is where a pause in `torch.save` falls. Every first member would keep a filter for good |
+| A thread that ends the member when its lease is over | On waking it races the thread that writes, and needs the GIL |
+| A lease for every member at all times | It would fence aborted generations too, but a paused driver would end a healthy gang |
+| **A kernel timer that kills the relay, whose closing pipes kill the members** | Chosen. It needs no process to run, and costs a step nothing |
+
+The lease begins just before the comparison that makes the twin an heir, so running out never takes a team's last copy by itself. A renewal counts from the relay's own clock reading in the message that it
+answers, so a late one gives no extra time. `exit_of` also resolves when a machine is only declared lost, which was part of the fault: it now says whether the node saw the end.
+No lease can cover a virtual machine whose clock stops with it. Only the file system could, by refusing the old writer.
+
+Appending was allowed, so a default replacement wrote each line of a log twice for some seconds. It now counts as harm, and such a gang stays. Sending the new copy's appends to `/dev/null`
+would let it move, but both copies would have to switch their open files at one agreed step, and we did not build that. Replicas still append, since they are off by default for that reason.
+
 ## The controller
 
 It keeps each rank's oldest lease as the member, and aborts only when a rank has none. It does not know which copy leads, since that would have to be durable, or a new leader could

@@ -7,6 +7,8 @@ import itertools
 import mmap
 import os
 import signal
+import struct
+import time
 from functools import cache
 from pathlib import Path
 from typing import NamedTuple
@@ -16,6 +18,7 @@ from drumline.errors import Error
 _PR_SET_CHILD_SUBREAPER = 36
 _SYS_PIDFD_OPEN = 434  # The same on x86-64 and Arm.
 _MFD_CLOEXEC = 1
+_SIGEV_SIGNAL, _TIMER_ABSTIME = 0, 1
 # Libraries of arithmetic choose their code by the maker and by these, of x86-64 and then of Arm.
 _VECTOR_UNITS = ("avx", "fma", "avx2", "avx512f", "avx512_bf16", "amx_tile", "asimd", "sve", "sve2", "bf16")
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -64,6 +67,32 @@ def kill_when_closed(end: int, pid: int) -> None:
     fcntl.fcntl(end, fcntl.F_SETOWN, pid)
     fcntl.fcntl(end, fcntl.F_SETSIG, signal.SIGKILL)
     fcntl.fcntl(end, fcntl.F_SETFL, os.O_ASYNC)
+
+
+def spare_when_closed(end: int) -> None:
+    """Undoes `kill_when_closed`."""
+    fcntl.fcntl(end, fcntl.F_SETFL, 0)
+
+
+def boot_s() -> float:
+    """A clock that also runs while the machine is suspended."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+class KillTimer:
+    """Has the kernel kill this process at a moment of `boot_s`, even if it is stopped then."""
+
+    def __init__(self) -> None:
+        self._timers, self._id = ctypes.CDLL("librt.so.1", use_errno=True), ctypes.c_void_p()
+        event = struct.pack("Pii48x", 0, signal.SIGKILL, _SIGEV_SIGNAL)
+        _checked(self._timers.timer_create(time.CLOCK_BOOTTIME, event, ctypes.byref(self._id)))
+
+    def set(self, at_s: float) -> None:
+        once = struct.pack("4l", 0, 0, *divmod(int(at_s * 1e9), 10**9))
+        _checked(self._timers.timer_settime(self._id, _TIMER_ABSTIME, once, None))
+
+    def close(self) -> None:
+        _checked(self._timers.timer_delete(self._id))
 
 
 def adopt_orphans() -> None:

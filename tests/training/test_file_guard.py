@@ -17,11 +17,11 @@ import polars as pl
 from drumline import linux
 from drumline.training.member.file_guard import FileGuard
 
-guard = FileGuard(socket.socket(fileno=0))
+guard = FileGuard(socket.socket(fileno=0), may_append="replica" in sys.argv[1])
 exec(sys.argv[1])
 """
 HARMLESS = """
-open("out/log").read(), open("out/log", "a"), open(os.devnull, "w"), os.makedirs("out", exist_ok=True)
+open("out/log").read(), open(os.devnull, "w"), os.makedirs("out", exist_ok=True)
 pathlib.Path("absent").unlink(missing_ok=True)
 with tempfile.TemporaryDirectory() as folder, tempfile.NamedTemporaryFile():
     for _ in range(2):
@@ -47,7 +47,11 @@ def _needs_seccomp():
         ("shutil.rmtree('out', ignore_errors=True)", "remove {}/out/log"),
         ("shutil.move('out', 'old')", "rename {}/out"),
         ("os.symlink('out/log', 'link'); open('link', 'r+')", "overwrite {}/out/log"),
-        ("open('out/log', 'a').truncate(0)", "overwrite {}/out/log"),
+        ("open('out/log', 'a')", "append to {}/out/log"),
+        ("import logging; logging.basicConfig(filename='out/log')", "append to {}/out/log"),
+        ("open('own', 'a'); guard.keep_pace(); open('own', 'a')", ""),
+        ("'replica'; open('out/log', 'a')", ""),
+        ("'replica'; open('out/log', 'a').truncate(0)", "overwrite {}/out/log"),
         ("os.link('out/log', 'link'); open('link', 'w')", "overwrite {}/link"),
         ("pl.DataFrame({'a': [1]}).write_parquet('out/log')", "overwrite {}/out/log"),
         ("ctypes.PyDLL(None).fopen(b'out/log', b'w')", "overwrite {}/out/log"),  # With the GIL held.

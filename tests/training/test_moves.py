@@ -47,8 +47,8 @@ def fit(gang, kind, released):
             if not os.path.exists(released):
                 sum(range(200_000))
             update = np.array([np.sin(batch["id"]).sum(), np.random.random(), 1.0])
-            if kind in ("hidden", "hidden total"):  # No checkpoint sees a process's environment.
-                os.environ["COUNT"] = str(count := int(os.environ.get("COUNT", 0)) + 1)
+            if kind in ("hidden", "hidden total"):  # No checkpoint sees the interpreter's own module.
+                sys.hidden = count = getattr(sys, "hidden", 0) + 1
                 total += count
                 update[2] = count if kind == "hidden" else 1
             if kind == "library":
@@ -58,6 +58,10 @@ def fit(gang, kind, released):
             if kind.endswith("header") and gang.step < 2:
                 with open(f"{released}-log-{gang.rank}", "a") as lines:
                     lines.write(".")
+                del lines
+            if kind == "append":
+                with open(f"{released}-log-{gang.rank}", "a") as lines:
+                    print(gang.step, file=lines)
                 del lines
             if kind == "pieces":
                 update += gang.map_reduce(lambda rows: np.cos(rows["id"][:, None] + weights).sum(0), batch, 1)
@@ -162,6 +166,13 @@ def test_a_gang_stays_if_its_set_up_code_would_empty_a_file(make_cluster, kind):
     generations, _, _ = run_throttled(cluster, kind, "gang stays", reason="its code would overwrite")
     assert generations == 1
     assert [log.read_text() for log in cluster.work.glob("released-log-*")] == ["steps.."] * 2
+
+
+def test_a_gang_stays_if_new_members_would_repeat_the_lines_of_a_log(make_cluster):
+    cluster = make_cluster(nodes=3, slots=1)
+    run_throttled(cluster, "append", "gang stays", reason="its code would append to")
+    logs = [log.read_text().split() for log in cluster.work.glob("released-log-*")]
+    assert logs == [list(map(str, range(8000)))] * 2
 
 
 def test_a_gang_stays_if_the_kernel_gives_no_filter(make_cluster):

@@ -38,8 +38,10 @@ class WorkerLink:
         self.lease, self.node, self.label = lease, node, label
         self.connection: Connection | None = None
         self.end: asyncio.Future[WorkerEnded] = asyncio.get_running_loop().create_future()
+        self.is_end_confirmed = False  # By its node.
 
-    def note_end(self, end: WorkerEnded) -> None:
+    def note_end(self, end: WorkerEnded, is_confirmed: bool) -> None:
+        self.is_end_confirmed = is_confirmed
         self.end.set_result(end)
         if self.connection:
             self.connection.abort()
@@ -67,7 +69,7 @@ class WorkerLinks:
         self._stopping: set[str] = set()
         self.muted: set[str] = set()  # Leases whose workers' output is not printed.
         cluster.routes.add(WorkerOutput, self._on_output)
-        cluster.routes.add(WorkerEnded, lambda _, end: self._finish(end))
+        cluster.routes.add(WorkerEnded, lambda _, end: self._finish(end, is_confirmed=True))
         nodes.on_lost.append(self._on_node_lost)
 
     async def start(self, lease: Lease, label: str, preload: Preload = PLAIN) -> WorkerLink:
@@ -154,9 +156,9 @@ class WorkerLinks:
         if lease.id in self._links:
             asyncio.get_running_loop().call_later(NOTICE_GRACE_S, give_up)
 
-    def _finish(self, end: WorkerEnded) -> None:
+    def _finish(self, end: WorkerEnded, is_confirmed: bool = False) -> None:
         if link := self._links.pop(end.lease, None):
-            link.note_end(end)
+            link.note_end(end, is_confirmed)
 
     def _on_output(self, _: Connection, output: WorkerOutput) -> None:
         if output.lease in self.muted:

@@ -12,6 +12,7 @@ from drumline.training.messages import FromMember, Sender
 HAND_OVER_FLAG = 8  # It reaches one copy's members, all with the same result.
 # Have the members hand over their state; keep no results for a second try; let the members write files.
 Command = Literal["hand over", "accept", "lift"]
+FILE_LEASE_S = 5.0
 
 
 class RelayLaunch(Struct, frozen=True):
@@ -24,6 +25,16 @@ class RelayLaunch(Struct, frozen=True):
 class FromRelay(FromMember[None], id=1301):
     relay: int
     report: Report
+    sent_s: float = 0  # By its machine's clock.
+    leased_for: int | None = None  # The twin of its file lease, if it holds one.
+
+
+class LeaseTerms(Struct, frozen=True):
+    """A copy that writes files lives on a lease while a twin could take its place."""
+
+    twin: int | None  # None ends the lease, and lets the copy live.
+    members: list[int] = []  # Their process ids.
+    heard_s: float = 0  # The `sent_s` of its newest message. A renewal counts from then, however late it is.
 
 
 class RelayOrder(Request[None], id=1302):
@@ -31,3 +42,4 @@ class RelayOrder(Request[None], id=1302):
 
     layout: Layout | None = None
     command: Command | None = None
+    lease: LeaseTerms | None = None

@@ -13,6 +13,7 @@ class ActorExit:
     cause: EndCause | Literal["killed", "not started"]
     message: str
     detail: str = ""
+    is_confirmed: bool = False  # Its node saw the process end. On a silent machine it may still run.
 
     @property
     def is_crash(self) -> bool:

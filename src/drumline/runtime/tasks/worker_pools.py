@@ -79,7 +79,7 @@ async def _run_worker(
     job.act(owner)
     end = await asyncio.shield(link.end)
     del job.owners[lease.id]
-    return ActorExit(end.cause, link.death(), end.detail)
+    return ActorExit(end.cause, link.death(), end.detail, link.is_end_confirmed)
 
 
 class WorkerPool:
@@ -268,6 +268,8 @@ class ActorSupervisor:
         self._processes -= 1
         if self._lease is lease:
             self._end(end, for_good=False)
+        elif self.exit:
+            self.exit = ActorExit(self.exit.cause, self.exit.message, self.exit.detail, end.is_confirmed)
         self._announce_exit()
         self._job.act(self)
 

@@ -67,7 +67,7 @@ class Copying:
         self._guard: FileGuard | None = None
         if handed and isinstance(relay := group.exchange, RelayExchange):
             try:
-                self._guard = FileGuard(relay.link.sock)
+                self._guard = FileGuard(relay.link.sock, may_append=launch.is_replica)
             except OSError as error:
                 raise GangFailedError(f"this kernel cannot guard files from its code: {error}") from None
             group.log.sections = pickle.loads(store.get(handed.prefix + _CALLS, [handed.store]))

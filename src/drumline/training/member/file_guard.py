@@ -41,21 +41,21 @@ _AT_FDCWD, _PATH_MAX = -100, 4096
 
 
 class FileGuard:
-    """Holds each call that would overwrite, remove or rename what this process did not make.
+    """Holds each call that would overwrite, append to, remove or rename what this process did not make.
 
     It says so on `overseer`, and any byte from there lifts the guard, which lets the held calls go on. So
     neither needs this process to run. A filter cannot be removed, so only new copies get one. Raises
     `OSError` if the kernel gives none. If the supervisor ends, this process is killed, as a lost member.
     """
 
-    def __init__(self, overseer: socket.socket) -> None:
+    def __init__(self, overseer: socket.socket, may_append: bool = False) -> None:
         from drumline.linux import kill_when_closed  # The supervisor cannot import this.
 
         self._socket, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         temporary = os.fsencode(tempfile.gettempdir())  # It tries a write, so this comes before the filter.
         lifeline, their_end = os.pipe()
         with theirs, open(their_end, "wb") as unused_output:
-            command = [sys.executable, "-I", "-S", __file__]
+            command = [sys.executable, "-I", "-S", __file__, *["--may-append"] * may_append]
             self._supervisor = subprocess.Popen(command, stdin=theirs.fileno(), stdout=unused_output)
         # It stays open. Otherwise calls would fail once the supervisor ends, and the function might see that.
         listener = _install_filter(self._supervisor.pid)
@@ -104,13 +104,15 @@ def _install_filter(supervisor: int) -> int:
 class _Judge:
     """Says what harm a system call would do. It remembers what the guarded processes have made."""
 
-    def __init__(self, temporary: str) -> None:
+    def __init__(self, temporary: str, may_append: bool) -> None:
         self._made: set[Path] = set()
+        self._made_in_set_up: set[Path] = set()  # The twin has run set-up too, so it uses other files.
+        self._may_append = may_append
         self._temporary = {Path(os.path.realpath(each)) for each in (temporary, "/dev/shm")}
         self._keeps_pace = False
 
     def keep_pace(self) -> None:
-        self._keeps_pace = True
+        self._keeps_pace, self._made_in_set_up = True, self._made
         self._made = {path for path in self._made if path.parent in self._temporary}
 
     def harm_of(self, pid: int, call: str, arguments: list[int]) -> str:
@@ -150,7 +152,11 @@ class _Judge:
             return harm
         may_overwrite = flags & os.O_TRUNC or (flags & _WRITES and not flags & (os.O_APPEND | os.O_EXCL))
         has_content = os.path.isfile(file) and (self._keeps_pace or os.path.getsize(file))
-        return self._changing("overwrite", file) if may_overwrite and has_content else ""
+        if may_overwrite and has_content:
+            return self._changing("overwrite", file)
+        if flags & os.O_APPEND and os.path.isfile(file) and not self._may_append:
+            return "" if file in self._made_in_set_up else self._changing("append to", file)
+        return ""
 
     def _making(self, path: Path, is_unique: bool) -> str:
         """`is_unique` says that the call is one that makers of temporary names use."""
@@ -179,13 +185,13 @@ def _entry(path: str) -> Path:
     return Path(os.path.realpath(folder), name)
 
 
-def _supervise(member: socket.socket) -> None:
+def _supervise(member: socket.socket, may_append: bool) -> None:
     """Answer the kernel until the last process with the filter has ended."""
     temporary, received, *_ = socket.recv_fds(member, _PATH_MAX, 2)
     if not received:
         return
     (listener, overseer), calls = received, _MACHINES[os.uname().machine][2]
-    judge, is_lifted, is_awaited = _Judge(os.fsdecode(temporary)), False, False
+    judge, is_lifted, is_awaited = _Judge(os.fsdecode(temporary), may_append), False, False
     held: list[int] = []
     events = select.poll()
     for source in listener, member, overseer:
@@ -225,4 +231,4 @@ def _let_through(listener: int, id: int) -> None:
 
 
 if __name__ == "__main__":
-    _supervise(socket.socket(fileno=0))
+    _supervise(socket.socket(fileno=0), "--may-append" in sys.argv)

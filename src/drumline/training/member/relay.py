@@ -4,19 +4,29 @@ import gc
 import os
 import traceback
 
+from drumline.linux import boot_s
 from drumline.rpc.channel import Channel
 from drumline.rpc.frames import ConnectionLostError
 from drumline.runtime.context import current_worker
 from drumline.training.collectives.connect import Listener
 from drumline.training.collectives.relay.loop import Relay
 from drumline.training.collectives.relay.reports import Report
-from drumline.training.relay_messages import HAND_OVER_FLAG, FromRelay, RelayLaunch, RelayOrder
+from drumline.training.member.lease import FileLease
+from drumline.training.relay_messages import (
+    FILE_LEASE_S,
+    HAND_OVER_FLAG,
+    FromRelay,
+    LeaseTerms,
+    RelayLaunch,
+    RelayOrder,
+)
 
 
 class RelayActor:
     def __init__(self, generation_key: bytes) -> None:
         self._worker = current_worker()
         self._listener = Listener(generation_key, self._worker.host, self._worker.advertise, self._worker.key)
+        self._lease: FileLease | None = None
 
     def introduce(self) -> str:
         return self._listener.address
@@ -25,10 +35,13 @@ class RelayActor:
         """Ends the process once the driver is out of reach, or on an error, which the driver then sees."""
 
         def tell(report: Report) -> None:
-            channel.notify(FromRelay(launch.sender, launch.relay, report))
+            twin = self._lease.twin if self._lease else None
+            channel.notify(FromRelay(launch.sender, launch.relay, report, boot_s(), twin))
 
         def obey() -> None:
             order = channel.receive(RelayOrder)
+            if order.lease:
+                self._keep_lease(order.lease)
             if order.layout:
                 relay.use(order.layout)
             if relay.team and order.command == "hand over":
@@ -53,3 +66,13 @@ class RelayActor:
             traceback.print_exc()
         finally:
             os._exit(1)
+
+    def _keep_lease(self, terms: LeaseTerms) -> None:
+        if self._lease and self._lease.twin == terms.twin:
+            return self._lease.hold_until(terms.heard_s + FILE_LEASE_S)
+        if self._lease:
+            self._lease.release()
+            self._lease = None
+        if terms.twin is not None:  # The driver relies on it only once a later message has named it.
+            self._lease = FileLease(terms.twin, terms.members)
+            self._lease.hold_until(boot_s() + FILE_LEASE_S)

@@ -25,16 +25,17 @@ from drumline.training.collectives.relay.layout import Layout, first_layout, tea
 from drumline.training.driver import generation_state
 from drumline.training.driver.copies import messages as m
 from drumline.training.driver.copies.choosing import AMPLE_SLOTS
+from drumline.training.driver.copies.fences import Fence, await_end
 from drumline.training.driver.copies.snapshots import RankSnapshots
 from drumline.training.driver.copies.state import CopiesState
 from drumline.training.driver.generation_state import MemberExited, NoBetterCause
 from drumline.training.driver.run_state import RunState
 from drumline.training.messages import FromMember, HandOver, Launch, Sender, SnapshotTaken
 from drumline.training.move_messages import AwaitRelays, HandedOver, LeftLoop, StateDigested
-from drumline.training.relay_messages import FromRelay, RelayLaunch, RelayOrder
+from drumline.training.relay_messages import FromRelay, LeaseTerms, RelayLaunch, RelayOrder
 
 LEADER_TIMEOUT_S = 5.0  # Training goes on while no controller leads, and a new copy can wait.
-END_WAIT_S = 2.0  # For a dropped copy's processes, before its twin may write the same files.
+END_WAIT_S = 2.0  # For the last output of muted members.
 REPORTS_KEPT = 64  # Of a member that does not lead, to fill the gap if it comes to.
 _PRINTED_ONCE = "gang moved", "gang stays", "replica missing", "copy took over"
 
@@ -69,6 +70,7 @@ class Crew:
     relay_lease: Lease | None = None
     is_relay_launched: bool = False
     is_guarded: bool = False
+    fence: Fence = field(default_factory=Fence)
     connection: Connection | None = None
     unsent: list[RelayOrder] = field(default_factory=list)  # Until its relay has connected.
     work: asyncio.Task[None] | None = None
@@ -95,6 +97,7 @@ class Copies:
         self._snapshots: defaultdict[int, RankSnapshots] = defaultdict(RankSnapshots)
         self._steps: dict[Sender, int] = {}
         self._relays: asyncio.Future[dict[int, str]] = asyncio.get_running_loop().create_future()
+        self._lifting: dict[tuple[int, ...], asyncio.Task[None]] = {}  # Each team's latest, by its ranks.
         self._is_lent = False
         self._muted: set[str] = set()
         self._loan = f"generation {host.number} of {self._name}"
@@ -272,6 +275,7 @@ class Copies:
             crew.connection = connection
             while crew.unsent:
                 connection.notify(crew.unsent.pop(0))
+            self._send_lease(crew, crew.fence.renew(message))
             self.handle(m.Reported(crew.id, message.report))
 
     def _on_answers(self, crew: Crew, answers: list[Any]) -> None:
@@ -289,7 +293,11 @@ class Copies:
                 crew.handed = []
             case StateDigested():
                 obstacle = first_obstacle([each.obstacle for each in answers])
-                self.handle(m.Digested(crew.id, [each.digests for each in answers], obstacle))
+                digested = m.Digested(crew.id, [each.digests for each in answers], obstacle)
+                if self._leads(crew):
+                    self.handle(digested)
+                else:
+                    self._set_to(crew, self._fence_twin(crew, digested))
             case LeftLoop(step=step):
                 self.handle(m.LoopEnded(crew.id, step))
 
@@ -344,6 +352,13 @@ class Copies:
         self._host.tasks.spawn(self._follow_relay(crew))
         crew.pids = [(await each)[1] for each in starting]
         self.handle(m.Started(crew.id, address))
+
+    async def _fence_twin(self, crew: Crew, digested: m.Digested) -> None:
+        """The comparison makes this copy an heir, so its twin must live on a lease before that."""
+        twin = self._crews[self._state.teams[self._team_of[crew.ranks[0]]].leader.id]
+        self._send_lease(twin, twin.fence.begin(crew.id, twin.pids))
+        await twin.fence.is_held.wait()
+        self.handle(digested)
 
     async def _try_again(self, crew: Crew, number: int) -> None:
         first, crew.number, ending = crew.number, number, list(map(exit_of, crew.members))
@@ -401,6 +416,7 @@ class Copies:
             launch = self._host.launch_for(self._sender(crew, rank), peers, relay)
             spec = replace(launch.spec, tickets=tickets, initial=None)
             launch = replace(launch, spec=spec, resumption=handed.resumption, hand_over=handed)
+            launch = replace(launch, is_replica=self._run.spec.replicas > 1)
             self._host.tasks.spawn(self._run_member(member, launch))
 
     async def _run_member(self, member: ActorHandle, launch: Launch) -> None:
@@ -441,6 +457,10 @@ class Copies:
         else:
             crew.unsent.append(order)
 
+    def _send_lease(self, crew: Crew, terms: LeaseTerms | None) -> None:
+        if terms:
+            self._order(crew, RelayOrder(lease=terms))
+
     def _lead(self, crew: Crew) -> None:
         for other in self._crews.values():
             if other.ranks == crew.ranks:
@@ -467,19 +487,20 @@ class Copies:
             self._session.caller, self._name, self._host.number, crew.number or None, ids, reason
         )
         self._host.tasks.spawn(self._end(ending))
+        self._send_lease(leader, leader.fence.end(crew.id))
         if leader.is_guarded:
             leader.is_guarded = False
-            self._host.tasks.spawn(self._lift_after(crew, leader))
+            lifting = self._lift_after(crew, leader, self._lifting.get(crew.ranks))
+            self._lifting[crew.ranks] = self._host.tasks.spawn(lifting)
 
     async def _end(self, request: EndCopy) -> None:
         with contextlib.suppress(Error):  # The generation's end takes its leases along.
             await self._session.leader.call(request)
 
-    async def _lift_after(self, ended: Crew, leader: Crew) -> None:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(END_WAIT_S):
-                for exit in list(map(exit_of, ended.members)):
-                    await exit
+    async def _lift_after(self, ended: Crew, leader: Crew, earlier: asyncio.Task[None] | None) -> None:
+        await await_end(ended.members)
+        if earlier:
+            await earlier
         self._order(leader, RelayOrder(command="lift"))
 
     def _release_given(self, crew: Crew) -> None:

@@ -250,7 +250,10 @@ class CopiesState:
                 self._on_progress(team, copy, report)
             case reports.CopyHeld(harm):
                 copy.harm = harm
-                if copy is team.leader and twin:
+                is_relieved = twin is team.second and twin and twin.stage is Stage.RETIRING
+                if is_relieved and harm.startswith("append"):  # Its twin writes those lines too.
+                    self._drop(team, copy, f"its code would {harm}")
+                elif is_relieved and twin:
                     self._drop(team, twin, "it has been replaced")
                 elif copy.stage < Stage.CATCHING_UP:
                     self._drop(team, copy, f"its code would {harm}")

@@ -1,0 +1,47 @@
+"""The driver's side of file leases: a copy writes files only once all that led before it have ended."""
+
+import asyncio
+import contextlib
+from collections.abc import Sequence
+
+from drumline.runtime.api import ActorHandle, exit_of
+from drumline.training.relay_messages import FILE_LEASE_S, FromRelay, LeaseTerms
+
+MARGIN_S = 0.5  # For clocks that run apart, and for the kernel to end the processes.
+RENEWED_AFTER_S = FILE_LEASE_S / 10
+
+
+class Fence:
+    """One copy's lease. It is needed only while that copy has a twin that could take over."""
+
+    def __init__(self) -> None:
+        self.is_held = asyncio.Event()
+        self._terms, self._renewed_s = LeaseTerms(None), 0.0
+
+    def begin(self, twin: int | None, pids: Sequence[int | None]) -> LeaseTerms | None:
+        if twin == self._terms.twin:
+            return None
+        self.is_held.clear()
+        self._terms = LeaseTerms(twin, list(filter(None, pids)))
+        return self._terms
+
+    def end(self, twin: int) -> LeaseTerms | None:
+        return self.begin(None, ()) if twin == self._terms.twin else None
+
+    def renew(self, heard: FromRelay) -> LeaseTerms | None:
+        if heard.leased_for is None or heard.leased_for != self._terms.twin:
+            return None
+        self.is_held.set()
+        if heard.sent_s < self._renewed_s + RENEWED_AFTER_S:
+            return None
+        self._renewed_s = heard.sent_s
+        return LeaseTerms(heard.leased_for, heard_s=heard.sent_s)
+
+
+async def await_end(members: Sequence[ActorHandle]) -> None:
+    """Until their node has seen them end, or else until a lease that is not renewed any more has run out."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(FILE_LEASE_S + MARGIN_S):
+            for exit in list(map(exit_of, members)):
+                if not (await exit).is_confirmed:
+                    await asyncio.Future()
