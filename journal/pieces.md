@@ -45,6 +45,10 @@ If `fn` reads anything that differs between members, the result silently depends
 Forbidding every write would refuse the nightly model, which reuses its buffers. Hence "scratch space", and the check that nothing reads it.
 State that comes to differ only between two checks is still not noticed until the next.
 
+Two PyTorch programs got past these checks. One unfroze its batch normalisation in step 5, so each mode of a module now counts as a function of its own.
+The other's optimiser held a head that was not in the module, and never trained it. A GAN's loss rightly reaches parameters outside the module, and walking the
+graph would cost every piece. So only parameters that an optimiser has stepped without a gradient are asked for in the next call, and one that has a gradient there stops the run.
+
 ## What it gains
 
 [Steps](steps.md) has the figures for 256 workers, for a slow core and for one host. On 3 machines with no rows, pieces took 8.7, 8.5 and 8.0 ms, where `all_reduce` through

@@ -273,3 +273,26 @@ def test_pytorch_gets_the_gradients_of_all_rows_and_repeats_its_dropout(route):
 
     np.testing.assert_allclose(plain := weights(0), weights(0, False), atol=1e-5)
     assert weights(0.5).tobytes() == weights(0.5).tobytes() != plain.tobytes()
+
+
+@pytest.mark.parametrize(("mistake", "text"), [("unfrozen", "running_mean"), ("outside", "never be trained")])
+def test_pytorch_refuses_late_batch_norm_and_a_head_outside_the_module(connected, mistake, text):
+    torch = pytest.importorskip("torch")
+    from drumline.torch import shared_backward
+
+    def fit(gang):
+        body = torch.nn.Sequential(torch.nn.Linear(1, 4), torch.nn.BatchNorm1d(4)).eval()
+        whole = torch.nn.Sequential(body, torch.nn.Linear(4, 1))
+        optimiser = torch.optim.SGD(whole.parameters(), lr=0.01)
+
+        def loss(piece):
+            return whole(torch.from_numpy(piece["x"])[:, None]).square().mean()
+
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(BATCH):
+                shared_backward(gang, body if mistake == "outside" else whole, loss, batch)
+                optimiser.step()
+                body.train(mistake == "unfrozen" and gang.step >= 5)
+
+    with pytest.raises(dl.GangFailedError, match=text):
+        dl.train(fit, rows(), workers=2, max_restarts=0)

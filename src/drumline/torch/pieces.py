@@ -1,11 +1,15 @@
 """Gradients through `gang.map_reduce`."""
 
 from collections.abc import Callable
+from functools import cache
 from typing import Any
 
 import numpy as np
 import torch
+from torch.optim.optimizer import register_optimizer_step_post_hook
+from torch.utils.weak import WeakIdKeyDictionary
 
+from drumline.errors import GangFailedError
 from drumline.training.member.epoch import Batch
 from drumline.training.member.handle import Gang
 
@@ -23,6 +27,9 @@ def shared_backward(
     that no piece used gets `None`, and a sparse gradient is made dense.
     """
     parameters = [parameter for parameter in module.parameters() if parameter.requires_grad]
+    idle = _stepped_without_gradient()
+    for parameter in parameters if idle else ():
+        idle.pop(parameter, None)
     sizes = [parameter.numel() for parameter in parameters]
     dtype = np.float64 if any(parameter.dtype == torch.float64 for parameter in parameters) else np.float32
 
@@ -30,7 +37,8 @@ def shared_backward(
         """The gradients times the rows, a count for each parameter, the loss times the rows, and the rows."""
         sums = np.zeros(sum(sizes) + len(sizes) + 2, dtype)
         if count := len(next(iter(rows.values()))):
-            gradients: Any = torch.autograd.grad(mean := loss(rows), parameters, allow_unused=True)
+            mean = loss(rows)
+            gradients = _gradients(mean, parameters)
             *pieces, rest = torch.from_numpy(sums).split([*sizes, len(sizes) + 2])  # type: ignore[no-untyped-call]
             for piece, gradient in zip(pieces, gradients, strict=True):
                 if gradient is not None:
@@ -39,6 +47,8 @@ def shared_backward(
         return sums
 
     sums_of.__wrapped__ = loss  # type: ignore[attr-defined]
+    # Another mode runs other code, such as batch normalisation's update, so it is checked anew.
+    vars(sums_of)["drumline_mode"] = bytes(each.training for each in module.modules()).hex()
     gang._one_model.share(module, torch.nn.Module.named_parameters)
     sums = gang.map_reduce(sums_of, batch, piece_rows)
     sums /= max(sums[-1], 1)
@@ -46,3 +56,29 @@ def shared_backward(
     for parameter, piece, is_used in zip(parameters, pieces, uses.tolist(), strict=False):
         parameter.grad = piece.view(parameter.shape).to(parameter.dtype) if is_used else None
     return float(sums[-2])
+
+
+def _gradients(loss: torch.Tensor, parameters: list[torch.nn.Parameter]) -> Any:
+    others = [each for each in _stepped_without_gradient() if each.requires_grad]
+    gradients = torch.autograd.grad(loss, parameters + others, allow_unused=True)
+    for other, gradient in zip(others, gradients[len(parameters) :], strict=True):
+        if gradient is not None:
+            raise GangFailedError(
+                f"the loss uses a parameter of shape {tuple(other.shape)} that an optimiser holds, but it is "
+                "not in the module given to shared_backward, and would never be trained. Pass a module that "
+                "has it, such as nn.ModuleList([model, head]), or freeze it with requires_grad_(False)"
+            )
+    return gradients[: len(parameters)]
+
+
+@cache
+def _stepped_without_gradient() -> Any:
+    """A set that the optimisers add to from now on."""
+    found = WeakIdKeyDictionary()
+
+    def note(optimiser: torch.optim.Optimizer, *_: object) -> None:
+        for group in optimiser.param_groups:
+            found.update((each, None) for each in group["params"] if each.requires_grad and each.grad is None)
+
+    register_optimizer_step_post_hook(note)
+    return found

@@ -98,7 +98,7 @@ class MapReduce:
         self._batch, self._shelved = None, {}
 
     def __call__(self, fn: Function, batch: Rows, piece_rows: int, place: Place) -> Array:
-        group, found = self._group, self.findings[_name_of(code_of(fn))]
+        group, found = self._group, self.findings[_name_of(code_of(fn)) + getattr(fn, "drumline_mode", "")]
         self._calls_in_place = self._calls_in_place + 1 if place == self._place else 0
         self._place = place
         self.purity.cure()
