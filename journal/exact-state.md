@@ -139,8 +139,30 @@ decide either: in `model.w = w`, `track(weights=w)`, it is the other that goes o
 the refusal depend on when snapshots fall. So the run stops as soon as the holders have different objects, unless one has the tracked name.
 This also stops a sound program that updates `w` in place and rebinds `best`. A copy or a name mends it.
 
-If two holders have the name, it follows the one that is rebound, since `self.w = w` is ordinary. The run stops if the array that it left goes on
-changing. If both are rebound to different objects, it follows the nearest, unchecked.
+If two holders have the name, it follows the one that is rebound, since `self.w = w` is ordinary. The run stops if the object that it left goes on
+changing, or if both are rebound to different values. It used to follow the nearest, which is a step behind in `w = state["w"]`,
+`state["w"] = w - g`, and it watched only arrays, so `best["state"] = dict(state)` took the name from a dict that was still in use.
+Comparing the first object with its value at the loop's start would not depend on when snapshots fall. But it would refuse a new optimiser whose
+predecessor a scheduler still holds, so it was not built. A first object that changes only between the last snapshot and the loop's end is therefore missed,
+if the holders part in that time too.
 
 With these rules, `python -m tests.training.loops` found no difference in 589 programs from seeds 10000 and 11000 on, 150 of them after the last change to caches.
-Of them, 25 were refused a further epoch. Seed 11077 fails by itself: its `break` leaves a NumPy array in the variable that it then gives to a layer.
+Of them, 25 were refused a further epoch.
+
+## State that no variable leads to
+
+The check of repeated steps sees lost state only if it matters within three steps. So we listed where an ordinary loop can keep state
+that the walk from its variables does not reach.
+
+| Place | Now |
+|---|---|
+| Environment variables; `np.seterr`, the `decimal` context, and the settings of PyTorch and scikit-learn | What differs from the loop's start is saved with the global generators (`member/settings.py`) |
+| A random generator among a library's globals | Found once, where the loop begins, and saved if it has moved |
+| `bar.n` of a `tqdm` bar, used as a step counter | Saved. Open bars are matched in the order of their making |
+| An attribute on `gang` | Carried like a variable. Refusing it would have ended programs that wrap `gang.report` |
+| An attribute on an epoch | Refused |
+| Counters and flags in a library | Not saved. Restoring `_is_initialised = True` without the work behind it would break the library. A new copy compares them, but for a restart that would stop sound runs |
+| A file that the loop writes and reads back; native state, such as Numba's generator; a service | Cannot be seen. The manual says so |
+
+Our own tests had used an environment variable as their example of hidden state. They now use an attribute of `sys`.
+The new test also found that a bar which writes to a `StringIO` can be pickled but not loaded, so a restart raised. Bars are now never pickled.

@@ -57,7 +57,7 @@ def fit(gang, options):
 
     def metric(predictions, matrix):
         steps.append(gang.step)
-        os.environ.setdefault("FIRST_ROUND", str(gang.step))  # No checkpoint sees this.
+        vars(sys).setdefault("first_round", gang.step)  # No checkpoint sees this.
         interfere(gang, options)
         return "own", float(np.abs(predictions - matrix.get_label()).mean())
 
@@ -90,7 +90,7 @@ def fit(gang, options):
         )
     listening = [each.laddr.ip for each in psutil.Process().net_connections() if each.status == "LISTEN"]
     assert steps == list(range(gang.step))
-    return describe(booster), int(os.environ["FIRST_ROUND"]), listening
+    return describe(booster), sys.first_round, listening
 
 
 def describe(booster):

@@ -62,8 +62,8 @@ def with_hidden_state(name, tracks):
         for epoch in gang.epochs(1):
             for _ in epoch.batches(5):
                 crash_once_saved(gang, name, 4, at=7)
-                os.environ["CALLS"] = os.environ.get("CALLS", "") + "."
-                weights += gang.all_reduce(np.ones(2) * len(os.environ["CALLS"]))
+                sys.hidden = getattr(sys, "hidden", 0) + 1
+                weights += gang.all_reduce(np.ones(2) * sys.hidden)
 
     return fit
 
@@ -83,8 +83,8 @@ def failing_with_hidden_state(folder, rate=1):
             for _ in epoch.batches(5):
                 if not (folder / "mended").exists():
                     crash_once_saved(gang, folder.name, 4, at=7)
-                os.environ["CALLS"] = os.environ.get("CALLS", "") + "."
-                weights += gang.all_reduce(np.ones(2) * rate * len(os.environ["CALLS"]))
+                sys.hidden = getattr(sys, "hidden", 0) + 1
+                weights += gang.all_reduce(np.ones(2) * rate * sys.hidden)
 
     return fit
 
@@ -146,7 +146,7 @@ print(dl.train(fit, dl.range(50), **options).values[0])
 
 def test_a_program_that_starts_again_is_checked(cluster):
     program = """
-import os, signal, threading, time
+import os, signal, sys, threading, time
 import numpy as np
 import drumline as dl
 from drumline.protocol.control_messages import GetSummaries
@@ -159,8 +159,8 @@ def fit(gang):
         for _ in epoch.batches(5):
             if (gang.generation, gang.step) == (0, 7):
                 time.sleep(600)
-            os.environ["CALLS"] = os.environ.get("CALLS", "") + "."
-            weights += len(os.environ["CALLS"])
+            sys.hidden = getattr(sys, "hidden", 0) + 1
+            weights += sys.hidden
 
 def lose_machine_once_stored():
     with session_for_run("hidden", is_new=False) as session:

@@ -2,6 +2,7 @@
 
 import os
 import socket
+import sys
 import time
 
 import numpy as np
@@ -100,8 +101,8 @@ def test_arrays_are_found_at_any_depth_and_behind_a_state_dict():
 
 
 def hidden_count():
-    os.environ["CALLS"] = os.environ.get("CALLS", "") + "."
-    return len(os.environ["CALLS"])
+    sys.hidden = getattr(sys, "hidden", 0) + 1
+    return sys.hidden
 
 
 def train(name, set_up, each_step):

@@ -133,6 +133,36 @@ def test_a_tracked_name_leaves_a_namesake_only_if_that_no_longer_changes(first_c
         assert dl.load_checkpoint("namesakes").state == {"w": [8]}
 
 
+@pytest.mark.parametrize("agree", [False, True])
+def test_two_namesakes_that_are_both_rebound_must_agree(agree):
+    def fit(gang):
+        state = {"w": (w := np.zeros(1))}
+        gang.track(w=w)
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(5):
+                state["w"], w = state["w"] + 1, state["w"] + agree
+
+    if agree:
+        dl.train(fit, dl.range(20), workers=1, name="both rebound")
+        assert dl.load_checkpoint("both rebound").state == {"w": [4]}
+    else:
+        with pytest.raises(dl.GangFailedError, match="They now hold new objects that differ"):
+            dl.train(fit, dl.range(20), workers=1)
+
+
+def test_a_namesakes_copy_does_not_stand_for_a_dict_that_still_changes():
+    def fit(gang):
+        best = {"state": (state := {"steps": 0})}
+        gang.track(state=state)
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(5):
+                best["state"] = dict(state)
+                state["steps"] += 1
+
+    with pytest.raises(dl.GangFailedError, match="the first still changes"):
+        dl.train(fit, dl.range(20), workers=1)
+
+
 def test_a_tracked_name_follows_its_holder_and_not_a_variable_that_passed_over_it():
     def fit(gang):
         layers = [np.zeros(1), np.zeros(1)]

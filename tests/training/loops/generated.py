@@ -65,8 +65,9 @@ $model = nn.Sequential(nn.Linear(1, 4), nn.BatchNorm1d(4), nn.Dropout(0.2), nn.L
 $wrapped = {wrapped}
 $optimiser = torch.optim.{optimiser}
 $scheduler = torch.optim.lr_scheduler.{scheduler}"""
+# Made before the habits' steps, since one of them may leave the step early.
+AS_TENSOR = "torch.tensor(x, dtype=next($model.parameters()).dtype)[:, None]"
 TORCH_STEP = """\
-inputs = torch.tensor(x, dtype={dtype})[:, None]
 $loss = ($wrapped(inputs) - 3 * inputs).square().mean() * float(scale)
 $loss.backward()
 if {due}:
@@ -258,8 +259,8 @@ def program(seed, alone=False):
     loop = rng.choice(list(RARE_LOOPS if rng.random() < 0.12 and not alone else LOOPS))
     # Habits that use the loss come after the model's step, and the others before it.
     steps = sorted(every, key=lambda habit: 1 if habit is model else 2 * ("$loss" in habit.step))
-    body = ["fault(gang)", f"x = inputs = batch['id'] / {ROWS}", "scale = 1 + $turn / 9"]
-    body += [habit.step for habit in steps]
+    body = ["fault(gang)", f"x = batch['id'] / {ROWS}", "scale = 1 + $turn / 9"]
+    body += [f"inputs = {AS_TENSOR if uses_torch else 'x'}", *(habit.step for habit in steps)]
     header = (LOOPS | RARE_LOOPS)[loop].replace("BATCHES", f"epoch.batches({BATCH_SIZE})")
     body += ["yield i, x, inputs"] * (layout == "yielding")
     batch_loop = f"{header}\n{_indented(body, '    ')}"

@@ -28,6 +28,8 @@ class Steps(Protocol):
 class Epoch:
     """One pass over the rows. `index` counts from 0."""
 
+    __slots__ = ("_batches", "_steps", "index")  # No checkpoint would hold an attribute that the loop added.
+
     def __init__(self, steps: Steps, index: int) -> None:
         self.index = index
         self._steps = steps

@@ -24,6 +24,12 @@ Op = Literal["sum", "mean", "min", "max"]
 class Gang:
     """One member's view of the gang. `rank` runs from 0 to `size` - 1, and `generation` counts restarts."""
 
+    # So `__dict__` holds only the attributes that the function adds, which are carried like its variables.
+    __slots__ = (
+        *("__dict__", "__weakref__", "generation", "size"),
+        *("_group", "_one_model", "_steps", "_table_use", "_tracker", "_weighs_last_batch"),
+    )
+
     def __init__(
         self, launch: Launch, group: CollectiveGroup, tracker: Tracker, steps: StepController
     ) -> None:
@@ -34,6 +40,7 @@ class Gang:
         self._group, self._tracker, self._steps = group, tracker, steps
         self._one_model = steps.one_model
         self._table_use = tracker.table_use
+        tracker.carrier.of_gang = vars(self)
 
     @property
     def rank(self) -> int:

@@ -1,15 +1,17 @@
 """Following a tracked name to the object that the function has since put in its place."""
 
-from collections.abc import Callable, Collection, Hashable
+from collections.abc import Callable, Collection
 from functools import partial
 from types import FrameType
-from typing import Any
+from typing import Any, NoReturn
 
 from drumline.errors import GangFailedError
 from drumline.runtime.ownership import is_users
-from drumline.training.member.carried.arrays import digest_of
+from drumline.training.member.carried.digests import ArrayDigests, numbers_in
 from drumline.training.member.carried.frames import calls_below, read_variables
 from drumline.training.member.carried.kinds import Globals, contents, kind_of
+from drumline.training.member.carried.marks import leaves_of, marks_of
+from drumline.training.member.in_place import has_state_dict
 
 MOST_ENTRIES = 4096  # In a container that is searched for a tracked object.
 MOST_DEPTH = 4
@@ -23,41 +25,52 @@ class Holders:
         self.first, found = obj, _places_of(obj, name, [call.frame for call in calls_below(top)])
         namesakes = [(read, key) for read, key in found if _is_called(key, name)]
         self._name, self._places, self._is_named = name, namesakes or found, bool(namesakes)
-        self._left: Hashable = None  # The first array's digest, once the name has left it.
+        self._left: object = None  # The first object's summary, once the name has left it.
 
     def current(self, last: object, tracked: Collection[int]) -> Any:
         """Return what stands in the object's place, or else `last`. `tracked` has the ids of all."""
-        values = [read().get(key) for read, key in self._places]
-        others = [value for value in values if value is not self.first]
-        if values and not others:
+        held = [(key, read().get(key)) for read, key in self._places]
+        if held and all(value is self.first for _, value in held):
             return self.first
+        alike = {id(value): (key, value) for key, value in held if type(value) is type(self.first)}
         if self._is_named:
-            chosen = next((value for value in others if type(value) is type(self.first)), last)
-            if len(others) < len(values) and chosen is not self.first and kind_of(chosen) == "array":
-                self._check_left(chosen)
-            return chosen
+            return self._namesake([value for _, value in alike.values()], last)
         # A variable that holds another tracked object is a loop's, which merely passed over this one.
-        rivals = {
-            id(value): (key, value)
-            for (_, key), value in zip(self._places, values, strict=True)
-            if type(value) is type(self.first) and (value is last or id(value) not in tracked)
-        }
+        rivals = [(key, value) for key, value in alike.values() if value is last or id(value) not in tracked]
         if len(rivals) > 1:
-            keys = " and ".join(repr(key) for key, _ in rivals.values())
+            keys = " and ".join(repr(key) for key, _ in rivals)
             raise GangFailedError(
                 f"tracked {self._name!r} was held by {keys}, which now hold different objects, so it is not "
                 "clear which to save. Track it under the name of the one to follow, or give the other a copy"
             )
-        return next((value for _, value in rivals.values()), last)
+        return rivals[0][1] if rivals else last
 
-    def _check_left(self, chosen: Any) -> None:
-        """A namesake still holds the first array. If that goes on changing, it may be the model."""
-        before, self._left = self._left, digest_of(self.first)
-        if before not in (None, self._left) and self._left != digest_of(chosen):
-            raise GangFailedError(
-                f"tracked {self._name!r} was held in two places of that name. One now holds another array, "
-                "and the first still changes, so it is not clear which to save. Give one of them a copy"
-            )
+    def _namesake(self, objects: list[Any], last: object) -> Any:
+        """The rebound one, unless another holder of that name may be the one that is meant."""
+        if not (rebound := [each for each in objects if each is not self.first]):
+            return last
+        if len(objects) > 1:
+            chosen, *others = map(_summary, rebound)
+            if any(each != chosen for each in others):
+                self._refuse("They now hold new objects that differ")
+            if len(rebound) < len(objects):
+                before, self._left = self._left, _summary(self.first)
+                if before not in (None, self._left) and self._left != chosen:
+                    self._refuse("One now holds another object, and the first still changes")
+        return rebound[0]
+
+    def _refuse(self, why: str) -> NoReturn:
+        raise GangFailedError(
+            f"tracked {self._name!r} was held in two places of that name. {why}, so it is not clear which to "
+            "save. Give the other place a copy or another name"
+        )
+
+
+def _summary(obj: Any) -> object:
+    """Of a `state_dict`, only the arrays: a scheduler goes on setting the rate of a replaced optimiser."""
+    if has_state_dict(obj):
+        return [ArrayDigests().of(array) for _, array in numbers_in(obj)]
+    return marks_of(leaves_of({}, {"": obj}))
 
 
 def _places_of(obj: object, name: str, frames: list[FrameType]) -> list[tuple[Reader, Any]]:

@@ -18,6 +18,7 @@ from drumline.training.member.carried.marks import Leaf, leaves_of, marks_of
 from drumline.training.member.generators import generator_states, restore_generators
 from drumline.training.member.gradient_weights import GradientWeights
 from drumline.training.member.rebinding import Holders
+from drumline.training.member.settings import Settings
 from drumline.training.member.table_use import TableUse
 from drumline.training.messages import InitialState
 
@@ -58,6 +59,7 @@ class Tracker:
         self._anchors: dict[tuple[str, Point], in_place.Anchors] = {}
         self._holders: dict[str, Holders] = {}
         self._has_looped = False
+        self._settings: Settings | None = None  # From the loop's beginning.
         self.watch: Callable[[], dict[str, Any]] | None = None  # In place of the tracked arrays.
         self._at_loop_end: tuple[dict[str, Any], Capture] | None = None
         self._pieces, self._tracked_wins = pieces or {}, tracked_wins
@@ -133,6 +135,7 @@ class Tracker:
         if point == "batches":
             self.carrier.enter_batches(source)
             return
+        self._settings = Settings()
         carried = self._saved.carried if self._saved else None
         self.carrier.enter_epochs(source, carried.functions if carried else [])
         if self._fills_at_track:
@@ -176,6 +179,8 @@ class Tracker:
             self._load_tracked(saved, point, [name for name in loaded if now[name] != loaded[name]])
         if with_generators:
             restore_generators(states := unpack(saved.generators, self._pieces))
+            if self._settings and "settings" in states:
+                self._settings.restore(states["settings"])
             self.gradient_weights.restore(states.get("gradient weights"))
             if self.table_use:
                 self.table_use.restore(saved.touched or {})
@@ -215,6 +220,9 @@ class Tracker:
                         f"was saved as {before}"
                     )
 
+    def _process_state(self) -> dict[str, Any]:
+        return generator_states() | ({"settings": self._settings.changes()} if self._settings else {})
+
     def _find_anchors(self, point: Point) -> None:
         for name, obj in self.objects.items():
             self._anchors[name, point] = in_place.find_anchors(obj)
@@ -226,7 +234,7 @@ class Tracker:
             Capture(obstacle) if obstacle else self.carrier.capture(tracked, in_epoch=False, is_last=True)
         )
         capture.set_aside(tracked)
-        self._at_loop_end = generator_states(), capture
+        self._at_loop_end = self._process_state(), capture
 
     def capture(
         self, value: object = NO_VALUE, in_epoch: bool = True
@@ -235,7 +243,7 @@ class Tracker:
         states = self.states()
         tracked = {name: pack(state, f"tracked {name!r}", pieces) for name, state in states.items()}
         arrays, carried = _arrays_in(states), None
-        generators, capture = self._at_loop_end or (generator_states(), None)
+        generators, capture = self._at_loop_end or (self._process_state(), None)
         if self._has_looped and self.carrier.top:
             is_last = value is not NO_VALUE
             capture = capture or self.carrier.capture(arrays, in_epoch and not is_last, is_last)

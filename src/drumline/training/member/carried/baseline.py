@@ -20,7 +20,7 @@ from drumline.training.checkpoints.packing import pack
 from drumline.training.checkpoints.set_layouts import Layout, layout_of
 from drumline.training.member.carried import arrays, buffers, caches, random_states
 from drumline.training.member.carried.bytecode import imported_names
-from drumline.training.member.carried.exempt import is_exempt, read_position, runs_elsewhere
+from drumline.training.member.carried.exempt import is_exempt, is_progress_bar, read_position, runs_elsewhere
 from drumline.training.member.carried.kinds import (
     CACHE,
     CONTAINERS,
@@ -157,6 +157,8 @@ def has_keys_of(now: Mapping[Any, Any], then: Mapping[Any, Any]) -> bool:
 
 def pickle_digest(obj: object) -> tuple[str, ...] | None:
     """Returns None if the object cannot be pickled."""
+    if is_progress_bar(obj):  # One that writes to memory gives a pickle that cannot be loaded.
+        return None
     try:
         with warnings.catch_warnings(action="ignore"):
             return tuple(pack(obj, "an object", {}).digests())

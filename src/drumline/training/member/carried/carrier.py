@@ -77,6 +77,7 @@ class Carrier:
         self._epoch_calls: list[ActiveCall] = []
         self._saved_labels: list[str] = []
         self.late: dict[str, Any] = {}  # Tracked inside the loop, by calls that a restart may not reach.
+        self.of_gang: dict[str, Any] = {}  # The attributes that the function has given its gang.
         self._older: set[int] = set()  # The variables' values, as the epoch began.
         self._remade: weakref.WeakSet[Any] = weakref.WeakSet()  # Generators from above the batch loop.
         self._unwrapped: set[Hashable] = set()  # Call paths that were searched, and have no wrappers.
@@ -244,6 +245,7 @@ class Carrier:
             live = frozenset().union(*(call.site.live for call in calls if call.frame is frame))
             bound = frames.read_variables(frame)
             variables |= {f"{label}.{name}": bound[name] for name in sorted(live & bound.keys())}
+        variables["<gang>.attributes"] = self.of_gang
         return variables | {f"{LATE}.{name}": obj for name, obj in self.late.items()}
 
 

@@ -39,6 +39,10 @@ def is_exempt(obj: Any) -> bool:
     return not _EXEMPT.isdisjoint(_names_of(type(obj)))  # type: ignore[arg-type]
 
 
+def is_progress_bar(obj: object) -> bool:
+    return not _names_of(type(obj)).isdisjoint(_PROGRESS_BARS.split())  # type: ignore[arg-type]
+
+
 def is_constant(obj: object) -> bool:
     return not _CONSTANT.isdisjoint(_names_of(type(obj)))  # type: ignore[arg-type]
 

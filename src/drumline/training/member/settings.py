@@ -1,0 +1,106 @@
+"""State that a loop can change although none of its variables leads to it: the process's own.
+
+That is the environment, the libraries' settings that decide results, the random generators among a
+library's globals, and the counts of progress bars.
+"""
+
+import decimal
+import importlib
+import os
+import pickle
+import random
+import sys
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy as np
+
+from drumline.runtime.ownership import is_users
+from drumline.training.member.carried import random_states
+from drumline.training.member.generators import global_generators
+
+Values = dict[tuple[str, str], Any]  # By a module and a name.
+ENVIRONMENT = "os.environ"  # In place of a module.
+_GENERATORS = frozenset({random.Random, np.random.Generator, np.random.RandomState})
+
+
+def _manual_bars(tqdm: Any) -> list[Any]:
+    """The open bars that `update` moves, oldest first. One that wraps a loop keeps its count in a frame."""
+    bars = (bar for bar in list(tqdm.tqdm._instances) if bar.iterable is None and hasattr(bar, "start_t"))
+    return sorted(bars, key=lambda bar: bar.start_t)
+
+
+def _set_bars(tqdm: Any, counts: list[float]) -> None:
+    for bar, count in zip(_manual_bars(tqdm), counts, strict=False):
+        bar.n = bar.last_print_n = count
+
+
+def _set_decimals(_: Any, value: tuple[int, str]) -> None:
+    decimal.getcontext().prec, decimal.getcontext().rounding = value
+
+
+# How to read and set each, given its module. Checkpoints refer to them by their keys.
+_SETTINGS: dict[tuple[str, str], tuple[Callable[[Any], Any], Callable[[Any, Any], object]]] = {
+    ("decimal", "context"): (lambda m: (m.getcontext().prec, m.getcontext().rounding), _set_decimals),
+    ("numpy", "errors"): (lambda m: m.geterr(), lambda m, value: m.seterr(**value)),
+    ("sklearn", "config"): (lambda m: m.get_config(), lambda m, value: m.set_config(**value)),
+    ("torch", "gradients"): (lambda m: m.is_grad_enabled(), lambda m, value: m.set_grad_enabled(value)),
+    ("torch", "dtype"): (lambda m: m.get_default_dtype(), lambda m, value: m.set_default_dtype(value)),
+    ("torch", "threads"): (lambda m: m.get_num_threads(), lambda m, value: m.set_num_threads(value)),
+    ("torch", "determinism"): (
+        lambda m: m.get_deterministic_debug_mode(),
+        lambda m, value: m.set_deterministic_debug_mode(value),
+    ),
+    ("torch", "oneDNN"): (
+        lambda m: m.backends.mkldnn.enabled,
+        lambda m, value: setattr(m.backends.mkldnn, "enabled", value),
+    ),
+    ("tqdm.std", "counts"): (lambda m: [bar.n for bar in _manual_bars(m)], _set_bars),
+}
+
+
+class Settings:
+    """Make it where the loop begins. Only what differs from then is saved, so the rest stays set-up's."""
+
+    def __init__(self) -> None:
+        self._generators = list(_library_generators())
+        self._first = self._read()
+
+    def changes(self) -> Values:
+        now, first = self._read(), self._first
+        return {key: now.get(key) for key in sorted(now | first) if now.get(key) != first.get(key)}
+
+    def restore(self, changes: Values) -> None:
+        now, wanted = self._read(), self._first | changes
+        for key in now | wanted:
+            (module, name), value = key, wanted.get(key)
+            if value == now.get(key):
+                continue
+            if module == ENVIRONMENT:
+                os.environ.pop(name) if value is None else os.environ.update({name: value})
+            elif key in _SETTINGS and value is not None:
+                _SETTINGS[key][1](importlib.import_module(module), value)
+            elif key in now and value is not None:
+                random_states.set_state(vars(sys.modules[module])[name], pickle.loads(value))
+
+    def _read(self) -> Values:
+        values: Values = {(ENVIRONMENT, name): value for name, value in os.environ.items()}
+        for key, (read, _) in _SETTINGS.items():
+            if module := sys.modules.get(key[0]):
+                values[key] = read(module)
+        for home, name in self._generators:
+            if type(generator := getattr(sys.modules.get(home), name, None)) in _GENERATORS:
+                values[home, name] = pickle.dumps(random_states.state_of(generator))
+        return values
+
+
+def _library_generators() -> Iterator[tuple[str, str]]:
+    saved_anyway = set(map(id, global_generators().values()))
+    for home, module in list(sys.modules.items()):
+        held = vars(module) if type(module) is type(sys) else {}
+        if _GENERATORS.isdisjoint(map(type, list(held.values()))) or is_users(home):
+            continue
+        if home.partition(".")[0] not in ("drumline", *sys.stdlib_module_names):
+            for name, value in list(held.items()):
+                if type(value) in _GENERATORS and id(value) not in saved_anyway:
+                    yield home, name
