@@ -61,6 +61,14 @@ such column, and pays only for wider counts. With bare literals in the flag, Pol
 **A wrong guess.** The failing cast was first given an alias, to name the column in the error. Polars drops inner aliases. It does print
 the expression, so the cast now adds and subtracts a constant by which the executor knows it.
 
+## Row-wise arithmetic
+
+| Option | Verdict |
+|---|---|
+| Check every `+`, `-` and `*` | Hashing code such as `id * 2654435761` wraps on purpose, Polars has no wrapping operator to write instead, and such programs would end |
+| Widen the result | Types and bits would differ from Polars', and from those of saved runs |
+| **Leave it to Polars, and say so** | Chosen. A row's value does not depend on how many rows there are, so a trial in Polars shows what the cluster gives. That was not true of sums |
+
 ## What was already right
 
 The C modules, `lookup.py` and the shuffles use 32-bit numbers only for rows of one frame, which Polars holds below 2³² itself. Their cursors and
