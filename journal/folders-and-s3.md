@@ -15,8 +15,9 @@ unless they have `=`, and the suffixes of unfinished copies. The cost is that a 
 out, as it is by Arrow. Naming the file, or a glob such as `_*`, reads it.
 
 Those suffixes also hid `state=upload.partial`, a partition that Polars had written. A `key=value` folder is now data. Reading all of
-them would double the rows of a job that stages `day=2027-01-06.tmp`, so that is refused: a suffix after a number or a date, or
-beside the folder without it.
+them would double the rows of a job that stages `day=2027-01-06.tmp`, so that folder is left out if the key's other folders are all
+numbers or dates. Otherwise a suffix after a number or a date, or beside the folder without it, is refused. Refusing the first kind too
+would stop every job that reads while the next day is staged.
 
 ## Partition keys
 

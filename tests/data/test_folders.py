@@ -60,7 +60,15 @@ def test_a_partitions_value_may_end_like_a_leftover(tmp_path, pattern):
     assert read(dl.read_parquet(tmp_path / pattern))["state"].to_list() == states
 
 
-@pytest.mark.parametrize("names", [["city=Ulm", "city=Ulm.tmp"], ["day=2027-01-05", "day=2027-01-06.tmp"]])
+@pytest.mark.parametrize("pattern", ["", "*", "**/*.csv"])
+@pytest.mark.parametrize("names", [["day=2027-01-05", "day=2027-01-06.tmp"], ["hour=7", "hour=7._COPYING_"]])
+def test_an_unfinished_partition_among_numbers_or_dates_is_left_out(tmp_path, names, pattern):
+    for index, name in enumerate(names):
+        write(tmp_path / name / "a.csv", f"n\n{index}\n")
+    assert read(dl.read_csv(tmp_path / pattern))["n"].to_list() == [0]
+
+
+@pytest.mark.parametrize("names", [["city=Ulm", "city=Ulm.tmp"], ["file=a", "file=1.tmp"]])
 def test_a_folder_that_may_be_an_unfinished_partition_is_refused(tmp_path, names):
     folders = [write(tmp_path / name / "a.csv", "n\n1\n").parent for name in names]
     with pytest.raises(dl.InputError, match=rf"{names[1]} may be a partition.*list of the folders"):

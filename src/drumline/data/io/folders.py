@@ -20,6 +20,7 @@ _LEFTOVER = re.compile(
     """,
     re.VERBOSE | re.IGNORECASE,
 )
+_NUMBER_OR_DATE = re.compile("[0-9-]+|__HIVE_DEFAULT_PARTITION__")
 # By the folder that holds a table's log: what it is, and how to get at its rows.
 _TABLES = {
     "_delta_log": ("a Delta Lake table", "pl.scan_delta(path).sink_parquet(...)"),
@@ -41,7 +42,13 @@ def _is_left_out(folder: str, siblings: Collection[str]) -> bool:
     if not is_partition(name):
         return True
     stem = folder[: -len(name)] + _LEFTOVER.sub("", name)
-    if stem in siblings or re.fullmatch("[0-9-]+", basename(stem).partition("=")[2]):
+    key, _, value = basename(stem).partition("=")
+    if is_number := _NUMBER_OR_DATE.fullmatch(value):
+        names = (each for each in map(basename, siblings) if each.startswith(f"{key}="))
+        finished = [each.partition("=")[2] for each in names if not is_leftover(each)]
+        if finished and all(map(_NUMBER_OR_DATE.fullmatch, finished)):
+            return True  # The key has numbers or dates, and this is none.
+    if is_number or stem in siblings:
         raise InputError(
             f"{folder} may be a partition, or what a writer has not finished of {basename(stem)}. Pass a "
             "list of the folders to read, with hive_partitioning=True."
