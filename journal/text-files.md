@@ -142,4 +142,16 @@ are added or reordered. The refusals that remain are listed in `docs/text-files.
 
 Three CSV samples in 162 forms were read by 0.3.0 and by the present rules. Two silent misreads became refusals: `1.200` beside `35`
 between semicolons, and group names above a header of texts. Bare separators below the data became rows, with the message. Nothing
-else changed. A sample with semicolons showed that a padded title above texts was taken for a column's name, which is mended. Two group names above two columns are still read as the header, since that file is valid as it stands.
+else changed. A sample with semicolons showed that a padded title above texts was taken for a column's name, which is mended.
+
+A later pass with five samples, among them tables of texts alone and one with tabs, still found silent misreads.
+
+| The file | It was read as | Now |
+|---|---|---|
+| A phrase, `#` lines or a code fence directly above texts between semicolons or tabs | One column | Refused, or read if one column is impossible or the name ends in `.tsv` |
+| A second header, or units, above a single column of numbers | Texts, with the wrong names | Refused from three numbers on. It took two such columns before |
+| `1.200` beside `35` between tabs | 1.2 | Refused if a value ends in 0. R writes `1.125` beside `35`, but then also `1.2` |
+| `1 200`, `1'200` or `1.200.000` beside `35` (from reading the patterns) | Texts | Refused. Without a plain integer they stay texts, as phone numbers and versions must |
+
+A no-break space between groups has one meaning, and is now read. `"1,200,300"` was not added, since a list of ids looks the same.
+One word above `a;b` stays one column: refusing it would refuse every column of pairs that Polars writes.

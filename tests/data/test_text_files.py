@@ -162,6 +162,74 @@ def test_a_sheets_padded_title_above_texts_is_left_out(tmp_path, separator):
     assert read(dl.read_csv(path)).to_dicts() == [{"name": "Quay", "zone": "north"}]
 
 
+TEXTS = "name;zone\nQuay;north\nMill;south\n"
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        ("a.tsv", "Stops\n\n" + TEXTS.replace(";", "\t")),
+        ("a.tsv", "Stops\n" + TEXTS.replace(";", "\t")),
+        ("a.csv", "Stops\n\n" + TEXTS.replace("Quay", '"Quay"')),
+        ("a.csv", "Stops, May\n" + TEXTS),
+        ("a.csv", "# Exported: today\n# By: us\n" + TEXTS.replace(";", ",")),
+    ],
+)
+def test_a_title_above_texts_that_cannot_be_one_column_is_left_out(tmp_path, name, text):
+    rows = read(dl.read_csv(write(tmp_path / name, text))).to_dict(as_series=False)
+    assert rows == {"name": ["Quay", "Mill"], "zone": ["north", "south"]}
+
+
+@pytest.mark.parametrize(
+    ("text", "options"),
+    [
+        ("Stops in May\n" + TEXTS, {"separator": ";", "skip_rows": 1}),
+        ("# Exported: today\n# By: us\n" + TEXTS, {"separator": ";", "skip_rows": 2}),
+        ("Stops\n" + TEXTS.replace(";", "\t"), {"separator": "\t", "skip_rows": 1}),
+        (f"```csv\n{TEXTS}```\n", {"comment_prefix": "```"}),
+    ],
+)
+def test_a_table_of_texts_below_other_lines_is_not_taken_for_one_column(tmp_path, text, options):
+    path = write(tmp_path / "a.csv", text)
+    with pytest.raises(dl.InputError) as raised:
+        dl.read_csv(path)
+    assert all(f"{name}={value!r}" in str(raised.value) for name, value in options.items())
+    assert read(dl.read_csv(path, **options)).rows() == [("Quay", "north"), ("Mill", "south")]
+    assert read(dl.read_csv(path, has_header=True)).width == 1
+
+
+@pytest.mark.parametrize(
+    ("top", "option"),
+    [("Details,Values\nroute,riders", "skip_rows"), ("route,riders\n,persons", "skip_rows_after_header")],
+)
+def test_a_second_header_above_one_column_of_numbers_is_refused(tmp_path, top, option):
+    path = write(tmp_path / "a.csv", top + "\nA,1200\nB,35\nC,7\n")
+    with pytest.raises(dl.InputError, match=f"line 2: .*{option}=1"):
+        dl.read_csv(path)
+    assert read(dl.read_csv(path, **{option: 1}))["riders"].to_list() == [1200, 35, 7]
+
+
+@pytest.mark.parametrize("number", ["1.200", "1.200.000", "1 200", "1'200"])
+def test_what_may_be_thousands_beside_an_integer_is_refused(tmp_path, number):
+    with pytest.raises(dl.InputError, match=r"line 2: .*thousands separator"):
+        dl.read_csv(write(tmp_path / "a.tsv", f"route\triders\nA\t{number}\nB\t35\n"))
+
+
+@pytest.mark.parametrize(
+    ("texts", "values"),
+    [
+        (["1\xa0200", "35", "-48\u202f000\u202f000"], [1200, 35, -48_000_000]),
+        (["1\xa0200", "0.5"], [1200, 0.5]),
+        (["1.125", "35"], [1.125, 35]),
+        (["612 345 678", "655 000 111"], ["612 345 678", "655 000 111"]),
+        (["1.100.200", "1.2"], ["1.100.200", "1.2"]),
+    ],
+)
+def test_groups_of_digits_with_one_reading_are_read(tmp_path, texts, values):
+    path = write(tmp_path / "a.tsv", "km\tn\n" + "".join(f"{text}\t1\n" for text in texts))
+    assert read(dl.read_csv(path))["km"].to_list() == values
+
+
 GROUPED, UNCLEAR, POINTS = "km;n\n1.200;1\n2.500,5;2\n", "km;n\n1.200;3\n", "km;n\n1.200;3\n0.5;4\n"
 
 

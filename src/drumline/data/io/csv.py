@@ -167,7 +167,7 @@ class CsvFormat:
         if self.sampled_rows != 0 and (doubt := advice.on_last_row(texts, layout.notation, self.stated)):
             raise RecordError(int(rows.starts[-1]), doubt)
         for name in self._with_doubtful_points(found, layout):
-            if point := advice.on_points(texts[name]):
+            if point := advice.on_points(texts[name], needs_zero=layout.syntax.separator != b";"):
                 raise RecordError(int(rows.starts[point[0]]), point[1])
         worded = [name for name, kinds in found.items() if Kind.WORD in kinds] if self.try_parse_dates else []
         for name, dtype in values.time_types(texts[worded]).items() if worded else ():
@@ -185,9 +185,9 @@ class CsvFormat:
         }
 
     def _with_doubtful_points(self, found: Mapping[str, Mapping[Any, Example]], layout: Layout) -> list[str]:
-        """Spreadsheets save semicolons where a point marks thousands."""
+        """Spreadsheets save semicolons or tabs where a point marks thousands."""
         is_assumed = self.header.notation and self.header.notation.assumes_point
-        if not is_assumed or layout.syntax.separator != b";" or self.sampled_rows == 0:
+        if not is_assumed or layout.syntax.separator == b"," or self.sampled_rows == 0:
             return []
         names = (
             name for name in found if {f"type of {folded(name)}", "decimal_comma"}.isdisjoint(self.stated)
@@ -199,8 +199,8 @@ class CsvFormat:
     ) -> None:
         first = {name: [kind for kind in kinds if kinds[kind].row == 0] for name, kinds in found.items()}
         if not any(values.type_of(name, kinds).is_numeric() for name, kinds in first.items()):
-            others = values.survey(texts.slice(1, TRUSTED_ROWS), layout.notation)
-            if doubt := advice.on_first_row(first, others, self.stated):
+            others = values.survey(below := texts.slice(1), layout.notation)
+            if doubt := advice.on_first_row(first, others, below.count().row(0, named=True), self.stated):
                 raise RecordError(offset, doubt)
 
     # In executors

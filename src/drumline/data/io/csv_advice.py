@@ -21,6 +21,7 @@ from drumline.data.io.text import another_type
 _TITLE = "If there is a title above the header, pass skip_rows= with the number of lines to skip."
 _TOTAL = re.compile(r"(?i)(grand )?(totals?|sum):?")
 _AS_TEXT = "To keep the column as text, say so in schema_overrides=."
+_FENCE = "It is the fence of a block of code. Delete it, or pass comment_prefix='```'."
 _ONE_NOTATION = "If all files have a decimal comma, pass decimal_comma=True. Otherwise read them apart."
 LATE_DECIMAL_COMMA = (
     "it has a decimal comma, but numbers such as 1.200 in other files were taken for fractions. "
@@ -55,6 +56,8 @@ def on_header_bytes(header: bytes, syntax: CsvSyntax) -> str | None:
 
 
 def on_header(names: Sequence[str], syntax: CsvSyntax, stated: Collection[str]) -> str | None:
+    if "has_header" not in stated and names[0].startswith("```"):
+        return f"{names[0]!r} is no header. {_FENCE}"
     if "separator" not in stated and (advice := _other_separator(names, syntax)):
         return advice
     return on_unnamed(names, stated)
@@ -102,7 +105,7 @@ def on_record(record: bytes, fields: int, names: Sequence[str], syntax: CsvSynta
     if record.startswith(b"#"):
         remedy = "If it is a comment, pass comment_prefix='#'."
     if record.startswith(b"```"):
-        remedy = "It is the fence of a block of code. Delete it, or pass comment_prefix='```'."
+        remedy = _FENCE
     return f"the record has {fields} fields, and the header {len(names)}: {shown!r}. {remedy}"
 
 
@@ -125,12 +128,17 @@ def _on_two_meanings(text: str, name: str) -> str:
     )
 
 
-def on_points(texts: pl.Series) -> tuple[int, str] | None:
-    """`1.200` beside `35`, and no other number with a point. A writer of fractions would give `35.000`."""
+def on_points(texts: pl.Series, needs_zero: bool) -> tuple[int, str] | None:
+    """`1.200` beside `35`, and no other number with a point. A writer of fractions would give `35.000`.
+
+    Some write `1.125` beside `35`, but they would also write `1.2`. `needs_zero` lets those pass.
+    """
     texts = texts.str.strip_chars()
     has_point = texts.str.contains(".", literal=True)
     is_grouped = texts.str.contains("^" + TWO_WAYS % r"\." + "$")
     if not is_grouped.any() or not is_grouped.equals(has_point) or texts.str.contains("[0-9]{4}").any():
+        return None
+    if needs_zero and not (is_grouped & texts.str.ends_with("0")).any():
         return None
     row = is_grouped.arg_true()[0]
     return row, (
@@ -147,16 +155,22 @@ def on_unnamed_value(text: str) -> str:
 
 
 def on_first_row(
-    first: Mapping[str, Collection[Any]], others: Mapping[str, Collection[Any]], stated: Collection[str]
+    first: Mapping[str, Collection[Any]],
+    others: Mapping[str, Collection[Any]],
+    counts: Mapping[str, int],
+    stated: Collection[str],
 ) -> str | None:
+    """`others` has the kinds below the first row, and `counts` says how many values those are."""
     numeric = [name for name in others if f"type of {folded(name)}" not in stated]
     numeric = [name for name in numeric if type_of(name, others[name]).is_numeric()]
     worded = [name for name in numeric if {Kind.WORD, Kind.ODD} & {*first[name]}]
-    if len(worded) < 2 or any(type_of(name, first[name]).is_numeric() for name in first):
+    # One column shows less than two, and a lone `-` has advice of its own.
+    is_clear = len(worded) > 1 or any(Kind.WORD in first[name] and counts[name] > 2 for name in worded)
+    if not is_clear or any(type_of(name, first[name]).is_numeric() for name in first):
         return None
     return (
         f"this row has words in the columns {worded[:6]}, above numbers. If it holds units or more of the "
-        f"header, pass skip_rows_after_header=1. {_AS_TEXT}"
+        f"header, pass skip_rows_after_header=1. If it is the header, pass skip_rows=1. {_AS_TEXT}"
     )
 
 
@@ -194,13 +208,18 @@ def on_kinds(
             doubt = (
                 "may have a decimal comma or a thousands separator. For the first, pass decimal_comma=True."
             )
-        elif text.count(".") > 1 and not layout.notation.decimal_comma:
-            return None  # An address or a version.
+        elif Kind.INTEGER not in kinds and _may_be_code(text, layout.notation):
+            return None
         else:
             doubt = "may have a thousands separator, which str.replace_all can take out of a text."
     else:
         return None
     return row, f"{text!r} in the column {name!r} {doubt} {_AS_TEXT}"
+
+
+def _may_be_code(text: str, notation: Notation) -> bool:
+    """An address, a version or a phone number."""
+    return (text.count(".") > 1 and not notation.decimal_comma) or bool(re.search("[ ']", text.strip()))
 
 
 def on_dates(texts: pl.Series) -> tuple[int, str] | None:

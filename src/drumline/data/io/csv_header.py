@@ -14,6 +14,9 @@ from drumline.data.io.storage import BUFFER_BYTES
 from drumline.data.io.text import Lines, RecordError, Text, check_utf8, errors_from
 
 _SEPARATOR_LINE = re.compile(rb'"?sep=([ -~\t])"?[\s,;]*')
+_TSV = re.compile(r"(?i)\.tsv(\.\w+)?$")
+# A first line that may be a title wherever it stands, by the separator. One word heads a list such as `a;b`.
+_TITLES = {b"\t": "", b";": "#|.* "}
 _NOTATION_BYTES = 16 << 10
 
 
@@ -130,11 +133,13 @@ class HeaderOptions:
             if self.has_header is not False:
                 top = next((at for at, row in enumerate(rows) if any(row)), 0)
             if self.has_header is None and not self.skip_lines and not self.skip_rows:
-                top += csv_layout.header_index(rows[top:], expected)
+                title = _TITLES.get(tried.separator, "#") if tried != syntax else "#"
+                top += csv_layout.header_index(rows[top:], expected, title)
             # A separator that the header lacks is only a frequent character in the values.
             if rows and len(rows[top]) > 1:
                 break
-        if top and tried != syntax and _is_one_column(records, syntax, tried, rows[top:], expected):
+        is_certain = tried == syntax or (tried.separator == b"\t" and _TSV.search(text.path))
+        if top and not is_certain and _is_one_column(records, syntax, tried, rows[top:], expected):
             return syntax, 0
         return tried, above + top
 
@@ -157,6 +162,8 @@ def _is_one_column(
         return False
     if any(len(cells(record, syntax)) > 1 for record in records) or csv_layout.values_below(table) > 1:
         return False
+    if any(syntax.has_quotes(record) and len(cells(record, other)) > 1 for record in records):
+        return False  # In one column, those quotes would stand in the middle of a field.
     # Reports with titles are not saved with bars, and lists often are.
     if other.separator == b"|" or any(len(row) != len(table[0]) for row in table if any(row)):
         return True

@@ -89,8 +89,11 @@ def sniff_separator(records: Sequence[bytes], syntax: CsvSyntax) -> CsvSyntax | 
     return None
 
 
-def header_index(rows: Sequence[Sequence[str]], expected: Collection[str]) -> int:
-    """Which row is the header. It is the first, unless the rows above another one can only be a title."""
+def header_index(rows: Sequence[Sequence[str]], expected: Collection[str], title: str) -> int:
+    """Which row is the header. It is the first, unless the rows above another one can only be a title.
+
+    A lone field that begins with the pattern `title` needs no blank line or numbers below it to be one.
+    """
     filled = [row for row in rows if any(row)]
     if len(filled) < 2:
         return 0
@@ -111,7 +114,8 @@ def header_index(rows: Sequence[Sequence[str]], expected: Collection[str]) -> in
     heads_values = values_below(rows[at:]) > 0
     is_short = len(first) < len(rows[at]) or is_sparse([first[column] for column in used])
     is_title = (is_short and (is_set_apart or heads_values)) or (is_set_apart and heads_values)
-    return at if is_title else 0
+    is_marked = len(body) > 1 and max(map(len, rows[:at])) == 1 < len(names) and re.match(title, first[0])
+    return at if is_title or is_marked else 0
 
 
 def values_below(table: Sequence[Sequence[str]]) -> int:

@@ -16,6 +16,7 @@ from drumline.data.io.numbers import MISSING
 TWO_WAYS = r"[+-]?[1-9][0-9]{0,2}%s[0-9]{3}"  # With the pattern of its mark.
 _TYPOGRAPHY = {"\u2212": "-"} | {chr(ord(sign) + 0xFEE0): sign for sign in "0123456789+-."}  # Full width.
 _GROUPED = r"-?[1-9]\d{0,2}(?P<thousands>[,.' \u00a0\u202f])\d{3}(?:(?P=thousands)\d{3})*(?!(?P=thousands))"
+_NO_BREAK = "[\u00a0\u202f]"  # Between groups of digits, these spaces have no other meaning.
 _FRACTION = r"-?(?![1-9]\d{0,2}%(mark)s\d{3}\b)\d+%(mark)s\d+"  # One that cannot be thousands.
 _WORD = re.compile(r"[^\W\d]{2}")
 
@@ -40,7 +41,9 @@ class Notation:
 
     def plain(self, text: pl.Expr) -> pl.Expr:
         """Numbers as Python writes them. One that could be read in two ways gets a comma, so it is none."""
-        number = text = text.str.strip_chars().str.replace_many(_TYPOGRAPHY)
+        text = text.str.strip_chars().str.replace_many(_TYPOGRAPHY)
+        is_spaced = text.str.contains(f"^[+-]?[1-9][0-9]{{0,2}}({_NO_BREAK}[0-9]{{3}})+([.,][0-9]+)?$")
+        number = text = pl.when(is_spaced).then(text.str.replace_all(_NO_BREAK, "")).otherwise(text)
         if self.thousands:
             point = "," if self.decimal_comma else r"\."
             grouped = rf"^[+-]?[1-9][0-9]{{0,2}}([{self.thousands}][0-9]{{3}})+({point}[0-9]+)?$"

@@ -30,7 +30,7 @@ class Kind(Enum):
     FLOAT_WORD = r"[+-]?(?i:nan|inf|infinity)"
     NEGATIVE = r"-[0-9]{1,15}"
     LONG = r"-?[0-9]{16,39}"
-    SEPARATED = r"-?[0-9]+,[0-9]+|-?[0-9]{1,3}([,.\u00a0\u202f][0-9]{3})+([.,][0-9]+)?"
+    SEPARATED = r"-?[0-9]+,[0-9]+|-?[0-9]{1,3}([,.' \u00a0\u202f][0-9]{3})+([.,][0-9]+)?"
     ODD = r"(?i:n/?a|null|none|-+|#[A-Z/0]+[!?]?|(sub|grand )?total)|\([0-9.,]+\)|[0-9.,]+-"
     WORD = r"(?s:.*)"
     # LONG is one of these, or an INTEGER if a float holds it.

@@ -88,7 +88,8 @@ class Lines:
 class Text:
     """A reader of whole records. Offsets count bytes of UTF-8."""
 
-    def __init__(self, stream: Any, is_plain: bool, eol: bytes) -> None:
+    def __init__(self, stream: Any, is_plain: bool, eol: bytes, path: str) -> None:
+        self.path = path
         self.is_plain = is_plain  # Offsets are those of the file, so that it can be read from the middle.
         self._stream = stream
         self._buffer: bytes = stream.read(BUFFER_BYTES)
@@ -229,7 +230,7 @@ class Decoder:
                 if codecs.lookup(name).name not in ("utf-8", "utf-8-sig"):
                     errors = "replace" if self.is_lossy else "strict"
                     stream = _Utf8(stack.enter_context(io.TextIOWrapper(stream, name, errors, newline="")))
-                yield Text(stream, is_plain=stream is raw, eol=self.eol)
+                yield Text(stream, is_plain=stream is raw, eol=self.eol, path=file.path)
         except RecordError as error:
             raise self.locate(storage, file, error.offset, error.cause) from None
         except UnicodeError as error:
