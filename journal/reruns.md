@@ -230,9 +230,14 @@ matched by the old digest, which leaves out the round. That was wrong: three equ
 240, 120 and 180 in place of 120, 180 and 240, because the first call took the third's run. Training anew instead is no remedy, since a
 program that skips its finished rounds would then start from the first checkpoint, and the code that read loops is gone.
 
-So a call is refused if it equals several old runs and one has finished. The two refusals of today's notes now cover old ones too:
-a file that a finished run read has changed, or a load passed over a finished run that the call does not repeat.
+So a call is refused if it equals several old runs. The refusal for a file that a finished run read, and that has changed, covers old notes too.
 Refusing every job with a finished run would be simpler, but would stop the common program of one finished run and one half done.
+
+Loads were at first refused only at the next call to `train`, and only if that did not repeat the finished run. That left three wrong results for a program
+that skips rounds. A second round that differs only in its rows repeats the first, and started from the checkpoint before it. A run under another name was never
+checked. And a finished run of 0.1.0 or 0.2.0, which kept no notes, answered the first call with its name. Now the load itself is refused if a run of that name
+ended after the old question, and no ended run of an earlier release answers a call. The price: a warm-started job that is upgraded between its run's end and its own is refused,
+where it used to be trained again. An old write is passed over only if it is the one with its plan, since the first round could otherwise read the last one's staged rows.
 
 ## The fingerprint
 
@@ -262,7 +267,7 @@ Both programs skip finished days by marks of their own, and both ended with a wr
 - **A number that matters late.** Day 2 differed from day 1 only in a decay that begins in the second epoch. Its first steps and the code
   below its loop were the same, so it got day 1's result. A finished run has no checkpoint from which to repeat its later steps. Never
   answering would train a whole night again for a tracker's id. So it answers only if texts, paths or times differ. A process id now costs
-  a new run, and a schedule's name that matters late is still missed.
+  a new run. A schedule's name that mattered late was still missed, until [fresh names](#fresh-names) replaced this rule.
 - **A round on top of itself.** A day had ended, but was not yet marked. The next attempt skipped the earlier days, asked for the name, got that
   day's result, and trained the day again on it. With equal code and data this cannot be told from the next day, so it is refused. Rounds on the
   same rows are then refused after the mark too, where they used to be right.
@@ -275,3 +280,28 @@ between 1e9 and 4e9, which passed for times. They count now, and a number is a t
 A program that saved a run's result over that run's input was once trained on its own result after a restart, in a full test run. The rule refuses a file that changed after the run's end.
 But the kernel stamps files from a clock that lags by up to a tick, so a write just after the end seemed to precede it. The rule now allows a second. A change that really came
 before the end is in the digest, and never reaches the rule. The test sets the two clocks apart, and fails without the allowance.
+
+## Fresh names
+
+A finished run answered a call that differed in any text or time, if its first steps and its end repeated. So a loop that skipped its first round gave the
+second the first's result, when the two differed in a schedule's name or a date that is first used in the second epoch. Whether a value matters in a late step
+can be known only by taking that step. But where the value came from can be known.
+
+| Option | Verdict |
+|---|---|
+| Never answer if a value differs | Right, but a log folder costs the night if the machine is lost while the model is scored |
+| Repeat the last steps too | Not built. It needs one more checkpoint, and misses a value that matters in the middle |
+| Excuse texts that look random | A guess. A customer's id and a commit's hash look the same |
+| Excuse folders that did not exist | `out/cosine` is as new as `out/20270106-2215` |
+| Seed `uuid4` and `tempfile` for the job | Repeats primary keys, and collides with the first attempt's folders |
+| **Excuse only what this attempt is known to have drawn** | Chosen, and the only one built |
+
+The starter records what `uuid4` and `tempfile` draw. A time of day counts if it lies between the attempt's start and the call. If nothing else differs, the old
+result is what this call gives with the first attempt's draws, whether or not they matter. The repeated steps are kept as a second line. A `datetime`, a number, a date and
+a time with colons are values to compute with, and never count. Nor does a name by which `fn` reads a file, since each round may stage its input in a new folder.
+An id from a tracker's server is not known to be fresh, so it costs a finished run unless it is in `dl.once`.
+
+An unfinished run keeps the looser rule. No program skips it, so its call is the same one, and a value that differs there differs by chance. The strict rule would send a run
+with a server's id back to step 0 at any hour of the night.
+
+Reading the rule showed one more hole. `resume=True` took a finished run of its name with no check at all, so a call for more epochs got the shorter run's result.

@@ -1,10 +1,13 @@
 """A submitted job that release 0.3.0 began gives the right answer after the upgrade, or is refused."""
 
+import pytest
+
 from tests.training.restarting import answer_of
 
 # The first attempt keeps only the notes and fields that 0.3.0 had.
 AS_RELEASED = """
 from msgspec import structs
+from drumline.data.reruns.write_history import WriteNote
 from drumline.runtime.reruns.call_log import CallLog
 from drumline.training.reruns.loads import LoadNote
 from drumline.training.reruns.notes import TrainNote
@@ -14,6 +17,8 @@ def note_as_released(log, index, note, store=CallLog.note):
         store(log, index, TrainNote(*structs.astuple(note)[:7]))
     elif isinstance(note, LoadNote):
         store(log, index, LoadNote(note.name))
+    elif isinstance(note, WriteNote):
+        store(log, index, WriteNote(*structs.astuple(note)[:7]))
 
 if not again:
     CallLog.note, CallLog.note_soon = note_as_released, lambda *_: None
@@ -47,10 +52,51 @@ answer(first)
     assert "several equal calls" in refusal
 
 
-def test_a_round_after_a_skipped_one_does_not_start_from_the_first_checkpoint(cluster):
-    program = "result = one_round(2 if again else 1)\nlose_machine(), answer(result)"
+@pytest.mark.parametrize(
+    "second",
+    [
+        "one_round(2)",
+        "one_round(1)",  # On other rows of a database, say.
+        "dl.train(summing(), dl.range(3), workers=1, name='other', init_from='daily').values[0]",
+    ],
+    ids=["other values", "equal", "other name"],
+)
+def test_a_round_after_a_skipped_one_does_not_start_from_the_first_checkpoint(cluster, second):
+    program = f"result = {second} if again else one_round(1)\nlose_machine(), answer(result)"
     [refusal] = answer_of(cluster, AS_RELEASED + program)
-    assert "may be that run's next round" in refusal
+    assert "its run r2 of 'daily' has ended" in refusal
+
+
+def test_a_finished_run_may_be_loaded_by_one_that_goes_on(cluster):
+    program = "answer(*train_and_lose_machine(dl.range(100), init_from='daily'))"
+    assert answer_of(cluster, AS_RELEASED + program) == [4, 3 + sum(range(100))]
+
+
+def test_a_round_is_not_trained_on_a_later_rounds_staged_rows(cluster):
+    program = """
+results = []
+(top / "hold").unlink(missing_ok=True)
+for day in (1, 2):
+    pl.DataFrame({"id": [day] * 100}).write_csv(top / "day.csv")
+    dl.read_csv(top / "day.csv").write_parquet(top / "stage", overwrite=True)
+    rows = dl.read_parquet(top / "stage")
+    if day == 1:
+        results.append(dl.train(summing(), rows, workers=1).values[0][1])
+    elif not again:
+        train_and_lose_machine(rows)
+answer(*results)
+"""
+    assert answer_of(cluster, AS_RELEASED + program) == [100]
+
+
+def test_a_finished_run_of_a_release_without_notes_answers_no_call(cluster):
+    program = """
+if not again:
+    CallLog.note = lambda *_: None
+result = dl.train(summing(2 if again else 1), dl.range(10), workers=1, name="day").values[0][1]
+lose_machine(), answer(result)
+"""
+    assert answer_of(cluster, AS_RELEASED + program) == [90]
 
 
 def test_a_run_is_not_trained_again_on_its_own_result(cluster):

@@ -1,12 +1,12 @@
 """Values that differ between a submitted program's attempts."""
 
+import datetime as dt
 import time
-from decimal import Decimal
+import uuid
 
-import polars as pl
 import pytest
 
-from drumline.data.reruns.description import digest_without_texts
+from drumline.data.reruns.fresh_names import fresh_names
 from tests.training.restarting import answer_of
 
 TOTAL = sum(range(100))
@@ -72,34 +72,78 @@ def test_an_unnamed_run_goes_on_if_its_function_only_holds_the_time(cluster):
     assert answer_of(cluster, program) == [4, TOTAL]
 
 
-@pytest.mark.parametrize(
-    "holding", [lambda n: n * 10**9, lambda n: n * 1e9, lambda n: {n}, lambda n: pl.Series([n]), Decimal]
-)
-def test_a_number_is_not_taken_for_a_text_or_a_time(holding):
-    assert digest_without_texts(holding(1)) != digest_without_texts(holding(3))
+def test_only_a_time_of_day_within_this_attempt_is_a_fresh_name():
+    now = dt.datetime.now()
+    stamps = [f"{now:%Y%m%d-%H%M}", f"{now:%Y-%m-%d_%H-%M-%S}", f"{time.time():.3f}", str(time.time_ns())]
+    assert fresh_names(f"logs/{each}/a" for each in stamps) == sorted(stamps)
+    others = [
+        now,
+        now.date(),
+        f"{now - dt.timedelta(days=1):%Y%m%d-%H%M}",
+        int(time.time()) + 3600,
+        uuid.uuid4(),
+        "cosine",
+    ]
+    assert fresh_names(map(str, others)) == []
 
 
-def test_texts_and_readings_of_the_clock_are_left_out():
-    assert len({digest_without_texts([each, time.time(), time.time_ns()]) for each in "ab"}) == 1
+LATE = {"epochs": "2", "factor": "2 if epoch.index and str(value) != (top / 'first').read_text() else 1"}
+STAGED = "json.load(open(os.path.join(top, value)))"
+FINISHED = {
+    "uuid": ("uuid.uuid4(), uuid.uuid4().hex[:8]", {}, TOTAL, False),
+    "folder": ("pathlib.Path(tempfile.mkdtemp(dir=top), 'log'), tempfile.mkdtemp(dir=top)", {}, TOTAL, False),
+    "stamp": ("dl.once('id', uuid.uuid4), f'logs-{dt.datetime.now():%Y%m%d-%H%M%S}'", {}, TOTAL, False),
+    "in the steps": (
+        "uuid.uuid4()",
+        {"factor": "1 + (str(value) != (top / 'first').read_text())"},
+        2 * TOTAL,
+        True,
+    ),
+    "below the loop": (
+        "uuid.uuid4()",
+        {"result": "total.item() * (1 + (str(value) != (top / 'first').read_text()))"},
+        2 * TOTAL,
+        True,
+    ),
+    "a late number": ("value", LATE, 3 * TOTAL, True),
+    "a late text": ("f'schedule {value} of {uuid.uuid4()}'", LATE, 3 * TOTAL, True),
+    "a late date": ("dt.date(2024, 5, value)", LATE, 3 * TOTAL, True),
+    "a late time": ("dt.datetime.now()", LATE, 3 * TOTAL, True),
+    "a late file": (
+        "(top / (id := uuid.uuid4().hex)).write_text(str(value)) and id",
+        {"epochs": "2", "factor": f"{STAGED} ** epoch.index"},
+        3 * TOTAL,
+        True,
+    ),
+}
 
 
-@pytest.mark.parametrize(
-    ("use", "expected", "is_trained_again"),
-    [
-        ({"result": "total.item()"}, TOTAL, False),
-        ({"result": "total.item()", "factor": "int(value)"}, 2 * TOTAL, True),
-        ({"result": "total.item() * int(value)"}, 2 * TOTAL, True),
-        ({"result": "total.item()", "epochs": "2", "factor": "value**epoch.index"}, 3 * TOTAL, True),
-    ],
-    ids=["only logged", "in the steps", "below the loop", "a number in later steps"],
-)
-def test_a_finished_named_run_answers_unless_a_value_changes_it(cluster, use, expected, is_trained_again):
-    program = f"""{using(**use)}
-value = {"value" if "epochs" in use else "str(value)"}
+@pytest.mark.parametrize(("value", "use", "expected", "is_trained_again"), FINISHED.values(), ids=FINISHED)
+def test_a_finished_named_run_answers_only_if_fresh_names_differ_and_change_nothing(
+    cluster, value, use, expected, is_trained_again
+):
+    program = f"""import tempfile, uuid
+{using(**{"result": "total.item()"} | use).replace("logged {value}", "logged {len(str(value))}")}
+value = {value}
+again or (top / "first").write_text(str(value))
+time.sleep(0.05)
 result = dl.train(fit, dl.range(100), workers=1, name="night").values[0]
-lose_machine(), answer(result, dl.load_checkpoint("night").run != "r1")
+time.sleep(0 if again else 1), lose_machine(), answer(result, dl.load_checkpoint("night").run != "r1")
 """
     assert answer_of(cluster, program) == [expected, is_trained_again]
+
+
+def test_a_finished_resume_does_not_answer_for_one_with_more_epochs(cluster):
+    program = f"""{using(epochs="value", result="total.item()")}
+def trained(epochs, **options):
+    global value
+    value = epochs
+    return dl.train(fit, dl.range(100), workers=1, name="night", **options).values[0]
+
+result = trained(2, resume=True) if again else trained(1)
+lose_machine(), answer(result)
+"""
+    assert answer_of(cluster, program) == [2 * TOTAL]
 
 
 def test_a_name_that_two_runs_have_is_no_key(cluster):

@@ -5,6 +5,7 @@ import os
 import re
 import sys
 import time
+from collections.abc import Iterator
 from typing import Any
 
 from msgspec import Struct
@@ -23,6 +24,7 @@ _EARLIEST_S, _LATEST_S = 1e9, 4e9  # The years 2001 to 2096.
 _TIME_TEXT = re.compile(
     r"(20\d\d)-?(\d\d)-?(\d\d)(?:[T _-]?(\d\d)[:-]?(\d\d)(?:[:-]?(\d\d)(?:\.(\d{6}))?)?)?"
 )
+_UNIX_TIME_TEXT = re.compile(r"(?<![\d.])(\d{10})(?:\.\d+|(?:\d{3})*)(?!\d)")
 
 
 class Reading(Struct, frozen=True, array_like=True):
@@ -75,11 +77,9 @@ class ClockDigester(Digester):
         return Digester().unordered(items)  # Readings are compared by position.
 
     def _read_text(self, found: re.Match[str]) -> str:
-        try:
-            moment = dt.datetime(*(int(part or 0) for part in found.groups()))  # type: ignore[arg-type]
-        except ValueError:
+        if (seconds := _seconds_of_text(found)) is None:
             return found[0]
-        self.readings.append(Reading(found[0], (moment - _EPOCH).total_seconds()))
+        self.readings.append(Reading(found[0], seconds))
         return "<time>"
 
 
@@ -103,9 +103,27 @@ def follows_clock(old: Reading, new: Reading, before: Interval, now: Interval, m
     return may_be_rounded and 0 < shift <= passed * unit
 
 
-def is_about_now(number: float) -> bool:
-    """Whether it is a time within a month of now, which a later attempt of the job would still call so."""
-    return abs((_seconds(number) or 0) - time.time()) < 30 * _DAY_S
+def stamps_in(text: str, attempt: Interval) -> Iterator[str]:
+    """The times of day in a text that fall within the attempt, and are spelled as in files' names.
+
+    A date alone often names a round, and a time with colons is a value to compute with.
+    """
+    offsets = {0, *(time.localtime(each).tm_gmtoff for each in (attempt.start, attempt.end))}
+    for found in _TIME_TEXT.finditer(text):
+        if found[4] and ":" not in found[0] and (seconds := _seconds_of_text(found)) is not None:
+            earliest = attempt.start - (1 if found[6] else 60)
+            if any(earliest <= seconds - offset <= attempt.end for offset in offsets):
+                yield found[0]
+    for found in _UNIX_TIME_TEXT.finditer(text):
+        if attempt.start - 1 <= int(found[1]) <= attempt.end:
+            yield found[0]
+
+
+def _seconds_of_text(found: re.Match[str]) -> float | None:
+    try:
+        return _seconds(dt.datetime(*(int(part or 0) for part in found.groups())))  # type: ignore[arg-type]
+    except ValueError:
+        return None
 
 
 def _seconds(value: Any) -> float | None:

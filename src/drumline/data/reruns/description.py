@@ -4,24 +4,14 @@ import functools
 import types
 import uuid
 from collections.abc import Iterable, Iterator, Mapping
-from decimal import Decimal
-from pathlib import PurePath
 from typing import Any, NamedTuple, Protocol
-
-import polars as pl
 
 from drumline.data.io.files import FileSource
 from drumline.data.logical.digests import Digester
 from drumline.data.logical.fingerprint import plan_form, settings_of, source_form
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.plan import Plan, Scan, walk
-from drumline.data.reruns.clock_readings import (
-    ClockDigester,
-    Interval,
-    Reading,
-    all_follow_clock,
-    is_about_now,
-)
+from drumline.data.reruns.clock_readings import ClockDigester, Interval, Reading, all_follow_clock
 from drumline.data.reruns.listings import FixedFiles
 from drumline.linux import machine_name
 
@@ -62,8 +52,8 @@ class _PartsDigester(Digester):
         self.texts: set[str] = set()
 
     def form(self, value: Any) -> str:
-        if type(value) is str and len(value) < _LONGEST_PATH:
-            self.texts.add(value)
+        if type(value) in (str, uuid.UUID) and len(text := str(value)) < _LONGEST_PATH:
+            self.texts.add(text)
         form = super().form(value)
         if isinstance(value, functools.partial):
             self._name({f"argument {at}": each for at, each in enumerate(value.args, 1)} | value.keywords)
@@ -88,15 +78,6 @@ class _PartsDigester(Digester):
                 self.values[name] = self.combine("value", [value])[:12]
 
 
-class _TextlessDigester(ClockDigester):
-    def form(self, value: Any) -> str:
-        # The forms of these hold their numbers as text. And a count of 2e9 is no time, as it is not near now.
-        is_count = type(value) in (int, float) and not is_about_now(value)
-        if is_count or isinstance(value, set | frozenset | Decimal | pl.DataFrame):
-            return Digester().form(value)
-        return "text" if isinstance(value, str | PurePath | uuid.UUID) else super().form(value)
-
-
 def describe(request: object) -> Description:
     """`request` holds each of its plans as a `request_form`."""
     digester = ClockDigester()
@@ -106,11 +87,6 @@ def describe(request: object) -> Description:
 
 def digest_of(value: object) -> str:
     return Digester().digest(value)
-
-
-def digest_without_texts(value: object) -> str:
-    """It also leaves out times, which with ids and paths are what usually differs between attempts."""
-    return (digester := _TextlessDigester()).digest(value) + digest_of(digester.unstable)
 
 
 def parts_of(value: object) -> Parts:

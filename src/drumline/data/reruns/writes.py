@@ -149,8 +149,8 @@ class _WriteCall:
     def _has_same_inputs(self, earlier: _Earlier) -> bool:
         old, new = earlier.note, self._note
         is_needed = self._has_run_ahead(earlier.index)
-        if not old.listed:  # Release 0.3.0 made it.
-            return is_needed
+        if not old.listed:  # Release 0.3.0 made it. Equal writes may be rounds on other rows.
+            return is_needed and sum(map(self._has_same_plan, self._earlier)) == 1
         is_alike = old.listed == new.listed and is_same_version(old.versions, new.versions, is_needed)
         return is_alike and not side_files.changes(old.side_files)
 

@@ -9,6 +9,7 @@ from importlib.machinery import SourceFileLoader
 from types import ModuleType
 
 from drumline.runtime.on_import import on_import
+from drumline.runtime.reruns.draws import record_draws
 
 
 def seed_generators() -> None:
@@ -42,4 +43,5 @@ def run_as_main(script: str) -> None:
 if __name__ == "__main__":
     del sys.argv[0]
     seed_generators()
+    record_draws()
     run_as_main(sys.argv[0])

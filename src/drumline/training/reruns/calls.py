@@ -78,8 +78,8 @@ class _Call:
     async def _confirm(self, match: Match, inputs: Inputs | None = None) -> None:
         """Repeat what can be repeated without touching the run."""
         log, call, spec = self._log, match.call, match.spec
-        if call.state != "open" and match.old and match.old.numbers != self._matcher.present.note.numbers:
-            raise _NotShownError(NotCompared("the run has ended, and a number may matter in any step"))
+        if call.state != "open" and match.old and not self._matcher.is_call_of(match.old):
+            raise _NotShownError(NotCompared("the run has ended, and it may matter in any step"))
         first = {note.run: note for _, note in log.notes(FirstStepsNote)}.get(call.index)
         verdict = await repeat_first_steps(log.session, spec, first, inputs)
         if isinstance(verdict, Same) and call.run and call.state == "finished":
@@ -122,11 +122,11 @@ class _Call:
                 "Its call to train now differs. Put that query in a call of dl.once"
             )
         if is_main_thread():
-            loads_of(log).check_new_run(name, matcher.present.note, matcher.repeats_old_run)
+            loads_of(log).check_new_run(name, matcher.present.note)
         reason = self._reason or (matcher.changed_file and f"{matcher.changed_file} has changed")
         if not reason and any(call.state == "open" and call.name == name for call in log.unclaimed):
             reason = "its code, data or options are not the same, or several runs have its name"
-        if name and reason:
+        if name and reason and not matcher.present.spec.resume:
             log.session.print(
                 "stderr", f"drumline: run {name} starts anew after the restart, because {reason}"
             )

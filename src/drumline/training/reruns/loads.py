@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from drumline.errors import ResumeError
 from drumline.protocol.control_messages import FindCheckpoint
-from drumline.runtime.reruns.call_log import CallLog, call_log_of, current_keys
+from drumline.runtime.reruns.call_log import CallLog, call_log_of, current_keys, is_main_thread
 from drumline.runtime.session import Session
 from drumline.training.reruns.notes import TrainNote
 
@@ -53,6 +53,7 @@ class Loads:
                 if (left := left - times) <= 0:
                     self._answered_again[name] = index
                     return run
+            self._check_old_runs(name)
             ahead = self._runs_ahead(name, index)
             saved = log.session.run(log.session.leader.call(FindCheckpoint(name, ahead, is_warm_start)))
             run = saved.artifact.owner if saved else ""
@@ -75,16 +76,29 @@ class Loads:
             and (not call.note or call.index > since or (call.index > index and call.state == "open"))
         ]
 
-    def _old_places(self, name: str | None) -> list[int]:
+    def _old_places(self, name: str) -> list[int]:
         """Releases 0.1.0 and 0.2.0 kept no notes, and 0.3.0 only the place of the question."""
         return [call.index for call, old in self._log.notes(LoadNote) if old.name == name and not old.answers]
 
-    def check_new_run(self, name: str | None, now: TrainNote, repeats_old_run: bool) -> None:
+    def _check_old_runs(self, name: str) -> None:
+        """Refuse a question that may have come before or after a run that ended under an earlier release."""
+        log = self._log
+        of_0_3 = {call.index for call, old in log.notes(TrainNote) if old.is_of_0_3}
+        # Release 0.3.0 noted only the main thread's questions.
+        since = min(self._old_places(name), default=log.first_index) if is_main_thread() else -1
+        for call in log.unclaimed:
+            is_in_doubt = call.index > since if call.index in of_0_3 else not call.note
+            if is_in_doubt and call.name == name and call.state != "open":
+                raise ResumeError(
+                    f"an earlier release began this job, and its run {call.run} of {name!r} has ended. The "
+                    "program loads that name, and may mean that run, if it skips finished rounds, or the one "
+                    "before it. The checkpoints are kept. Submit the rounds that are left as a new job"
+                )
+
+    def check_new_run(self, name: str | None, now: TrainNote) -> None:
         """Refuse a run that may have been meant to start from one that the name has just passed over."""
         self._check_own_result(now)
         since = self._answered_again.get(name or "")
-        if since is None and not repeats_old_run and name not in self._log.last_run:
-            since = min(self._old_places(name), default=None)
         passed = (call for call in self._log.unclaimed if (call.name, call.state) == (name, "finished"))
         if since is not None and any(call.index > since for call in passed):
             raise ResumeError(

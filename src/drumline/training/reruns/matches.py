@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 
 from drumline.data.reruns import side_files
 from drumline.data.reruns.description import is_same_version, nodes_of, times_follow
+from drumline.data.reruns.fresh_names import digest_without
 from drumline.data.reruns.queries import queries_of, with_fixed_files, with_settings
 from drumline.errors import ResumeError
 from drumline.protocol.call_messages import LoggedCall
@@ -36,7 +37,7 @@ class Matcher:
     """Lists the call's files when it is made."""
 
     def __init__(self, log: CallLog, fn: object, spec: TrainSpec) -> None:
-        self._log, self._name = log, spec.name
+        self._log, self._fn, self._name = log, fn, spec.name
         self._forms: list[Form] = []
         choices = [
             [*queries_of(log).earlier_forms(each), with_fixed_files(each)] for each in spec.plans.values()
@@ -48,7 +49,6 @@ class Matcher:
         self.present = self._forms[-1]
         self.changed_file = ""  # An ended run read it.
         self.doubtful_file = ""  # An earlier attempt changed it after a run that read it had ended.
-        self.repeats_old_run = False  # It is like a run that finished under release 0.3.0.
 
     def matches(self) -> Iterator[Match]:
         """The earlier runs that this call may be, surest first."""
@@ -56,7 +56,7 @@ class Matcher:
         notes = {call.index: note for call, note in log.notes(TrainNote) if note.keys == now.keys}
         named = [call for call in log.earlier if call.run and call.name == self._name]
         runs = [(call, notes[call.index]) for call in named if call.index in notes]
-        self._check_old_runs(runs)
+        self._check_old_runs(runs, unnoted := [call for call in named if call.note is None])
         replaced = {old.replaces for _, old in runs}
         on_data = [
             (call, old, form)
@@ -75,26 +75,41 @@ class Matcher:
         for call, old, form in others[::-1][:MOST_TRIED]:
             is_owner = self._is_owner(call, runs) and self._has_files_of(call, old)
             if is_owner or (call.state == "open" and _may_have_moved(old, form.note)):
-                yield Match(call, old, form.spec, "" if form.spec.resume else form.note.changes_since(old))
+                is_asked_for = form.spec.resume and call.state == "open"
+                yield Match(call, old, form.spec, "" if is_asked_for else form.note.changes_since(old))
         yield from self._unchecked_matches(runs)
-        yield from (Match(call, None, self.present.spec) for call in named if call.note is None)
+        yield from (Match(call, None, self.present.spec) for call in unnoted if call.state == "open")
 
-    def _check_old_runs(self, runs: list[tuple[LoggedCall, TrainNote]]) -> None:
-        """Release 0.3.0 told equal calls apart by their loops. Its finished runs are trained again."""
+    def is_call_of(self, old: TrainNote) -> bool:
+        """Whether only fresh names differ from an ended run's call, and no file is read by those."""
+        now = self.present.note
+        if now.has_values_of(old):
+            return True
+        if old.has_fresh_name_in(old.files | old.named_files):
+            return False
+        if now.has_fresh_name_in(side_files.named_by(self.texts)):
+            return False
+        # A name that was fresh then may have been kept, as `once` does.
+        return old.rest == digest_without([*old.fresh, *now.fresh], self._fn)
+
+    def _check_old_runs(self, runs: list[tuple[LoggedCall, TrainNote]], unnoted: list[LoggedCall]) -> None:
+        """Earlier releases told calls apart by their loops or order. Their ended runs are trained again."""
         alike = [(call, old) for call, old in runs if self._is_like_old(old)]
-        for call, old in (each for each in alike if each[0].state == "finished"):
-            if len(alike) > 1:
-                raise ResumeError(
-                    "release 0.3.0 began this job, and made several equal calls to train, so this one's "
-                    "round is unknown. Their checkpoints are kept, under the ids that drumline runs lists. "
-                    "Submit the rounds that are left as a new job"
-                )
-            self.repeats_old_run = self._has_files_of(call, old)
+        if len(alike) + len(unnoted) > 1:
+            raise ResumeError(
+                "an earlier release began this job, and made several equal calls to train, so this one's "
+                "round is unknown. Their checkpoints are kept, under the ids that drumline runs lists. "
+                "Submit the rounds that are left as a new job"
+            )
+        for call, old in alike:
+            self._has_files_of(call, old)  # For its doubt about a file.
 
     def _is_like_old(self, old: TrainNote) -> bool:
         """Whether release 0.3.0 noted it, and it may be this call."""
         now = self.present.note
-        return not old.data and _may_have_moved(old, now) and bool(self._name or old.unstable == now.unstable)
+        return (
+            old.is_of_0_3 and _may_have_moved(old, now) and bool(self._name or old.unstable == now.unstable)
+        )
 
     def _is_owner(self, call: LoggedCall, runs: list[tuple[LoggedCall, TrainNote]]) -> bool:
         """Whether it is the one run for which the job has used this name, apart from any that it replaced."""

@@ -1,17 +1,13 @@
 """What a job records of a `train` call, and how two such records compare."""
 
+from collections.abc import Iterable
+
 from msgspec import Struct
 
 from drumline.data.block_stream import Plan
 from drumline.data.reruns.clock_readings import Interval, Reading
-from drumline.data.reruns.description import (
-    describe,
-    digest_of,
-    digest_without_texts,
-    input_digests,
-    parts_of,
-    request_form,
-)
+from drumline.data.reruns.description import describe, digest_of, input_digests, parts_of, request_form
+from drumline.data.reruns.fresh_names import digest_without, fresh_names
 from drumline.runtime.reruns.call_log import CallLog, current_keys, is_main_thread
 from drumline.training.driver.run_state import TrainSpec
 
@@ -42,7 +38,12 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
     versions: str = ""  # Of those files.
     start: str = ""  # The run that `init_from` gave it.
     replaces: int | None = None  # The run that had its name, until a value was shown to matter.
-    numbers: str = ""  # A digest of its function, apart from texts, paths and times.
+    fresh: list[str] = []  # The names in its function that were new in its attempt.
+    rest: str = ""  # A digest of its function without those.
+
+    @property
+    def is_of_0_3(self) -> bool:
+        return not self.data
 
     def has_values_of(self, other: "TrainNote") -> bool:
         return (self.digest, self.readings, self.unstable) == (other.digest, other.readings, other.unstable)
@@ -50,6 +51,9 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
     def has_data_of(self, old: "TrainNote") -> bool:
         """A run that has saved a checkpoint can do without the one that it started from."""
         return self.data == old.data and self.start in (old.start, "")
+
+    def has_fresh_name_in(self, paths: Iterable[str]) -> bool:
+        return any(name in path for path in paths for name in self.fresh)
 
     def changes_since(self, old: "TrainNote") -> str:
         names = [name for name, digest in self.values.items() if old.values.get(name) != digest]
@@ -75,6 +79,7 @@ def note_of(log: CallLog, fn: object, spec: TrainSpec, plans: dict[str, Plan]) -
         data=digest_of([forms, options, listed]),
         start=getattr(spec.initial, "run", ""),
         versions=versions,
-        numbers=digest_without_texts(fn),
+        fresh=(fresh := fresh_names(parts.texts)),
+        rest=digest_without(fresh, fn),
     )
     return note, parts.texts
