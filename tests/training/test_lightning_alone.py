@@ -1,5 +1,6 @@
 """A gang takes the steps that Lightning would take alone, on the ranks' batches joined."""
 
+import os
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -13,12 +14,18 @@ from tests.training import lightning_settings as each  # noqa: E402
 
 cb = lightning.pytorch.callbacks
 pytestmark = pytest.mark.filterwarnings("ignore")
-NEVER_SAVED = {"pruning"}  # Its callback keeps layers under their `id()`. The run says so, and goes on.
+NEVER_SAVED = {"pruning"}  # Its callback keeps layers under their `id()`. So it restarts from step 0.
 
 
 def train(options, name=None, crash_at=None, held_out=each.HELD_OUT, **run):
+    def crash(gang):
+        if name not in NEVER_SAVED:
+            crash_once_saved(gang, name, crash_at)
+        elif (gang.generation, gang.step, gang.rank) == (0, crash_at, 1):
+            os._exit(1)
+
     def fit(gang):
-        return each.on_gang(gang, options(), lambda: crash_at and crash_once_saved(gang, name, crash_at))
+        return each.on_gang(gang, options(), lambda: crash_at and crash(gang))
 
     return dl.train(fit, dl.range(each.ROWS), validation=dl.range(held_out), workers=2, name=name, **run)
 
@@ -29,8 +36,7 @@ def runs(connected, tmp_path_factory):
     folder = str(tmp_path_factory.mktemp("lightning"))
 
     def run(name):
-        crash_at = None if name in NEVER_SAVED else 7
-        return train(lambda: each.settings(folder)[name], name, crash_at, checkpoint_every=7)
+        return train(lambda: each.settings(folder)[name], name, crash_at=7, checkpoint_every=7)
 
     with ThreadPoolExecutor(3) as pool:
         yield {name: pool.submit(run, name) for name in each.settings(folder)}
@@ -41,7 +47,7 @@ def test_a_setting_gives_what_it_gives_alone(runs, name, tmp_path):
     result = runs[name].result()
     first, second = result.values
     np.testing.assert_equal(first, second)
-    assert result.generations == 1 + (result.steps > 7 and name not in NEVER_SAVED)
+    assert result.generations == 1 + (result.steps > 7)
     alone = each.alone(first["batches"], each.settings(str(tmp_path))[name])
     assert first["counts"] == alone["counts"]
     assert first["logged"] == [pytest.approx(epoch, rel=1e-4) for epoch in alone["logged"]]
