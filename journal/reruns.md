@@ -211,7 +211,9 @@ Seeding when Drumline is imported would overwrite a seed that the program had se
 A name's answers are recorded in order, for each run of that name that the program has come to. The first version also recorded
 what a thread saw while the run was going, and so told the next attempt that a finished run had no checkpoint. A program that
 skips a finished round by its own marks asks the first round's question again, and gets its answer. If it then trains under that
-name it is refused. If it only loads, and no more often than before, nothing shows that it has skipped.
+name it is refused. If it only loads, and no more often than before, the question is the same. A program that skipped all its rounds then scored
+with the model from before them. So the note has digests of the lines that asked, and a question from other lines is refused if a run has finished since. Giving it
+the newest run would be a guess, since a retry may have edited the line.
 
 ### Evidence
 

@@ -173,7 +173,17 @@ lose_machine(), answer(first, dl.load_checkpoint("daily").state["total"].item())
 
 def test_a_round_that_may_be_meant_to_start_from_a_skipped_one_is_refused(cluster):
     [refusal] = answer_of(cluster, f"{WARM_ROUNDS}\none_round(2 if again else 1), lose_machine(), answer('')")
-    assert "may be that run's next round" in refusal
+    assert "may follow that run or replace it" in refusal
+
+
+def test_a_load_below_the_skipped_rounds_does_not_get_the_first_rounds_answer(cluster):
+    program = f"""{WARM_ROUNDS}
+for day in [] if again else [1, 2]:
+    one_round(day)
+lose_machine(), answer(dl.load_checkpoint("daily").state["total"].item())
+"""
+    [refusal] = answer_of(cluster, program)
+    assert "This load is at another place" in refusal
 
 
 def test_once_records_results_and_not_errors(cluster):

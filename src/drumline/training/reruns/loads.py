@@ -1,13 +1,17 @@
 """A checkpoint's name gives a program that starts again the run that it gave the first time."""
 
 import functools
+import linecache
 import threading
+import traceback
 from collections import Counter
 
 from msgspec import Struct
 
+from drumline.data.reruns.description import digest_of
 from drumline.errors import ResumeError
 from drumline.protocol.control_messages import FindCheckpoint
+from drumline.runtime.ownership import is_users
 from drumline.runtime.reruns.call_log import CallLog, call_log_of, current_keys, is_main_thread
 from drumline.runtime.session import Session
 from drumline.training.reruns.notes import TrainNote
@@ -25,6 +29,7 @@ class LoadNote(Struct, frozen=True, tag="load 1"):
     is_warm_start: bool = False
     keys: tuple[str, ...] = ()
     answers: list[tuple[str, int]] = []  # A run's id, or none, and how often in a row it was given.
+    places: set[str] = set()  # From which the program asked it.
 
     @property
     def question(self) -> _Question:
@@ -45,12 +50,15 @@ class Loads:
         """The id of a run, or an empty string."""
         log = self._log
         fresh = LoadNote(name, log.last_run.get(name, -1), is_warm_start, current_keys.get())
+        place = _calling_place()
         with self._lock:
             index, note = self._noted.get(fresh.question) or (log.new_index(), fresh)
             self._asked[fresh.question] += 1
             left = self._asked[fresh.question]
             for run, times in note.answers:
                 if (left := left - times) <= 0:
+                    if note.places and place not in note.places and self._has_finished_since(name, index):
+                        raise _passed_over(name, "This load is at another place, so it may mean either")
                     self._answered_again[name] = index
                     return run
             self._check_old_runs(name)
@@ -58,6 +66,7 @@ class Loads:
             saved = log.session.run(log.session.leader.call(FindCheckpoint(name, ahead, is_warm_start)))
             run = saved.artifact.owner if saved else ""
             self._given_anew.add(run)
+            note.places.add(place)
             if note.answers and note.answers[-1][0] == run:
                 note.answers[-1] = run, note.answers[-1][1] + 1
             elif len(note.answers) < MOST_ANSWERS:
@@ -99,13 +108,13 @@ class Loads:
         """Refuse a run that may have been meant to start from one that the name has just passed over."""
         self._check_own_result(now)
         since = self._answered_again.get(name or "")
-        passed = (call for call in self._log.unclaimed if (call.name, call.state) == (name, "finished"))
-        if since is not None and any(call.index > since for call in passed):
-            raise ResumeError(
-                f"the program was started again, and {name!r} gave it the checkpoint that it had given at "
-                "first. A run of that name has finished since, and this call to train is another, so it may "
-                "be that run's next round or its replacement. Put each round in a call of dl.once"
-            )
+        if name and since is not None and self._has_finished_since(name, since):
+            raise _passed_over(name, "This call to train is another, so it may follow that run or replace it")
+
+    def _has_finished_since(self, name: str, index: int) -> bool:
+        """Whether the program has yet to come to a finished run of that name, or has skipped one."""
+        later = (call for call in self._log.unclaimed if call.index > index)
+        return any((call.name, call.state) == (name, "finished") for call in later)
 
     def _check_own_result(self, now: TrainNote) -> None:
         """A round that had ended, but was not yet marked as done, would be trained on top of itself."""
@@ -119,6 +128,22 @@ class Loads:
                     "code and data. It may be this call's own result, or the last round's. Put each round in "
                     "a call of dl.once"
                 )
+
+
+def _passed_over(name: str, doubt: str) -> ResumeError:
+    return ResumeError(
+        f"the program was started again, and a run of {name!r} has finished since it first loaded that name. "
+        f"{doubt}. Put each round in a call of dl.once"
+    )
+
+
+def _calling_place() -> str:
+    """A digest of the user's lines that are running. Their numbers would change with any edit above them."""
+    stack = traceback.walk_stack(None)
+    own = [(frame.f_code, line) for frame, line in stack if is_users(frame.f_globals.get("__name__"))]
+    return digest_of([(code.co_qualname, linecache.getline(code.co_filename, line)) for code, line in own])[
+        :12
+    ]
 
 
 @functools.cache
