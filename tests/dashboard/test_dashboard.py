@@ -94,6 +94,7 @@ def test_prometheus_can_parse_the_metrics(link, shared_cluster):
         "alive": 3,
         "dead": 0,
     }
+    assert [sample.value for sample in samples["drumline_node_draining"]] == [0, 0, 0]
     [saved] = samples["drumline_gang_saved_step"]
     assert saved.labels["name"] == NAME and saved.value > 0
     assert len(samples["drumline_rank_step_seconds"]) == 6
@@ -141,6 +142,17 @@ def test_a_thousand_nodes_stay_readable(link, page):
     assert page.locator("#nodes tr").count() <= 51
     page.fill("#node-filter", "n999")
     expect(page.locator("#nodes tr")).to_have_count(2)
+
+
+def test_a_draining_node_is_shown_first(link, page):
+    status = msgspec.json.decode(get(link[1] + "/api/status", link[2]))
+    [node] = (each for each in status["nodes"] if each["id"] == "n2")
+    node |= {"id": "<b>n2</b>", "draining": True}
+    page.route("**/api/status", lambda route: route.fulfill(json=status))
+    page.goto(link[0].strip())
+    expect(page.locator("#nodes tr").nth(1)).to_contain_text("<b>n2</b>draining")
+    expect(page.locator("#nodes tr").nth(2)).to_contain_text("n0alive")
+    expect(page.locator("#node-map rect.purple")).to_have_count(1)
 
 
 def test_one_slow_rank_of_a_thousand_has_a_column(link, page):

@@ -16,6 +16,7 @@ NODE_METRICS = [
     ("store_capacity_bytes", "store_capacity", "Bytes that the node's store may hold in memory."),
     ("store_bytes", "store_bytes", "Bytes in the store's memory."),
     ("spilled_bytes", "spilled_bytes", "Bytes of the store that are on disk."),
+    ("draining", "draining", "1 while the node is draining, or has been drained."),
 ]
 STAGE_METRICS = [
     ("tasks", "tasks", "Tasks of the stage."),

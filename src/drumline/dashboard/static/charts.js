@@ -136,10 +136,10 @@ export function nodeMap(nodes, width) {
   const side = nodes.length > 100 ? 10 : 20;
   const across = Math.max(1, Math.floor(width / side));
   const squares = nodes.map((node, index) => svg("rect", {
-    class: node.state === "dead" ? "red" : node.spilled_bytes ? "amber" : "blue",
-    opacity: node.state === "dead" ? 1 : 0.2 + (0.8 * node.store_bytes) / node.store_capacity,
+    class: node.state === "dead" ? "red" : node.draining ? "purple" : node.spilled_bytes ? "amber" : "blue",
+    opacity: node.state === "dead" || node.draining ? 1 : 0.2 + (0.8 * node.store_bytes) / node.store_capacity,
     x: (index % across) * side, y: Math.floor(index / across) * side, width: side - 2, height: side - 2, rx: 2,
   }, hint(`${node.id}: ${bytes(node.store_bytes)} in memory, ${bytes(node.spilled_bytes)} spilled`)));
   return html("div", {}, canvas(width, Math.ceil(nodes.length / across) * side, squares),
-    legend([["blue", "store use"], ["amber", "spilling"], ["red", "dead"]]));
+    legend([["blue", "store use"], ["amber", "spilling"], ["purple", "draining"], ["red", "dead"]]));
 }

@@ -174,11 +174,11 @@ function showStages(job) {
 
 function showNodes(nodes) {
   nodes.sort((a, b) => a.id.length - b.id.length || (a.id < b.id ? -1 : 1)); // So that n2 comes before n10.
-  const trouble = (node) => (node.state === "dead" ? 2 : node.spilled_bytes ? 1 : 0);
+  const trouble = (node) => (node.state === "dead" ? 3 : node.draining ? 2 : node.spilled_bytes ? 1 : 0);
   const matching = nodes.filter((node) => node.id.includes(byId("node-filter").value.trim()));
   show("node-map", nodeMap(nodes, byId("node-map").clientWidth));
   showTable("nodes", ["Node", "State", "Slots", "Store", "Spilled"], matching.sort((a, b) => trouble(b) - trouble(a)), (node) => [
-    node.id, node.id, state(node.state), `${node.slots_used} of ${node.slots}`,
+    node.id, node.id, state(node.draining ? "draining" : node.state), `${node.slots_used} of ${node.slots}`,
     meter(node.store_bytes, node.store_capacity, `${bytes(node.store_bytes)} of ${bytes(node.store_capacity)}`),
     bytes(node.spilled_bytes),
   ], "No node matches.");
