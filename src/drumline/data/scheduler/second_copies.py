@@ -30,7 +30,8 @@ class SecondCopies:
         self._queued = 0
         self._busy: set[str] = set()
         self._closed = self._has_warned = False
-        self._stop_watching_nodes = self._session.on_nodes(lambda *_: self.on_change(()))
+        self._near: dict[str, set[str]] = {}  # By node, those whose outputs it does not copy.
+        self._stop_watching_nodes = self._session.on_nodes(self._on_nodes)
         self.on_change(range(len(stage.needs)))
 
     def close(self) -> None:
@@ -46,6 +47,10 @@ class SecondCopies:
         for node in self._session.nodes.keys() - self._busy if self._waiting else ():
             self._busy.add(node)
             self._session.spawn(self._keep_copying(node))
+
+    def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
+        self._near.clear()
+        self.on_change(())
 
     async def _keep_copying(self, node: str) -> None:
         while self._waiting and node in self._session.nodes:
@@ -63,9 +68,10 @@ class SecondCopies:
     def _take_for(self, node: str) -> tuple[str, int] | None:
         nodes = self._session.nodes
         self._waiting = {holder: line for holder, line in self._waiting.items() if holder in nodes}
-        own = machine_of(nodes[node])
-        near = {id for id, other in nodes.items() if machine_of(other) == own}
-        far = self._waiting.keys() - (near if len(near) < len(nodes) else {node})
+        if node not in self._near:
+            near = {id for id, other in nodes.items() if machine_of(other) == machine_of(nodes[node])}
+            self._near[node] = near if len(near) < len(nodes) else {node}
+        far = self._waiting.keys() - self._near[node]
         if not far:
             return None
         holder = min(far, key=lambda holder: next(iter(self._waiting[holder].values())))
