@@ -17,7 +17,7 @@ from drumline.data.operators import allocators, codec
 from drumline.data.operators.batching import flat_map, handed_over
 from drumline.data.operators.blocks import ReadSplit
 from drumline.data.operators.context import Context, Frames, StageProgram
-from drumline.data.operators.work import Output, Part, Receipt
+from drumline.data.operators.work import Output, Part, Receipt, Task
 from drumline.errors import Error
 from drumline.protocol.store_messages import Keep
 from drumline.runtime.context import current_worker
@@ -41,15 +41,18 @@ class Executor:
     def store_table(self, name: str, table: bytes) -> None:
         self._store.put(name, [table], Keep.VALUE)
 
-    def run(self, pickled: bytes, program: bytes | None, compresses: bool) -> Output:
-        """Takes a `Task` and the stages that are over. `program` comes with the first task of each stage."""
-        task, forget = pickle.loads(pickled)
+    def run(self, pickled: bytes, program: bytes | None, compresses: bool) -> list[Output]:
+        """Takes tasks of one stage, and the stages that are over. `program` comes with a stage's first."""
+        tasks, forget = pickle.loads(pickled)
         for group in forget:
             self._programs.pop(group, None)
         if program is not None:
-            self._programs[task.group] = pickle.loads(program)
+            self._programs[tasks[0].group], self._cached_for = pickle.loads(program), ("", 0)
+        return [self._run(task, compresses) for task in tasks]
+
+    def _run(self, task: Task, compresses: bool) -> Output:
         branch = task.group, task.partitions[0].branch  # Each branch of a concat has its own broadcast sides.
-        if branch != self._cached_for or program is not None:
+        if branch != self._cached_for:
             self._cached_for, self._cache = branch, {}
         loaded = self._programs[task.group]
         context = Context(self._store, task, self._cache, loaded.version, compresses)

@@ -32,6 +32,7 @@ RETRY_S = 0.05
 MAX_FAILED_STARTS = 8  # In a row, for each slot of the cluster.
 STAGES_SHOWN = 64
 
+_Tables = dict[str, asyncio.Task[SharedObject | None]]  # By group.
 _Executor = remote(Executor).options(label="executor", inline=True, preload=[Executor.__module__])
 
 
@@ -137,10 +138,14 @@ class Engine:
         self._woken = False
         effects = self.scheduler.decide(time.monotonic())
         self._leases.want(self.scheduler.executors_wanted)
+        batches: dict[str, list[int]] = {}
+        for effect in effects:
+            if isinstance(effect, decisions.RunTask):
+                batches.setdefault(effect.executor, []).append(effect.task)
         for effect in effects:
             match effect:
-                case decisions.RunTask(executor, stage, task):
-                    self._run(executor, self._work[stage.group], task)
+                case decisions.RunTask(executor, stage) if executor in batches:
+                    self._run(executor, self._work[stage.group], batches.pop(executor))
                 case decisions.Stop(executor):
                     self._leases.release(self._workers.pop(executor).lease)
                 case decisions.Discard(node, stage, task, output):
@@ -210,9 +215,15 @@ class Engine:
 
     # Tasks.
 
-    def _run(self, executor: str, work: Work, index: int) -> None:
-        """Looks up the inputs' locations at once, before another event can change them."""
-        needs, worker = work.stage.needs[index], self._workers[executor]
+    def _run(self, executor: str, work: Work, indexes: list[int]) -> None:
+        worker = self._workers[executor]
+        work.first_run_at = work.first_run_at or time.monotonic()
+        tasks = [self._locate_inputs(worker, work, index) for index in indexes]
+        self.session.spawn(self._attempt(executor, worker, work, tasks))
+
+    def _locate_inputs(self, worker: _Worker, work: Work, index: int) -> tuple[Task, _Tables]:
+        """At once, before another event can change their places."""
+        needs = work.stage.needs[index]
         holders = {
             (source.group, task): self.stores.address(source.holders[task] or "")
             for source, task in needs.tasks
@@ -227,32 +238,28 @@ class Engine:
             for side in needs.whole
             if not side.is_broadcast
         }
-        task = Task(work.stage.group, index, work.partitions[index], holders, shared)
-        work.first_run_at = work.first_run_at or time.monotonic()
-        self.session.spawn(self._attempt(executor, worker, work, task, tables))
+        return Task(work.stage.group, index, work.partitions[index], holders, shared), tables
 
     async def _attempt(
-        self,
-        executor: str,
-        worker: _Worker,
-        work: Work,
-        task: Task,
-        tables: dict[str, asyncio.Task[SharedObject | None]],
+        self, executor: str, worker: _Worker, work: Work, located: list[tuple[Task, _Tables]]
     ) -> None:
-        node = worker.node.id
+        node, own, tasks = worker.node.id, work.stage.group, [task for task, _ in located]
         try:
-            for group, table in tables.items():
-                if (location := await asyncio.shield(table)) is None:
-                    raise ConnectionLostError("a location table was lost or outdated before it was stored")
-                task.shared[group] = location
+            for task, tables in located:
+                for group, table in tables.items():
+                    if (location := await asyncio.shield(table)) is None:
+                        raise ConnectionLostError(
+                            "a location table was lost or outdated before it was stored"
+                        )
+                    task.shared[group] = location
             forget = [group for group in worker.programs if group not in self._work]
-            program = None if worker.programs.get(task.group) is work.program else work.program
+            program = None if worker.programs.get(own) is work.program else work.program
             # A call with only plain arguments skips cloudpickle, which took a fifth of the driver's time.
-            pickled = pickle.dumps((task, forget), 5)
-            output = await worker.actor.run.remote(pickled, program, self._should_compress())
+            pickled = pickle.dumps((tasks, forget), 5)
+            outputs = await worker.actor.run.remote(pickled, program, self._should_compress())
             for group in forget:
                 del worker.programs[group]
-            worker.programs[task.group] = work.program
+            worker.programs[own] = work.program
         except ActorDiedError:
             pass  # `_start_executor` learns why it died, and tells the scheduler.
         except UnreadableError as error:
@@ -265,10 +272,11 @@ class Engine:
         except Exception as error:
             self.scheduler.failed(executor, error, time.monotonic())
         else:
-            self._count(work, task.index, output)
-            self.scheduler.finished(executor, output, time.monotonic())
-        if task.group not in self._work:
-            self.session.collector.delete(node, [], [task.group])
+            for task, output in zip(tasks, outputs, strict=True):
+                self._count(work, task.index, output)
+                self.scheduler.finished(executor, output, time.monotonic())
+        if own not in self._work:
+            self.session.collector.delete(node, [], [own])
         self.wake()
 
     def _should_compress(self) -> bool:

@@ -42,6 +42,10 @@ class ReadyQueue:
     def has_ready(self) -> bool:
         return self._ready_count > 0
 
+    @property
+    def is_full(self) -> bool:
+        return self._ready_count >= self._window
+
     def fill(self) -> None:
         """Demands take turns, so that no query starves another."""
         while self._cursors and self._ready_count < self._window:
@@ -54,7 +58,7 @@ class ReadyQueue:
             else:
                 self._cursors.rotate(-1)
 
-    def take(self, node: str, may_steal: bool) -> TaskId | None:
+    def take(self, node: str, may_steal: bool, only: Stage | None = None) -> TaskId | None:
         """A task whose input is on that node or nowhere in particular, unless another has waited long."""
         first, anywhere = self._first(self._ready), self._ready_near[None]
         while (entry := self._first(anywhere)) and entry.site and entry.site.node:
@@ -65,6 +69,8 @@ class ReadyQueue:
             return None
         if entry.rank > first.rank + 2 * self._window:
             entry = first
+        if only not in (None, entry.task[0]):
+            return None
         entry.taken = True
         if entry.site:
             entry.site.node = entry.site.node or node

@@ -1,8 +1,9 @@
 """Decides what runs where, and what to make again. No I/O: events come in, and `decide` gives effects."""
 
+import statistics
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from drumline.data.operators.work import Output
@@ -17,9 +18,14 @@ NEEDLESS_S = 0.25  # An attempt that nobody waits for may take this long to end 
 MAX_CRASHES = 4
 RACING_SHARE = 8  # Up to one slot in this many runs backup attempts ahead of tasks that have not started.
 MAX_COPIES = 8
+# A driver can hand single short tasks to about this many executors. More of them get several in one call.
+EXECUTORS_FED_SINGLY = 64
+LONGEST_BATCH_S = 0.6
 
 
 class RunTask(NamedTuple):
+    """Several for one executor are a batch of one stage. They all finish together, or all fail."""
+
     executor: str
     stage: Stage
     task: int
@@ -54,8 +60,9 @@ Effect = RunTask | Stop | Discard | Changed | Failed
 @dataclass(slots=True)
 class _Executor:
     node: str
-    since: float  # When it became idle, or began its task.
-    task: TaskId | None = None
+    since: float  # When it became idle, or began its tasks.
+    tasks: list[TaskId] = field(default_factory=list)
+    batch_size: int = 1
     needless_since: float | None = None
     revoked: bool = False
 
@@ -156,9 +163,9 @@ class Scheduler:
         """Only a crash counts against the task. A lost lease or machine is no fault of its own."""
         if (state := self._executors.get(executor)) is None:
             return
-        if state.task is not None and crash is not None and state.task[1] in state.task[0].missing:
-            stage, task = state.task
-            stage.crashes[task] = stage.crashes.get(task, 0) + 1
+        for stage, task in filter(_is_missing, state.tasks) if crash is not None else ():
+            # In a batch the culprit is unknown. The entry has the stage's tasks run singly from now on.
+            stage.crashes[task] = stage.crashes.get(task, 0) + (state.batch_size == 1)
             if stage.crashes[task] >= MAX_CRASHES:
                 stage.failure = WorkerCrashedError(
                     f"task {task} of the stage {stage.name} killed its worker {MAX_CRASHES} times: {crash}"
@@ -166,10 +173,11 @@ class Scheduler:
         self._stop(executor)
 
     def finished(self, executor: str, output: Output, now: float) -> None:
-        if (state := self._executors.get(executor)) is None or state.task is None:
+        """Call it for each task of a batch, in their order."""
+        if (state := self._executors.get(executor)) is None or not state.tasks:
             return
-        stage, task = state.task
-        self._stragglers.finished(stage, state.node, now - state.since)
+        stage, task = state.tasks[0]
+        self._stragglers.finished(stage, state.node, (now - state.since) / state.batch_size)
         self._end_attempt(executor, now)
         if stage not in self._stages or state.node in (stage.holders[task], stage.seconds.get(task)):
             return
@@ -187,13 +195,14 @@ class Scheduler:
 
     def failed(self, executor: str, error: BaseException | None, now: float) -> None:
         """With no error, the attempt could not reach its inputs, and the task is tried again."""
-        if (state := self._executors.get(executor)) is None or state.task is None:
+        if (state := self._executors.get(executor)) is None or not state.tasks:
             return
-        stage, task = state.task
-        self._end_attempt(executor, now)
+        tasks = list(state.tasks)
+        for _ in tasks:
+            self._end_attempt(executor, now)
         self._queue = None
-        if error is not None and task in stage.missing:
-            self.fail(stage, error)
+        if error is not None and any(map(_is_missing, tasks)):
+            self.fail(tasks[0][0], error)
 
     def fail(self, stage: Stage, error: BaseException) -> None:
         stage.failure = stage.failure or error
@@ -275,27 +284,28 @@ class Scheduler:
         # One that waiting tasks call for would only be started again. A backup may need one on another node.
         wanted = self._queue.waiting if self._queue and not self._overdue else 0
         for executor, state in list(self._executors.items()):
-            if state.task is None:
+            if not state.tasks:
                 if now - state.since > IDLE_S and not self._held_back and len(self._idle) > wanted:
                     self._stop(executor)
-            elif state.task[0] not in self._stages or state.task[1] not in state.task[0].missing:
+            elif (stage := state.tasks[0][0]) not in self._stages or not any(map(_is_missing, state.tasks)):
                 state.needless_since = state.needless_since or now
                 if now - state.needless_since > NEEDLESS_S:
-                    self._stragglers.observe(state.task[0], state.node, now - state.since)
+                    self._stragglers.observe(stage, state.node, (now - state.since) / state.batch_size)
                     self._stop(executor)
         for policy in self._policies.values():
             policy.tick(self._held_back > 0 and not self._attempts, now)
-        patience = {stage: patience_s(stage) for stage in {stage for stage, _ in self._attempts}}
+        patience = {each: patience_s(each) for each in {each for each, _ in self._attempts}}
         self._overdue = [
             task
             for task, [executor, *others] in self._attempts.items()
-            if not others and now - self._executors[executor].since > patience[task[0]]
+            if not others
+            and now - (state := self._executors[executor]).since > patience[task[0]] * state.batch_size
         ]
 
     def decide(self, now: float) -> list[Effect]:
         queue = self._current_queue()
         if self._overdue and self._idle:  # A few backups go before new tasks, since a gang may wait for one.
-            racing = len(self._executors) - len(self._idle) - len(self._attempts)
+            racing = self._running.total() - len(self._attempts)
             more = max(self.slots // RACING_SHARE + 1 - racing, 0)
             self._overdue[:more] = self._race(self._overdue[:more], now)
         policy = self._policy_in_force() if queue.has_ready and self._idle else None
@@ -311,16 +321,33 @@ class Scheduler:
                 elif task := queue.take(node, may_steal):
                     self._start(executor, task, now)
                     queue.fill()
+                    self._add_to_batch(executor, task[0], queue, policy, now)
                 if not queue.has_ready:
                     break
         self._overdue = self._race(self._overdue, now)
         if self._stragglers.slow and self._idle:
-            slow = (state.task for state in self._executors.values() if state.node in self._stragglers.slow)
-            self._race([task for task in slow if task], now)
+            slow = (state for state in self._executors.values() if state.node in self._stragglers.slow)
+            self._race([task for state in slow for task in state.tasks], now)
         self._current_queue()
         effects = [*self._effects, *(Changed(*change) for change in self._changed.items())]
         self._changed, self._effects = defaultdict(list), []
         return effects
+
+    def _add_to_batch(
+        self, executor: str, stage: Stage, queue: ReadyQueue, policy: PlacementPolicy | None, now: float
+    ) -> None:
+        """Only far from the end of the stage and of the demand, so that no executor is left without work."""
+        wanted = min(len(self._executors) // EXECUTORS_FED_SINGLY + 1, stage.unknown // (2 * self.slots))
+        if wanted < 2 or not stage.durations or stage.crashes:
+            return
+        state, usual_s = self._executors[executor], statistics.median(stage.durations)
+        while len(state.tasks) < wanted and (len(state.tasks) + 1) * usual_s <= LONGEST_BATCH_S:
+            if not queue.is_full or (policy and self._lacks_room(executor, policy)):
+                return
+            if (task := queue.take(state.node, may_steal=False, only=stage)) is None:
+                return
+            self._start(executor, task, now)
+            queue.fill()
 
     def _current_queue(self) -> ReadyQueue:
         while True:
@@ -377,9 +404,10 @@ class Scheduler:
         return waiting
 
     def _start(self, executor: str, task: TaskId, now: float) -> None:
-        del self._idle[executor]
+        self._idle.pop(executor, None)
         state = self._executors[executor]
-        state.task, state.since = task, now
+        state.tasks.append(task)
+        state.since, state.batch_size = now, len(state.tasks)
         self._attempts.setdefault(task, []).append(executor)
         self._running[state.node] += 1
         for stage in (task[0], *task[0].needs[task[1]].whole):
@@ -389,6 +417,8 @@ class Scheduler:
     def _end_attempt(self, executor: str, now: float) -> None:
         state = self._executors[executor]
         self._drop_attempt(executor)
+        if state.tasks:
+            return
         state.since, state.needless_since = now, None
         self._idle[executor] = None
         if state.revoked:
@@ -396,16 +426,14 @@ class Scheduler:
 
     def _drop_attempt(self, executor: str) -> None:
         state = self._executors[executor]
-        assert state.task is not None
-        self._attempts[state.task].remove(executor)
+        self._attempts[task := state.tasks.pop(0)].remove(executor)
         self._running[state.node] -= 1
-        if not self._attempts[state.task]:
-            del self._attempts[state.task]
-        state.task = None
+        if not self._attempts[task]:
+            del self._attempts[task]
 
     def _stop(self, executor: str) -> None:
         self._effects.append(Stop(executor))
-        if self._executors[executor].task is not None:
+        while self._executors[executor].tasks:
             self._drop_attempt(executor)
             self._queue = None
         del self._executors[executor]
@@ -414,6 +442,10 @@ class Scheduler:
     def _move(self, stage: Stage, task: int, holder: str | None) -> None:
         stage.move(task, holder)
         self._changed[stage].append(task)
+
+
+def _is_missing(task: TaskId) -> bool:
+    return task[1] in task[0].missing
 
 
 def _came_back_different(stage: Stage, task: int, output: Output) -> DataLostError:

@@ -1,0 +1,129 @@
+"""With many executors, one call carries several short tasks."""
+
+import itertools
+import random
+from collections import Counter
+
+import polars as pl
+import pytest
+
+import drumline as dl
+from drumline.data.operators.work import Output, Part
+from drumline.data.scheduler import scheduler as s
+from drumline.data.scheduler.stage import Needs, Stage
+
+SLOTS, WIDTH = 200, 4000
+
+
+class World:
+    def __init__(self):
+        self.scheduler, self.now, self.names = s.Scheduler(), 1.0, itertools.count()
+        self.scheduler.slots = SLOTS
+        self.first = Stage("first", "first", [Needs()] * WIDTH)
+        self.last = Stage("last", "last", [Needs((), [(self.first, at)]) for at in range(WIDTH)])
+        self.node_of, self.running, self.sizes, self.runs, self.errors = {}, {}, [], Counter(), []
+        for stage in self.first, self.last:
+            self.scheduler.open(stage)
+
+    def decide(self):
+        while len(self.node_of) < SLOTS:
+            number = next(self.names)
+            self.node_of[f"e{number}"] = f"n{number % 10}"
+            self.scheduler.executor_started(f"e{number}", f"n{number % 10}", self.now)
+        self.scheduler.tick(self.now)
+        begun = {}
+        for effect in self.scheduler.decide(self.now):
+            match effect:
+                case s.RunTask(executor, stage, task):
+                    assert executor not in self.running
+                    assert all(source.holders[at] for source, at in stage.needs[task].tasks)
+                    begun.setdefault(executor, []).append((stage, task))
+                    self.runs[stage.name, task] += 1
+                case s.Stop(executor):
+                    self.running.pop(executor, None)
+                    del self.node_of[executor]
+                case s.Failed(_, error):
+                    self.errors.append(error)
+        assert all(len({stage for stage, _ in tasks}) == 1 for tasks in begun.values())
+        self.sizes += map(len, begun.values())
+        self.running |= begun
+
+    def settle(self, stage, task_s=0.1, goes_wrong=lambda executor, tasks: False):
+        self.scheduler.demand("query", stage, range(WIDTH))
+        ends = {}
+        while stage.missing and not self.errors:
+            self.decide()
+            assert self.now < 1000
+            ends = {
+                name: ends.get(name, self.now + task_s * len(tasks)) for name, tasks in self.running.items()
+            }
+            self.now += task_s * 1.001
+            for executor in [name for name, end in ends.items() if end <= self.now]:
+                del ends[executor]
+                if not goes_wrong(executor, tasks := self.running.pop(executor)):
+                    for _, task in tasks:
+                        self.scheduler.finished(executor, Output((Part(1, 8, str(task), b""),)), self.now)
+        assert all(made is None or made.parts[0].digest == str(at) for at, made in enumerate(stage.outputs))
+
+
+def test_short_tasks_share_calls_except_at_both_ends_of_a_stage():
+    (world := World()).settle(world.first)
+    assert len(world.sizes) < WIDTH / 2
+    assert set(world.sizes[:SLOTS]) == set(world.sizes[-SLOTS:]) == {1}
+    assert set(world.runs.values()) == {1}
+
+
+def test_long_tasks_go_singly():
+    (world := World()).settle(world.first, task_s=0.5)
+    assert set(world.sizes) == {1}
+
+
+def test_a_crash_is_blamed_on_its_own_task_and_not_on_the_rest_of_its_batch():
+    world, batch_sizes = World(), []
+
+    def crashes(executor, tasks):
+        if is_culprit := (world.first, 501) in tasks:
+            batch_sizes.append(len(tasks))
+            world.scheduler.executor_gone(executor, "a crash")
+        return is_culprit
+
+    world.settle(world.first, goes_wrong=crashes)
+    assert batch_sizes[0] > 1
+    assert "task 501 of the stage first killed its worker 4 times" in str(world.errors[0])
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_every_output_is_made_whatever_happens_to_batches(seed):
+    world, draws = World(), random.Random(seed)
+
+    def faults(executor, _):
+        draw = draws.random()
+        if draw < 0.003:
+            world.scheduler.failed(executor, None, world.now)
+        elif draw < 0.006:
+            world.scheduler.executor_gone(executor)
+        elif draw < 0.007:
+            world.scheduler.node_lost(world.node_of[executor])
+        elif draw < 0.02:
+            world.scheduler.executor_revoked(executor)
+        return draw < 0.007
+
+    world.settle(world.last, goes_wrong=faults)
+    assert max(world.sizes) > 1
+    assert not world.errors
+
+
+def test_executors_run_batches_and_keep_the_order_of_rows(connected, monkeypatch):
+    sizes, real = [], s.Scheduler._start
+
+    def start(self, executor, *rest):
+        real(self, executor, *rest)
+        sizes.append(self._executors[executor].batch_size)
+
+    monkeypatch.setattr(s, "EXECUTORS_FED_SINGLY", 1)
+    monkeypatch.setattr(s, "LONGEST_BATCH_S", 1000)
+    monkeypatch.setattr(s.Scheduler, "_start", start)
+    rows = dl.range(3000, blocks=300).with_columns(key=pl.col("id") % 7).materialize()
+    assert rows.collect()["id"].to_list() == list(range(3000))
+    assert rows.group_by("key").agg(pl.col("id").sum()).collect()["id"].sum() == sum(range(3000))
+    assert max(sizes) > 1
