@@ -1,6 +1,7 @@
 """A plan's rows as stored blocks, made on demand for a consumer that reads them straight from the nodes."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 
@@ -59,6 +60,7 @@ class BlockStream(Query):
         self._starting: asyncio.Task[Stage] | None = None
         self._stage: Stage | None = None
         self._wanted: Sequence[int] = ()
+        self._ahead: Sequence[int] = ()
         self._evenly = False
         self._second_copies: SecondCopies | None = None
         self._writer = record.RecordWriter(self.saved, self.stages)
@@ -80,7 +82,20 @@ class BlockStream(Query):
         """What to have ready, most urgent first. Nothing else is made, and lost ones are made again."""
         self._wanted = partitions = list(partitions)
         if self._stage is not None:
-            self.demand(self._stage, partitions)
+            self.demand(self._stage, [*partitions, *self._ahead])
+
+    async def make_ahead(self, partitions: Sequence[int], room_bytes: int, seconds: float) -> None:
+        """Makes these too, for so long at most, if all of the stage would fit."""
+        if (stage := self._stage) is None or stage.usual_bytes * len(stage.needs) > room_bytes:
+            return
+        self._ahead = partitions
+        try:
+            self.want(self._wanted)
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self.until(lambda: not stage.unknown), seconds)
+        finally:
+            self._ahead = ()
+            self.want(self._wanted)
 
     def confine(self, limits: Mapping[str, int], is_awaited: bool) -> None:
         """Keep to these bytes on each node, as long as another has room and a slot can be had there."""

@@ -9,6 +9,7 @@ import polars as pl
 import pytest
 
 import drumline as dl
+from drumline.training.driver import coordinator
 from tests.support.waiting import wait_for
 
 
@@ -54,7 +55,8 @@ def test_rows_larger_than_a_buffer_arrive_whole(connected):
     assert sorted(first + second) == [(i, True) for i in range(7)]
 
 
-def test_training_begins_before_the_last_partitions_are_made(connected, tmp_path):
+@pytest.mark.parametrize(("workers", "steps"), [(2, 32), (4, 16)], ids=["small gang", "most slots"])
+def test_training_begins_before_the_last_partitions_are_made(connected, tmp_path, workers, steps):
     made, training = tmp_path / "made", tmp_path / "training"
     made.mkdir()
 
@@ -68,7 +70,18 @@ def test_training_begins_before_the_last_partitions_are_made(connected, tmp_path
         return sum(1 for epoch in gang.epochs(1) for _ in epoch.batches(100) if not training.touch())
 
     data = dl.range(6400, blocks=64).map_batches(hold_back_the_last)
-    assert dl.train(fit, data, workers=2).values == [32, 32]
+    assert dl.train(fit, data, workers=workers).values == [steps] * workers
+
+
+def test_a_gang_that_takes_most_slots_lets_its_rows_be_made_first(connected, tmp_path, monkeypatch):
+    def note(frame):
+        time.sleep(0.05)
+        (tmp_path / str(frame["id"][0])).touch()
+        return frame
+
+    monkeypatch.setattr(coordinator, "HEAD_START", 1e6)
+    data = dl.range(200, blocks=200).map_batches(note)
+    assert dl.train(lambda gang: len(list(tmp_path.iterdir())), data, workers=4).values == [200] * 4
 
 
 WIDE_ROWS = """

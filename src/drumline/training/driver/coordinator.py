@@ -47,6 +47,9 @@ from drumline.training.repeats import RepeatAgainError
 T = TypeVar("T")
 
 FAIL_RUN_TIMEOUT_S = 3.0
+# A gang that takes most slots lets its rows be made first, for at most this share of its wait for the first
+# ones. The few slots that it leaves would fetch their input from its nodes. See journal/first-step.md.
+HEAD_START = 1 / 3
 
 
 @dataclass(frozen=True)
@@ -222,7 +225,11 @@ class Coordinator:
             self._state.tell(f"starts from the tracked state of run {initial.run}")
         self._inputs.resize(self._spec.workers, position)
         with self._session.waiting_for("the first rows to train on"):
+            began_at = time.monotonic()
             await self._inputs.near(position)
+            slots = sum(node.slots for node in self._session.nodes.values())
+            if not run.saved and slots < 2 * self._spec.workers * self._spec.slots_per_worker:
+                await self._inputs.make_ahead(HEAD_START * (time.monotonic() - began_at))
 
     async def _read_beginning(self, checkpoint: CheckpointReader) -> tuple[Position, dict[str, bytes]]:
         if not checkpoint.manifest.resumable:

@@ -112,6 +112,10 @@ class Inputs:
         if service := self._services.get("data"):
             await service.near(position.epoch, position.batch or 0, position.batch_size, position.resizes)
 
+    async def make_ahead(self, seconds: float) -> None:
+        if service := self._services.get("data"):
+            await service.make_ahead(seconds)
+
     def rewind(self, position: Position) -> None:
         """For a restart, which does not wait: lost rows are remade while the members start."""
 

@@ -180,6 +180,10 @@ class RowService:
         self._update_soon()
         await ready
 
+    async def make_ahead(self, seconds: float) -> None:
+        """After `near`, goes on making the first epoch's rows for so long at most, if they all fit."""
+        await self._stream.make_ahead(self._prefetch.plan(0).order, sum(self._node_limits.values()), seconds)
+
     async def close(self) -> None:
         self._stop_watching_nodes()
         self._drop_copies()
