@@ -91,8 +91,8 @@ class RangeSource:
         for split in splits:
             start, stop = split.place
             for first in range(start, max(stop, start + 1), step):
-                ids = pl.int_range(first, min(first + step, stop), eager=True)
-                yield narrow(ids.to_frame("id"), columns, predicate)
+                end = min(first + step, stop)  # The numbers have no name, which would keep them in memory.
+                yield narrow(pl.int_range(first, end, eager=True).to_frame("id"), columns, predicate)
 
 
 def _even_ranges(rows: int, count: int) -> Iterator[tuple[int, int]]:
