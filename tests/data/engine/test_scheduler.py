@@ -30,7 +30,7 @@ class World:
         self.side = self.stage("side", [Needs([self.partial])], is_broadcast=True)
         self.last = self.stage("last", [Needs([self.side], [(self.pairs, i)]) for i in range(width)])
         self.names, self.node_of, self.running = itertools.count(), {}, {}
-        self.runs, self.errors = [], []
+        self.runs, self.errors, self.batch_sizes = [], [], {}
         for node in range(nodes * slots):
             self.hire(f"n{node % nodes}")
 
@@ -43,14 +43,16 @@ class World:
         self.scheduler.executor_started(name, node, self.now)
 
     def decide(self):
+        batches = Counter()
         for effect in self.scheduler.decide(self.now):
             match effect:
                 case s.RunTask(executor, stage, task):
                     needs = stage.needs[task]
-                    assert executor not in self.running
+                    assert executor not in self.running or batches[executor]
+                    self.batch_sizes[executor] = batches[executor] = batches[executor] + 1
                     assert not any(whole.missing for whole in needs.whole)
                     assert all(source.holders[at] for source, at in needs.tasks)
-                    self.running[executor] = stage, task
+                    assert self.running.setdefault(executor, (stage, task))[0] is stage
                     self.runs.append((stage.name, task))
                 case s.Stop(executor):
                     self.running.pop(executor, None)
@@ -60,7 +62,8 @@ class World:
 
     def finish(self, executor, made=None):
         del self.running[executor]
-        self.scheduler.finished(executor, made or output(), self.now)
+        for _ in range(self.batch_sizes[executor]):
+            self.scheduler.finished(executor, made or output(), self.now)
 
     def settle(self, made=None):
         self.decide()
