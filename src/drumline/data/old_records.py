@@ -22,7 +22,6 @@ from drumline.data.io.parquet_footer import Footer, arrow_types
 from drumline.data.io.parquet_groups import row_groups
 from drumline.data.io.source import Source
 from drumline.data.io.storage import File, Storage
-from drumline.data.logical.code_forms import READS_GLOBAL, names_used
 from drumline.data.logical.fingerprint import NODE_FORMS, settings_of
 from drumline.data.logical.plan import Plan, Reshape, Scan, walk
 from drumline.data.logical.trees import NOT_FINITE
@@ -32,6 +31,7 @@ from drumline.data.planner import sizes
 from drumline.data.planner.flow import Flow
 from drumline.data.planner.joins import JoinPlanner, keeps_all_rows
 from drumline.data.planner.shuffle_joins import require_schema, shuffle_join
+from drumline.runtime.code_names import READS_GLOBAL, names_used
 
 
 def old_node_keys(optimised: Plan) -> dict[Plan, str]:

@@ -4,7 +4,7 @@ Restarts compare the ranks' summaries, and moves also all of their state. Both g
 """
 
 import zlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 import msgspec
 from msgspec import Struct
@@ -18,7 +18,7 @@ from drumline.training.old_samples import OldSummary
 SUMMARISED_STEPS = 3
 VERSION = 2
 LIBRARY_PREFIX = "the library "  # Begins the name of a digest that is not of a variable.
-NAMES_SHOWN = 3
+NAMES_SHOWN = 5
 
 Digests = Sequence[Mapping[str, str]]  # By rank and name.
 
@@ -163,9 +163,13 @@ class Repeats:
         }
 
 
-def some_of(names: Sequence[str]) -> str:
-    more = f" and {len(names) - NAMES_SHOWN} more" if len(names) > NAMES_SHOWN else ""
-    return ", ".join(names[:NAMES_SHOWN]) + more
+def some_of(names: Collection[str]) -> str:
+    """For a message. Of a set, those with the fewest dots come first."""
+    if not isinstance(names, Sequence):
+        names = sorted(names, key=lambda name: (name.count("."), name))
+    distinct = list(dict.fromkeys(names))
+    more = f" and {len(distinct) - NAMES_SHOWN} more" if len(distinct) > NAMES_SHOWN else ""
+    return ", ".join(distinct[:NAMES_SHOWN]) + more
 
 
 def _differences(one: Digests, other: Digests) -> set[str]:

@@ -1,16 +1,15 @@
 """A function's code as its syntax tree, which neither Python's version nor layout and comments change."""
 
 import ast
-import dis
 import linecache
 import sys
 import types
 import warnings
-from collections.abc import Iterator
 from functools import lru_cache
 from typing import Any
 
-READS_GLOBAL, READS_ATTRIBUTE = ("LOAD_GLOBAL", "LOAD_NAME"), ("LOAD_ATTR", "LOAD_METHOD")
+from drumline.runtime.code_names import nested_code
+
 # What does not change a result. Decorators have been applied, and are described as values.
 _IGNORED_FIELDS = {"annotation", "returns", "type_comment", "type_params", "kind", "ctx", "decorator_list"}
 _Definition = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
@@ -27,12 +26,6 @@ def code_form(function: types.FunctionType) -> Any:
     return _bytecode_form(code)
 
 
-def names_used(code: types.CodeType, operations: tuple[str, ...]) -> list[str]:
-    """In order and with repeats, and then those of the code that is nested in it."""
-    steps = (step for each in nested_code(code) for step in dis.get_instructions(each))
-    return [step.argval for step in steps if step.opname in operations]
-
-
 def assignments(namespace: dict[str, Any], name: str) -> tuple[Any, set[str]]:
     """The form of the module's statements that assign to a name, and the names that they read."""
     source = "".join(linecache.getlines(namespace.get("__file__") or "", namespace))
@@ -42,13 +35,6 @@ def assignments(namespace: dict[str, Any], name: str) -> tuple[Any, set[str]]:
         if isinstance(node, ast.Assign | ast.AnnAssign | ast.AugAssign) and name in _names_in(node, ast.Store)
     ]
     return _tree_form(statements), {read for node in statements for read in _names_in(node, ast.Load)}
-
-
-def nested_code(code: types.CodeType) -> Iterator[types.CodeType]:
-    yield code
-    for constant in code.co_consts:
-        if isinstance(constant, types.CodeType):
-            yield from nested_code(constant)
 
 
 def _names_in(tree: ast.AST, use: type) -> set[str]:

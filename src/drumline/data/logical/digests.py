@@ -23,16 +23,11 @@ import numpy as np
 import polars as pl
 import xxhash
 
-from drumline.data.logical.code_forms import (
-    READS_ATTRIBUTE,
-    READS_GLOBAL,
-    assignments,
-    code_form,
-    names_used,
-)
+from drumline.data.logical.code_forms import assignments, code_form
 from drumline.data.logical.trees import NOT_FINITE, deep_recursion
 from drumline.data.operators import codec
 from drumline.errors import Error
+from drumline.runtime.code_names import READS_ATTRIBUTE, READS_GLOBAL, names_used
 from drumline.runtime.ownership import is_users
 from drumline.runtime.reruns.call_log import is_submitted
 from drumline.runtime.tasks.refs import ObjectRef

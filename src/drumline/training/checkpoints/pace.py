@@ -29,7 +29,7 @@ class CheckpointPace:
         cost_s = max(rank.cost_s for rank in staged.ranks) + min(rank.waited_s for rank in staged.ranks)
         self.last_s = cost_s + saving_s
         needed_s = max(cost_s / SNAPSHOT_SHARE, saving_s / MAX_SAVING_SHARE)
-        self._needed_s.append(needed_s if self._needed_s else needed_s / COLD_FACTOR)
+        self._needed_s.append(needed_s)
         sizes = {part.digest: part.size for rank in staged.ranks for part in (*rank.lasting, *rank.parts)}
         self._new_bytes = sum(size for digest, size in sizes.items() if digest not in self._last_digests)
         self._last_digests = set(sizes)
@@ -43,5 +43,5 @@ class CheckpointPace:
         # Use the cheapest recent snapshot, so that one delayed rank does not stretch the interval.
         needed_s = min(self._needed_s)
         if len(self._needed_s) == 1:
-            needed_s = min(needed_s, LONGEST_AFTER_FIRST_S)
+            needed_s = min(needed_s / COLD_FACTOR, LONGEST_AFTER_FIRST_S)
         return max(DEFAULT_INTERVAL_S, needed_s, self._new_bytes / STORED_BYTES_PER_S)

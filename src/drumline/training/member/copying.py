@@ -20,8 +20,8 @@ from drumline.training.collectives.relay.exchange import RelayExchange
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.file_guard import FileGuard
 from drumline.training.member.snapshots import Snapshots
-from drumline.training.member.summaries import WholeState
 from drumline.training.member.tracking import Tracker
+from drumline.training.member.whole_state import WholeState
 from drumline.training.messages import HandOver, Launch, Resumption
 from drumline.training.move_messages import HandedOver, LeftLoop, StateDigested
 

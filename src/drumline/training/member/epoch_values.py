@@ -90,6 +90,7 @@ def _copy_of(leaf: Leaf) -> tuple[Any, Any]:
 
 
 def _replace(leaf: Leaf, made: Any, in_slot: Any) -> bool:
+    """Put what `_copy_of` kept in the leaf's place. Returns False if that cannot be done."""
     value, slot = leaf
     kind = kind_of(value)
     if kind in CONTAINERS and type(made) is dict:  # Its keys differ. Named entries have their own turn.

@@ -25,6 +25,10 @@ def has_state_dict(obj: object) -> bool:
     return hasattr(obj, "state_dict") and hasattr(obj, "load_state_dict") and not isinstance(obj, type)
 
 
+def state_of(obj: Any) -> Any:
+    return obj.state_dict() if has_state_dict(obj) else obj
+
+
 def is_restorable(obj: object) -> bool:
     return _is_leaf(obj) or isinstance(obj, dict | list)
 

@@ -10,7 +10,7 @@ from drumline.runtime.ownership import is_users
 from drumline.training.member.carried.digests import ArrayDigests, numbers_in
 from drumline.training.member.carried.frames import calls_below, read_variables
 from drumline.training.member.carried.kinds import Globals, contents, kind_of
-from drumline.training.member.carried.marks import leaves_of, marks_of
+from drumline.training.member.carried.marks import marks_below
 from drumline.training.member.in_place import has_state_dict
 
 MOST_ENTRIES = 4096  # In a container that is searched for a tracked object.
@@ -70,7 +70,7 @@ def _summary(obj: Any) -> object:
     """Of a `state_dict`, only the arrays: a scheduler goes on setting the rate of a replaced optimiser."""
     if has_state_dict(obj):
         return [ArrayDigests().of(array) for _, array in numbers_in(obj)]
-    return marks_of(leaves_of({}, {"": obj}))
+    return marks_below({"": obj})
 
 
 def _places_of(obj: object, name: str, frames: list[FrameType]) -> list[tuple[Reader, Any]]:

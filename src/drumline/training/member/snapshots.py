@@ -38,7 +38,7 @@ class Snapshots:
     ) -> None:
         self._link, self._group, self._store, self._tracker = link, group, store, tracker
         self._threads = launch.spec.threads
-        self._paces = launch.sender.rank == 0
+        self._paces = launch.sender.rank == 0  # Whether this rank decides when snapshots are taken.
         self.one_model = OneModel(launch, group, tracker)
         self.summaries_s = 0.0  # Spent since the last snapshot. It counts towards the next one's cost.
         handed = launch.hand_over
@@ -47,7 +47,7 @@ class Snapshots:
         # on, a rank offers the others no pieces, and hands over each that they do not offer.
         self.is_twinned = handed is not None
         self._prefix = f"{launch.snapshot_group}/{launch.sender.copy}-"
-        self._unanswered: int | None = None
+        self._unanswered: int | None = None  # Rank 0's call that the driver answers once it has saved.
         self._taken_at, self._interval_s = time.monotonic(), launch.spec.first_checkpoint_s
         # Whether a rank could not be saved in mid-epoch, so that all try at its end.
         self.is_put_off = bool(handed and handed.is_put_off)
@@ -60,6 +60,7 @@ class Snapshots:
         self._start_pieces: Pieces = {}
         self.start_cost_s = 0.0
         self._epochs: deque[tuple[int, float]] = deque(maxlen=2)  # The last ones' steps and seconds.
+        # Lasting pieces, under "origin" and "start": those not yet handed over, and then those that were.
         self._waiting: dict[str, Pieces] = {"origin": tracker.initial.pieces} if tracker.initial else {}
         self._lasting: dict[str, tuple[set[str], list[ArtifactPart]]] = {}  # Digests, and this rank's parts.
         self._schedule()
@@ -70,13 +71,13 @@ class Snapshots:
             self._notices.append(notice)
 
     def wants_start(self, step: int, epoch_steps: int, epoch_s: float, is_whole: bool) -> bool:
-        """After an epoch, rank 0 says whether to keep the next one's first state. Others say no.
+        """Say after an epoch whether to keep the next one's first state.
 
         Without it, a snapshot waits for the epoch's end. Short epochs would otherwise pay for a copy each.
         """
         self._epochs.append((epoch_steps, epoch_s))
-        if not self._paces or (len(self._epochs) < 2 and not is_whole):  # It may have been a warm-up.
-            return self._paces
+        if len(self._epochs) < 2 and not is_whole:  # It may have been a warm-up.
+            return True
         steps, seconds = max(each[0] for each in self._epochs), max(each[1] for each in self._epochs)
         if self.every_steps:
             return seconds * START_SHARE > self.start_cost_s or -(step + 1) % self.every_steps < 2 * steps

@@ -116,7 +116,7 @@ class StepController:
 
     @property
     def place(self) -> tuple[int, int]:
-        """It changes wherever a snapshot can be taken."""
+        """No snapshot is taken while it stays the same."""
         return self.step, self._group.epoch
 
     def collective(self, call: Callable[..., T], *arguments: Any) -> T:
@@ -156,7 +156,7 @@ class StepController:
         return self.guarded(lambda: self._group.background.wait(call))
 
     def on_reduced(self, result: np.ndarray) -> None:
-        if self._is_summarised():
+        if self.step < self._summariser.until and self._is_summarised():
             self._summariser.on_reduced(result)
 
     def epochs(self, count: int, is_open: bool = False) -> Iterator[Epoch]:
@@ -298,8 +298,11 @@ class StepController:
             self.pieces.counts, self.pieces.is_compared = handed.piece_counts, True
 
     def _hand_over(self) -> None:
-        """It waits for a place that a restart could go on from, with no check of a resize still to come."""
-        if self._tracker.watch:
+        """Give this rank's state to a new copy.
+
+        The flag stays set until a restart could go on from here, and no check of a resize is still to come.
+        """
+        if self._tracker.watch:  # Only a booster has one.
             self._group.take_flag(HAND_OVER_FLAG)
             self._copying.refuse("its library has connections of its own")
         elif not (self.resizer or self._survey) and (self._next_batch is None or self._snapshots.start):
@@ -313,7 +316,7 @@ class StepController:
             self.pieces.on_next_batch(self._group.epoch, self._group.batch + 1, batch)
 
     def _resizes_for(self, epoch: Epoch, size: int) -> Resizes:
-        """Only the epoch in which this generation began can have any."""
+        """The epoch's changes of size. Only the one in which this generation began can have any."""
         start, resumption = self._start, self._resumption
         if not resumption or epoch.index != start.epoch:
             return ()
@@ -327,8 +330,8 @@ class StepController:
 
     def _leave_epochs(self) -> None:
         self.one_model.at_loop_end()
-        is_spoiled = self.resizer and self.resizer.has_spoiled
-        obstacle = "it changed size with no step left to take" if is_spoiled else None
+        is_poisoned = self.resizer and self.resizer.has_poisoned
+        obstacle = "it changed size with no step left to take" if is_poisoned else None
         self.guarded(self._tracker.leave_epochs, obstacle)
         self._copying.leave_loop(self.step)
 
@@ -390,7 +393,7 @@ class StepController:
             self._copying.begin("epoch")
             if (handed := self._copying.handed) and handed.resumption.state.epoch_start:
                 self._snapshots.inherit_start(handed.resumption.state.epoch_start)
-            elif self._keeps_start and not (self.resizer and self.resizer.has_spoiled):
+            elif self._keeps_start and not (self.resizer and self.resizer.has_poisoned):
                 self._snapshots.keep_start(self.step if self.shown_step is None else self.shown_step)
             if self._survey or self.resizer:
                 self._values.watch_epoch()
@@ -404,16 +407,7 @@ class StepController:
             self._is_in_batch = False
             self.pieces.end_batches()
             self._snapshots.drop_start()
-            wants_start = self._snapshots.wants_start(
-                self.step, self.step - first_step, monotonic() - began_at, is_whole=self._next_epoch > index
-            )
-            is_agreed = self._group.agreed_flags & SWITCH_START_FLAG  # Copies agree on it some calls later.
-            if (
-                not (self._group.rank or is_agreed)
-                and "data" in self.loaders
-                and wants_start != self._keeps_start
-            ):
-                self._group.flags |= SWITCH_START_FLAG
+            self._vote_on_start(self.step - first_step, monotonic() - began_at, self._next_epoch > index)
             self.collective(self._group.mark, "epoch end")
             self._keeps_start ^= self._group.take_flag(SWITCH_START_FLAG)
             index += 1
@@ -423,6 +417,16 @@ class StepController:
             if self._group.agreed_flags & HAND_OVER_FLAG and index < self.reporter.epochs:
                 self._hand_over()
         self._leave_epochs()
+
+    def _vote_on_start(self, steps: int, epoch_s: float, is_whole: bool) -> None:
+        """After an epoch, rank 0 decides for all whether the next one keeps its first state."""
+        group = self._group
+        if group.rank or "data" not in self.loaders:
+            return
+        wants_start = self._snapshots.wants_start(self.step, steps, epoch_s, is_whole)
+        is_agreed = group.agreed_flags & SWITCH_START_FLAG  # Copies agree on it some calls later.
+        if wants_start != self._keeps_start and not is_agreed:
+            group.flags |= SWITCH_START_FLAG
 
     def _end_step(self, rows: int) -> None:
         group, reporter, every_steps = self._group, self.reporter, self._snapshots.every_steps
@@ -443,10 +447,11 @@ class StepController:
         if self.step == self._copying.compared_at:
             self.pieces.is_compared = False
             self._copying.send_digests(self.step)
-        if group.take_flag(RELAYS_FLAG):
+        if group.agreed_flags and group.take_flag(RELAYS_FLAG):
             group.flags &= ~RELAYS_FLAG
             self.guarded(self._switch.carry_out)
-        if group.take_flag(SNAPSHOT_FLAG) or (every_steps and self.step % every_steps == 0):
+        is_asked_for = group.agreed_flags and group.take_flag(SNAPSHOT_FLAG)
+        if is_asked_for or (every_steps and self.step % every_steps == 0):
             self._take_snapshot()
         if group.agreed_flags & HAND_OVER_FLAG:
             self._hand_over()

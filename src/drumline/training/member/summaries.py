@@ -1,6 +1,5 @@
 """A member's side of the check of repeated steps, which catches state that no checkpoint can see."""
 
-import sys
 from collections import defaultdict
 from collections.abc import Mapping
 from itertools import islice
@@ -13,7 +12,6 @@ from drumline.training.member.carried.arrays import Path, arrays_in, is_dense
 from drumline.training.member.carried.digests import (
     ArrayDigests,
     digest_of_parts,
-    library_digests,
     numbers_in,
 )
 from drumline.training.member.driver_link import DriverLink
@@ -21,7 +19,7 @@ from drumline.training.member.snapshots import Snapshots
 from drumline.training.member.tracking import Tracker
 from drumline.training.messages import StepSummary
 from drumline.training.old_samples import SAMPLED_ARRAYS, sample_of
-from drumline.training.repeats import LIBRARY_PREFIX, SUMMARISED_STEPS
+from drumline.training.repeats import SUMMARISED_STEPS
 
 MOST_NAMES = 32  # For one tracked object. Past that, neighbouring arrays share a digest.
 
@@ -80,23 +78,6 @@ class Summariser:
                 if is_dense(array) and dtype.startswith(("float", "int", "bf")):
                     samples.setdefault(f"tracked {'.'.join(map(str, path))!r}", []).append(sample_of(array))
         return samples
-
-
-class WholeState:
-    """Digests all that one process must share with another to stand in for it. Make it before `fn` runs."""
-
-    def __init__(self, tracker: Tracker) -> None:
-        self._tracker = tracker
-        self._known_packages = {name.partition(".")[0] for name in sys.modules}
-
-    def digests(self) -> tuple[dict[str, str], str | None]:
-        """Call between two steps. Returns digests by name, and why they may not show everything."""
-        try:
-            digests, obstacle = self._tracker.digests()
-            libraries = library_digests(self._known_packages)
-        except Exception as error:  # Any object's own code may raise, and a move must not fail the run.
-            return {}, f"its state cannot be compared: {error!r}"
-        return digests | {LIBRARY_PREFIX + name: each for name, each in libraries.items()}, obstacle
 
 
 def _by_name(digests: Mapping[Path, str]) -> dict[str, str]:

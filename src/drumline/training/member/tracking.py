@@ -8,13 +8,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from drumline.errors import ResumeError
-from drumline.training.checkpoints.format import STATELESS, Origin, Packed, RankState
+from drumline.training.checkpoints.format import Origin, Packed, RankState
 from drumline.training.checkpoints.packing import pack, unpack
 from drumline.training.member import in_place, warm_start
 from drumline.training.member.carried.arrays import Path, arrays_in, memory_of
 from drumline.training.member.carried.carrier import Capture, Carrier
-from drumline.training.member.carried.digests import StateDigests
-from drumline.training.member.carried.marks import Leaf, leaves_of, marks_of
+from drumline.training.member.carried.marks import Leaf, leaves_of, marks_below
 from drumline.training.member.generators import generator_states, restore_generators
 from drumline.training.member.gradient_weights import GradientWeights
 from drumline.training.member.rebinding import Holders
@@ -47,20 +46,23 @@ class Tracker:
         self.gradient_weights = GradientWeights()
         self.table_use = None if saved and saved.touched is None else TableUse()
         self.carrier = Carrier()
-        self.unsaved: list[str] = []  # As of the last capture.
-        # Set if several ranks' states must be compared where the checkpoint was saved.
+        self.unsaved: list[str] = []  # The files, locks and the like that the last capture left out.
+        # After a change of size it restores in this class's place, since it compares several ranks' states.
         self.resize: Callable[[Callable[[RankState], None]], None] | None = None
         if saved and (origin := saved.origin):
             own = {digest: (pieces or {})[digest] for digest in origin.digests()}
             initial = InitialState(origin.run, origin.tracked, origin.anchors, own)
         self.initial = initial
+        # Whether `track` restores at once, as it does in runs that 0.3.0 began and in those with no loop.
         self._fills_at_track = bool(saved and saved.fills_at_track)
-        self._shapes: dict[str, dict[str, str]] = {}
+        self._shapes: dict[str, dict[str, str]] = {}  # Of set-up's arrays, by tracked name and path.
         self._anchors: dict[tuple[str, Point], in_place.Anchors] = {}
         self._holders: dict[str, Holders] = {}
         self._has_looped = False
         self._settings: Settings | None = None  # From the loop's beginning.
-        self.watch: Callable[[], dict[str, Any]] | None = None  # In place of the tracked arrays.
+        self.watch: Callable[[], dict[str, Any]] | None = (
+            None  # A booster's, for the check of repeated steps.
+        )
         self._at_loop_end: tuple[dict[str, Any], Capture] | None = None
         self._pieces, self._tracked_wins = pieces or {}, tracked_wins
         self._saved = saved  # Until it has been restored where it was saved.
@@ -109,7 +111,7 @@ class Tracker:
                 self.carrier.late[name] = obj
             self._follow(name, obj)
             if not self._has_looped:
-                found = dict(arrays_in(_state_of(obj)))
+                found = dict(arrays_in(in_place.state_of(obj)))
                 self.carrier.baseline.add({name: obj}, set(map(memory_of, found.values())))
                 self._note_shapes(name, found)
         if initial := self.initial:
@@ -202,7 +204,7 @@ class Tracker:
                 _load(name, self.objects[name], state, kept.get((name, point), {}))
 
     def _marks_by_name(self) -> dict[str, object]:
-        return {name: marks_of(leaves_of({}, {name: _state_of(obj)})) for name, obj in self.objects.items()}
+        return {name: marks_below({name: in_place.state_of(obj)}) for name, obj in self.objects.items()}
 
     def _follow(self, name: str, obj: object) -> None:
         self.objects[name], self._holders[name] = obj, Holders(self.carrier.top, name, obj)
@@ -265,27 +267,17 @@ class Tracker:
             state = replace(state, origin=Origin(initial.run, initial.tracked, initial.anchors))
         return state, pieces
 
-    def digests(self) -> tuple[dict[str, str], str | None]:
-        """Call between two steps. Returns digests by name, and why a new copy might lose state."""
-        states = self.states()
-        described = [obj for obj in self.objects.values() if in_place.has_state_dict(obj)]
-        state = StateDigests(self.carrier.baseline, passed_over=described)
-        state.add(states)
-        state.add(self.carrier.live_variables() | {"the random generators": generator_states()})
-        unsaved = ", ".join(each for each in self.unsaved if not each.endswith(STATELESS))
-        return state.digests, f"{unsaved} cannot be saved" if unsaved else state.obstacle
-
     def states(self) -> dict[str, Any]:
         """What to save for each name, which is that of the new object if the function has rebound it."""
         tracked = set(map(id, self.objects.values()))
         for name, holders in self._holders.items():
             self.objects[name] = holders.current(self.objects[name], tracked)
         self.carrier.late = {name: self.objects[name] for name in self.carrier.late}
-        return {name: _state_of(obj) for name, obj in self.objects.items()}
+        return {name: in_place.state_of(obj) for name, obj in self.objects.items()}
 
     def first_states(self) -> dict[str, Any]:
         """Of the objects that were given to `track`."""
-        return {name: _state_of(holders.first) for name, holders in self._holders.items()}
+        return {name: in_place.state_of(holders.first) for name, holders in self._holders.items()}
 
 
 def _load(name: str, obj: Any, saved: Any, kept: in_place.Kept) -> None:
@@ -295,10 +287,6 @@ def _load(name: str, obj: Any, saved: Any, kept: in_place.Kept) -> None:
         raise ResumeError(f"tracked {name!r} does not fit the checkpoint: {problem}")
     else:
         in_place.overwrite(obj, saved, kept)
-
-
-def _state_of(obj: Any) -> Any:
-    return obj.state_dict() if in_place.has_state_dict(obj) else obj
 
 
 def _arrays_in(states: dict[str, Any]) -> dict[Path, Any]:

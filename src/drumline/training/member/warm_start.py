@@ -15,7 +15,7 @@ from drumline.data.api import Scaler, Vocabulary
 from drumline.errors import ResumeError
 from drumline.training.checkpoints.packing import unpack
 from drumline.training.member.carried.kinds import PLAIN
-from drumline.training.member.in_place import children, has_state_dict, is_array, is_torch
+from drumline.training.member.in_place import children, has_state_dict, is_array, is_torch, state_of
 from drumline.training.messages import InitialState
 
 # By the id of a saved object: the object, so that the id stays its own, and what stands in for it.
@@ -49,10 +49,6 @@ def _encoder(value: Any) -> Scaler | Vocabulary | None:
     return next((kind.from_state_dict(value) for kind in (Scaler, Vocabulary) if kind.is_state(value)), None)
 
 
-def _state(value: Any) -> Any:
-    return value.state_dict() if has_state_dict(value) else value
-
-
 def _vocabularies(live: Any, saved: Any, seen: Seen) -> Iterator[tuple[Vocabulary, Any]]:
     """Each one in `live`, with what the earlier run had in its place."""
     if type(live) in PLAIN or id(saved) in seen:
@@ -60,8 +56,8 @@ def _vocabularies(live: Any, saved: Any, seen: Seen) -> Iterator[tuple[Vocabular
     seen[id(saved)] = saved, saved
     if isinstance(encoder := _encoder(live), Vocabulary):
         yield encoder, _encoder(saved)
-    before = children(_state(saved))
-    for key, child in children(_state(live)).items():
+    before = children(state_of(saved))
+    for key, child in children(state_of(live)).items():
         if key in before:
             yield from _vocabularies(child, before[key], seen)
 
@@ -91,7 +87,7 @@ def _fitted(live: Any, saved: Any, growth: Growth, seen: Seen) -> Any:
 
 def _fitted_anew(live: Any, saved: Any, growth: Growth, seen: Seen) -> Any:
     if _encoder(live):
-        return live if has_state_dict(saved) else _state(live)
+        return live if has_state_dict(saved) else state_of(live)
     if is_array(live) and is_array(saved):
         return _grown(live, saved, growth)
     if has_state_dict(live) and has_state_dict(saved):  # Inside a container, the object itself was saved.
@@ -99,7 +95,7 @@ def _fitted_anew(live: Any, saved: Any, growth: Growth, seen: Seen) -> Any:
         if (fitted := _fitted_anew(live, state, growth, seen)) is not state:
             (saved := copy.deepcopy(live)).load_state_dict(fitted)
         return saved
-    now = children(_as_if_stepped(live, saved) if growth and _is_optimizer(live) else _state(live))
+    now = children(_as_if_stepped(live, saved) if growth and _is_optimizer(live) else state_of(live))
     changes = {
         key: fitted
         for key, child in children(saved).items()

@@ -139,6 +139,11 @@ class Baseline:
         base = self.nodes.get(id(array.base)) if isinstance(array, np.ndarray) else None
         return base is not None and base.kind == "array" and not arrays.is_read_only(base.obj)
 
+    def held(self, holder: object, key: Any) -> Any:
+        """What set-up had left under that key of the holder or, with no holder, in that variable."""
+        node = self.nodes.get(id(holder))
+        return (self.roots if holder is None else node.held if node else {}).get(key, MISSING)
+
     def find(self, path: Path) -> Any:
         """Any path to an object will do, so an edit that adds another name for it does no harm."""
         obj = self.roots.get(str(path[0]), MISSING)

@@ -7,6 +7,8 @@ from functools import cache, lru_cache
 from itertools import pairwise
 from types import CodeType
 
+from drumline.runtime.code_names import names_used
+
 _NO_FALL_THROUGH = frozenset(
     {"JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT", "JUMP_FORWARD"}
     | {"RAISE_VARARGS", "RERAISE", "RETURN_CONST", "RETURN_VALUE"}
@@ -64,17 +66,13 @@ def site_at(code: CodeType, offset: int) -> Site:
 @cache
 def global_names(code: CodeType) -> tuple[str, ...]:
     """The globals that the code, or code nested in it, reads or writes."""
-    names = [each.argval for each in _instructions(code) if each.opname.endswith("_GLOBAL")]
-    nested = [name for each in code.co_consts if isinstance(each, CodeType) for name in global_names(each)]
-    return tuple(dict.fromkeys(names + nested))
+    return tuple(dict.fromkeys(names_used(code, ("LOAD_GLOBAL", "STORE_GLOBAL", "DELETE_GLOBAL"))))
 
 
 @cache
 def imported_names(code: CodeType) -> tuple[str, ...]:
     """The modules that the code, or code nested in it, imports."""
-    names = [each.argval for each in _instructions(code) if each.opname == "IMPORT_NAME"]
-    nested = [name for each in code.co_consts if isinstance(each, CodeType) for name in imported_names(each)]
-    return tuple(dict.fromkeys(names + nested))
+    return tuple(dict.fromkeys(names_used(code, ("IMPORT_NAME",))))
 
 
 def _is_in_with(code: CodeType, offset: int) -> bool:

@@ -33,7 +33,7 @@ class Capture:
     unsaved: list[str] = field(default_factory=list)
     loop: dict[str, Any] = field(default_factory=dict)
     functions: list[str] = field(default_factory=list)
-    tracked_paths: dict[Hashable, Path] | None = None  # By memory, unless they may have changed since.
+    tracked_paths: dict[Hashable, Path] | None = None  # By memory. None once they may be stale.
 
     def set_aside(self, tracked: TrackedArrays) -> None:
         """Copy the arrays that are not tracked, for a checkpoint that is made later."""
@@ -78,7 +78,7 @@ class Carrier:
         self._saved_labels: list[str] = []
         self.late: dict[str, Any] = {}  # Tracked inside the loop, by calls that a restart may not reach.
         self.of_gang: dict[str, Any] = {}  # The attributes that the function has given its gang.
-        self._older: set[int] = set()  # The variables' values, as the epoch began.
+        self._older: set[int] = set()  # The ids of the variables' values, as the epoch began.
         self._remade: weakref.WeakSet[Any] = weakref.WeakSet()  # Generators from above the batch loop.
         self._unwrapped: set[Hashable] = set()  # Call paths that were searched, and have no wrappers.
 
@@ -218,7 +218,10 @@ class Carrier:
         ]
 
     def mark_copies(self, tracked: TrackedArrays) -> None:
-        """Where `track` restores at once, set-up code that copies tracked state copies another each time."""
+        """Have set-up's copies of tracked arrays saved, even if the loop leaves them unchanged.
+
+        It is for runs whose `track` restores at once, in which such a copy differs in each generation.
+        """
         shapes = {tuple(array.shape) for array in tracked.values()}
         nodes = [node for node in self.baseline.nodes.values() if node.kind == "array" and node.digest]
         if alike := [node for node in nodes if tuple(node.obj.shape) in shapes]:

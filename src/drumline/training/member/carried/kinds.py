@@ -40,7 +40,6 @@ Kind = Literal[
 
 CONTAINERS = ("mapping", "sequence", "attributes")  # The kinds whose contents can be put back.
 PLAIN = frozenset({bool, bytes, complex, float, int, str, type(None), np.float32, np.float64, np.int64})
-NUMBERS = frozenset({bool, float, int, np.float64, np.int64, type(None)})  # Noted at each epoch's start.
 _VALUES: tuple[Any, ...] = (
     *(*PLAIN, range, slice, np.generic, np.dtype, enum.Enum, pathlib.PurePath, types.CodeType),
     *(datetime.date, datetime.time, datetime.timedelta, decimal.Decimal, fractions.Fraction),
@@ -151,8 +150,8 @@ def _is_extended(cls: Any) -> bool:
 def _has_plain_memory(array: Any) -> bool:
     if isinstance(array, np.ndarray):
         return type(array) in (np.ndarray, np.memmap) and not array.dtype.hasobject
-    torch = sys.modules["torch"]
-    return not (torch.nn.parameter.is_lazy(array) or array.is_meta or array.is_nested)
+    is_lazy = isinstance(array, sys.modules["torch"].nn.parameter.UninitializedTensorMixin)
+    return not (is_lazy or array.is_meta or array.is_nested)
 
 
 def count_as_users(module: str) -> None:

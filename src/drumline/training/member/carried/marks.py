@@ -59,6 +59,10 @@ def summary_of(value: Any) -> Any:
     return kind, [key if type(key) in PLAIN else None for key in contents(value, kind)]
 
 
+def marks_below(roots: Mapping[str, Any]) -> Marks:
+    return marks_of(leaves_of({}, roots))
+
+
 def marks_of(leaves: Mapping[str, Leaf]) -> Marks:
     """Each covers the name too, so a checkpoint needs to hold only the numbers."""
     return {

@@ -70,14 +70,15 @@ class ChangeWriter(ModulePickler):
         self._name, self._frames = "", frames
         self._namespaces: dict[int, Globals] = {}
         self._replaced: set[int] = set()  # Objects of the baseline that cannot be restored in place.
-        self._owners: dict[Hashable, Any] = {}
-        self._seen: dict[int, tuple[Any, Any]] = {}
+        self._owners: dict[Hashable, Any] = {}  # By storage: the array of which others are saved as views.
+        self._seen: dict[int, tuple[Any, Any]] = {}  # New objects, with their persistent ids.
         self._sets: dict[int, set_layouts.AnySet] = {}  # Those pickled by value.
-        self._extras: dict[int, tuple[Any, dict[str, Any]]] = {}  # Of others, which their pickles may omit.
+        # The attributes of objects that are pickled by value, whose own pickles may omit them.
+        self._extras: dict[int, tuple[Any, dict[str, Any]]] = {}
         self._moved: set[int] = set()  # Tensors of the baseline that lie in other memory now.
         self._made: dict[Hashable, Any] = {}  # Arrays that are saved by value, by their place in `arrays`.
-        self._managed: dict[int, Any] = {}
-        self._keys: dict[int, Hashable] = {}  # Some that are whole numbers, with their variables.
+        self._managed: dict[int, Any] = {}  # What the `with` blocks around the loop hold.
+        self._keys: dict[int, Hashable] = {}  # Keys that may be an `id()`, and the variables that hold them.
         self._bytes: list[tuple[str, Any]] = []  # Buffers, by the variable that leads to them.
         self._named = {id(each): ("function", name) for name, each in by_value.FUNCTIONS.items()}
         self._named |= {id(each): ("global", name) for name, each in global_generators().items()}
@@ -180,6 +181,7 @@ class ChangeWriter(ModulePickler):
         return own or by_value.reduce(obj) or super().reducer_override(obj)
 
     def _survey(self) -> None:
+        """Find the baseline's objects that must be saved by value, and the owners of its memory."""
         for node in self._nodes.values():
             if node.kind == "array":
                 self._note_owner(node.obj, node)
@@ -275,7 +277,10 @@ class ChangeWriter(ModulePickler):
         return changed, [key for key in then if key not in now]
 
     def _change_of_extras(self, node: SeenObject, always: bool) -> Change | None:
-        """A subclass's are noted `always` with its contents, which tells them from an older release's."""
+        """With `always`, a container's subclass gets an entry even if they are unchanged.
+
+        The reader takes changed contents with no such entry for a checkpoint of 0.3.0.
+        """
         obj, then = node.obj, node.extras or {}
         cls = type(obj) if type(obj) is not node.cls and node.kind in CONTAINERS else None
         now = {} if node.extras is None or id(obj) in self._replaced else extras(obj)
@@ -319,6 +324,7 @@ class ChangeWriter(ModulePickler):
         return "view", len(self._seen), owner, arrays.layout_in(owner, array), arrays.autograd_of(array)
 
     def _stand_in(self, obj: Any, kind: str) -> tuple[Any, ...] | None:
+        """The persistent id of an epoch, or of an object that is left out. None for one to pickle."""
         if (index := self._epoch_index(obj)) is not None:
             return "epoch", index
         is_drumlines, is_file = type(obj).__module__.startswith("drumline."), isinstance(obj, io.IOBase)

@@ -1,6 +1,6 @@
 """The numbers and strings that a function names. The ranks compare them in every call, at almost no cost."""
 
-from functools import lru_cache, partial
+from functools import partial
 from types import CodeType, FunctionType, MethodType
 from typing import Any
 
@@ -23,7 +23,7 @@ def constants_of(fn: Any) -> dict[str, Any]:
             variables[name] = cell.cell_contents
         except ValueError:
             continue
-    for name in _global_names(code):
+    for name in global_names(code):
         variables[name] = namespace.get(name)
     for number, default in enumerate(function.__defaults__ or ()):
         variables[f"default {number}"] = default
@@ -36,9 +36,6 @@ def constants_of(fn: Any) -> dict[str, Any]:
                 if attribute in attributes and type(each := attributes[attribute]) in PLAIN:
                     found[f"{name}.{attribute}"] = each
     return found
-
-
-_global_names = lru_cache(64)(global_names)
 
 
 def _unwrapped(fn: Any, variables: dict[str, Any]) -> Any:

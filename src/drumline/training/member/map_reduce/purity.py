@@ -12,10 +12,10 @@ from drumline.training.collectives.exchange import Array
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.carried import arrays
 from drumline.training.member.carried.kinds import contents, kind_of, put_back
-from drumline.training.member.carried.marks import Leaf, Marks, is_flat, leaves_of, marks_of
+from drumline.training.member.carried.marks import Leaf, Marks, is_flat, leaves_of, marks_below, marks_of
 from drumline.training.member.map_reduce.constants import constants_of
-from drumline.training.member.resizing.differences import listed
 from drumline.training.member.tracking import Tracker
+from drumline.training.repeats import some_of
 
 Rows = dict[str, Array]
 # A NaN of our own. Arithmetic passes its bits on, and a program's own NaNs have others.
@@ -50,7 +50,7 @@ class Purity:
         """A collective call. Returns the scratch space, for `poison`."""
         one = self._group.broadcast(piece)
         other = {name: column[np.arange(len(column)) // 2] for name, column in one.items()}
-        tracked, at_first = self._tracked_marks(), marks_of(leaves_of({}, {"fn": fn}))
+        tracked, at_first = self._tracked_marks(), marks_below({"fn": fn})
         results, marks, constants, older = [], [], [], {}
         for turn, rows in enumerate((one, other, one, other)):
             results.append(
@@ -104,7 +104,7 @@ class Purity:
         self.cure()
         self.is_poisoned = False
         if spread := [name for name, leaf in self._tracker.leaves().items() if _has_poison(leaf.value)]:
-            raise self._scratch_was_read(listed(spread))
+            raise self._scratch_was_read(some_of(spread))
 
     def check_reported(self, name: str, value: float) -> None:
         if _has_poison(value):
@@ -112,12 +112,12 @@ class Purity:
 
     def _scratch_was_read(self, what: str) -> GangFailedError:
         return GangFailedError(
-            f"{what} came from what map_reduce's function left in {listed(self._scratch)}. That is scratch "
+            f"{what} came from what map_reduce's function left in {some_of(self._scratch)}. That is scratch "
             "space, and holds whichever piece this member computed last. Return the numbers with the sums"
         )
 
     def _tracked_marks(self) -> Marks:
-        return marks_of(leaves_of({}, self._tracker.states()))
+        return marks_below(self._tracker.states())
 
     def _compare_ranks(self, results: list[int], marks: Marks) -> None:
         firsts: dict[str, int] = {}
@@ -137,14 +137,14 @@ def refuse_in_piece(what: str) -> NoReturn:
 def _depends_on_rank(one: int, other: int, names: Collection[str]) -> GangFailedError:
     return GangFailedError(
         f"map_reduce's function depends on state that differs between ranks {one} and {other}, among: "
-        f"{listed(names)}. Any member may compute any piece, so it may use only its rows and what all ranks "
+        f"{some_of(names)}. Any member may compute any piece, so it may use only its rows and what all ranks "
         "share. Put anything else into the batch as a column"
     )
 
 
 def _changes(names: Collection[str], why: str) -> GangFailedError:
     return GangFailedError(
-        f"map_reduce's function changes {listed(names)}, {why}. Any member may compute any piece, so it may "
+        f"map_reduce's function changes {some_of(names)}, {why}. Any member may compute any piece, so it may "
         "change only scratch space that it overwrites. Return the numbers with the sums, and update that "
         "state after the call. For batch normalisation, use all_reduce"
     )

@@ -62,7 +62,8 @@ class MapReduce:
         self.expects_batch = False  # Whether the last step's batch was given to it.
         self._group, self._seed, self._seeds = group, str(seed).encode(), PieceSeeds()
         self._member = group.team.index(group.rank)
-        self._batch: tuple[Shelf, Rows, list[Array]] | None = None  # This step's, until it is used.
+        # This step's epoch and index, its batch and that batch's columns, until the batch is used.
+        self._batch: tuple[tuple[int, int], Rows, list[Array]] | None = None
         self._shelved: dict[int, _Shelved] = {}  # By key.
         self._other_calls = self._key = 0
         self._place: Place | None = None
@@ -70,11 +71,11 @@ class MapReduce:
 
     def on_batch(self, epoch: int, index: int, batch: Rows) -> None:
         """The loader hands it out."""
-        if self._batch:
+        if self._batch and self.expects_batch:
             self.expects_batch = False
-            self._shelved.pop(self._batch[0].key, None)
-        self._batch = (shelf := _shelf_of(epoch, index)), batch, list(batch.values())
-        if self.expects_batch and shelf.key not in self._shelved:
+            self._shelved.pop(_shelf_of(*self._batch[0]).key, None)
+        self._batch = (epoch, index), batch, list(batch.values())
+        if self.expects_batch and (shelf := _shelf_of(epoch, index)).key not in self._shelved:
             self._shelve(shelf, batch)
 
     def on_next_batch(self, epoch: int, index: int, batch: Rows) -> None:
@@ -212,7 +213,7 @@ class MapReduce:
                 shelf, batch, count := _length_of(batch), form := _form_of(batch), self._group.flags
             )
             return shelf, _Shelved(None, form, count)
-        shelf, self._batch, self.expects_batch = given[0], None, True
+        shelf, self._batch, self.expects_batch = _shelf_of(*given[0]), None, True
         if shelf.key not in self._shelved:
             self._shelve(shelf, batch)
         return shelf, self._shelved.pop(shelf.key)

@@ -11,7 +11,6 @@ from drumline.training.member.carried import arrays
 from drumline.training.member.carried.kinds import kind_of
 from drumline.training.member.carried.marks import Leaf, summary_of
 
-MOST_LISTED = 5
 # By name: a bit for each element of a float array that differs, or None for the whole value.
 Differences = dict[str, bytes | None]
 
@@ -71,11 +70,6 @@ def statistics(leaves: Mapping[str, Leaf]) -> set[str]:
 
 def generators(leaves: Mapping[str, Leaf]) -> set[str]:
     return {name for name, leaf in leaves.items() if kind_of(leaf.value) == "generator"}
-
-
-def listed(names: Collection[str]) -> str:
-    shortest = sorted(set(names), key=lambda name: (name.count("."), name))
-    return ", ".join(shortest[:MOST_LISTED]) + (" and more" if len(shortest) > MOST_LISTED else "")
 
 
 def is_float_array(value: Any) -> bool:

@@ -14,10 +14,11 @@ from drumline.training.member.carried.marks import Leaf, Marks, leaves_of, marks
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.generators import global_generators
 from drumline.training.member.resizing import differences
-from drumline.training.member.resizing.differences import Differences, Reference, listed, merged
+from drumline.training.member.resizing.differences import Differences, Reference, merged
 from drumline.training.member.resizing.scratch import ScratchTest
 from drumline.training.member.tracking import Tracker
 from drumline.training.messages import Resumption
+from drumline.training.repeats import some_of
 
 
 class Resizer:
@@ -38,7 +39,7 @@ class Resizer:
         self._resumption, self._seed, self._tell = resumption, seed, tell
         self._link, self._group, self._tracker = link, group, tracker
         self._scratch = ScratchTest(self._refuse)
-        self.has_spoiled = False  # On any rank.
+        self.has_poisoned = False  # On any rank.
         self._set_up: Marks = {}
         self.older: set[str] | None = None  # In mid-epoch, what the code above the batch loop did not make.
         states = [resumption.state, *resumption.compared]
@@ -68,15 +69,15 @@ class Resizer:
                 entropy = [self._seed, self._group.rank, self._resumption.position.step, number]
                 _reseed(leaves[name].value, int(np.random.SeedSequence(entropy).generate_state(1)[0]))
         rest = {name: bits for name, bits in found.items() if name not in generators}
-        # Spoiling a copy would show nothing, and only the object knows whether its `state_dict` is one.
+        # A `state_dict` may be a copy of the object's state, so poisoning it would test nothing.
         if names := [name for name in rest if name.partition(".")[2].startswith("state_dict()")]:
             self._refuse(names)
-        self._scratch.spoil(leaves, rest)
-        self.has_spoiled = bool(rest)
+        self._scratch.poison(leaves, rest)
+        self.has_poisoned = bool(rest)
         tracker.carrier.assign(variables)
         if measured and not self._group.rank:
             self._tell(
-                f"keeps each rank's own {listed(measured)}. Added up over the ranks, they do not count "
+                f"keeps each rank's own {some_of(measured)}. Added up over the ranks, they do not count "
                 "each row from before the change of size once"
             )
 
@@ -141,9 +142,10 @@ class Resizer:
         before = self._resumption.workers
         self._link.halt_for(
             ResumeError(
-                f"the checkpoint's {before} ranks each have their own {listed(names)}, so {self._group.size} "
-                f"workers cannot go on from it{more}. Resume with workers={before}, or keep such state equal "
-                "on all ranks, as by adding up what all_reduce returns. The checkpoint is kept"
+                f"the checkpoint's {before} ranks each have their own {some_of(names)}, so "
+                f"{self._group.size} workers cannot go on from it{more}. Resume with workers={before}, or "
+                "keep such state equal on all ranks, as by adding up what all_reduce returns. The checkpoint "
+                "is kept"
             )
         )
 

@@ -7,9 +7,9 @@ from functools import cached_property
 
 from drumline.errors import ResumeError
 from drumline.training.member.carried.marks import Leaf, Marks, marks_of
-from drumline.training.member.resizing.differences import listed
 from drumline.training.member.tracking import Tracker
 from drumline.training.messages import Resumption
+from drumline.training.repeats import some_of
 
 
 def stepped_schedulers(leaves: Mapping[str, Leaf], epoch: int) -> list[str]:
@@ -55,7 +55,7 @@ class StepChange:
         if names:
             raise ResumeError(
                 f"a step had {self.rows_before} rows and would now have {self.rows}, so the schedule in "
-                f"{listed(names)} would not end with the run. Keep the rows of a step, as with "
+                f"{some_of(names)} would not end with the run. Keep the rows of a step, as with "
                 "epoch.batches(total // gang.size), or compute the rate from epoch.index and the share of "
                 "len(batches) that is done. The checkpoint is kept"
             )
@@ -76,6 +76,5 @@ class StepChange:
 
 def _is_constant(tracker: Tracker, name: str, leaf: Leaf) -> bool:
     """Set-up cannot ask for the number of batches, so its constant can equal the length only by chance."""
-    baseline, (holder, key) = tracker.carrier.baseline, leaf.slot or (None, name)
-    node = baseline.nodes.get(id(holder))
-    return bool((node.held if node else baseline.roots).get(key) is leaf.value)
+    holder, key = leaf.slot or (None, name)
+    return tracker.carrier.baseline.held(None if key == name else holder, key) is leaf.value

@@ -1,6 +1,6 @@
 """Tells whether the first step after a resize overwrites a value before it reads it.
 
-Nothing says so beforehand. So the value is spoiled: the elements of a float array become NaN, and anything
+Nothing says so beforehand. So the value is poisoned: the elements of a float array become NaN, and anything
 else becomes an object that refuses every use. If no trace of either is left after the step, it was scratch.
 """
 
@@ -18,14 +18,14 @@ from drumline.training.member.resizing.differences import Differences, is_float_
 
 
 class ScratchTest:
-    """Owns the spoiled values until they are shown to be scratch. `refuse` gets the names of any others."""
+    """Owns the poisoned values until they are shown to be scratch. `refuse` gets the names of any others."""
 
     def __init__(self, refuse: Callable[[list[str]], NoReturn]) -> None:
         self.names: list[str] = []
         self._refuse = refuse
         self._had_nans: set[str] = set()
 
-    def spoil(self, leaves: Mapping[str, Leaf], differences: Differences) -> None:
+    def poison(self, leaves: Mapping[str, Leaf], differences: Differences) -> None:
         self._had_nans = {name for name, leaf in leaves.items() if _has_nans(leaf.value)}
         for name, (value, slot) in leaves.items():
             if name not in differences:
@@ -40,7 +40,7 @@ class ScratchTest:
                 self._refuse([name])
 
     def check(self, leaves: Mapping[str, Leaf]) -> None:
-        """Refuses if a spoiled value is still there, or has spread."""
+        """Refuses if a poisoned value is still there, or has spread."""
         names = [leaf.value._name for leaf in leaves.values() if type(leaf.value) is _Unusable]
         nans = [name for name, leaf in leaves.items() if _has_nans(leaf.value)]
         names += [name for name in nans if name in self.names]

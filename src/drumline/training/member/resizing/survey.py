@@ -3,9 +3,9 @@
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.carried.marks import Marks, marks_of
 from drumline.training.member.resizing import differences
-from drumline.training.member.resizing.differences import listed
 from drumline.training.member.resizing.schedules import stepped_schedulers
 from drumline.training.member.tracking import Tracker
+from drumline.training.repeats import some_of
 
 
 class Survey:
@@ -29,12 +29,12 @@ class Survey:
         found = []
         if names := set().union(*self._group.all_gather(own)):
             found.append(
-                f"has other values of {listed(names)} on each rank. Unless every step overwrites these "
+                f"has other values of {some_of(names)} on each rank. Unless every step overwrites these "
                 "before it reads them, the run will wait for lost machines and not go on smaller"
             )
         if schedulers := stepped_schedulers(leaves, epoch):
             found.append(
-                f"counts its steps in {listed(schedulers)}, so it will go on smaller only with the same "
+                f"counts its steps in {some_of(schedulers)}, so it will go on smaller only with the same "
                 "number of rows in a step, as with epoch.batches(total // gang.size)"
             )
         return found
