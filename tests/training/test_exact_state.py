@@ -476,6 +476,22 @@ def test_entries_under_an_id_are_an_obstacle():
         assert "`id()`" in write(baseline).obstacle
 
 
+@pytest.mark.parametrize("is_kept", [False, True])
+def test_entries_under_an_id_are_no_obstacle_once_the_loop_has_dropped_them(is_kept):
+    def program():
+        holder = types.SimpleNamespace(weights=np.zeros(1), entries={})
+
+        def step():
+            holder.entries[id(holder.weights)] = 1
+            holder.kept, holder.entries = [holder.entries] * is_kept, {}
+
+        return step
+
+    step, baseline = start(program)
+    step()
+    assert bool(write(baseline).obstacle) is is_kept
+
+
 @contextlib.contextmanager
 def reporting(totals):
     yield totals

@@ -79,6 +79,9 @@ class ChangeWriter(ModulePickler):
         self._made: dict[Hashable, Any] = {}  # Arrays that are saved by value, by their place in `arrays`.
         self._managed: dict[int, Any] = {}  # What the `with` blocks around the loop hold.
         self._keys: dict[int, Hashable] = {}  # Keys that may be an `id()`, and the variables that hold them.
+        # The baseline's containers whose first key may be one, by the id of their change.
+        self._numbered: dict[int, SeenObject] = {}
+        self._referred_to: set[int] = set()  # Objects of the baseline that the pickles name.
         self._bytes: list[tuple[str, Any]] = []  # Buffers, by the variable that leads to them.
         self._named = {id(each): ("function", name) for name, each in by_value.FUNCTIONS.items()}
         self._named |= {id(each): ("global", name) for name, each in global_generators().items()}
@@ -90,8 +93,9 @@ class ChangeWriter(ModulePickler):
         entries: dict[str, list[Change]] = defaultdict(list)
         for node in self._nodes.values():
             if change := self._change_of(node):
-                first = itertools.islice(node.obj, 1) if node.cls in (dict, defaultdict, set) else ()
-                self._note_keys(node.path[0], (*node.path, *first))
+                self._note_keys(node.path[0], node.path)
+                if node.cls in (dict, defaultdict, set) and type(next(iter(node.obj), None)) is int:
+                    self._numbered[id(change[0])] = node
                 entries[str(node.path[0])].append((node.path, node.kind, *change))
             if type(node.obj) is node.cls and (node.extras is None or _has_no_extras(node)):
                 continue
@@ -117,6 +121,9 @@ class ChangeWriter(ModulePickler):
             self._add_stream(HOOKS, [((), HOOKS, hook_id)])
         if orders := set_layouts.orders_of(self._sets.values()):
             self._add_stream(SETS, [((), SETS, *order) for order in orders])
+        for node in self._numbered.values():
+            if (first := next(iter(node.obj))) in self._nodes or first in self._seen:
+                self._note_keys(node.path[0], [first] if self._is_in_use(node) else [])
         for key, holder in self._keys.items():
             if key in self._nodes or key in self._seen:
                 self._obstruct(holder, "entries under `id()`, which is another in a new process, so they")
@@ -128,6 +135,17 @@ class ChangeWriter(ModulePickler):
 
     def _note_keys(self, name: Hashable, keys: Iterable[Any]) -> None:
         self._keys |= {key: name for key in keys if type(key) is int}
+
+    def _is_in_use(self, node: SeenObject) -> bool:
+        """False if the loop has dropped it, as a `GradScaler` drops its table of optimisers in each step."""
+
+        def is_among(objects: Mapping[Any, Any]) -> bool:
+            return any(each is node.obj for each in objects.values())
+
+        if len(node.path) == 1 or id(node.obj) in self._referred_to:
+            return True
+        holders = (each for each in self._nodes.values() if is_among(each.edges))
+        return any(not is_among(each.held) or is_among(contents(each.obj, each.kind)) for each in holders)
 
     def _changing_arrays(self) -> dict[arrays.Path, Any]:
         nodes = (node for key, node in self._nodes.items() if node.kind == "array" and key not in self._moved)
@@ -148,10 +166,11 @@ class ChangeWriter(ModulePickler):
             self._bytes.append((self._name, obj))
         if (node := self._nodes.get(id(obj))) and node.kind != "link" and id(obj) not in self._replaced:
             self._note_keys(node.path[0], node.path)
+            self._referred_to.add(id(obj))
             return "path", pickle.dumps(node.path)
         if id(obj) in self._managed and not is_exempt(obj):
             self._obstruct(self._name, "an object that a `with` block around the loop also holds, which")
-        if type(obj) in (dict, defaultdict, set):
+        if type(obj) in (dict, defaultdict, set) and id(obj) not in self._numbered:
             self._note_keys(self._name, itertools.islice(obj, 1))
         if type(obj) in (tuple, list, dict):  # Most calls are for these, so they skip the tests below.
             return None
