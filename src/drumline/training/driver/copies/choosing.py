@@ -10,17 +10,16 @@ from dataclasses import dataclass
 from statistics import median_low
 from typing import NamedTuple
 
-# A team is suspected if it costs this share of a step in both halves of so many seconds.
-SUSPICIONS = (2.0, 0.25), (10.0, 0.06)
+# A team is suspected if, in both halves of so many seconds, it costs this share of a step and takes this
+# many times the usual. On one host only the first counts, since times differ there by chance.
+SUSPICIONS = (2.0, 0.25, 1.8), (10.0, 0.06, 0)
 FEWEST_CALLS = 3  # In each half, and in a race.
 LEAST_LOSS_S = 1e-4  # Less is noise, however short the step.
-# On one host, times differ by chance with where processes run, and a gang first switches to relays for good.
-LAGGARD_ON_ONE_HOST = 1.8
 LEAST_SAVED_S, SHORTEST_REST_OF_RUN_S = 0.5, 3.0
 # A new copy fetches all its rows, which slows others and makes them suspects too. See journal/steps.md.
 SHARE_REPLACED_AT_ONCE = 1 / 16
-FIRST_DOUBTFUL_WAIT_S = 15.0  # Between the gang's attempts that are unlikely to pay.
-CLEARLY_SLOW = 1.8
+EPOCHS_TO_PAY = 2  # After the present one, for a mild case. The new node needs one to collect its rows.
+SHORT_OF_ROWS = 0.2  # A copy is, if its wait for them is a larger share of its time than its twin's by this.
 RACE_S, LEAST_GAIN = 1.0, 0.04  # Of a step.
 SHUNNED_S, SHUNNED_BY_REPLICAS_S = 120.0, 20.0  # A node that was left, or that lost a race.
 FAR_SLOWER = 2  # A team may still try the loser of a race, if its turns take this many times the loser's.
@@ -29,11 +28,15 @@ FIRST_WAIT_S, FIRST_REPLICA_WAIT_S, LONGEST_WAIT_S, CALM_S = 4.0, 0.5, 600.0, 60
 NO_ROOM_WAIT_S = 4.0
 # With fewer slots than this many times the gang's, copies wait until the rows are made. See journal/steps.md.
 AMPLE_SLOTS = 3
-LONGEST_CATCHING_UP_S = 3.0  # If it would take longer, the gang waits for the copy in short spells.
+# If a new copy would take longer to catch up, the gang waits for it in short spells, once.
+LONGEST_CATCHING_UP_S, LONGEST_UNHURRIED_S = 3.0, 10.0
 # Of a replica. If its twin is lost, the gang waits until it has caught up.
 LONGEST_LAG_S, SILENT_S = 1.0, 2.0
+LONGEST_HEIRS_LAG_S = 10.0  # A restart is quicker than waiting for a copy that is further behind.
+LONGEST_FETCHING_LAG_S = 120.0  # Of a new copy, while its node collects rows that it will read again.
 LONGEST_UNCHECKED_S = 30.0  # Checkpoints wait this long for the copy that takes a lost replica's place.
-WAITED_FOR = 1.15  # A replica that lags is kept if its work takes at most this many of the gang's steps.
+# In the gang's steps. A copy whose work takes less catches up by itself, and one that takes more never stays.
+GAINS_ALONE, NEAR_PACE = 0.8, 1.15
 
 
 class Times(NamedTuple):
@@ -44,6 +47,7 @@ class Times(NamedTuple):
     turns: int = 0
     turn_s: float = 0
     held_s: float = 0
+    rows_s: float = 0  # Of `own_s`, what the mean member waited for rows.
 
     def plus(self, other: "Times") -> "Times":
         return Times._make(a + b for a, b in zip(self, other, strict=True))
@@ -59,6 +63,9 @@ class Times(NamedTuple):
     def turn(self) -> float:
         return self.turn_s / (self.turns or 1)
 
+    def lacks_rows_beside(self, twin: "Times") -> bool:
+        return self.rows_s / (self.own_s or 1) > twin.rows_s / (twin.own_s or 1) + SHORT_OF_ROWS
+
 
 class Suspicion(NamedTuple):
     share: float  # Of a step, that it costs the gang.
@@ -68,10 +75,6 @@ class Suspicion(NamedTuple):
     @property
     def is_mild(self) -> bool:
         return self.share < SUSPICIONS[0][1]
-
-    @property
-    def is_doubtful(self) -> bool:
-        return self.is_mild or self.takes_s < CLEARLY_SLOW * self.usual_s
 
 
 @dataclass
@@ -109,7 +112,7 @@ class Watch:
         """`hub` is the copy that timed the turns, and so has no distance. It is None on one host."""
         found: dict[int, Suspicion] = {}
         last = len(self._moments) - 1
-        for seconds, least in SUSPICIONS[: 1 if hub is None else None]:
+        for seconds, least, times in SUSPICIONS[: 1 if hub is None else None]:
             if (
                 not (middle := self._back(last, seconds / 2))
                 or (first := self._back(middle, seconds / 2)) is None
@@ -117,8 +120,9 @@ class Watch:
                 break
             earlier, later = self._losses(first, middle, hub), self._losses(middle, last, hub)
             for id in earlier.keys() & later.keys():
-                if (lesser := min(earlier[id], later[id])).share >= least:
-                    found.setdefault(id, lesser)
+                halves = earlier[id], later[id]
+                if all(each.share >= least and each.takes_s > times * each.usual_s for each in halves):
+                    found.setdefault(id, min(halves))
         return found
 
     def _back(self, end: int, seconds: float) -> int | None:
@@ -150,12 +154,14 @@ class Watch:
             if hub is not None and each.turn - usual_turn > takes_s - usual_s:
                 takes_s, usual_s = each.turn, usual_turn
             loss_s = max(takes_s - usual_s, (each.held_s - usual_held) / each.calls)
-            if loss_s > LEAST_LOSS_S and (hub is not None or takes_s > LAGGARD_ON_ONE_HOST * usual_s):
+            if loss_s > LEAST_LOSS_S:
                 losses[id] = Suspicion(loss_s / step_s, takes_s, usual_s)
         return losses
 
 
-def would_pay(suspicion: Suspicion, left_s: float | None) -> bool:
+def would_pay(suspicion: Suspicion, left_s: float | None, epochs_left: int | None) -> bool:
+    if suspicion.is_mild and epochs_left is not None and epochs_left < EPOCHS_TO_PAY:
+        return False
     return left_s is None or (left_s > SHORTEST_REST_OF_RUN_S and left_s * suspicion.share > LEAST_SAVED_S)
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Sequence
+from time import monotonic
 
 from drumline.runtime.api import ActorHandle, exit_of
 from drumline.training.relay_messages import FILE_LEASE_S, FromRelay, LeaseTerms
@@ -17,6 +18,7 @@ class Fence:
     def __init__(self) -> None:
         self.is_held = asyncio.Event()
         self._terms, self._renewed_s = LeaseTerms(None), 0.0
+        self._heard_at = 0.0  # No lease counts from a later moment.
 
     def begin(self, twin: int | None, pids: Sequence[int | None]) -> LeaseTerms | None:
         if twin == self._terms.twin:
@@ -32,16 +34,16 @@ class Fence:
         if heard.leased_for is None or heard.leased_for != self._terms.twin:
             return None
         self.is_held.set()
+        self._heard_at = monotonic()
         if heard.sent_s < self._renewed_s + RENEWED_AFTER_S:
             return None
         self._renewed_s = heard.sent_s
         return LeaseTerms(heard.leased_for, heard_s=heard.sent_s)
 
-
-async def await_end(members: Sequence[ActorHandle]) -> None:
-    """Until their node has seen them end, or else until a lease that is not renewed any more has run out."""
-    with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(FILE_LEASE_S + MARGIN_S):
-            for exit in list(map(exit_of, members)):
-                if not (await exit).is_confirmed:
-                    await asyncio.Future()
+    async def await_end(self, members: Sequence[ActorHandle]) -> None:
+        """Until their node has seen them end, or the lease has run out. It must not be renewed again."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(self._heard_at + FILE_LEASE_S + MARGIN_S - monotonic()):
+                for exit in list(map(exit_of, members)):
+                    if not (await exit).is_confirmed:
+                        await asyncio.Future()

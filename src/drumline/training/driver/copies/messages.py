@@ -19,6 +19,8 @@ class Ticked(Event, frozen=True):
     left_s: float | None = None  # Of the run.
     lacks_rows: bool = False
     rows_need_slots: bool = False  # Copies would take those that are making the gang's rows.
+    # The epochs after this one, for which a node can keep rows. None if rows are read once, and 0 until made.
+    epochs_left: int | None = None
 
 
 class RelaysStarted(Event, frozen=True):
@@ -28,11 +30,12 @@ class RelaysStarted(Event, frozen=True):
 
 
 class Stepped(Event, frozen=True):
-    """From a member of a leading copy."""
+    """From one member."""
 
     copy: int
     steps: int
     own_s: float
+    rows_s: float = 0
 
 
 class Placed(Event, frozen=True):

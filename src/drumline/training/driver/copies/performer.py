@@ -25,7 +25,7 @@ from drumline.training.collectives.relay.layout import Layout, first_layout, tea
 from drumline.training.driver import generation_state
 from drumline.training.driver.copies import messages as m
 from drumline.training.driver.copies.choosing import AMPLE_SLOTS
-from drumline.training.driver.copies.fences import Fence, await_end
+from drumline.training.driver.copies.fences import Fence
 from drumline.training.driver.copies.snapshots import RankSnapshots
 from drumline.training.driver.copies.state import CopiesState
 from drumline.training.driver.generation_state import MemberExited, NoBetterCause
@@ -185,6 +185,8 @@ class Copies:
             return self._on_snapshot(message)
         if not (crew := self._crew_of(sender)):
             return None
+        if isinstance(message, messages.MemberProgress):
+            self.on_progress(message)
         match message:
             case AwaitRelays():
                 return self._relays
@@ -206,10 +208,10 @@ class Copies:
         return None
 
     def on_progress(self, report: messages.MemberProgress) -> None:
-        """From a leading member. Its first report includes its set-up."""
+        """A member's first report includes its set-up."""
         before, self._steps[report.sender] = self._steps.get(report.sender), report.step
         if before is not None and (crew := self._crew_of(report.sender)):
-            self.handle(m.Stepped(crew.id, report.step - before, report.compute_s))
+            self.handle(m.Stepped(crew.id, report.step - before, report.compute_s, report.data_s))
 
     def handle(self, event: m.Event) -> None:
         instructions = self._state.handle(event)
@@ -257,7 +259,10 @@ class Copies:
             slots = sum(node.slots for node in self._session.nodes.values())
             is_tight = slots < AMPLE_SLOTS * len(self._first_leases) * self._run.spec.slots_per_worker
             rows_need_slots = is_tight and self._run.inputs.is_making_rows
-            self.handle(m.Ticked(self._run.progress.left_s, self._is_lent, rows_need_slots))
+            progress, epochs_left = self._run.progress, None
+            if progress.epochs > 1:
+                epochs_left = 0 if self._run.inputs.is_making_rows else progress.epochs - progress.epoch - 1
+            self.handle(m.Ticked(progress.left_s, self._is_lent, rows_need_slots, epochs_left))
 
     # Messages.
 
@@ -498,7 +503,7 @@ class Copies:
             await self._session.leader.call(request)
 
     async def _lift_after(self, ended: Crew, leader: Crew, earlier: asyncio.Task[None] | None) -> None:
-        await await_end(ended.members)
+        await ended.fence.await_end(ended.members)
         if earlier:
             await earlier
         self._order(leader, RelayOrder(command="lift"))

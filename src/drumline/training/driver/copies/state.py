@@ -46,10 +46,10 @@ class CopiesState:
         self._team_of = dict(enumerate(self.teams))  # By the id of each copy that has not been dropped.
         self._judge, self._keeps_replicas, self._obstacle = judge, keeps_replicas, obstacle
         self._ids, self._watch = count(len(teams)), choosing.Watch()
-        self._doubtful = Backoff(choosing.FIRST_DOUBTFUL_WAIT_S)
         self._shunned: dict[str, float] = {}  # Until when.
         self._losing_turns_s: dict[str, float] = {}  # Of the nodes that are shunned for a lost race.
-        self._now_s = self._no_room_until_s = 0.0
+        self._now_s = self._no_room_until_s = self._waited_s = 0.0
+        self._keeps_rows = False  # Whether a node will read again the rows that it fetches now.
         self._has_stepped = self._is_ending = self._wants_relays = self._spans_machines = False
         # From then on no copy may take over. The end would stop it in the middle of the code below the loop.
         self._is_closing = False
@@ -96,15 +96,16 @@ class CopiesState:
 
     def _on_copy(self, team: Team, copy: Copy, event: m.Event) -> None:
         match event:
-            case m.Stepped(_, steps, own_s):
+            case m.Stepped(_, steps, own_s, rows_s):
                 self._has_stepped |= steps > 0
-                if not self.layout:
-                    copy.times = copy.times.plus(Times(steps / len(team.ranks), own_s / len(team.ranks)))
+                size = len(team.ranks)
+                copy.times = copy.times.plus(
+                    Times(rows_s=rows_s / size) if self.layout else Times(steps / size, own_s / size)
+                )
             case m.Placed(_, node):
                 self._on_placed(team, copy, node)
             case m.Refused(_, reason):
-                self._no_room_until_s = self._now_s + choosing.NO_ROOM_WAIT_S
-                self._drop(team, copy, reason)
+                self._on_refused(team, copy, reason)
             case m.Started(_, address):
                 copy.address = address
                 self._enter(copy, Stage.LINKING)
@@ -126,6 +127,8 @@ class CopiesState:
     def _on_tick(self, tick: m.Ticked) -> None:
         self._now_s += m.TICK_S
         was_waiting = any(team.waiting for team in self.teams)  # So no spell is longer than a tick.
+        self._waited_s += m.TICK_S * was_waiting
+        self._keeps_rows = bool(tick.epochs_left)
         for team in self.teams:
             team.waiting = None
             if team.second:
@@ -142,21 +145,19 @@ class CopiesState:
         for team in free:
             if (self._keeps_replicas and not tick.rows_need_slots) or team.must_leave:
                 self._add(team)
-        room = max(int(len(self.teams) * choosing.SHARE_REPLACED_AT_ONCE), 1)
-        room -= sum(team.second is not None for team in self.teams)
+        most = max(int(len(self.teams) * choosing.SHARE_REPLACED_AT_ONCE), 1)
         for id, suspicion in sorted(suspects.items(), key=lambda each: -each[1].share):
-            team = self._team_of[id]
-            if suspicion.is_doubtful and (tick.rows_need_slots or self._now_s < self._doubtful.until_s):
+            team, (_, takes_s, usual_s) = self._team_of[id], suspicion
+            if team not in free or team.second or (suspicion.is_mild and tick.rows_need_slots):
                 continue
-            if room > 0 and team in free and not team.second and choosing.would_pay(suspicion, tick.left_s):
-                room, (_, takes_s, usual_s) = room - 1, suspicion
+            # A mild case may take an epoch, so a grave one does not wait for it.
+            tried = sum(bool(each.second) and (suspicion.is_mild or not each.is_mild) for each in self.teams)
+            if tried < most and choosing.would_pay(suspicion, tick.left_s, tick.epochs_left):
                 team.is_mild = suspicion.is_mild
                 team.slowness = takes_s / usual_s if usual_s else 1
                 team.cause = (
                     f"node {team.leader.node} is slow, with turns of {_ms(takes_s)} against {_ms(usual_s)}"
                 )
-                if suspicion.is_doubtful:
-                    self._doubtful.begin(self._now_s)
                 self._add(team, takes_s)
 
     def _leave(self, node: str, reason: str) -> None:
@@ -192,6 +193,15 @@ class CopiesState:
         elif not self._wants_relays:
             self._wants_relays = True
             self._out.append(m.StartRelays())
+
+    def _on_refused(self, team: Team, copy: Copy, reason: str) -> None:
+        """A mild case gives its slots to one that is grave."""
+        for other in () if team.is_mild else self.teams:
+            if other.is_mild and other.second and other.second.stage < Stage.RELIEVING:
+                self._drop(other, other.second, f"its new node is needed for {team}")
+                break
+        self._no_room_until_s = self._now_s + choosing.NO_ROOM_WAIT_S
+        self._drop(team, copy, reason)
 
     def _on_relays(self, layout: Layout | None) -> None:
         if not layout:
@@ -339,7 +349,7 @@ class CopiesState:
         ):
             self._drop(team, copy, f"its code would {copy.harm}")  # Only now, in case its twin had been lost.
         elif copy.stage is Stage.COUNTING:
-            self._review_replicas(team, copy, may_wait)
+            self._review_replicas(team, copy)
         elif copy.is_trusted and self._is_silent(leader) and not self._is_silent(copy):
             self._drop(team, leader, f"node {leader.node} fell silent", is_shunned=True)
         elif seconds > LONGEST_TRIAL_S or (copy.progress.version >= 0 and self._is_silent(copy)):
@@ -352,22 +362,41 @@ class CopiesState:
             self._take_over(team, copy)
 
     def _catch_up(self, team: Team, copy: Copy, may_wait: bool) -> None:
-        old, new = team.leader.recent, copy.recent
+        old, new, lag_s = team.leader.recent, copy.recent, copy.lag_s(self._now_s)
         if min(old.calls, new.calls) < choosing.FEWEST_CALLS:
             return
-        seconds = self._now_s - copy.since_s
-        gained_per_s = (new.calls - old.calls) / seconds
-        most_s = choosing.WAITED_FOR * seconds / old.calls
-        if not self._keeps_replicas:
-            most_s = (1 - choosing.LEAST_GAIN) * old.own
-        if copy.is_waited_for and new.own <= choosing.WAITED_FOR * seconds / old.calls:
+        gained_per_s, step_s = (new.calls - old.calls) / (self._now_s - copy.since_s), self._step_s(copy, old)
+        lacks_rows = new.lacks_rows_beside(old)
+        copy.has_lacked_rows |= lacks_rows
+        is_urgent = team.must_leave or not (self._keeps_replicas or team.is_mild)
+        within_s = choosing.LONGEST_CATCHING_UP_S if is_urgent else choosing.LONGEST_UNHURRIED_S
+        is_near_pace = new.own <= choosing.NEAR_PACE * step_s and (is_urgent or not lacks_rows)
+        is_fit = is_near_pace and (self._keeps_replicas or new.own <= (1 - choosing.LEAST_GAIN) * old.own)
+        gains_alone = not is_urgent and new.own < choosing.GAINS_ALONE * step_s
+        is_far = copy.has_lacked_rows and lag_s > choosing.LONGEST_CATCHING_UP_S  # Too far to wait for.
+        if copy.is_waited_for and is_near_pace:
             team.waiting = team.leader if may_wait else None
-        elif gained_per_s * choosing.LONGEST_CATCHING_UP_S > copy.lag:
+        elif gained_per_s * within_s > copy.lag:
             self._measure(team)
-        elif team.must_leave or new.own <= most_s:
+        elif team.must_leave or (is_fit and not (gains_alone or is_far)):
             copy.is_waited_for, team.waiting = True, team.leader if may_wait else None
-        elif gained_per_s <= 0:
+        elif gained_per_s > 0 or ((lacks_rows or gains_alone) and lag_s < self._longest_fetching_lag_s):
+            copy.is_waited_for = False
+            self._measure(team)
+        else:
             self._lose_race(team, copy, old.own, new.own)
+
+    @property
+    def _longest_fetching_lag_s(self) -> float:
+        """A new node keeps the rows that its copy reads, so following the gang is how it fetches them."""
+        if self._keeps_rows:
+            return choosing.LONGEST_FETCHING_LAG_S
+        return choosing.LONGEST_HEIRS_LAG_S * self._keeps_replicas
+
+    def _step_s(self, copy: Copy, pacer: Times) -> float:
+        """The gang's, in a copy's present measurement, without the waits for copies."""
+        seconds = self._now_s - copy.since_s - (self._waited_s - copy.marked_wait_s)
+        return max(seconds, m.TICK_S) / (pacer.calls or 1)
 
     def _judge_race(self, team: Team, copy: Copy, seconds: float) -> None:
         if not (copy.is_warm or team.must_leave):
@@ -380,6 +409,10 @@ class CopiesState:
             if outcome and not team.must_leave:
                 team.cause += f". They now take {_ms(outcome[2])}"
             self._enter(copy, Stage.RELIEVING)
+        elif outcome and self._keeps_rows and copy.recent.lacks_rows_beside(team.leader.recent):
+            copy.is_warm = False
+            self._enter(copy, Stage.CATCHING_UP)
+            self._measure(team)
         elif outcome:
             self._lose_race(team, copy, *outcome[1:])
 
@@ -399,25 +432,25 @@ class CopiesState:
 
     # Replicas.
 
-    def _review_replicas(self, team: Team, second: Copy, may_wait: bool) -> None:
+    def _review_replicas(self, team: Team, second: Copy) -> None:
+        """The gang never waits for one. It catches up by itself, or is made again."""
         leader = team.leader
         if team.must_leave:
             self._drop(team, leader, team.cause)
             return
         has_ended = second.left_at is not None and second.left_at == leader.left_at
         for copy, twin in (second, leader), (leader, second):
-            lag_s = self._now_s - copy.behind[0][0] if copy.behind and not has_ended else 0
+            lag_s = 0 if has_ended else copy.lag_s(self._now_s)
             is_ahead = twin.progress.delivered > copy.progress.delivered
             if self._is_silent(twin) or not (self._is_silent(copy) or (is_ahead and lag_s > m.TICK_S)):
                 continue
-            seconds, own, twins = self._now_s - second.since_s, copy.recent, twin.recent
-            is_near_pace = (
-                own.calls > twins.calls / 2 and own.own * twins.calls <= choosing.WAITED_FOR * seconds
-            )
-            if self._is_silent(copy) or lag_s > choosing.LONGEST_LAG_S * (1 + is_near_pace):
+            own, twins, longest_s = copy.recent, twin.recent, choosing.LONGEST_LAG_S
+            if own.lacks_rows_beside(twins):  # So would a new copy.
+                longest_s = choosing.LONGEST_HEIRS_LAG_S
+            elif own.calls > twins.calls / 2 and own.own <= choosing.NEAR_PACE * self._step_s(second, twins):
+                longest_s *= 2
+            if self._is_silent(copy) or lag_s > longest_s:
                 self._drop(team, copy, f"node {copy.node} fell behind", is_shunned=True)
-            elif may_wait and is_near_pace:
-                team.waiting = twin if lag_s > choosing.LONGEST_LAG_S / 2 else None
             return
         self._measure(team)
 
@@ -439,6 +472,8 @@ class CopiesState:
         was_pair = team.second is not None and team.second.stage is Stage.COUNTING
         if copy is team.leader:
             if not (heir := team.second) or not heir.is_trusted or self._is_closing:
+                return False
+            if heir.has_lacked_rows and heir.lag_s(self._now_s) > choosing.LONGEST_HEIRS_LAG_S:
                 return False
             team.leader, team.asked_for = heir, None
             self._out.append(m.Lead(heir.id))
@@ -490,7 +525,7 @@ class CopiesState:
 
     def _measure(self, team: Team) -> None:
         for copy in team.copies:
-            copy.marked, copy.since_s = copy.times, self._now_s
+            copy.marked, copy.since_s, copy.marked_wait_s = copy.times, self._now_s, self._waited_s
 
     def _is_silent(self, copy: Copy) -> bool:
         return self._now_s - copy.heard_s > choosing.SILENT_S

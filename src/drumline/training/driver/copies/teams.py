@@ -41,7 +41,9 @@ class Copy:
     )  # When results came that it has not taken.
     times: Times = field(default_factory=Times)
     marked: Times = field(default_factory=Times)  # Its times when the team's measurement began.
+    marked_wait_s: float = 0  # How long the gang had waited for copies by then.
     is_waited_for: bool = False  # By the gang, in every other tick, until it is level.
+    has_lacked_rows: bool = False
     is_warm: bool = False  # In a race, once the hub's reports have none of its late arrivals.
     digests: Digests | None = None
     first_try: Digests | None = None
@@ -55,6 +57,9 @@ class Copy:
     @property
     def lag(self) -> int:
         return self.progress.received - self.progress.delivered
+
+    def lag_s(self, now_s: float) -> float:
+        return now_s - self.behind[0][0] if self.behind else 0
 
     @property
     def is_level(self) -> bool:
