@@ -1,19 +1,14 @@
 """What second copies cost each step of a gang whose machines are some milliseconds apart.
 
-The members sleep in place of work, so one host can stand for many. `--short-of-rows` throttles the spare
-nodes' own processes, which fetch the rows. `slow` triples a node's work, and `silent` pauses it for good.
+The members sleep in place of work, so one host can stand for many. `--spare-kb-s` limits the rows that
+each spare node can fetch. `slow` triples a node's work, and `silent` pauses it for good.
 It needs the right to make network namespaces.
 """
 
 import argparse
-import contextlib
 import json
-import os
-import signal
 import sys
-import threading
 import time
-from collections.abc import Iterator
 
 import numpy as np
 
@@ -31,11 +26,11 @@ def widen(frame):
     return frame.with_columns(x=np.random.default_rng(0).random((len(frame), 8)))
 
 def fit(gang):
-    gang.track(total=(total := np.zeros(2000)))
+    gang.track(total=(total := np.zeros(100)))
     for epoch in gang.epochs(epochs):
         for batch in epoch.batches(512):
             time.sleep(0.012 if os.path.exists(f"{folder}/slow-{os.getpgrp()}") else 0.004)
-            total += gang.all_reduce(np.full(2000, float(batch["id"].sum())))
+            total += gang.all_reduce(np.full(100, float(batch["id"].sum())))
             if gang.rank == 0:
                 print("step", gang.step, time.time(), flush=gang.step % 16 == 0)
     return int(total[0])
@@ -45,40 +40,27 @@ rows = dl.range(workers * steps * 512).map_batches(widen).materialize()
 result = dl.train(fit, rows, workers=workers, replicas=replicas, max_restarts=0)
 print(json.dumps(result.values[0] == epochs * sum(range(workers * steps * 512))))
 """
-
-
-@contextlib.contextmanager
-def short_of_rows(pids: list[int], stopped_s: float) -> Iterator[None]:
-    def throttle() -> None:
-        while not done.wait(0.003):
-            for sign, pause_s in (signal.SIGSTOP, stopped_s), (signal.SIGCONT, 0):
-                for pid in pids:
-                    os.kill(pid, sign)
-                time.sleep(pause_s)
-
-    done = threading.Event()
-    (thread := threading.Thread(target=throttle)).start()
-    try:
-        yield
-    finally:
-        done.set()
-        thread.join()
+# Only rows fill a packet, since the sums are short.
+POLICER = """
+table inet rows {{
+    chain input {{
+        type filter hook input priority 0
+        meta length > 1200 limit rate over {} kbytes/second burst 100 kbytes drop
+    }}
+}}
+"""
 
 
 def run(args: argparse.Namespace) -> dict:
     nodes = 2 * args.workers + 1
-    with (
-        breakable_cluster(Hosts, nodes=nodes, slots=1, memory="512MB") as cluster,
-        contextlib.ExitStack() as faults,
-    ):
+    with breakable_cluster(Hosts, nodes=nodes, slots=1, memory="512MB") as cluster:
         cluster.delay(args.round_trip_ms / 2e3)
         cluster.up()
         options = args.workers, args.replicas, args.epochs, args.steps
         job = cluster.start(cluster.write(PROGRAM), cluster.work, *options).wait_for_output("step 16 ")
         held = [member["node"] for member in cluster.status()["gangs"][0]["members"]]
-        if args.short_of_rows:
-            spares = [cluster.pid(f"n{i}") for i in range(nodes) if f"n{i}" not in held]
-            faults.enter_context(short_of_rows(spares, args.short_of_rows / 1e3))
+        for spare in {f"n{i}" for i in range(nodes)} - set(held) if args.spare_kb_s else ():
+            cluster.namespace(spare).nft(POLICER.format(args.spare_kb_s))
         wait_for(lambda: f"step {args.at_step} " in job.stdout, "the step of the fault", 120)
         node, struck_at = cluster.status()["gangs"][0]["members"][args.rank]["node"], time.time()
         if args.fault == "slow":
@@ -86,7 +68,6 @@ def run(args: argparse.Namespace) -> dict:
         elif args.fault == "silent":
             cluster.pause(node)
         *lines, is_right = job.wait(600).stdout.splitlines()
-        faults.close()
         events = [e for e in cluster.json("events") if e["kind"].startswith(("copy", "replica", "gang m"))]
     if not json.loads(is_right):
         sys.exit("the sum is wrong")
@@ -115,7 +96,7 @@ def main() -> None:
     parser.add_argument("--at-step", type=int, default=1200)
     parser.add_argument("--rank", type=int, default=-1, help="whose node is struck")
     parser.add_argument("--round-trip-ms", type=float, default=8)
-    parser.add_argument("--short-of-rows", type=float, default=0, help="ms stopped, for each 3 ms of running")
+    parser.add_argument("--spare-kb-s", type=int, help="a member reads about 3,500 kB a second")
     print_figures(run(parser.parse_args()))
 
 

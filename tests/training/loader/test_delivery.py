@@ -477,3 +477,19 @@ def test_a_record_of_another_plan_version_is_refused():
     opening = open_rows(None, None, name="r", workers=1, seed=0, shuffle=True, saved=b"epoch plan 0\n")
     with pytest.raises(ResumeError, match="version"):
         asyncio.run(opening)
+
+
+@pytest.mark.parametrize("second", ["", "another store"])
+def test_after_a_loss_a_reader_asks_again_unless_it_knows_of_second_copies(rig, second):
+    made = rig(frames_of([[5000]]), small_rules(1))
+    known = made.stream.known
+    made.stream.known = lambda at: known(at) and [replace(block, second=second) for block in known(at)]
+    made.stream.lacks_made_rows = lambda: False
+    begun = [next(steps := made.steps(1, 10))]
+
+    async def lose_a_node():
+        made.service._on_nodes([], ["lost"])
+        return bool(made.service._readers)
+
+    assert made.run(lose_a_node()) == bool(second)
+    assert sorted(id for _, [ids] in ids_of([*begun, *steps]) for id in ids) == list(range(5000))

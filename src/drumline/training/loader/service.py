@@ -89,6 +89,8 @@ class RowService:
         self._locating = ThreadPoolExecutor(1, "rows")
         self._has_frozen = False
         self._readers: dict[int, Connection] = {}
+        # By reader, the epoch and row up to which it was given ranges that had no second copy yet.
+        self._single_until: dict[int, tuple[int, int]] = {}
         self._copies: dict[int, Callable[[], object]] = {}  # By number, what ends their subscriptions.
         self._starved = False
         self._stopped_by: BaseException | None = None
@@ -128,6 +130,7 @@ class RowService:
         for reader in (copy * self._rules.workers + rank for rank in ranks):
             self._prefetch.drop_reader(reader)
             self._readers.pop(reader, None)
+            self._single_until.pop(reader, None)
             if reader in self._asked:
                 self._dismiss(reader)
         self._update_soon()
@@ -213,6 +216,8 @@ class RowService:
             case RowsReached(rank=rank):
                 position = self._position(request.epoch, rank, request.row, request.resizes)
                 self._prefetch.reached(reader, position, request.epochs)
+                if (request.epoch, request.row) >= self._single_until.get(reader, (0, 0)):
+                    self._single_until.pop(reader, None)
             case RowsAwaited() if reader in self._asked:
                 self._prefetch.awaits(reader, self._asked[reader][0])
             case RowsUnreadable():
@@ -246,9 +251,11 @@ class RowService:
 
     def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
         # Disconnect the readers, so that they ask again and do not wait for a dead node's reads to time out.
-        # If second copies have taken its place, they read on from those.
-        while died and self._readers and self._stream.lacks_made_rows():
-            self._readers.popitem()[1].close()
+        # Those that know of second copies in its place read on from those.
+        if died:
+            for reader in list(self._readers if self._stream.lacks_made_rows() else self._single_until):
+                if connection := self._readers.pop(reader, None):
+                    connection.close()
         self._measure_stores()
         if self._starting is not None:
             self._update_soon()
@@ -314,17 +321,22 @@ class RowService:
             rank = reader % self._rules.workers
             locate = self._locators[epoch].next_rows(rank, row, resizes, self._rules.workers)
             self._loop.run_in_executor(self._locating, locate).add_done_callback(
-                partial(self._on_located, answer)
+                partial(self._on_located, answer, reader, epoch)
             )
             del self._asked[reader]
             self._prefetch.awaits(reader, None)
 
-    def _on_located(self, answer: asyncio.Future[NextRows], located: asyncio.Future[NextRows]) -> None:
+    def _on_located(
+        self, answer: asyncio.Future[NextRows], reader: int, epoch: int, located: asyncio.Future[NextRows]
+    ) -> None:
         if not located.cancelled() and (error := located.exception()):
             self._fail(error)
         if answer.done():
             return
         if self._stopped_by is None:
+            buffers = located.result().buffers
+            if not all(each.second for buffer in buffers for part in buffer.segments for each in part.ranges):
+                self._single_until[reader] = epoch, buffers[-1].first_row + buffers[-1].rows
             answer.set_result(located.result())
         else:
             answer.set_exception(self._stopped_by)

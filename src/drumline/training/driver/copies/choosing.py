@@ -71,6 +71,7 @@ class Suspicion(NamedTuple):
     share: float  # Of a step, that it costs the gang.
     takes_s: float
     usual_s: float
+    ratio: float  # To the usual, of its work or its turn, whichever is larger.
 
     @property
     def is_mild(self) -> bool:
@@ -112,7 +113,7 @@ class Watch:
         """`hub` is the copy that timed the turns, and so has no distance. It is None on one host."""
         found: dict[int, Suspicion] = {}
         last = len(self._moments) - 1
-        for seconds, least, times in SUSPICIONS[: 1 if hub is None else None]:
+        for seconds, least, ratio in SUSPICIONS[: 1 if hub is None else None]:
             if (
                 not (middle := self._back(last, seconds / 2))
                 or (first := self._back(middle, seconds / 2)) is None
@@ -121,7 +122,7 @@ class Watch:
             earlier, later = self._losses(first, middle, hub), self._losses(middle, last, hub)
             for id in earlier.keys() & later.keys():
                 halves = earlier[id], later[id]
-                if all(each.share >= least and each.takes_s > times * each.usual_s for each in halves):
+                if all(each.share >= least and each.ratio > ratio for each in halves):
                     found.setdefault(id, min(halves))
         return found
 
@@ -155,7 +156,8 @@ class Watch:
                 takes_s, usual_s = each.turn, usual_turn
             loss_s = max(takes_s - usual_s, (each.held_s - usual_held) / each.calls)
             if loss_s > LEAST_LOSS_S:
-                losses[id] = Suspicion(loss_s / step_s, takes_s, usual_s)
+                ratio = max(takes_s / (usual_s or LEAST_LOSS_S), each.own / (usual_own or LEAST_LOSS_S))
+                losses[id] = Suspicion(loss_s / step_s, takes_s, usual_s, ratio)
         return losses
 
 

@@ -147,7 +147,7 @@ class CopiesState:
                 self._add(team)
         most = max(int(len(self.teams) * choosing.SHARE_REPLACED_AT_ONCE), 1)
         for id, suspicion in sorted(suspects.items(), key=lambda each: -each[1].share):
-            team, (_, takes_s, usual_s) = self._team_of[id], suspicion
+            team, (_, takes_s, usual_s, _) = self._team_of[id], suspicion
             if team not in free or team.second or (suspicion.is_mild and tick.rows_need_slots):
                 continue
             # A mild case may take an epoch, so a grave one does not wait for it.
@@ -366,14 +366,13 @@ class CopiesState:
         if min(old.calls, new.calls) < choosing.FEWEST_CALLS:
             return
         gained_per_s, step_s = (new.calls - old.calls) / (self._now_s - copy.since_s), self._step_s(copy, old)
-        lacks_rows = new.lacks_rows_beside(old)
-        copy.has_lacked_rows |= lacks_rows
+        lacks_rows = self._lacks_rows(team, copy)
         is_urgent = team.must_leave or not (self._keeps_replicas or team.is_mild)
         within_s = choosing.LONGEST_CATCHING_UP_S if is_urgent else choosing.LONGEST_UNHURRIED_S
         is_near_pace = new.own <= choosing.NEAR_PACE * step_s and (is_urgent or not lacks_rows)
         is_fit = is_near_pace and (self._keeps_replicas or new.own <= (1 - choosing.LEAST_GAIN) * old.own)
         gains_alone = not is_urgent and new.own < choosing.GAINS_ALONE * step_s
-        is_far = copy.has_lacked_rows and lag_s > choosing.LONGEST_CATCHING_UP_S  # Too far to wait for.
+        is_far = copy.lacked_rows_at_s and lag_s > choosing.LONGEST_CATCHING_UP_S  # Too far to wait for.
         if copy.is_waited_for and is_near_pace:
             team.waiting = team.leader if may_wait else None
         elif gained_per_s * within_s > copy.lag:
@@ -385,6 +384,12 @@ class CopiesState:
             self._measure(team)
         else:
             self._lose_race(team, copy, old.own, new.own)
+
+    def _lacks_rows(self, team: Team, copy: Copy) -> bool:
+        """Or did so lately that its times may still show it."""
+        if copy.recent.lacks_rows_beside(team.leader.recent):
+            copy.lacked_rows_at_s = self._now_s
+        return bool(copy.lacked_rows_at_s) and self._now_s - copy.lacked_rows_at_s <= 2 * choosing.RACE_S
 
     @property
     def _longest_fetching_lag_s(self) -> float:
@@ -409,7 +414,7 @@ class CopiesState:
             if outcome and not team.must_leave:
                 team.cause += f". They now take {_ms(outcome[2])}"
             self._enter(copy, Stage.RELIEVING)
-        elif outcome and self._keeps_rows and copy.recent.lacks_rows_beside(team.leader.recent):
+        elif outcome and self._keeps_rows and self._lacks_rows(team, copy):
             copy.is_warm = False
             self._enter(copy, Stage.CATCHING_UP)
             self._measure(team)
@@ -473,7 +478,7 @@ class CopiesState:
         if copy is team.leader:
             if not (heir := team.second) or not heir.is_trusted or self._is_closing:
                 return False
-            if heir.has_lacked_rows and heir.lag_s(self._now_s) > choosing.LONGEST_HEIRS_LAG_S:
+            if heir.lacked_rows_at_s and heir.lag_s(self._now_s) > choosing.LONGEST_HEIRS_LAG_S:
                 return False
             team.leader, team.asked_for = heir, None
             self._out.append(m.Lead(heir.id))

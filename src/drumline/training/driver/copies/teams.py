@@ -43,7 +43,7 @@ class Copy:
     marked: Times = field(default_factory=Times)  # Its times when the team's measurement began.
     marked_wait_s: float = 0  # How long the gang had waited for copies by then.
     is_waited_for: bool = False  # By the gang, in every other tick, until it is level.
-    has_lacked_rows: bool = False
+    lacked_rows_at_s: float = 0  # When it was last seen to, as a new copy.
     is_warm: bool = False  # In a race, once the hub's reports have none of its late arrivals.
     digests: Digests | None = None
     first_try: Digests | None = None
