@@ -17,21 +17,21 @@ import drumline as dl
 from benchmarks.programs.nightly_job import MIXER, SHIFT, Model, feature_rows, rows_of_copies
 from drumline.data.block_stream import BlockStream, open_block_stream
 from drumline.training.loader import service
-from drumline.training.loader.assignment import ChunkAssignment
+from drumline.training.loader.assignment import ChunkAssignment, WindowAssignment
 from drumline.training.loader.plan import MB, Rules
 
 FLOOR_STEPS = 600
 RAW = mock.patch.object(service, "open_block_stream", lambda *given: open_block_stream(*given[:-1]))
-UNKEPT = mock.patch.object(ChunkAssignment, "is_at_home", lambda *_: False)
+UNKEPT = mock.patch.object(ChunkAssignment, "_are_at_home", WindowAssignment._are_at_home)
 ONE_COPY = mock.patch.object(BlockStream, "keep_second_copies")
 
 
-def is_in_a_fifth(self, rank, rows, block, is_at_home=ChunkAssignment.is_at_home) -> bool:
+def are_in_a_fifth(self, ranks, blocks, rows, are_at_home=ChunkAssignment._are_at_home) -> np.ndarray:
     """As at 40 TB, where all rows fit in the cluster's stores, but few on the members' own machines."""
-    return rows.partition % 5 == 0 and is_at_home(self, rank, rows, block)
+    return (self._blocks[blocks, 0] % 5 == 0) & are_at_home(self, ranks, blocks, rows)
 
 
-A_FIFTH = mock.patch.object(ChunkAssignment, "is_at_home", is_in_a_fifth)
+A_FIFTH = mock.patch.object(ChunkAssignment, "_are_at_home", are_in_a_fifth)
 
 
 def chunks_of(size: int) -> contextlib.AbstractContextManager:

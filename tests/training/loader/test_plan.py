@@ -217,9 +217,10 @@ def test_rows_at_home_are_the_ranks_own_in_every_epoch():
     for epoch in range(3):
         assignment, at_home = assign(whole_plan(rules, dataset, epoch), 0), []
         for rank in range(rules.workers):
-            for rows in (rows for buffer in assignment.buffers(rank, 0) for rows in buffer.ranges):
-                at_home.append(assignment.is_at_home(rank, rows, dataset[rows.partition][0]))
-                assert not at_home[-1] or homes.setdefault((rows.partition, rows.start), rank) == rank
+            for buffer in assignment.buffers(rank, 0):
+                for at, rows in enumerate(buffer.ranges):
+                    at_home.append(at in buffer.at_home)
+                    assert not at_home[-1] or homes.setdefault((rows.partition, rows.start), rank) == rank
         assert np.mean(at_home) > 0.85
 
 

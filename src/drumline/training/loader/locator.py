@@ -1,28 +1,50 @@
 """Turns a position in one epoch's plan into byte ranges in the stores."""
 
 import math
-from collections import defaultdict, deque
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from functools import partial
+from collections.abc import Callable, Iterator, Sequence
+from functools import lru_cache, partial
 from itertools import islice
 from typing import TypeVar
 
 from drumline.data.block_stream import Block
 from drumline.training.loader import chunks, resizing
-from drumline.training.loader.assignment import RowRange, ShuffleBuffer, WindowAssignment, assign
+from drumline.training.loader.assignment import ShuffleBuffer, WindowAssignment, assign
 from drumline.training.loader.blocks import Columns, layout_of
 from drumline.training.loader.messages import BufferPart, LocatedBuffer, NextRows, Segment
 from drumline.training.loader.plan import EpochPlan, share_of
-from drumline.training.loader.versions import BLOCK_FORMATS
+from drumline.training.loader.versions import BLOCK_FORMATS, BlockFormat
 
 T = TypeVar("T")
 
 BUFFERS_PER_ANSWER = 16
 RANGES_PER_ANSWER = 8192  # No buffer is added past this many, since the driver's loop encodes the answer.
 WINDOWS_KEPT = 16  # A new copy of a rank reads this far behind the others.
-KEPT_FOR_TWIN = 2 * BUFFERS_PER_ANSWER
+BLOCKS_KEPT = 4096  # Of each window. A large block is in every rank's answer.
 
-Places = Mapping[int, Sequence[Block] | None]  # Where a window's blocks were at one moment, by partition.
+
+class Places:
+    """Where a window's blocks were at one moment."""
+
+    def __init__(self, by_partition: dict[int, Sequence[Block] | None], format: BlockFormat) -> None:
+        @lru_cache(BLOCKS_KEPT)
+        def find(partition: int, index: int) -> tuple[Block, bytes, int]:
+            """The block, its layout and the bytes of a record."""
+            block = (by_partition[partition] or ())[index]
+            layout, _ = format.read_note(block.layout)
+            return block, layout, layout_of(layout).record.itemsize
+
+        self.partitions, self._find = by_partition.keys(), find
+
+    def locate(self, buffer: ShuffleBuffer) -> LocatedBuffer:
+        segments = list[Segment]()
+        for partition, index, start, stop in buffer.ranges:
+            block, layout, width = self._find(partition, index)
+            if not segments or segments[-1].layout != layout:
+                segments.append(Segment(layout, [], []))
+            stored, cut = chunks.locate(block, start * width, (stop - start) * width)
+            segments[-1].ranges.append(stored)
+            segments[-1].cuts.append(cut)
+        return LocatedBuffer(buffer.first_row, buffer.rows, buffer.size, segments, buffer.at_home)
 
 
 class Locator:
@@ -31,23 +53,20 @@ class Locator:
     An answer's rows and types depend only on the plan and the position, so a restarted rank gets the same.
     """
 
-    def __init__(
-        self, plan: EpochPlan, blocks_of: Callable[[int], Sequence[Block] | None], has_replicas: bool = False
-    ) -> None:
+    def __init__(self, plan: EpochPlan, blocks_of: Callable[[int], Sequence[Block] | None]) -> None:
         self._plan = plan
         self._blocks_of = blocks_of
         self._format = BLOCK_FORMATS[plan.rules.version]
         self._places: dict[int, Places] = {}  # By window. The rest belong to the thread that answers.
         self._assignments: dict[int, WindowAssignment] = {}
-        self._latest: defaultdict[int, deque[tuple[Places, LocatedBuffer]]] = defaultdict(
-            partial(deque, maxlen=KEPT_FOR_TWIN if has_replicas else 0)
-        )  # By rank.
         self._layouts: set[bytes] = set()
         self._columns: list[Columns | None] = [None]  # Before each window, the types so far.
 
     def forget(self, partitions: Sequence[int]) -> None:
         """These have been made, moved or lost."""
-        self._places = {at: each for at, each in self._places.items() if each.keys().isdisjoint(partitions)}
+        self._places = {
+            at: each for at, each in self._places.items() if each.partitions.isdisjoint(partitions)
+        }
 
     def next_rows(
         self, rank: int, row: int, resizes: resizing.Resizes = (), workers: int | None = None
@@ -89,19 +108,11 @@ class Locator:
 
     def _places_in(self, index: int) -> Places:
         window = self._plan.windows[index]
-        return {each: self._blocks_of(each) for each in self._plan.order[window.start : window.stop]}
+        partitions = self._plan.order[window.start : window.stop]
+        return Places({each: self._blocks_of(each) for each in partitions}, self._format)
 
     def _whole(self, places: Places, index: int, rank: int, row: int) -> Iterator[LocatedBuffer]:
-        """A rank's two copies read the same buffers, and locating each twice would saturate the driver."""
-        for its_places, located in list(latest := self._latest[rank]):
-            if its_places is places and located.first_row <= row < located.first_row + located.rows:
-                row = located.first_row + located.rows
-                yield located
-        assignment = self._assignment(index)
-        for buffer in assignment.buffers(rank, row):
-            located = self._locate(places, buffer, partial(assignment.is_at_home, rank))
-            latest.append((places, located))
-            yield located
+        yield from map(places.locate, self._assignment(index).buffers(rank, row))
 
     def _parts(
         self, places: Places, index: int, rank: int, row: int, resizes: resizing.Resizes, workers: int
@@ -117,7 +128,7 @@ class Locator:
             for buffer in self._assignment(index).buffers(owner, max(start, row - shift)):
                 if (first := max(start, buffer.first_row)) >= stop:
                     break
-                located = self._locate(places, buffer, lambda rows, block: False)
+                located = places.locate(buffer._replace(at_home=[]))
                 located.part = BufferPart(owner, buffer.rows, first - buffer.first_row)
                 located.first_row = first + shift
                 located.rows = min(stop, buffer.first_row + buffer.rows) - first
@@ -125,23 +136,6 @@ class Locator:
 
     def _assignment(self, index: int) -> WindowAssignment:
         return _kept(self._assignments, index, partial(assign, self._plan))
-
-    def _locate(
-        self, places: Places, buffer: ShuffleBuffer, is_at_home: Callable[[RowRange, Block], bool]
-    ) -> LocatedBuffer:
-        segments, at_home = list[Segment](), list[int]()
-        for number, rows in enumerate(buffer.ranges):
-            block = (places[rows.partition] or ())[rows.block]
-            layout, _ = self._format.read_note(block.layout)
-            if not segments or segments[-1].layout != layout:
-                segments.append(Segment(layout, [], []))
-            width = layout_of(layout).record.itemsize
-            stored, cut = chunks.locate(block, rows.start * width, (rows.stop - rows.start) * width)
-            segments[-1].ranges.append(stored)
-            segments[-1].cuts.append(cut)
-            if is_at_home(rows, block):
-                at_home.append(number)
-        return LocatedBuffer(buffer.first_row, buffer.rows, buffer.size, segments, at_home)
 
     def _columns_through(self, index: int) -> Columns:
         """Types depend on the plan alone, so that a resumed run gets the same ones."""

@@ -315,9 +315,7 @@ class RowService:
                 answer.set_result(self._prefetch.plan(epoch).forming.first_index)
                 continue
             if epoch not in self._locators:
-                self._locators[epoch] = Locator(
-                    self._prefetch.plan(epoch), self._stream.known, self.has_replicas
-                )
+                self._locators[epoch] = Locator(self._prefetch.plan(epoch), self._stream.known)
             rank = reader % self._rules.workers
             locate = self._locators[epoch].next_rows(rank, row, resizes, self._rules.workers)
             self._loop.run_in_executor(self._locating, locate).add_done_callback(
