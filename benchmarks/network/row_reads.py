@@ -1,6 +1,7 @@
 """The CPU seconds that stores spend on each GB of rows, in the loader's pattern and over TLS on loopback.
 
-One process is all the sources, and another is a member's node. With one source, the cost is all in the bytes.
+One process is all the sources, and another is a member's node. With `--mb-s 0` the node reads as fast
+as it can, as for a new copy. With one source too, the cost is all in the bytes.
 """
 
 import argparse
@@ -39,22 +40,23 @@ async def serve(folder: Path, count: int, pipe) -> None:
 async def read(folder: Path, pipe, seconds: float, mb_s: float) -> dict:
     sources, data = pipe.recv(), random.Random(0).randbytes(OBJECT_BYTES)
     fetcher, size = Fetcher(Catalog(folder / "reader", 2**20, "reader"), KEY), RANGES * RANGE_BYTES
-    gap_s = MEMBERS * size / mb_s / 1e6
+    gap_s = MEMBERS * size / (mb_s or 500) / 1e6
 
     async def member(target: memoryview, gathers: int) -> None:
         for _ in range(gathers):
             offsets = [random.randrange(OBJECT_BYTES - RANGE_BYTES) for _ in range(RANGES)]
             ranges = [Range(random.choice(sources), NAME, offset, RANGE_BYTES) for offset in offsets]
-            await fetcher.gather(ranges, target, Spread(gap_s))
+            await fetcher.gather(ranges, target, Spread(gap_s) if mb_s else None)
             assert bytes(target[-RANGE_BYTES:]) == data[offsets[-1] : offsets[-1] + RANGE_BYTES]
 
     targets, used = [memoryview(bytearray(size)) for _ in range(MEMBERS)], []
-    for gathers in (len(sources) // 30 + 2, int(seconds / gap_s)):  # The first round dials.
+    for gathers in (len(sources) // 30 + 4, int(seconds / gap_s)):  # The first round dials.
         await asyncio.gather(*(member(target, gathers) for target in targets))
         pipe.send(None)
-        used.append((time.process_time(), pipe.recv()))
+        used.append((time.process_time(), pipe.recv(), time.monotonic()))
     gb = gathers * MEMBERS * size / 1e9
-    return {"reader_s_gb": (used[1][0] - used[0][0]) / gb, "sources_s_gb": (used[1][1] - used[0][1]) / gb}
+    reader_s, sources_s, wall_s = (after - before for before, after in zip(*used, strict=True))
+    return {"reader_s_gb": reader_s / gb, "sources_s_gb": sources_s / gb, "mb_s": 1e3 * gb / wall_s}
 
 
 def main() -> None:
@@ -63,7 +65,7 @@ def main() -> None:
     parser.add_argument("--mb-s", type=float, default=90, help="a node of eight members at 8 ms a step")
     parser.add_argument("--seconds", type=float, default=4)
     args = parser.parse_args()
-    mock.patch.object(handshake, "is_loopback", lambda _: False).start()
+    mock.patch.object(handshake, "_needs_tls", lambda *_: True).start()
     forking = multiprocessing.get_context("fork")
     for count in args.sources:
         ours, theirs = forking.Pipe()

@@ -24,8 +24,8 @@ class IdleSockets:
         if self._pid != os.getpid():  # A forked child must leave its parent's connections alone.
             self._pid = os.getpid()
             self.close()
-        for entry in [entry for entry in reversed(self._idle.copy()) if entry[0] == address]:
-            if self._withdraw(entry):
+        for entry in reversed(self._idle.copy()):
+            if entry[0] == address and self._withdraw(entry):
                 if not is_readable(entry[1]):
                     return entry[1]
                 entry[1].close()  # With no request out, only a hang-up makes it readable.

@@ -2,17 +2,20 @@
 
 import asyncio
 import contextlib
+import select
 import socket
 import struct
 from collections import deque
 from collections.abc import Sequence
 from itertools import islice
 from typing import Any
+from weakref import WeakKeyDictionary
 
 from drumline.rpc.frames import HEADER, ConnectionLostError, Header, parse_header
 
 MAX_WRITE_BUFFERS = 1024  # In one system call.
 TURN_BYTES = 4 * 2**20  # After this much, a transfer that never has to wait lets the event loop run.
+WAKES_AT_ONCE = 128
 LOOPBACK = "127.0.0.1"
 TCP_RTO_MAX_MS = 44  # Linux 6.15 has it, and Python has no name for it.
 TCP_LEAST_ROUND_TRIP_US = struct.Struct("148xI")
@@ -117,14 +120,55 @@ async def _transfer(
             turn = 0
 
 
+class _Waits:
+    """The sockets for which one event loop's transfers wait, one transfer to a socket.
+
+    The loop's own `add_reader` and `remove_reader` take six system calls for each wait, and this takes two.
+    """
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self._poller = select.epoll()
+        self._waiting: dict[int, asyncio.Future[bool]] = {}
+        loop.add_reader(self._poller.fileno(), self._wake)
+
+    def add(self, fd: int, is_sending: bool, is_ready: asyncio.Future[bool]) -> None:
+        events = select.EPOLLONESHOT | (select.EPOLLOUT if is_sending else select.EPOLLIN)
+        try:
+            self._poller.modify(fd, events)
+        except FileNotFoundError:
+            self._poller.register(fd, events)
+        self._waiting[fd] = is_ready
+
+    def discard(self, fd: int, is_ready: asyncio.Future[bool]) -> None:
+        if self._waiting.get(fd) is is_ready:
+            del self._waiting[fd]
+
+    def _wake(self) -> None:
+        for fd, _ in self._poller.poll(0, WAKES_AT_ONCE):
+            if is_ready := self._waiting.get(fd):
+                _settle(is_ready, True)
+
+
+_waits: WeakKeyDictionary[asyncio.AbstractEventLoop, _Waits] = WeakKeyDictionary()
+
+
+def _settle(is_ready: asyncio.Future[bool], outcome: bool) -> None:
+    if not is_ready.done():
+        is_ready.set_result(outcome)
+
+
 async def _until_ready(sock: socket.socket, silence_s: float | None, is_sending: bool) -> None:
-    loop, ready, fd = asyncio.get_running_loop(), asyncio.Event(), sock.fileno()
-    (loop.add_writer if is_sending else loop.add_reader)(fd, ready.set)
+    loop, fd = asyncio.get_running_loop(), sock.fileno()
+    waits = _waits.get(loop) or _waits.setdefault(loop, _Waits(loop))
+    waits.add(fd, is_sending, is_ready := loop.create_future())
+    timer = None if silence_s is None else loop.call_later(silence_s, _settle, is_ready, False)
     try:
-        async with asyncio.timeout(silence_s):
-            await ready.wait()
+        if not await is_ready:
+            raise TimeoutError
     finally:
-        (loop.remove_writer if is_sending else loop.remove_reader)(fd)
+        waits.discard(fd, is_ready)
+        if timer:
+            timer.cancel()
 
 
 def drop_written(buffers: deque[bytes | memoryview], count: int) -> None:
@@ -137,6 +181,7 @@ def drop_written(buffers: deque[bytes | memoryview], count: int) -> None:
 async def receive_frame_async(
     sock: socket.socket, silence_s: float | None = None
 ) -> tuple[Header, bytearray]:
+    await _until_ready(sock, silence_s, is_sending=False)  # The peer has seldom answered already.
     await scatter_async(sock, [start := memoryview(bytearray(HEADER.size))], silence_s)
     header = parse_header(start)
     await scatter_async(sock, [memoryview(body := bytearray(header.body_bytes))], silence_s)

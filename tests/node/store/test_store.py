@@ -245,7 +245,7 @@ def test_many_gathers_share_a_few_connections_that_are_dialled_a_few_at_a_time(s
     ranges = [Range(holder.store.address, "j1/g/0", 0, 1) for holder in holders]
     for gathering in [reader.store.gather(ranges) for _ in range(16)]:
         assert gathering.result() == bytes(range(20))
-    assert max(map(dials.addresses.count, dials.addresses)) <= fetcher.GATHERS_PER_SOURCE
+    assert max(map(dials.addresses.count, dials.addresses)) <= fetcher.REQUESTS_PER_SOURCE
     assert dials.most <= fetcher.HANDSHAKES_AT_ONCE
 
 
@@ -255,7 +255,7 @@ def test_gathers_that_wait_for_a_silent_source_fail_together(start_node, dials):
         with pytest.raises(UnreadableError) as caught:
             gathering.result()
         assert caught.value.source == silent.address
-    assert len(dials.addresses) == fetcher.GATHERS_PER_SOURCE
+    assert len(dials.addresses) == fetcher.REQUESTS_PER_SOURCE
 
 
 @pytest.mark.parametrize("is_noticed", [True, False], ids=["waited for", "only cancelled"])

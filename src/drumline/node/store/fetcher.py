@@ -7,7 +7,7 @@ import socket
 import time
 from collections.abc import AsyncIterator, Sequence
 from functools import partial
-from itertools import accumulate
+from itertools import accumulate, starmap
 from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
@@ -22,9 +22,10 @@ from drumline.rpc.auth import HANDSHAKES_AT_ONCE, dial_async
 from drumline.rpc.idle import IdleSockets
 from drumline.rpc.sockets import receive_frame_async, scatter_async, send_async
 
-SOURCES_AT_ONCE = 16
+# Reads that wait for their turn share a request, so a node that is behind spends less on each byte.
+REQUESTS_AT_ONCE, SHARED_REQUEST_BYTES = 32, 4 * 2**20
 # A handshake takes each node's loop milliseconds, which is longer than waiting for a connection that exists.
-GATHERS_PER_SOURCE = 2
+REQUESTS_PER_SOURCE = 2
 IDLE_SOCKETS = 1024  # Members read from every store in turn, so a smaller cache would miss every time.
 # Ranges that have a second copy bear this much silence. Their holder is then passed over for a while.
 PATIENCE_S, PASSED_OVER_S = 0.4, 10.0
@@ -44,10 +45,27 @@ def _other_than(source: str, wanted: Range) -> str:
     return wanted.second if wanted.second not in ("", source) else wanted.source
 
 
+class _Request:
+    """Ranges from one source. Other gathers may add theirs until it is sent."""
+
+    def __init__(self, is_patient: bool) -> None:
+        self.is_patient, self.wants, self.bytes = is_patient, list[Want](), 0
+        self.guests: list[asyncio.Future[bool]] = []  # Each learns whether its ranges have come.
+
+    def add(self, wants: list[Want]) -> None:
+        self.wants += wants
+        self.bytes += sum(len(view) for _, view in wants)
+
+
 class _Turns(asyncio.Semaphore):
     """The gathers that want one source. If it is silent, they all fail together, and not one by one."""
 
     outage: str | None = None
+    unsent: _Request | None = None
+
+    def close(self, request: _Request) -> None:
+        if self.unsent is request:
+            self.unsent = None
 
 
 class Fetcher:
@@ -56,6 +74,7 @@ class Fetcher:
         self._idle = IdleSockets(IDLE_SOCKETS)
         self._turns: WeakValueDictionary[str, _Turns] = WeakValueDictionary()
         self._dials = asyncio.Semaphore(HANDSHAKES_AT_ONCE)
+        self._requests = asyncio.Semaphore(REQUESTS_AT_ONCE)
         self._slow_until: dict[str, float] = {}
         self._pacer = Pacer(self._fill_from_either)
 
@@ -74,21 +93,9 @@ class Fetcher:
         sources = dict(random.sample(list(sources.items()), len(sources)))
         if spread:
             sources = await self._pacer.fetch(spread, sources)
-        queue = iter(sources.items())
-        failures: list[UnreadableError] = []
-
-        async def work_through_sources() -> None:
-            for source, wants in queue:
-                if failures:
-                    return
-                try:
-                    await self._fill_from_either(source, wants)
-                except UnreadableError as error:
-                    failures.append(error)
-
-        await asyncio.gather(*(work_through_sources() for _ in range(min(SOURCES_AT_ONCE, len(sources)))))
-        if failures:
-            raise failures[0]
+        fills = starmap(self._fill_from_either, sources.items())
+        for failure in filter(None, await asyncio.gather(*fills, return_exceptions=True)):
+            raise failure
 
     @contextlib.asynccontextmanager
     async def stream(
@@ -109,6 +116,8 @@ class Fetcher:
             outage = f"{source} cannot be read: {str(error) or 'it is silent'}"
             if is_patient and (turns := self._turns.pop(source, None)):
                 turns.outage = outage
+            elif not is_patient:
+                self._pass_over(source)
             raise UnreadableError(outage) from None
         finally:
             if sock:
@@ -126,7 +135,7 @@ class Fetcher:
             try:
                 return await self._fill(source, wants, is_patient=False)
             except UnreadableError:
-                self._slow_until[source] = time.monotonic() + PASSED_OVER_S
+                self._pass_over(source)
         others = by_source((_other_than(source, want[0]), want) for want in wants)
         for other, some in others.items():
             try:
@@ -137,20 +146,58 @@ class Fetcher:
                 self._slow_until.pop(source, None)
                 await self._fill(source, some)
 
+    def _pass_over(self, source: str) -> None:
+        self._slow_until[source] = time.monotonic() + PASSED_OVER_S
+
     def _is_passed_over(self, source: str) -> bool:
         return time.monotonic() < self._slow_until.get(source, 0)
 
     async def _fill(self, source: str, wants: list[Want], is_patient: bool = True) -> None:
-        ranges, targets = [wanted for wanted, _ in wants], [view for _, view in wants]
         if source == self._catalog.address:
-            with self._catalog.reading(wanted.name for wanted in ranges) as extents:
-                pieces = pieces_of(self._catalog, ranges, extents)
-                await self._catalog.space.off_loop(
-                    extents, partial(copy_pieces, self._catalog, pieces, targets)
-                )
+            return await self._copy_own(wants)
+        if (turns := self._turns.get(source)) is None:
+            turns = self._turns[source] = _Turns(REQUESTS_PER_SOURCE)
+        unsent = turns.unsent
+        if unsent and unsent.is_patient == is_patient and unsent.bytes < SHARED_REQUEST_BYTES:
+            unsent.add(wants)
+            unsent.guests.append(have_come := asyncio.get_running_loop().create_future())
+            if await have_come:
+                return
+        elif await self._lead(source, turns, wants, is_patient):
             return
-        async with (turns := self._turns.setdefault(source, _Turns(GATHERS_PER_SOURCE))):
-            if turns.outage or (not is_patient and self._is_passed_over(source)):
-                raise UnreadableError(turns.outage or f"{source} was silent a moment ago")
-            async with self.stream(source, ReadRanges(ranges), is_patient) as (sock, _):
-                await scatter_async(sock, targets, SILENT_SOURCE_S if is_patient else PATIENCE_S)
+        async with turns, self._requests:  # Alone, since another gather's range may have been refused.
+            await self._read(source, turns, wants, is_patient)
+
+    async def _lead(self, source: str, turns: _Turns, wants: list[Want], is_patient: bool) -> bool:
+        """Send a request that others may join. Returns False if one has, and it failed."""
+        turns.unsent = request = _Request(is_patient)
+        request.add(wants)
+        have_come = False
+        try:
+            async with turns, self._requests:
+                turns.close(request)
+                await self._read(source, turns, request.wants, is_patient)
+            have_come = True
+        except UnreadableError:
+            if not request.guests:
+                raise
+        finally:
+            turns.close(request)
+            for guest in request.guests:
+                if not guest.done():
+                    guest.set_result(have_come)
+        return have_come
+
+    async def _read(self, source: str, turns: _Turns, wants: list[Want], is_patient: bool) -> None:
+        if turns.outage or (not is_patient and self._is_passed_over(source)):
+            raise UnreadableError(turns.outage or f"{source} was silent a moment ago")
+        async with self.stream(source, ReadRanges([each for each, _ in wants]), is_patient) as (sock, _):
+            await scatter_async(
+                sock, [view for _, view in wants], SILENT_SOURCE_S if is_patient else PATIENCE_S
+            )
+
+    async def _copy_own(self, wants: list[Want]) -> None:
+        ranges, targets = [wanted for wanted, _ in wants], [view for _, view in wants]
+        with self._catalog.reading(wanted.name for wanted in ranges) as extents:
+            pieces = pieces_of(self._catalog, ranges, extents)
+            await self._catalog.space.off_loop(extents, partial(copy_pieces, self._catalog, pieces, targets))

@@ -4,6 +4,7 @@ import asyncio
 import socket
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from functools import partial
+from itertools import starmap
 
 from drumline.node.store.budget import Extent
 from drumline.node.store.catalog import Catalog
@@ -68,6 +69,8 @@ def _sends(pieces: Sequence[Piece]) -> Iterator[list[Piece]]:
 
 
 async def _send(catalog: Catalog, sock: socket.socket, reply: bytes, pieces: Sequence[Piece]) -> None:
+    if all(extent.offset is not None for extent, _, _ in pieces):
+        return await send_async(sock, [reply, *starmap(catalog.space.in_arena, pieces)], STALLED_READER_S)
     for group in _sends(pieces):
         try:
             views = await read_pieces(catalog, group)
