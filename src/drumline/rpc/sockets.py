@@ -18,6 +18,7 @@ TURN_BYTES = 4 * 2**20  # After this much, a transfer that never has to wait let
 WAKES_AT_ONCE = 128
 LOOPBACK = "127.0.0.1"
 TCP_RTO_MAX_MS = 44  # Linux 6.15 has it, and Python has no name for it.
+SO_MAX_PACING_RATE = 47
 TCP_LEAST_ROUND_TRIP_US = struct.Struct("148xI")
 
 
@@ -62,6 +63,12 @@ def least_round_trip_s(sock: socket.socket) -> float:
     """The shortest that the kernel has seen, so busy processes do not lengthen it."""
     info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_LEAST_ROUND_TRIP_US.size)
     return float(TCP_LEAST_ROUND_TRIP_US.unpack(info)[0] / 1e6)
+
+
+def limit_rate(sock: socket.socket, bytes_per_s: int) -> None:
+    """Have the kernel send evenly, at no more than this rate. 0 lifts the limit."""
+    with contextlib.suppress(OSError):
+        sock.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, min(bytes_per_s, 2**31 - 1) or -1)
 
 
 def new_socket() -> socket.socket:
@@ -171,6 +178,17 @@ async def _until_ready(sock: socket.socket, silence_s: float | None, is_sending:
             timer.cancel()
 
 
+async def await_bytes(sock: socket.socket, count: int, timeout_s: float) -> None:
+    """Sleep until so many bytes can be read, or the time is up. Each packet would wake a reader."""
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, count)
+    try:
+        await _until_ready(sock, timeout_s, is_sending=False)
+    except TimeoutError:
+        pass
+    finally:
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+
+
 def drop_written(buffers: deque[bytes | memoryview], count: int) -> None:
     while buffers and count >= len(buffers[0]):
         count -= len(buffers.popleft())
@@ -181,7 +199,6 @@ def drop_written(buffers: deque[bytes | memoryview], count: int) -> None:
 async def receive_frame_async(
     sock: socket.socket, silence_s: float | None = None
 ) -> tuple[Header, bytearray]:
-    await _until_ready(sock, silence_s, is_sending=False)  # The peer has seldom answered already.
     await scatter_async(sock, [start := memoryview(bytearray(HEADER.size))], silence_s)
     header = parse_header(start)
     await scatter_async(sock, [memoryview(body := bytearray(header.body_bytes))], silence_s)

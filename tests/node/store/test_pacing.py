@@ -2,13 +2,15 @@
 
 import asyncio
 import selectors
+import statistics
 
 import pytest
 
-from drumline.node.store.pacing import LONGEST_SPREAD_S, REQUEST_BYTES, Pace, Pacer, Spread
+from drumline.node.store import pacing
+from drumline.node.store.pacing import LEAST_REQUEST_BYTES, LONGEST_SPREAD_S, REQUEST_S, Pace, Pacer, Spread
 from drumline.protocol.store_messages import Range, UnreadableError, by_source
 
-RANGE_BYTES = REQUEST_BYTES // 8
+RANGE_BYTES = LEAST_REQUEST_BYTES // 8
 
 
 class JumpingSelector(selectors.DefaultSelector):
@@ -42,7 +44,7 @@ def spreads_s(gaps_s, is_ahead=True):
     return run(main)
 
 
-def gathers(members, sources, hurry_after_s=None, broken=None):
+def gathers(members, sources, hurry_after_s=None, broken=None, range_bytes=RANGE_BYTES, rates=None):
     """Each member wants 64 ranges within 0.4 s. Returns the requests' times and ranges, and what is left."""
     requests = []
 
@@ -50,8 +52,10 @@ def gathers(members, sources, hurry_after_s=None, broken=None):
         loop = asyncio.get_running_loop()
         began = loop.time()
 
-        async def fill(source, wants):
+        async def fill(source, wants, bytes_per_s):
             assert {wanted.source for wanted, _ in wants} == {source}
+            if rates is not None:
+                rates.append(bytes_per_s)
             asked_at = loop.time() - began
             await asyncio.sleep(0.03)
             if source == broken:
@@ -59,8 +63,8 @@ def gathers(members, sources, hurry_after_s=None, broken=None):
             requests.append((asked_at, [wanted for wanted, _ in wants]))
 
         async def gather(member):
-            ranges = [Range(str((member + at) % sources), str(member), at, RANGE_BYTES) for at in range(64)]
-            spread, target = Spread(0.4), memoryview(bytes(RANGE_BYTES))
+            ranges = [Range(str((member + at) % sources), str(member), at, range_bytes) for at in range(64)]
+            spread, target = Spread(0.4), memoryview(bytes(range_bytes))
             if hurry_after_s:
                 loop.call_later(hurry_after_s, spread.hurry)
             left = await pacer.fetch(spread, by_source((each.source, (each, target)) for each in ranges))
@@ -88,11 +92,18 @@ def test_one_pause_slows_no_read_and_slow_steps_have_a_limit():
 
 
 @pytest.mark.parametrize("sources", [1, 8, 64])
-def test_members_that_begin_together_share_full_requests_at_an_even_rate(sources):
+def test_members_that_begin_together_share_full_requests_at_an_even_rate(sources, monkeypatch):
+    monkeypatch.setattr(pacing, "REQUEST_S", 0.001)  # So that all have the least size.
     requests, left = gathers(8, sources)
     assert not left
     assert [len(ranges) for _, ranges in requests] == [8] * 64
     assert [at for at, _ in requests] == pytest.approx([0.4 * n / 64 for n in range(64)], abs=0.015)
+
+
+def test_a_fast_reader_makes_large_requests_that_are_answered_at_its_own_rate():
+    requests, left = gathers(8, 4, range_bytes=100_000, rates=(rates := []))
+    assert not left and len(requests) <= 1.2 * 0.4 / REQUEST_S
+    assert statistics.median(rates) == pytest.approx(8 * 64 * 100_000 / 0.4, rel=0.1)
 
 
 def test_a_hurried_gather_gets_back_what_was_not_asked_for():

@@ -9,6 +9,7 @@ import pytest
 from drumline.errors import Error, OutOfSpaceError
 from drumline.node.store import fetcher, sender, service
 from drumline.protocol.store_messages import CopyObjects, Keep, ListObjects, Range, UnreadableError
+from drumline.rpc import sockets
 from tests.node.store.test_store import CALLER, MB, start_node  # noqa: F401
 
 NAMES = ["j1/g/0", "j1/g/1"]
@@ -52,15 +53,20 @@ def test_a_copy_serves_a_reader_whose_source_is_silent(start_node, holder, silen
 
 
 def test_a_paced_copy_is_whole_and_slower_beside_a_gang(start_node, holder, monkeypatch):  # noqa: F811
-    rates, send = [], sender._send_paced
-    monkeypatch.setattr(sender, "_send_paced", lambda *given: rates.append(given[-1]) or send(*given))
+    def limit_rate(sock, bytes_per_s):
+        sockets.limit_rate(sock, bytes_per_s)
+        rates.append(sock.getsockopt(socket.SOL_SOCKET, sockets.SO_MAX_PACING_RATE))
+
+    rates, unlimited = [], -1
+    monkeypatch.setattr(sender, "limit_rate", limit_rate)
     idle, busy = start_node("idle"), start_node("busy")
     for _ in range(2):
         read(busy, holder.store.address, "")
     for node in (idle, busy):
         copy(holder, node, is_paced=True)
         read(node, node.store.address, "")
-    assert rates == [service.COPY_BYTES_PER_S, service.COPY_BYTES_PER_S_IN_GANG]
+    busy.store.gather([Range(holder.store.address, NAMES[0], 0, 1)]).result()
+    assert rates[2:] == [service.COPY_BYTES_PER_S, service.COPY_BYTES_PER_S_IN_GANG, unlimited]
 
 
 def test_either_copy_is_enough_and_none_is_an_error(start_node, holder):  # noqa: F811

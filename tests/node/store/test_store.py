@@ -249,6 +249,25 @@ def test_many_gathers_share_a_few_connections_that_are_dialled_a_few_at_a_time(s
     assert dials.most <= fetcher.HANDSHAKES_AT_ONCE
 
 
+@pytest.mark.parametrize("spoils", [False, True])
+def test_waiting_gathers_share_a_request_and_do_not_fail_for_each_other(start_node, monkeypatch, spoils):
+    async def gather_all():
+        gather = reader.service._fetcher.gather
+        gathers = (gather([each], memoryview(target)) for each, target in zip(ranges, targets, strict=True))
+        return await asyncio.gather(*gathers, return_exceptions=True)
+
+    reader, holder, asked, stream = start_node("reader"), start_node("holder"), [], fetcher.Fetcher.stream
+    monkeypatch.setattr(fetcher.Fetcher, "stream", lambda *given: asked.append(given[2]) or stream(*given))
+    holder.store.put("j1/g/0", [bytes(range(20))], Keep.ROWS)
+    missing = {2, 7} if spoils else set()
+    ranges = [Range(holder.store.address, f"j1/g/{int(at in missing)}", at, 2) for at in range(10)]
+    targets = [bytearray(2) for _ in ranges]
+    failures = asyncio.run_coroutine_threadsafe(gather_all(), reader.service._space._loop).result(60)
+    assert [len(request.ranges) for request in asked[:3]] == [1, 1, 8] and (spoils or len(asked) == 3)
+    assert {at for at, failure in enumerate(failures) if failure} == missing
+    assert all(list(targets[at]) == [at, at + 1] for at in set(range(10)) - missing)
+
+
 def test_gathers_that_wait_for_a_silent_source_fail_together(start_node, dials):
     node, silent = start_node("a"), Gate(KEY, "127.0.0.1")
     for gathering in [node.store.gather([Range(silent.address, "j1/g/0", 0, 8)]) for _ in range(8)]:

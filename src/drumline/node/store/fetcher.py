@@ -14,13 +14,13 @@ from msgspec.structs import replace
 
 from drumline.errors import Error
 from drumline.node.store.catalog import Catalog
-from drumline.node.store.pacing import Pacer, Spread, Want
+from drumline.node.store.pacing import REQUEST_S, Pacer, Spread, Want
 from drumline.node.store.sender import copy_pieces, pieces_of
 from drumline.protocol.store_messages import SILENT_SOURCE_S, Range, ReadRanges, UnreadableError, by_source
 from drumline.rpc import frames
 from drumline.rpc.auth import HANDSHAKES_AT_ONCE, dial_async
 from drumline.rpc.idle import IdleSockets
-from drumline.rpc.sockets import receive_frame_async, scatter_async, send_async
+from drumline.rpc.sockets import await_bytes, receive_frame_async, scatter_async, send_async
 
 # Reads that wait for their turn share a request, so a node that is behind spends less on each byte.
 REQUESTS_AT_ONCE, SHARED_REQUEST_BYTES = 32, 4 * 2**20
@@ -48,13 +48,17 @@ def _other_than(source: str, wanted: Range) -> str:
 class _Request:
     """Ranges from one source. Other gathers may add theirs until it is sent."""
 
-    def __init__(self, is_patient: bool) -> None:
-        self.is_patient, self.wants, self.bytes = is_patient, list[Want](), 0
+    def __init__(self, wants: list[Want], bytes_per_s: int, is_patient: bool) -> None:
+        self.wants, self.bytes_per_s, self.is_patient = list(wants), bytes_per_s, is_patient
+        self.bytes = sum(len(view) for _, view in wants)
         self.guests: list[asyncio.Future[bool]] = []  # Each learns whether its ranges have come.
 
-    def add(self, wants: list[Want]) -> None:
-        self.wants += wants
-        self.bytes += sum(len(view) for _, view in wants)
+    def join(self, other: "_Request") -> asyncio.Future[bool]:
+        self.wants += other.wants
+        self.bytes += other.bytes
+        self.bytes_per_s = self.bytes_per_s and other.bytes_per_s and self.bytes_per_s + other.bytes_per_s
+        self.guests.append(asyncio.get_running_loop().create_future())
+        return self.guests[-1]
 
 
 class _Turns(asyncio.Semaphore):
@@ -99,13 +103,18 @@ class Fetcher:
 
     @contextlib.asynccontextmanager
     async def stream(
-        self, source: str, request: ReadRanges, is_patient: bool = True
+        self, source: str, request: ReadRanges, is_patient: bool = True, size: int = 0
     ) -> AsyncIterator[tuple[socket.socket, list[int]]]:
-        """Yield a socket that is about to deliver the ranges, and their lengths."""
+        """Yield a socket that is about to deliver the ranges, and their lengths.
+
+        Given the `size` of a paced answer, it first waits for about as long as all of that should take.
+        """
         sock, silence_s = None, SILENT_SOURCE_S if is_patient else PATIENCE_S
         try:
             sock = self._idle.take(source) or await self._dial(source, silence_s)
             await send_async(sock, [frames.request_frame(request, 1)], silence_s)
+            if size and request.bytes_per_s:
+                await await_bytes(sock, size, size / request.bytes_per_s + REQUEST_S)
             lengths = frames.decode_reply(*await receive_frame_async(sock, silence_s), ReadRanges)
             if isinstance(lengths, Error):
                 raise lengths
@@ -127,19 +136,19 @@ class Fetcher:
         async with self._dials:
             return await dial_async(source, self._key, timeout_s)
 
-    async def _fill_from_either(self, source: str, wants: list[Want]) -> None:
+    async def _fill_from_either(self, source: str, wants: list[Want], bytes_per_s: int = 0) -> None:
         """Long before the controller would call a silent source dead, so that a gang need not stop."""
         if not any(wanted.second for wanted, _ in wants):
-            return await self._fill(source, wants)
+            return await self._fill(source, wants, bytes_per_s)
         if not self._is_passed_over(source):
             try:
-                return await self._fill(source, wants, is_patient=False)
+                return await self._fill(source, wants, bytes_per_s, is_patient=False)
             except UnreadableError:
                 self._pass_over(source)
         others = by_source((_other_than(source, want[0]), want) for want in wants)
         for other, some in others.items():
             try:
-                await self._fill(other, some)
+                await self._fill(other, some, bytes_per_s)
             except UnreadableError:
                 if other == source:
                     raise
@@ -152,31 +161,29 @@ class Fetcher:
     def _is_passed_over(self, source: str) -> bool:
         return time.monotonic() < self._slow_until.get(source, 0)
 
-    async def _fill(self, source: str, wants: list[Want], is_patient: bool = True) -> None:
+    async def _fill(
+        self, source: str, wants: list[Want], bytes_per_s: int = 0, is_patient: bool = True
+    ) -> None:
         if source == self._catalog.address:
             return await self._copy_own(wants)
         if (turns := self._turns.get(source)) is None:
             turns = self._turns[source] = _Turns(REQUESTS_PER_SOURCE)
-        unsent = turns.unsent
+        request, unsent = partial(_Request, wants, bytes_per_s, is_patient), turns.unsent
         if unsent and unsent.is_patient == is_patient and unsent.bytes < SHARED_REQUEST_BYTES:
-            unsent.add(wants)
-            unsent.guests.append(have_come := asyncio.get_running_loop().create_future())
-            if await have_come:
+            if await unsent.join(request()):
                 return
-        elif await self._lead(source, turns, wants, is_patient):
+        elif await self._lead(source, turns, request()):
             return
         async with turns, self._requests:  # Alone, since another gather's range may have been refused.
-            await self._read(source, turns, wants, is_patient)
+            await self._read(source, turns, request())
 
-    async def _lead(self, source: str, turns: _Turns, wants: list[Want], is_patient: bool) -> bool:
+    async def _lead(self, source: str, turns: _Turns, request: _Request) -> bool:
         """Send a request that others may join. Returns False if one has, and it failed."""
-        turns.unsent = request = _Request(is_patient)
-        request.add(wants)
-        have_come = False
+        turns.unsent, have_come = request, False
         try:
             async with turns, self._requests:
                 turns.close(request)
-                await self._read(source, turns, request.wants, is_patient)
+                await self._read(source, turns, request)
             have_come = True
         except UnreadableError:
             if not request.guests:
@@ -188,13 +195,13 @@ class Fetcher:
                     guest.set_result(have_come)
         return have_come
 
-    async def _read(self, source: str, turns: _Turns, wants: list[Want], is_patient: bool) -> None:
+    async def _read(self, source: str, turns: _Turns, request: _Request) -> None:
+        ranges, targets = zip(*request.wants, strict=True)
+        is_patient, asked = request.is_patient, ReadRanges(list(ranges), bytes_per_s=request.bytes_per_s)
         if turns.outage or (not is_patient and self._is_passed_over(source)):
             raise UnreadableError(turns.outage or f"{source} was silent a moment ago")
-        async with self.stream(source, ReadRanges([each for each, _ in wants]), is_patient) as (sock, _):
-            await scatter_async(
-                sock, [view for _, view in wants], SILENT_SOURCE_S if is_patient else PATIENCE_S
-            )
+        async with self.stream(source, asked, is_patient, request.bytes) as (sock, _):
+            await scatter_async(sock, targets, SILENT_SOURCE_S if is_patient else PATIENCE_S)
 
     async def _copy_own(self, wants: list[Want]) -> None:
         ranges, targets = [wanted for wanted, _ in wants], [view for _, view in wants]

@@ -11,8 +11,9 @@ from drumline.rpc.background import BackgroundTasks
 
 LONGEST_SPREAD_S = 0.5
 SHARE_OF_GAP = 0.9
-# Larger requests cost less CPU, but gradients queue behind them. See journal/paced-reads.md.
-REQUEST_BYTES = 128 * 2**10
+# A request is for this long at the node's rate, and the source's kernel spreads its answer over that time.
+# Large requests cost less CPU, but gradients would queue behind their bursts. See journal/paced-reads.md.
+REQUEST_S, LEAST_REQUEST_BYTES = 0.01, 128 * 2**10
 SHORTEST_WAIT_S, LONGEST_WAIT_S = 0.001, 0.02
 
 Want = tuple[Range, memoryview]
@@ -74,7 +75,8 @@ class Pacer:
     A node's members begin their gathers in the same step, so pacing each alone would keep their bursts.
     """
 
-    def __init__(self, fill: Callable[[str, list[Want]], Awaitable[None]]) -> None:
+    def __init__(self, fill: Callable[[str, list[Want], int], Awaitable[None]]) -> None:
+        """`fill` takes a source, its ranges, and the bytes a second at which it should send them."""
         self._fill, self._tasks = fill, BackgroundTasks()
         self._spreads: list[Spread] = []
         self._is_running = False
@@ -108,7 +110,7 @@ class Pacer:
             await self._wait(min(max(-credit / (rate or 1), SHORTEST_WAIT_S), LONGEST_WAIT_S))
             credit += rate * (loop.time() - now)
             while credit >= 0 and (spreads := self._open()):
-                credit -= self._request(spreads)
+                credit -= self._request(spreads, max(LEAST_REQUEST_BYTES, int(rate * REQUEST_S)))
         self._is_running = False
 
     async def _wait(self, seconds: float) -> None:
@@ -117,22 +119,22 @@ class Pacer:
     def _open(self) -> list[Spread]:
         return [spread for spread in self._spreads if not spread.is_over.is_set()]
 
-    def _request(self, spreads: Sequence[Spread]) -> int:
+    def _request(self, spreads: Sequence[Spread], most_bytes: int) -> int:
         """For the gather that is due first, and any others that want the same source. Returns the bytes."""
         spreads = sorted(spreads, key=lambda spread: spread.ends_at)
         source, size, shares = next(iter(spreads[0].wants)), 0, []
         for spread in spreads:
-            if source in spread.wants and size < REQUEST_BYTES:
-                shares.append((spread, taken := spread.take(source, REQUEST_BYTES - size)))
+            if source in spread.wants and size < most_bytes:
+                shares.append((spread, taken := spread.take(source, most_bytes - size)))
                 size += sum(len(view) for _, view in taken)
         wants = [want for _, taken in shares for want in taken]
-        request = self._tasks.spawn(self._try(source, wants), is_awaited=True)
+        request = self._tasks.spawn(self._try(source, wants, int(most_bytes / REQUEST_S)), is_awaited=True)
         for spread, taken in shares:
             spread.requests.append((request, source, taken))
         return size
 
-    async def _try(self, source: str, wants: list[Want]) -> bool:
+    async def _try(self, source: str, wants: list[Want], bytes_per_s: int) -> bool:
         with contextlib.suppress(UnreadableError):
-            await self._fill(source, wants)
+            await self._fill(source, wants, bytes_per_s)
             return True
         return False

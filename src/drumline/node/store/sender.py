@@ -1,6 +1,5 @@
 """Serves the bytes of objects on the store's own port, apart from the node's calls and heartbeats."""
 
-import asyncio
 import socket
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from functools import partial
@@ -9,11 +8,10 @@ from itertools import starmap
 from drumline.node.store.budget import Extent
 from drumline.node.store.catalog import Catalog
 from drumline.node.store.indexes import entries_in
-from drumline.node.store.pacing import REQUEST_BYTES
 from drumline.node.store.space import STAGING_BYTES
 from drumline.protocol.store_messages import Range, ReadBuckets, ReadRanges, UnreadableError
 from drumline.rpc import frames
-from drumline.rpc.sockets import receive_frame_async, send_async
+from drumline.rpc.sockets import limit_rate, receive_frame_async, send_async
 from drumline.storage import buckets
 
 # A paused reader must not keep its pins for ever.
@@ -83,20 +81,11 @@ async def _send(catalog: Catalog, sock: socket.socket, reply: bytes, pieces: Seq
         reply = b""
 
 
-async def _send_paced(
-    catalog: Catalog, sock: socket.socket, reply: bytes, pieces: Sequence[Piece], bytes_per_s: int
-) -> None:
-    await _send(catalog, sock, reply, [])
-    for extent, offset, length in pieces:
-        for at in range(0, length, REQUEST_BYTES):
-            await asyncio.sleep((size := min(REQUEST_BYTES, length - at)) / bytes_per_s)
-            await _send(catalog, sock, b"", [(extent, offset + at, size)])
-
-
 async def _answer(
     catalog: Catalog, await_arrival: AwaitArrival, sock: socket.socket, header: frames.Header, body: bytearray
 ) -> None:
     request = frames.decode_request(header, body, (ReadRanges, ReadBuckets))
+    limit_rate(sock, request.bytes_per_s if isinstance(request, ReadRanges) else 0)
     if isinstance(request, ReadRanges):
         ranges = request.ranges
         if request.may_wait:
@@ -104,10 +93,7 @@ async def _answer(
         with catalog.reading(wanted.name for wanted in ranges) as extents:
             pieces = pieces_of(catalog, ranges, extents)
             reply = frames.reply_frame(header.call_id, [length for _, _, length in pieces])
-            if request.bytes_per_s:
-                await _send_paced(catalog, sock, reply, pieces, request.bytes_per_s)
-            else:
-                await _send(catalog, sock, reply, pieces)
+            await _send(catalog, sock, reply, pieces)
     else:
         with catalog.reading(f"{request.group}/{key}" for key in request.keys) as extents:
             entries = await entries_in(catalog.space, extents, request.start, request.stop)
