@@ -5,9 +5,9 @@ from typing import Any
 
 from msgspec import Struct
 
-from drumline.data.operators.work import Chunking, Output, part_key
+from drumline.data.operators.work import Chunking, Output, Part, part_key
 
-__all__ = ["Block", "Blocks", "Chunking"]
+__all__ = ["Block", "Blocks", "Chunking", "Shape", "shapes_of"]
 
 
 class Block(Struct, frozen=True, gc=False):
@@ -39,6 +39,10 @@ class Blocks(Sequence[Block]):
         return map(self._block_at, self._positions)
 
     @property
+    def parts(self) -> list[Part]:
+        return [part for part in self._output.parts if part.size]
+
+    @property
     def _positions(self) -> Sequence[int]:
         """Of the parts that have an object."""
         if self._found is None:
@@ -51,3 +55,11 @@ class Blocks(Sequence[Block]):
         return Block(
             name, self._source, part.rows, part.size, part.digest, part.layout, part.chunking, self._second
         )
+
+
+Shape = Block | Part  # For the rows, size and layout, which never change.
+
+
+def shapes_of(blocks: Sequence[Block]) -> Sequence[Shape]:
+    """Ten times as quick as making each block."""
+    return blocks.parts if isinstance(blocks, Blocks) else blocks

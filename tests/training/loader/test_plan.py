@@ -250,7 +250,7 @@ def test_a_window_past_four_billion_rows_gives_each_row_to_one_rank(sizes):
             row, ranges = row + buffer.rows, ranges + buffer.ranges
         assert row == plan.rules.rows_below(window.end_index, rank)
     reached = dict.fromkeys(plan.order[window.start : window.stop], 0)
-    for partition, _, start, stop in sorted(ranges):
-        assert reached[partition] == start
-        reached[partition] = stop
+    for rows in sorted(ranges):
+        assert reached[rows.partition] == rows.start
+        reached[rows.partition] = rows.stop
     assert set(reached.values()) == {block.rows}

@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import Struct
 from numpy.typing import NDArray
 
 from drumline.training.loader.plan import CHUNKS, RANGES, STRIPS, EpochPlan, share_of
@@ -21,7 +22,7 @@ Numbers = NDArray[np.int64]
 BUFFERS_AT_ONCE = 1024
 
 
-class RowRange(NamedTuple):
+class RowRange(Struct, frozen=True, order=True, gc=False):
     partition: int
     block: int  # Within its partition.
     start: int
@@ -42,7 +43,7 @@ class _Streams(NamedTuple):
     starts: Numbers  # Of each buffer, and then the end.
     first_ranges: Numbers  # Likewise.
     sizes: Numbers
-    ranges: NDArray[np.unsignedinteger]  # The fields of a `RowRange`, in each row.
+    ranges: NDArray[np.unsignedinteger]  # A row for each field of `RowRange`.
     are_at_home: NDArray[np.bool_]
 
 
@@ -65,9 +66,11 @@ class WindowAssignment(ABC):
         window = plan.windows[index]
         # Four numbers for each block. Objects would be slow to free, and for the garbage collector to search.
         numbers = array("q")
-        for partition, at, block in plan.blocks(window):
-            numbers.extend((partition, at, block.rows, block.size))
-        self._blocks = np.array(numbers).reshape(-1, 4)
+        for partition, shapes in plan.shapes(window):
+            for at, block in enumerate(shapes):
+                numbers.fromlist([partition, at, block.rows, block.size])
+        blocks = np.frombuffer(numbers, np.int64).reshape(-1, 4)
+        self._blocks = blocks[blocks[:, 2] > 0]
         # Twice round, since a range may pass the ring's end.
         self._block_starts = np.append(0, np.tile(self._blocks[:, 2], 2).cumsum())
 
@@ -91,7 +94,7 @@ class WindowAssignment(ABC):
         for number in range(at, stop):
             start, end = starts[number : number + 2].tolist()
             own = slice(first_ranges[number], first_ranges[number + 1])
-            rows, at_home = list(map(RowRange._make, ranges[own].tolist())), are_at_home[own].nonzero()[0]
+            rows, at_home = list(map(RowRange, *ranges[:, own].tolist())), are_at_home[own].nonzero()[0]
             yield ShuffleBuffer(start + shift, end - start, int(sizes[number]), rows, at_home.tolist())
 
     @abstractmethod
@@ -119,7 +122,7 @@ class WindowAssignment(ABC):
             ]
             cuts = _distinct(np.concatenate([cuts, *more]))
             blocks, starts, lengths, first_ranges, sizes = self._cut_in_blocks(*ring, cuts)
-        ranges = np.column_stack([self._blocks[blocks, :2], starts, starts + lengths])
+        ranges = np.vstack([self._blocks[blocks, :2].T, starts, starts + lengths])
         ranges = ranges.astype(np.min_scalar_type(ranges.max(initial=0)))
         owners = ranks[rank_ends.searchsorted(lengths.cumsum())]
         return _Streams(cuts, first_ranges, sizes, ranges, self._are_at_home(owners, blocks, starts))
@@ -201,7 +204,7 @@ class ChunkAssignment(WindowAssignment):
 
     def __init__(self, plan: EpochPlan, index: int, buffer_bytes: int) -> None:
         super().__init__(plan, index, buffer_bytes)
-        self._chunk_rows = np.fromiter(map(self._rules.chunk_rows, *self._blocks[:, 2:].T.tolist()), np.int64)
+        self._chunk_rows = self._rules.chunk_rows(*self._blocks[:, 2:].T)
         starts, lengths, homes = self._chunks()
         bits = self._rules.draw((2, len(starts)), CHUNKS, *self._stream)
         offered = np.flatnonzero(bits[0] % self._rules.traded_one_in)
@@ -228,7 +231,8 @@ class ChunkAssignment(WindowAssignment):
         turns = (
             partitions * 0x9E3779B1 + indexes * 0x6A09E667 + self._rules.seed * 0xBB67AE85 % 2**32
         ) % 2**32
-        return ((turns * self._rules.workers >> 32) + chunks) % self._rules.workers
+        homes: Numbers = ((turns * self._rules.workers >> 32) + chunks) % self._rules.workers
+        return homes
 
     def _chunks(self) -> tuple[Numbers, Numbers, Numbers]:
         """Each chunk's start in the ring, its length and its home."""

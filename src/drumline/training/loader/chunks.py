@@ -37,7 +37,7 @@ def compress(rules: Rules, buffers: list[Any], note: bytes) -> tuple[list[Any], 
     if any(label.values > MOST_LABELS for label in labels):
         return buffers, None
     width = layout.record.itemsize
-    rows = rules.chunk_rows(len(records) // width, len(records))
+    rows = int(rules.chunk_rows(len(records) // width, len(records)))
     size = width * (max(1, rows // CHUNK_PARTS) if labels else rows)  # Sorted labels need short ranges.
     item_bytes = width if width < 256 else _widest_fields_item(layout.record)
     chunks = []

@@ -29,19 +29,20 @@ class Places:
         @lru_cache(BLOCKS_KEPT)
         def find(partition: int, index: int) -> tuple[Block, bytes, int]:
             """The block, its layout and the bytes of a record."""
-            block = (by_partition[partition] or ())[index]
-            layout, _ = format.read_note(block.layout)
+            blocks = by_partition[partition]
+            assert blocks is not None
+            layout, _ = format.read_note((block := blocks[index]).layout)
             return block, layout, layout_of(layout).record.itemsize
 
         self.partitions, self._find = by_partition.keys(), find
 
     def locate(self, buffer: ShuffleBuffer) -> LocatedBuffer:
         segments = list[Segment]()
-        for partition, index, start, stop in buffer.ranges:
-            block, layout, width = self._find(partition, index)
+        for rows in buffer.ranges:
+            block, layout, width = self._find(rows.partition, rows.block)
             if not segments or segments[-1].layout != layout:
                 segments.append(Segment(layout, [], []))
-            stored, cut = chunks.locate(block, start * width, (stop - start) * width)
+            stored, cut = chunks.locate(block, rows.start * width, (rows.stop - rows.start) * width)
             segments[-1].ranges.append(stored)
             segments[-1].cuts.append(cut)
         return LocatedBuffer(buffer.first_row, buffer.rows, buffer.size, segments, buffer.at_home)
@@ -141,8 +142,10 @@ class Locator:
         """Types depend on the plan alone, so that a resumed run gets the same ones."""
         for window in self._plan.windows[len(self._columns) - 1 : index + 1]:
             columns = self._columns[-1]
-            for _, _, block in self._plan.blocks(window):
-                layout, _ = self._format.read_note(block.layout)
+            notes = (
+                block.layout for _, shapes in self._plan.shapes(window) for block in shapes if block.rows
+            )
+            for layout, _ in map(self._format.read_note, notes):
                 if layout not in self._layouts:
                     columns = self._format.merge_columns(columns, layout_of(layout).columns)
                     self._layouts.add(layout)

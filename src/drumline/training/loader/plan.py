@@ -18,13 +18,14 @@ from array import array
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import chain
 from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from drumline.data.stored_block import Block
+from drumline.data.stored_block import Block, Shape, shapes_of
 from drumline.training.loader.labels import Label
 
 VERSION = 2
@@ -70,10 +71,10 @@ class Rules(Struct, frozen=True):
         """A small gang reads few chunks at a time, so it needs shorter ones to mix as well."""
         return self.chunk_bytes // (2 if self.workers < self.large_gang else 1)
 
-    def chunk_rows(self, rows: int, size: int) -> int:
-        """For a block of so many rows and bytes. A chunk can be cut into `CHUNK_PARTS` equal parts."""
-        fitting = self.chunk_limit * rows // max(size, 8 * rows)
-        return fitting - fitting % CHUNK_PARTS or max(1, fitting)
+    def chunk_rows(self, rows: Any, size: Any) -> Any:
+        """For numbers or arrays of blocks' rows and bytes. A chunk has `CHUNK_PARTS` equal parts."""
+        fitting = self.chunk_limit * rows // np.maximum(size, 8 * rows)
+        return np.where(fitting < CHUNK_PARTS, np.maximum(1, fitting), fitting - fitting % CHUNK_PARTS)
 
     def width(self, epoch: int, partitions: int) -> int:
         """The fewest partitions in a window."""
@@ -175,7 +176,7 @@ class EpochPlan:
         epoch: int,
         partitions: int,
         blocks_of: Callable[[int], Sequence[Block] | None],
-        labels_of: Callable[[Block], Iterable[Label]] = lambda block: (),
+        labels_of: Callable[[Shape], Iterable[Label]] = lambda block: (),
     ) -> None:
         self.rules = rules
         self.epoch = epoch
@@ -196,11 +197,11 @@ class EpochPlan:
         while stop < partitions and seen < most_blocks:
             if (blocks := self._blocks_of(self.order[stop])) is None:
                 break
-            seen += len(blocks) or 1
+            seen += len(shapes := shapes_of(blocks)) or 1
             group_end = self.group_end(stop)
             stop += 1
             labels: list[Label] = []
-            for block in blocks:
+            for block in shapes:
                 rows += block.rows
                 size += block.size
                 labels += self._labels_of(block) if self.rules.shuffle else ()
@@ -227,7 +228,8 @@ class EpochPlan:
 
     def labels_in(self, window: ShuffleWindow) -> int:
         """Estimate how many sorted labels the window has, in the column that has most."""
-        labels = {label for _, _, block in self.blocks(window) for label in self._labels_of(block)}
+        blocks = (block for _, shapes in self.shapes(window) for block in shapes if block.rows)
+        labels = set(chain.from_iterable(map(self._labels_of, blocks)))
         counts: Counter[str] = Counter()
         for label in labels:
             counts[label.column] += label.values
@@ -241,12 +243,11 @@ class EpochPlan:
         """The window of a row, or `len(windows)` if that is not formed yet or the epoch is over."""
         return bisect_right(self.windows, row_index, key=lambda window: window.end_index)
 
-    def blocks(self, window: ShuffleWindow) -> Iterator[tuple[int, int, Block]]:
-        """Each block with rows, in the dataset's order, after its partition and its index there."""
+    def shapes(self, window: ShuffleWindow) -> Iterator[tuple[int, Sequence[Shape]]]:
+        """Each partition and its blocks, in the dataset's order."""
         for partition in sorted(self.order[window.start : window.stop]):
-            for index, block in enumerate(self._blocks_of(partition) or ()):
-                if block.rows:
-                    yield partition, index, block
+            if (blocks := self._blocks_of(partition)) is not None:
+                yield partition, shapes_of(blocks)
 
 
 def _in_groups(rules: Rules, epoch: int, partitions: int) -> tuple[Sequence[int], Sequence[int]]:

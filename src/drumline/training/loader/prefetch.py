@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from drumline.data.block_stream import Block
+from drumline.data.stored_block import Block, Shape
 from drumline.training.loader.blocks import Labels
 from drumline.training.loader.plan import MB, EpochPlan, Rules
 
@@ -35,7 +35,7 @@ class PrefetchPolicy:
         self,
         rules: Rules,
         blocks_of: Callable[[int], Sequence[Block] | None],
-        labels_of: Callable[[Block], Labels],
+        labels_of: Callable[[Shape], Labels],
         began_with: Mapping[int, int] | None = None,
     ) -> None:
         self._rules, self._began_with = rules, began_with or {}
