@@ -128,7 +128,9 @@ class Pacer:
                 shares.append((spread, taken := spread.take(source, most_bytes - size)))
                 size += sum(len(view) for _, view in taken)
         wants = [want for _, taken in shares for want in taken]
-        request = self._tasks.spawn(self._try(source, wants, int(most_bytes / REQUEST_S)), is_awaited=True)
+        request = self._tasks.spawn(
+            self._try(source, wants, int(max(size, most_bytes) / REQUEST_S)), is_awaited=True
+        )
         for spread, taken in shares:
             spread.requests.append((request, source, taken))
         return size
