@@ -307,3 +307,17 @@ An unfinished run keeps the looser rule. No program skips it, so its call is the
 with a server's id back to step 0 at any hour of the night.
 
 Reading the rule showed one more hole. `resume=True` took a finished run of its name with no check at all, so a call for more epochs got the shorter run's result.
+
+## Retries, and files that a run wrote
+
+An independent check edited a failed job in 18 ways, and retried it with its key. Between two attempts of one submission nothing is edited, so the rules had let a value
+of an unfinished run differ by chance, and had taken a file that changed since for the run's own output. In a retry both are the user's edits. A constant, a settings file
+and a variable from `--env` each gave the old program's model, or a mix of the two.
+
+The controller now tells a retry when its job last ended. A file that changed after that is an edit. The members of a cancelled job get two more seconds, since they may still be appending to a log.
+Variables at first got only the trial, so that a rotated key would not cost half a night. A factor that is read at the top of each epoch then gave a mix, since the steps after the checkpoint use the saved rate.
+So a variable that `fn` names counts as a value, and only the others get the trial.
+
+A program that empties its output folder at its top got a finished run's result, and no model file. Repeating the code below the loop for every finished run would start a gang for each trial of a sweep, and
+upload each model twice. Taking all that changed in a named folder for output fails for `/tmp`. So members report the files that they write, and only those at a named place count, which leaves out libraries' caches.
+A file that native code writes, as `torch.save` does, counts if `fn` names it, and then need only exist.

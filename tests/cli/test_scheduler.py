@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-# With $SLOW it dawdles from step 6 until the file that this names exists. With $FAIL it then raises.
+# With $SLOW it dawdles from step 6 until the file that this names exists. With a file `fail` it then raises.
 NIGHT = """
     import os, sys, time, uuid
     import numpy as np
@@ -18,7 +18,7 @@ NIGHT = """
                 total[:] = total * 0.999 + gang.all_reduce(np.array([batch["id"].sum() * np.random.random()]))
                 if gang.step >= 6 and not os.path.exists(os.environ.get("SLOW", ".")):
                     time.sleep(0.1)
-                elif gang.step >= 6 and "FAIL" in os.environ:
+                elif gang.step >= 6 and os.path.exists("fail"):
                     raise RuntimeError("a bad night")
         return total[0]
 
@@ -40,8 +40,9 @@ def newest_gang(c, condition):
 
 @pytest.mark.parametrize("ending", ["SIGTERM", "error"])
 def test_a_retry_goes_on_from_the_checkpoint_and_a_second_trains_nothing(cluster, ending):
-    c, words = cluster, (cluster.write(NIGHT), 2, 6)
-    first = c.start_cli("submit", "--key=monday", "--env=SLOW=go", "--env=FAIL=1", *words)
+    c, words = cluster, ("--env=SLOW=go", cluster.write(NIGHT), 2, 6)
+    (c.work / "fail").touch()
+    first = c.start_cli("submit", "--key=monday", *words)
     newest_gang(c, lambda gang: gang["saved_step"])
     if ending == "SIGTERM":
         os.kill(first.pid, signal.SIGTERM)
@@ -50,6 +51,7 @@ def test_a_retry_goes_on_from_the_checkpoint_and_a_second_trains_nothing(cluster
     assert first.wait(check=False).returncode == {"SIGTERM": 143, "error": 1}[ending]
     assert [job["state"] for job in c.json("jobs")] == [{"SIGTERM": "cancelled", "error": "failed"}[ending]]
 
+    (c.work / "fail").unlink(), (c.work / "go").touch()
     retry, again = (c.cli("submit", "--key=monday", *words) for _ in range(2))
     assert "resumes from step" in retry.stdout and "a bad night" not in retry.stdout
     assert again.stdout == retry.stdout and "has finished" in again.stderr

@@ -17,7 +17,7 @@ from drumline.control.schema import JobRecord, NodeRecord
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol.control_messages import Attach, DriverEnded, JobEnded, OpenJob, Submit
 from drumline.protocol.node_messages import DriverOrder
-from drumline.protocol.types import Caller, Program
+from drumline.protocol.types import LAST_END_VARIABLE, Caller, Program
 from drumline.rpc.frames import FencedError, Request
 
 ENDED_JOBS_KEPT = 200  # And as many again that have keys.
@@ -265,6 +265,8 @@ class Jobs:
             self.on_retry(job.record.id)
             self._ended.remove(job.record.id)
             del self._by_key[job.record.key]
+            last_end = {LAST_END_VARIABLE: str(job.record.ended_at or 0)}
+            program = replace(program, variables=program.variables | last_end)
         record = JobRecord(
             job.record.id if job else self._new_id(), program.artifact.owner, program.script, program
         )

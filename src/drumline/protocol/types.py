@@ -84,3 +84,5 @@ class Program(Struct, frozen=True):
 
 # Names the variables that a submitted program passes on to its workers.
 SENT_VARIABLES = "DRUMLINE_SENT_VARIABLES"
+# Tells a retry when its job last ended, by the wall clock.
+LAST_END_VARIABLE = "DRUMLINE_LAST_END"

@@ -165,10 +165,11 @@ class StepSummary(FromMember[None], id=1007):
     samples: dict[str, list[list[float]]] = {}  # If 0.3.0 began the run: what it may have sampled, by name.
 
 
-class FilesRead(FromMember[None], id=1012):
+class FilesUsed(FromMember[None], id=1012):
     """By the function, which has ended."""
 
-    paths: list[str]
+    read: list[str]
+    written: list[str]
 
 
 class MemberFailed(FromMember[None], id=1008):

@@ -3,16 +3,19 @@
 import contextlib
 import glob
 import hashlib
+import math
 import os
 import stat
 import sys
 from collections.abc import Iterable, Mapping, Set
+from pathlib import PurePath
 
 MOST_FILES = 256  # Settings are read first. Any more are data.
 LARGEST_DIGESTED_BYTES = 16 << 20  # A larger file counts by its size and time.
 CLOCK_LAG_S = 1.0  # Files get their times from a coarse clock, so a change may seem to be this much earlier.
 _MOST_TEXTS = 4096  # As with files, any more are data.
 _MOST_FOLDERS = 16
+_ANY_CONTENT = "any"
 
 
 def named_by(texts: Set[str]) -> set[str]:
@@ -39,9 +42,33 @@ def digests_of(paths: Iterable[str], unchanged_since: float) -> dict[str, str]:
     return {path: _digest(path) for path in sorted(inputs, key=len)[:MOST_FILES]}
 
 
+def outputs_of(texts: Set[str], written: Set[str], named: Set[str], since: float) -> dict[str, str]:
+    """Digests of the written files at or below a named place. Those elsewhere are libraries' caches.
+
+    A named file that has changed unseen may be a model from native code, or a log. It need only be there.
+    """
+    places = {PurePath(text) for text in texts if text.strip("/.")}
+    below = (path for path in written if places.intersection((PurePath(path), *PurePath(path).parents)))
+    unseen = sorted(path for path in named if _changed_at(path) >= since)[:MOST_FILES]
+    return dict.fromkeys(unseen, _ANY_CONTENT) | digests_of(filter(os.path.isfile, below), math.inf)
+
+
+def missing_outputs(digests: Mapping[str, str], written_since: float) -> list[str]:
+    """A large file has no digest, so it counts as written again if it is new and has its size."""
+    return [
+        path
+        for path, changed_at in changes(digests).items()
+        if changed_at < written_since or _digest(path).split()[0] != digests[path].split()[0]
+    ]
+
+
 def changes(digests: Mapping[str, str]) -> dict[str, float]:
     """The files that now have other contents, each with the time of its change, or 0 if it is gone."""
-    return {path: _changed_at(path) for path, digest in digests.items() if _digest(path) != digest}
+    return {path: _changed_at(path) for path, digest in digests.items() if not _holds(path, digest)}
+
+
+def _holds(path: str, digest: str) -> bool:
+    return os.path.isfile(path) if digest == _ANY_CONTENT else _digest(path) == digest
 
 
 def _changed_at(path: str) -> float:

@@ -37,6 +37,7 @@ class WriteNote(Struct, frozen=True, tag="write 1"):
     versions: str = ""
     partition_by: tuple[str, ...] = ()
     side_files: dict[str, str] = {}
+    variables: dict[str, str] = {}  # A digest of each from `submit --env` that its steps name.
 
 
 class WriteHistory:

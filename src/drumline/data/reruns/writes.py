@@ -29,6 +29,7 @@ from drumline.data.reruns.queries import queries_of
 from drumline.data.reruns.write_history import FolderVersion, WriteNote, tag_of, write_history_of
 from drumline.errors import ResumeError
 from drumline.runtime.reruns.call_log import CallLog, call_log_of, current_keys
+from drumline.runtime.reruns.retries import variable_digests
 from drumline.runtime.session import Session
 
 
@@ -70,6 +71,10 @@ class _WriteCall:
         notes, described = self._history.notes, describe(request_form(plan))
         self._writers = self._history.writers(nodes_of([plan]))
         listed, versions = input_digests([plan])
+        self._texts = parts_of(
+            [settings_of(each) for each in nodes_of([plan]) if not isinstance(each, Scan)]
+        ).texts
+        variables = variable_digests(log.session.key)
         self._note = WriteNote(
             folder.url,
             digest_of([described.digest, described.unstable]),
@@ -81,6 +86,7 @@ class _WriteCall:
             listed=listed,
             versions=versions,
             partition_by=folder.partition_by,
+            variables={name: variables[name] for name in self._texts & variables.keys()},
         )
         self._earlier = [
             _Earlier(index, note)
@@ -136,8 +142,7 @@ class _WriteCall:
         self._history.add(index, note)
         _write(log.session, self._plan, self._folder, index, overwrite or is_own)
         log.last_write[note.folder] = index
-        steps = [settings_of(each) for each in nodes_of([self._plan]) if not isinstance(each, Scan)]
-        read = side_files.digests_of(side_files.named_by(parts_of(steps).texts), began)
+        read = side_files.digests_of(side_files.named_by(self._texts), began)
         log.note(index, replace(note, finished=True, side_files=read))
 
     def _has_same_plan(self, earlier: _Earlier) -> bool:
@@ -152,7 +157,7 @@ class _WriteCall:
         if not old.listed:  # Release 0.3.0 made it. Equal writes may be rounds on other rows.
             return is_needed and sum(map(self._has_same_plan, self._earlier)) == 1
         is_alike = old.listed == new.listed and is_same_version(old.versions, new.versions, is_needed)
-        return is_alike and not side_files.changes(old.side_files)
+        return is_alike and old.variables == new.variables and not side_files.changes(old.side_files)
 
     def _has_run_ahead(self, index: int) -> bool:
         """Whether the program is on its way back to a run that began after that call, and has not ended."""

@@ -239,8 +239,8 @@ class Generation:
                 return self._copies.on_message(connection, message)
             case StepSummary() if not self._outcome.done():
                 self._on_summary(message)
-            case messages.FilesRead() if (files := self._owner.call.files_read) is not None:
-                files.update(message.paths)
+            case messages.FilesUsed() if (reports := self._owner.call.files_used) is not None:
+                reports.append(message)
             case messages.MemberMetrics():
                 self._recorder.add(message.sender.rank, message.metrics)
             case MemberProgress():

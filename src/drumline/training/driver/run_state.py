@@ -17,7 +17,7 @@ from drumline.training.driver.inputs import Inputs
 from drumline.training.driver.recorder import Recorder
 from drumline.training.driver.repeats import RepeatCheck
 from drumline.training.failures import Restarts
-from drumline.training.messages import InitialState, MemberSpec
+from drumline.training.messages import FilesUsed, InitialState, MemberSpec
 from drumline.training.repeats import Judge
 
 
@@ -53,7 +53,7 @@ class TrainCall:
 
     index: int
     ended_run: str | None = None
-    files_read: set[str] | None = None  # If given, it gets the paths that the function opens.
+    files_used: list[FilesUsed] | None = None  # If given, it gets each member's report.
 
 
 class RunState:
@@ -90,7 +90,7 @@ class RunState:
             threads=min(threads, spec.slots_per_worker),
             initial=spec.initial if not start and isinstance(spec.initial, InitialState) else None,
             may_shrink=spec.min_workers < spec.workers,
-            reports_reads=self.call.files_read is not None,
+            reports_reads=self.call.files_used is not None,
         )
 
     async def records(self) -> Mapping[str, Sequence[bytes]]:

@@ -23,8 +23,8 @@ from drumline.training.member.saved_pieces import SavedPieces
 from drumline.training.member.snapshots import Snapshots
 from drumline.training.member.steps import StepController
 from drumline.training.member.tracking import Tracker
-from drumline.training.messages import AwaitSaveOrder, FilesRead, Launch, MemberCutOff, MemberHeartbeat
-from drumline.training.reruns.read_files import watch_reads
+from drumline.training.messages import AwaitSaveOrder, FilesUsed, Launch, MemberCutOff, MemberHeartbeat
+from drumline.training.reruns.used_files import watch_files
 
 
 class Member:
@@ -63,7 +63,7 @@ class Member:
             lambda: (group.calls, steps.reporter.data_s),
             lambda: steps.batch_rows is not None,
         )
-        paths = watch_reads() if launch.spec.reports_reads else []
+        read, written = watch_files() if launch.spec.reports_reads else ([], [])
         try:
             function = load_in_hash_order(launch.spec.function)
             seed_generators(launch.spec.seed, rank, launch.spec.tickets.get("data"))
@@ -74,10 +74,10 @@ class Member:
             if steps.resizer:
                 steps.resizer.check_error(error)
             steps.reporter.send(steps.step)
-            link.notify(FilesRead(launch.sender, paths))
+            link.notify(FilesUsed(launch.sender, read, written))
             link.halt_for(task_error(error, f"rank {rank} at step {steps.step}"))
-        if paths:
-            link.notify(FilesRead(launch.sender, paths))
+        if read or written:
+            link.notify(FilesUsed(launch.sender, read, written))
         link.halt(final)
 
     def _load_state(self, launch: Launch, link: DriverLink) -> Tracker:

@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Callable
-from functools import partial
+from dataclasses import replace
 
 from msgspec import structs
 
@@ -18,6 +18,7 @@ from drumline.training.driver.coordinator import Coordinator, FinishedRun, Other
 from drumline.training.driver.inputs import Inputs
 from drumline.training.driver.old_runs import naming_misread_file
 from drumline.training.driver.run_state import TrainCall, TrainSpec
+from drumline.training.messages import FilesUsed
 from drumline.training.repeats import (
     SUMMARISED_STEPS,
     Differs,
@@ -42,8 +43,8 @@ def run_call(session: Session, fn: Callable[..., object], spec: TrainSpec) -> Fi
 
 
 class _NotShownError(OtherRunError):
-    def __init__(self, verdict: Differs | NotCompared) -> None:
-        self.verdict = verdict
+    def __init__(self, verdict: Differs | NotCompared, what: str = "") -> None:
+        self.verdict, self.what = verdict, what
 
 
 class _OtherStepsError(Error):
@@ -70,7 +71,7 @@ class _Call:
                     return self._go_on(match)
                 except _NotShownError as error:
                     log.release(match.call, last_run)
-                    self._reject(match, error.verdict)
+                    self._reject(replace(match, differs=error.what or match.differs), error.verdict)
                 except _OtherStepsError as error:
                     self._reject(match, error.verdict)
         return self._begin()
@@ -78,21 +79,27 @@ class _Call:
     async def _confirm(self, match: Match, inputs: Inputs | None = None) -> None:
         """Repeat what can be repeated without touching the run."""
         log, call, spec = self._log, match.call, match.spec
-        if call.state != "open" and match.old and not self._matcher.is_call_of(match.old):
-            raise _NotShownError(NotCompared("the run has ended, and it may matter in any step"))
+        if match.old and (reason := self._matcher.reason_to_doubt(call, match.old)):
+            raise _NotShownError(NotCompared(reason))
         first = {note.run: note for _, note in log.notes(FirstStepsNote)}.get(call.index)
-        verdict = await repeat_first_steps(log.session, spec, first, inputs)
-        if isinstance(verdict, Same) and call.run and call.state == "finished":
-            verdict = await repeat_end(log.session, spec, call.run)
-        if not isinstance(verdict, Same):
-            raise _NotShownError(verdict)
+        _require_same(await repeat_first_steps(log.session, spec, first, inputs))
+
+    def _confirm_end(self, match: Match, old: TrainNote) -> None:
+        """The code below a finished run's loop also writes again any files of its own that are gone."""
+        session, began = self._log.session, time.time() - side_files.CLOCK_LAG_S
+        if match.call.run and (match.differs or side_files.changes(old.outputs)):
+            verdict = session.run(repeat_end(session, match.spec, match.call.run))
+            if lost := side_files.missing_outputs(old.outputs, began):
+                raise _NotShownError(NotCompared("the code below the loop does not write it again"), lost[0])
+            _require_same(verdict)
 
     def _reject(self, match: Match, verdict: Differs | NotCompared) -> None:
         if isinstance(verdict, Differs):
             outcome = f"that changes {some_of(verdict.names)}"
         else:
             outcome = f"that cannot be shown not to matter: {verdict.reason}"
-        self._reason = f"{match.differs} is not the same, and {outcome}. dl.once keeps a value for the job"
+        what = match.differs or "a file that it wrote"
+        self._reason = f"{what} is not the same, and {outcome}. dl.once keeps a value for the job"
         self._replaces = match.call.index
 
     def _go_on(self, match: Match) -> FinishedRun:
@@ -100,12 +107,20 @@ class _Call:
         if old is None:
             return session.run(_coordinate(session, TrainCall(call.index), match.spec))
         if call.state == "open":
-            return self._train(call.index, old, match.spec, match if match.differs else None)
+            return self._train(call.index, old, match.spec, match)
         if match.differs:
             session.run(self._confirm(match))
+        if call.state == "finished":
+            self._confirm_end(match, old)
         if not old.ended_at:
-            self._note_end(call.index, old, set(), time.time())
+            self._note_end(call.index, old, [], time.time())
+        elif old.precedes_retry:
+            self._log.note(call.index, self._taken_over(old))
         return session.run(_coordinate(session, TrainCall(call.index, ended_run=call.run), match.spec))
+
+    def _taken_over(self, old: TrainNote) -> TrainNote:
+        """From here on, a change is this retry's own and no edit."""
+        return structs.replace(old, retried_at=time.time(), variables=self._matcher.present.note.variables)
 
     def _check_new_run(self) -> None:
         """Refuse one that may start from what an earlier attempt has changed, and say why it is needed."""
@@ -151,11 +166,9 @@ class _Call:
             log.note(kept_at, QueriesNote(index))  # Or a long sweep would fill the controller.
         return finished
 
-    def _train(
-        self, index: int, note: TrainNote, spec: TrainSpec, doubted: Match | None = None
-    ) -> FinishedRun:
+    def _train(self, index: int, note: TrainNote, spec: TrainSpec, match: Match | None = None) -> FinishedRun:
         """Its end is noted on the way out, before the program can act on it."""
-        session, opened, began = self._log.session, set[str](), time.time()
+        session, used, began = self._log.session, list[FilesUsed](), time.time()
         steps_at, steps = self._log.new_index(), list[StepRecord]()
 
         def note_first_step(record: StepRecord, workers: int) -> None:
@@ -164,25 +177,47 @@ class _Call:
                 steps[record.position.step - 1 :] = [record]
                 self._log.note_soon(steps_at, FirstStepsNote(index, workers, steps))
 
+        async def confirm(inputs: Inputs) -> None:
+            nonlocal note
+            if match and match.differs:
+                await self._confirm(match, inputs)
+            if note.precedes_retry:
+                self._log.note_soon(index, note := structs.replace(self._taken_over(note), ended_at=0))
+
         def watch(coordinator: Coordinator) -> None:
             coordinator.check.on_record = note_first_step
-            if doubted:
-                coordinator.confirm = partial(self._confirm, doubted)
+            coordinator.confirm = confirm
+            if match and match.differs:
                 coordinator.check.on_verdict = _stop_if_it_differs
 
         try:
-            finished = session.run(_coordinate(session, TrainCall(index, files_read=opened), spec, watch))
+            finished = session.run(_coordinate(session, TrainCall(index, files_used=used), spec, watch))
         except Error:
-            self._note_end(index, note, opened, began)
+            self._note_end(index, note, used, began)
             raise
-        self._note_end(index, note, opened, began)
+        self._note_end(index, note, used, began)
         return finished
 
-    def _note_end(self, index: int, note: TrainNote, opened: set[str], began: float) -> None:
+    def _note_end(self, index: int, note: TrainNote, used: list[FilesUsed], began: float) -> None:
         self._log.unfinished.discard(index)
-        files = side_files.digests_of(opened, began)
-        named = side_files.digests_of(side_files.named_by(self._matcher.texts) - opened, began)
-        self._log.note(index, structs.replace(note, files=files, named_files=named, ended_at=time.time()))
+        texts, now = self._matcher.texts, self._matcher.present.note
+        read = {path for each in used for path in each.read}
+        named = side_files.named_by(texts) - read
+        written = {path for each in used for path in each.written} - read
+        outputs = side_files.outputs_of(texts, written, named, began)
+        ended = structs.replace(
+            note,
+            files=side_files.digests_of(read, began),
+            named_files=side_files.digests_of(named, began),
+            outputs={path: each for path, each in outputs.items() if not now.has_fresh_name_in([path])},
+            ended_at=time.time(),
+        )
+        self._log.note(index, ended)
+
+
+def _require_same(verdict: Verdict) -> None:
+    if not isinstance(verdict, Same):
+        raise _NotShownError(verdict)
 
 
 def _stop_if_it_differs(verdict: Verdict) -> None:

@@ -1,6 +1,7 @@
 """The runs of a submitted program's earlier attempts that a `train` call may be."""
 
 import itertools
+import math
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
@@ -11,10 +12,12 @@ from drumline.data.reruns.queries import queries_of, with_fixed_files, with_sett
 from drumline.errors import ResumeError
 from drumline.protocol.call_messages import LoggedCall
 from drumline.runtime.reruns.call_log import CallLog
+from drumline.runtime.reruns.retries import changed_variables, last_end
 from drumline.training.driver.run_state import TrainSpec
 from drumline.training.reruns.notes import TrainNote, note_of
 
 MOST_TRIED = 4  # Of the runs of equal calls, since each try starts a gang.
+LAST_WRITES_S = 2.0  # The members of a cancelled job may write for this long.
 
 
 @dataclass(frozen=True)
@@ -71,20 +74,29 @@ class Matcher:
         unseen = "something that its function reads" if len(equal) > 1 else ""
         equal = [each for each in equal if log.is_unclaimed(each[0].index)]
         for call, old, form in sorted(equal, key=lambda each: each[0].state != "open")[:MOST_TRIED]:
-            yield Match(call, old, form.spec, unseen or self._rewritten_file(call, old))
+            yield Match(call, old, form.spec, self._changed_input(call, old) or unseen)
         for call, old, form in others[::-1][:MOST_TRIED]:
-            is_owner = self._is_owner(call, runs) and self._has_files_of(call, old)
-            if is_owner or (call.state == "open" and _may_have_moved(old, form.note)):
+            has_moved = call.state == "open" and _may_have_moved(old, form.note)
+            if (has_moved or self._is_owner(call, runs)) and self._has_files_of(call, old):
                 is_asked_for = form.spec.resume and call.state == "open"
                 yield Match(call, old, form.spec, "" if is_asked_for else form.note.changes_since(old))
         yield from self._unchecked_matches(runs)
         yield from (Match(call, None, self.present.spec) for call in unnoted if call.state == "open")
 
-    def is_call_of(self, old: TrainNote) -> bool:
-        """Whether only fresh names differ from an ended run's call, and no file is read by those."""
+    def reason_to_doubt(self, call: LoggedCall, old: TrainNote) -> str:
+        """Why repeated steps, which are few, cannot show that this is that run's call."""
         now = self.present.note
-        if now.has_values_of(old):
-            return True
+        is_alike = now.has_values_of(old) or self._differs_by_fresh_names(old)
+        if self.texts.intersection(changed_variables(old.variables, now.variables)):
+            return "its function names that variable"
+        if call.state != "open":
+            return "" if is_alike else "the run has ended, and it may matter in any step"
+        is_edit = old.precedes_retry and not is_alike and not _may_have_moved(old, now)
+        return "it may be an edit for this retry" if is_edit else ""
+
+    def _differs_by_fresh_names(self, old: TrainNote) -> bool:
+        """And by nothing else. A file that is read by such a name may hold another round's input."""
+        now = self.present.note
         if old.has_fresh_name_in(old.files | old.named_files):
             return False
         if now.has_fresh_name_in(side_files.named_by(self.texts)):
@@ -138,24 +150,34 @@ class Matcher:
             (each for each in forms if is_same_version(old.versions, each.note.versions, is_open)), None
         )
 
-    def _rewritten_file(self, call: LoggedCall, old: TrainNote) -> str:
-        """One that an unfinished run's function names. Changes before this attempt may be that run's own."""
+    def _changed_input(self, call: LoggedCall, old: TrainNote) -> str:
+        """A variable, or a file that an unfinished run names. Earlier changes may be that run's own."""
+        now = self.present.note
         changes = side_files.changes(old.named_files) if call.state == "open" else {}
-        return next((path for path, at in changes.items() if at >= self.present.note.interval.start), "")
+        files = [path for path, at in changes.items() if at >= now.interval.start]
+        return ", ".join([*files, *(f"${name}" for name in changed_variables(old.variables, now.variables))])
 
     def _has_files_of(self, call: LoggedCall, old: TrainNote) -> bool:
-        """Whether the files that an ended run's function read are as they were."""
-        if call.state == "open":
-            return True
-        started_at = self.present.note.interval.start
+        """Whether the files that a run's function read are as they were, or as it may have left them."""
+        started_at, edits_from = self.present.note.interval.start, self._edits_from(call, old)
         for path, changed_at in side_files.changes(old.files | old.named_files).items():
-            if not old.ended_at - side_files.CLOCK_LAG_S <= changed_at < started_at:
+            is_since_run = old.ended_at - side_files.CLOCK_LAG_S <= changed_at < started_at
+            if edits_from < changed_at < started_at or (call.state != "open" and not is_since_run):
                 self.changed_file = path
                 return False
-            if path in old.files:
+            if call.state != "open" and path in old.files:
                 self.doubtful_file = path
                 return False
         return True
+
+    def _edits_from(self, call: LoggedCall, old: TrainNote) -> float:
+        """The time after which a change to the run's files is the user's, for a retry."""
+        if not old.precedes_retry:
+            return math.inf
+        later = (note for each, note in self._log.notes(TrainNote) if each.name == call.name)
+        if any(note.attempt > old.attempt and note.code == old.code for note in later):
+            return old.interval.end  # An earlier retry has begun anew, perhaps for this change.
+        return last_end() + (0 if old.ended_at else LAST_WRITES_S)
 
 
 def _may_have_moved(old: TrainNote, new: TrainNote) -> bool:

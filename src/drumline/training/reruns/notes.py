@@ -9,6 +9,7 @@ from drumline.data.reruns.clock_readings import Interval, Reading
 from drumline.data.reruns.description import describe, digest_of, input_digests, parts_of, request_form
 from drumline.data.reruns.fresh_names import digest_without, fresh_names
 from drumline.runtime.reruns.call_log import CallLog, current_keys, is_main_thread
+from drumline.runtime.reruns.retries import last_end, variable_digests
 from drumline.training.driver.run_state import TrainSpec
 
 
@@ -40,10 +41,18 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
     replaces: int | None = None  # The run that had its name, until a value was shown to matter.
     fresh: list[str] = []  # The names in its function that were new in its attempt.
     rest: str = ""  # A digest of its function without those.
+    variables: dict[str, str] = {}  # A digest of each from `submit --env`.
+    outputs: dict[str, str] = {}  # Of the files that its function wrote, at places that it names.
+    retried_at: float = 0  # When a retry last took it for its own.
 
     @property
     def is_of_0_3(self) -> bool:
         return not self.data
+
+    @property
+    def precedes_retry(self) -> bool:
+        """Whether the user has had a chance to edit the call since."""
+        return max(self.interval.end, self.retried_at) < last_end()
 
     def has_values_of(self, other: "TrainNote") -> bool:
         return (self.digest, self.readings, self.unstable) == (other.digest, other.readings, other.unstable)
@@ -79,6 +88,7 @@ def note_of(log: CallLog, fn: object, spec: TrainSpec, plans: dict[str, Plan]) -
         data=digest_of([forms, options, listed]),
         start=getattr(spec.initial, "run", ""),
         versions=versions,
+        variables=variable_digests(log.session.key),
         fresh=(fresh := fresh_names(parts.texts)),
         rest=digest_without(fresh, fn),
     )

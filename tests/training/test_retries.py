@@ -1,0 +1,75 @@
+"""A job that is retried with its key gives what the edited program would give alone."""
+
+import json
+
+import pytest
+
+from tests.training.restarting import PRELUDE, answer_of
+
+PROGRAM = """
+LATE = "{late}"
+
+def fit(gang):
+    began_at, total = gang.step % 20, np.zeros(1)
+    gang.track(total=total)
+    factor = int(os.environ["FACTOR"])
+    for epoch in gang.epochs(2):
+        late = int(LATE) * pl.read_csv(top / "late.csv").item() if epoch.index == 0 else 1
+        for batch in epoch.batches(10):
+            if gang.step == 15 and (top / "down").exists():
+                while dl.load_checkpoint("night").step < 12:
+                    time.sleep(0.02)
+                raise RuntimeError("the database is down")
+            total += len(batch["id"]) * factor * (late if gang.step > 5 else 1)
+    return began_at, total.item()
+
+rows = dl.range(100)
+tagged = dl.range(1).map_batches(lambda frame: frame + int(os.environ["FACTOR"]), schema=rows.schema)
+tagged.write_parquet(top / "tagged", overwrite=True)
+result = dl.train(fit, rows, workers=1, name="night", checkpoint_every=4).values[0]
+answer(*result, dl.load_checkpoint("night").run, dl.read_parquet(top / "tagged").collect().item())
+sys.exit(not again)
+"""
+ANEW = {"value": [0, 240, "r2", 1], "file": [0, 240, "r2", 1], "variable": [0, 400, "r2", 2]}
+
+
+@pytest.mark.parametrize("ending", ["raises", "finishes"])
+@pytest.mark.parametrize("edit", [*ANEW, "another variable"])
+def test_a_retry_keeps_its_run_unless_an_edit_may_matter(cluster, ending, edit):
+    def submit(late=1, factor=1, secret="a"):
+        script = cluster.work / "night.py"
+        script.write_text(PRELUDE + PROGRAM.format(late=late))
+        options = "--key=night", f"--env=FACTOR={factor}", f"--env=SECRET={secret}"
+        return cluster.cli("submit", *options, script, "--", cluster.work, check=False).returncode
+
+    (cluster.work / "late.csv").write_text("late\n1\n")
+    if ending == "raises":
+        (cluster.work / "down").touch()
+    assert submit() == 1
+    (cluster.work / "down").unlink(missing_ok=True)
+    if edit == "file":
+        (cluster.work / "late.csv").write_text("late\n2\n")
+    edits = {"value": {"late": 2}, "variable": {"factor": 2}, "another variable": {"secret": "b"}}
+    assert submit(**edits.get(edit, {})) == 0
+    began_at, total, run, tag = json.loads((cluster.work / "answer").read_text())
+    kept = [12 if ending == "raises" else 0, 200, "r1", 1]
+    assert [began_at, total, run if run == "r1" else "r2", tag] == ANEW.get(edit, kept)
+
+
+@pytest.mark.parametrize(("indent", "is_trained_again"), [("", False), ("    ", True)], ids=["below", "in"])
+def test_files_that_a_finished_run_wrote_come_back(cluster, indent, is_trained_again):
+    program = f"""
+shutil.rmtree(out := top / "out", ignore_errors=True), out.mkdir()
+
+def fit(gang):
+    total = np.zeros(1)
+    gang.track(total=total)
+    for epoch in gang.epochs(1):
+        for batch in epoch.batches(10):
+            total += batch["id"].sum()
+    {indent}np.save(out / f"{{gang.rank}}.npy", total)
+
+dl.train(fit, dl.range(100), workers=1, name="night")
+lose_machine(), answer(np.load(out / "0.npy").item(), dl.load_checkpoint("night").run != "r1")
+"""
+    assert answer_of(cluster, program) == [sum(range(100)), is_trained_again]
