@@ -1,5 +1,6 @@
 """Spare copies of a running gang's ranks, which replace a slow machine or stay as replicas."""
 
+from collections.abc import Sequence
 from statistics import median
 
 from drumline.control.generations import GangRun
@@ -7,11 +8,20 @@ from drumline.control.placement import left_out
 from drumline.control.slots import Machine
 from drumline.control.state import ClusterState
 from drumline.control.step_model import TYPICAL_LOAD, Candidate, landmarks_of
-from drumline.protocol.move_messages import EndCopy, LeaseCopy, MoveRefusedError, NoteMove, SparesWanted
+from drumline.protocol.control_messages import AdmitGang
+from drumline.protocol.move_messages import (
+    EndCopy,
+    FindIdleNodes,
+    LeaseCopy,
+    MoveRefusedError,
+    NoteMove,
+    SparesWanted,
+)
 from drumline.protocol.types import Lease
 
 # A driver knows which of a rank's copies it can do without, so it gets this long to end them itself.
 GIVE_BACK_S = 2.0
+FARTHEST_HUB = 1.5  # Its predicted turn, over that of the gang's worst node.
 WANTED = "another gang is waiting for the free slots"
 
 
@@ -51,6 +61,16 @@ class Moves:
                 if held.lease.id in request.leases or held.lease.copy == request.copy:
                     self._generations.end_lease(gang, held, request.reason)
 
+    def idle_nodes(self, request: FindIdleNodes) -> list[str]:
+        gang = self._runs.checked(request.admission.caller, request.admission.run)
+        if not gang.is_live(request.admission.after):
+            return []
+        own, idle, centre = self._survey(gang, request.admission, 1, [])
+        turns_s = {node: node.work_s(TYPICAL_LOAD, 1) + node.round_trip_s(centre) for node in (*own, *idle)}
+        limit_s = FARTHEST_HUB * max(map(turns_s.__getitem__, own))
+        idle = [node for node in idle if not node.taken and turns_s[node] <= limit_s]
+        return [node.id for node in sorted(idle, key=turns_s.__getitem__)]
+
     def note(self, request: NoteMove) -> None:
         self._runs.checked(request.caller, request.run)
         self._membership.measurements.note_members(request.slowness, self._outbox.now)
@@ -84,24 +104,30 @@ class Moves:
             raise MoveRefusedError("the new members were lost")
         if self._queue.could_use(self._table.firm):
             raise MoveRefusedError(WANTED)
-        own = {held.lease.node for held in gang.leases}
-        room = self._queue.room(each * len(request.ranks))
-        slots = {node.id: count for node, count in room}
-        links = [*admission.links_down, *admission.avoid_pairs]
-        shunned = left_out([*request.shunned, *admission.avoid, *admission.unreachable], links, slots)
-        shunned |= {node for link in links for node in link if not own.isdisjoint(set(link) - {node})}
+        own, usable, centre = self._survey(gang, admission, len(request.ranks), request.shunned)
         twin = gang.members[request.ranks[0]].machine.info
         kind = self._membership.measurements.processors[twin.id]  # Others may round differently.
-        whole = [(self._table.machines[id].info, 0) for id in sorted(own - slots.keys())]
-        nodes = self._membership.candidates([*room, *whole], each)
-        usable = [node for node in nodes if node.id in slots.keys() - shunned - {twin.id}]
-        if not (usable := [node for node in usable if node.processor == kind]):
+        if not (usable := [node for node in usable if node.id != twin.id and node.processor == kind]):
             raise MoveRefusedError("the other nodes have too few free slots")
-        used = [node for node in nodes if node.id in own]
-        centre = min(landmarks_of(nodes), key=lambda at: median(node.round_trip_s(at) for node in used))
 
         def preference(node: Candidate) -> tuple[bool, bool, float]:
             turn_s = node.work_s(TYPICAL_LOAD, len(request.ranks)) + node.round_trip_s(centre)
-            return node.host == twin.host, node.id in own, turn_s
+            return node.host == twin.host, node in own, turn_s
 
         return self._table.machines[min(usable, key=preference).id]
+
+    def _survey(
+        self, gang: GangRun, admission: AdmitGang, members: int, shunned: Sequence[str]
+    ) -> tuple[list[Candidate], list[Candidate], str]:
+        """The gang's nodes, the usable ones with room for so many members, and its nearest landmark."""
+        own, each = {held.lease.node for held in gang.leases if held.slots}, gang.record.slots_per_worker
+        room = self._queue.room(each * members)
+        slots = {node.id: count for node, count in room}
+        links = [*admission.links_down, *admission.avoid_pairs]
+        barred = left_out([*shunned, *admission.avoid, *admission.unreachable], links, slots)
+        barred |= {node for link in links for node in link if not own.isdisjoint(set(link) - {node})}
+        whole = [(self._table.machines[id].info, 0) for id in sorted(own - slots.keys())]
+        nodes = self._membership.candidates([*room, *whole], each)
+        used = [node for node in nodes if node.id in own]
+        centre = min(landmarks_of(nodes), key=lambda at: median(node.round_trip_s(at) for node in used))
+        return used, [node for node in nodes if node.id in slots and node.id not in barred], centre

@@ -16,7 +16,7 @@ from drumline.protocol import control_messages as messages
 from drumline.protocol import status_messages as status
 from drumline.protocol.backup_messages import AwaitBackup, NextBackupOrder
 from drumline.protocol.call_messages import ListCalls, NoteCall
-from drumline.protocol.move_messages import EndCopy, LeaseCopy, LeaseRelays, NoteMove
+from drumline.protocol.move_messages import EndCopy, FindIdleNodes, LeaseCopy, LeaseRelays, NoteMove
 
 # These read checkpoints, or give out numbers that a newer disk may have given out already.
 NEEDS_CURRENT_RECORDS = (
@@ -82,6 +82,7 @@ class ProgramService:
             LeaseRelays: answering(lambda request: generations.lease_relays(run_of(request), request)),
             LeaseCopy: answering(moves.lease_copy),
             EndCopy: answering(moves.end_copy),
+            FindIdleNodes: answering(moves.idle_nodes),
             NoteMove: answering(moves.note),
             NoteCall: answering(state.calls.note),
             ListCalls: answering(state.calls.list),

@@ -53,6 +53,12 @@ class NoteMove(Request[None], id=308):
     slowness: dict[str, float] = {}  # How many times as long as elsewhere a turn took.
 
 
+class FindIdleNodes(Request[list[str]], id=310):
+    """The nodes that no gang or actor uses, and that are about as near and fast as the gang's. Best first."""
+
+    admission: AdmitGang  # Its `after` is the running generation.
+
+
 class SparesWanted(Request[None], id=309):
     """To the driver: a gang is waiting for the slots of its spare copies, and will soon be given them."""
 

@@ -4,10 +4,12 @@ import os
 import socket
 import threading
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import drumline as dl
 from drumline.rpc import handshake
@@ -15,8 +17,8 @@ from drumline.rpc.auth import WrongKeyError, dial
 from drumline.rpc.frames import FencedError
 from drumline.training.collectives import pairs
 from drumline.training.collectives.group import CollectiveGroup, Listener, Peer, PeerLostError
-from drumline.training.collectives.relay import exchange, team_end
-from drumline.training.collectives.relay.layout import MOST_HUBS, Route, first_layout, route_for
+from drumline.training.collectives.relay import exchange, layout, team_end
+from drumline.training.collectives.relay.layout import MOST_HUBS, first_layout, route_for
 from drumline.training.collectives.relay.reports import CallsUnmatched
 from drumline.training.collectives.waiting import BRIEF_SPIN_S, LONG_SPIN_S
 from tests.training.collectives.gangs import RelayedGang, added_in_order, run, vector
@@ -59,15 +61,15 @@ def test_bits_do_not_depend_on_the_schedule_or_the_placement(size, monkeypatch):
     assert len(seen) == 1
 
 
-@pytest.mark.parametrize("route", ["direct", "all to all", "one hub", "three hubs", "two groups"])
+@pytest.mark.parametrize("route", ["direct", "all to all", "one hub", "three hubs", "long"])
 @pytest.mark.parametrize("nodes", ["aaaaa", "aaaabbbbcccc", "aaabbbbbbcd", "abcabcabcaab", "abbbbbbb"])
 @pytest.mark.parametrize("is_far", [False, True], ids=["plain", "encrypted"])
 def test_every_route_adds_in_the_same_order_on_any_placement(route, nodes, is_far, monkeypatch):
     monkeypatch.setattr(handshake, "_needs_tls", lambda sock, _: is_far and sock.family != socket.AF_UNIX)
-    teams = len(set(nodes))
-    routes = {"all to all": Route(1, teams), "three hubs": Route(min(3, teams), 1)}
-    routes["two groups"] = Route(max(teams // 2, 1), min(2, teams))
-    monkeypatch.setattr(team_end, "route_for", lambda *_: routes.get(route, Route(1, 1)))
+    monkeypatch.setattr(layout, "MOST_BYTES_ALL_TO_ALL", 2**30 if route == "all to all" else -(2**30))
+    monkeypatch.setattr(layout, "MOST_HUBS", {"one hub": 1, "three hubs": 3}.get(route, 24))
+    monkeypatch.setattr(layout, "LONG_BYTES", 2**12 if route == "long" else 2**30)
+    monkeypatch.setattr(team_end, "route_for", route_for.__wrapped__)
     monkeypatch.setattr(exchange, "SEGMENT_BYTES", 2**20)
     counts = [0, 1, 2, 10_499, 40_001, 1, 300_001, 7]
 
@@ -284,21 +286,34 @@ def test_members_that_fill_a_host_sleep_on_cores_of_their_own(cores, is_bound, m
 
 
 @pytest.mark.parametrize(
-    ("nodes", "per_node", "size", "route"),
+    ("nodes", "size", "posts", "is_all_to_all"),
     [
-        (4, 8, 42_000, Route(1, 4)),
-        (4, 8, 2**22, Route(4, 1)),
-        (32, 8, 4, Route(1, 1)),
-        (32, 8, 42_000, Route(3, 1)),
-        (32, 8, 2**22, Route(24, 1)),
-        (1024, 1, 2**22, Route(24, 1)),
+        (4, 42_000, 4, True),
+        (4, 2**22, 9, False),
+        (32, 4, 1, False),
+        (32, 42_000, 3, False),
+        (1024, 2**22, 49, False),
     ],
 )
-def test_the_route_follows_the_gang_and_the_vector(nodes, per_node, size, route):
-    peers = [Peer("", str(node), str(node)) for node in range(nodes) for _ in range(per_node)]
-    layout = first_layout(peers, [""] * nodes)
-    assert route_for(size, nodes, len(layout.hubs)) == route
-    assert len(layout.partners(nodes - 1)) <= MOST_HUBS
+def test_the_route_follows_the_gang_and_the_vector(nodes, size, posts, is_all_to_all):
+    first = first_layout([Peer("", str(node), str(node)) for node in range(nodes)], [""] * nodes)
+    route = route_for(size, 4, 0, nodes, len(first.hubs))
+    assert (len(route.slices), route.is_all_to_all) == (posts, is_all_to_all)
+    assert len(first.partners(nodes - 1)) <= MOST_HUBS
+
+
+@pytest.mark.parametrize(
+    ("spares", "on_a_spare", "on_a_team"), [(0, 0, 2), (15, 2, 1), (24, 2, 0), (48, 1, 0)]
+)
+def test_long_vectors_go_to_the_least_busy_machines(spares, on_a_spare, on_a_team):
+    first = first_layout([Peer("", str(node), str(node)) for node in range(32)], [""] * 32)
+    held = Counter(
+        hub for [hub] in replace(first, spares=tuple(range(32, 32 + spares))).holders()[MOST_HUBS:]
+    )
+    assert (max(held[hub] for hub in range(32, 80)), max(held[hub] for hub in range(32))) == (
+        on_a_spare,
+        on_a_team,
+    )
 
 
 @pytest.mark.parametrize("odd_rank", [0, 1, 2, 9, 14])

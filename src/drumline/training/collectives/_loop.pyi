@@ -22,3 +22,9 @@ def run(
 
 def combine(combiner: tuple[int, int], lower: Any, upper: Any, out: Any, /) -> None:
     """Combine two contiguous vectors as `run` does. `out` is one of them, or apart from both."""
+
+def combine_tree(combiner: tuple[int, int], steps: Any, vectors: Any, start: int, out: Any, /) -> None:
+    """`steps` are int64 in postfix order: a vector's offset in `vectors`, or -1 to combine the last two.
+
+    `out` gets the result from byte `start` on, and is apart from the vectors.
+    """

@@ -3,6 +3,8 @@
 import mmap
 import os
 import struct
+from functools import reduce
+from operator import or_
 from typing import NamedTuple, Self
 
 import numpy as np
@@ -39,12 +41,15 @@ class Board:
         self.members, self.fds = members, (memory_fd, bell_fd)
         self.bell = bell_fd  # Readable once all slots are full.
         self._notes_at = _LINES_AT + members * _LINE
+        self._results_at = _vectors_at(members) + members * SEGMENT_BYTES
         self._memory = mmap.mmap(memory_fd, _size_for(members))
         vectors = np.frombuffer(self._memory, np.uint8, offset=_vectors_at(members)).reshape(
             -1, SEGMENT_BYTES
         )
+        self.all_slots: Bytes = vectors[:members].ravel()
         self.slots: list[Bytes] = list(vectors[:members])
         self.results: list[Bytes] = list(vectors[members:])
+        self._offers = struct.Struct("<" + f"{_NOTE.format[1:]}{_LINE - _NOTE.size}x" * members)
         self._taken = memoryview(self._memory)[_LINES_AT : self._notes_at].cast("q")[:: _LINE // 8]
 
     @classmethod
@@ -71,26 +76,34 @@ class Board:
     def await_result(self, call: int, spin_s: float) -> tuple[Note, Bytes]:
         """Call `begin_at` with the next call once it has been copied."""
         _atomics.wait_until(self._memory, _DELIVERED, call + 1, spin_s)
-        note = self._note(self.members + call % RESULTS_KEPT)
+        note = Note._make(_NOTE.unpack_from(self._memory, self._result_note_at(call)))
         return note, self.results[call % RESULTS_KEPT][: note.size]
 
     # The relay's side.
 
-    def take_offers(self) -> list[Note]:
+    def take_offers(self) -> tuple[Note, tuple[bytes, ...]]:
+        """The first member's note with the flags of all, and each member's stamp."""
         os.eventfd_read(self.bell)
-        return [self._note(member) for member in range(self.members)]
+        fields = self._offers.unpack_from(self._memory, self._notes_at)
+        call, size, op, dtype = fields[:4]
+        return Note(call, size, op, dtype, reduce(or_, fields[4::6]), fields[5]), fields[5::6]
 
     def has_room_for(self, call: int) -> bool:
         return min(self._taken) > call - RESULTS_KEPT
 
-    def deliver(self, note: Note, slices: list[Bytes]) -> None:
-        place = note.call % RESULTS_KEPT
-        np.concatenate(slices, out=self.results[place][: note.size])
-        _NOTE.pack_into(self._memory, self._notes_at + (self.members + place) * _LINE, *note)
-        _atomics.store(self._memory, _DELIVERED, note.call + 1, True)
+    def fill(self, call: int, start: int, payload: Bytes) -> None:
+        """One slice of a result that there is room for."""
+        at = self._results_at + call % RESULTS_KEPT * SEGMENT_BYTES + start
+        self._memory[at : at + len(payload)] = payload.data
 
-    def _note(self, line: int) -> Note:
-        return Note(*_NOTE.unpack_from(self._memory, self._notes_at + line * _LINE))
+    def deliver(self, note: Note, flags: int) -> None:
+        """All slices have been filled."""
+        call, size, op, dtype, _, stamp = note
+        _NOTE.pack_into(self._memory, self._result_note_at(call), call, size, op, dtype, flags, stamp)
+        _atomics.store(self._memory, _DELIVERED, call + 1, True)
+
+    def _result_note_at(self, call: int) -> int:
+        return self._notes_at + (self.members + call % RESULTS_KEPT) * _LINE
 
 
 def _vectors_at(members: int) -> int:

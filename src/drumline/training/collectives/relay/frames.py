@@ -34,8 +34,8 @@ class Header(NamedTuple):
     op: int = 0
     dtype: int = 0
     post: int = 0
-    slices: int = 0
-    groups: int = 0
+    slices: int = 0  # How many answers make the result.
+    is_all_to_all: bool = False
     length: int = 0
     # Of a part's payload. In an answer, of the part that counted for the receiver's team.
     part_digest: int = 0
@@ -44,5 +44,5 @@ class Header(NamedTuple):
     stamp: bytes = b""
 
 
-HEADER = struct.Struct(f"<BqBBBHHHqQQ{STAMP_BYTES}s")
+HEADER = struct.Struct(f"<BqBBBHH?qQQ{STAMP_BYTES}s")
 Send = Callable[[int, Header, Bytes], None]  # To a relay, by its id. The payload must not change afterwards.

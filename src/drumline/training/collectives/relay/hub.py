@@ -52,7 +52,8 @@ class Hub:
         call, post, team, now = header.call, header.post, self._team_of.get(relay), perf_counter()
         if team is None:
             return
-        if post == 0:
+        # Not with a long vector, which keeps this relay too busy to read a part when it arrives.
+        if is_timed := post == 0 and (header.length > 0 or header.slices <= 1):
             self._time_arrival(relay, call, now)
         if call <= self._answered.get(post, -1) or header.kind == Kind.TURN:
             return
@@ -64,9 +65,10 @@ class Hub:
         sum.digests[team] = header.part_digest
         sum.flags |= header.flags
         if (total := self._add(sum, team, payload)) is not None:
-            self._answer(sum, total, now)
+            self._answer(sum, total)
             self._open[post] = {later: each for later, each in sums.items() if later > call}
-            if post == 0:
+            if is_timed:
+                self._answered_at.append((call, now))
                 self._arrivals[relay].held_s += now - sum.last_at
         sum.last_at = now
 
@@ -95,16 +97,17 @@ class Hub:
             sum.waiting[name] = own
         return None
 
-    def _answer(self, sum: _Sum, total: Bytes, now: float) -> None:
-        _, call, _, op, dtype, post, slices, groups, *_, stamp = sum.first
+    def _answer(self, sum: _Sum, total: Bytes) -> None:
+        _, call, _, op, dtype, post, slices, is_all_to_all, *_, stamp = sum.first
         self._answered[post] = call
         digest = xxh3_64_intdigest(total.data, sum.flags) if any(sum.digests.values()) else 0
-        common = Kind.SUM, call, sum.flags, op, dtype, post, slices, groups, len(total)
+        common = Kind.SUM, call, sum.flags, op, dtype, post, slices, is_all_to_all, len(total)
+        plain = Header(*common, 0, digest, stamp)
         for relay, team in reversed(self._team_of.items()):  # The farthest machines have the last teams.
-            if team % groups == post // slices:
-                self._send(relay, Header(*common, sum.digests[team], digest, stamp), total)
-        if post == 0:
-            self._answered_at.append((call, now))
+            if team == post or not is_all_to_all:
+                self._send(
+                    relay, Header(*common, sum.digests[team], digest, stamp) if digest else plain, total
+                )
 
     def _time_arrival(self, relay: int, call: int, now: float) -> None:
         for answered, at in self._answered_at:

@@ -1,5 +1,6 @@
 """Which relays there are, which of them are hubs, and where a vector's slices go. Pure."""
 
+import heapq
 from collections import Counter
 from collections.abc import Sequence
 from functools import lru_cache
@@ -18,6 +19,8 @@ HUBS_ON_FEW_HOSTS = 4
 LEAST_SLICE_BYTES = 12 * 2**10
 # Up to these, each team sends its whole sum to every other, which saves the way back.
 MOST_TEAMS_ALL_TO_ALL, MOST_BYTES_ALL_TO_ALL = 8, 512 * 2**10
+# From here on the links are the limit, and the slices are finer, so that spare hubs can take their share.
+LONG_BYTES, LONG_POSTS_PER_HUB = 2**20, 2
 
 # The copy that leads speaks for its team. One that counts contributes too. One that follows only compares.
 Standing = Literal["leads", "counts", "follows"]
@@ -36,12 +39,32 @@ class Layout(Struct, frozen=True):
     relays: dict[int, RelayPeer]
     hubs: list[list[int]]  # For each post, the relays that hold it.
     version: int = 0
+    spares: tuple[int, ...] = ()  # Of the relays without a team, those that are ready to hold posts.
 
     def partners(self, relay: int) -> set[int]:
-        hubs, team = {hub for holders in self.hubs for hub in holders}, self.relays[relay].team
-        copies = {id for id, peer in self.relays.items() if peer.team is not None}
+        copies, team = (
+            {id for id, peer in self.relays.items() if peer.team is not None},
+            self.relays[relay].team,
+        )
+        hubs = {hub for holders in self.hubs for hub in holders} | (self.relays.keys() - copies)
         own = set() if team is None else hubs | set(self.copies_of(team))
         return (own | copies if relay in hubs else own) - {relay}
+
+    def holders(self) -> list[list[int]]:
+        """`hubs`, and after them the posts of long vectors. Each goes to the least busy machine."""
+        teams, posts, dealt = len(self.teams), LONG_POSTS_PER_HUB * len(self.hubs), []
+        # In posts. A team's machine also carries its own vector, less the slices that it adds itself.
+        own, step = posts / teams, (teams - 2) / teams
+        loads = [(1.0, 1.0, [spare]) for spare in self.spares]
+        loads += [(own + step, step, holders) for holders in self.hubs]
+        heapq.heapify(
+            heap := [(load, place, step, holders) for place, (load, step, holders) in enumerate(loads)]
+        )
+        for _ in range(posts):
+            load, place, step, holders = heap[0]
+            heapq.heapreplace(heap, (load + step, place, step, holders))
+            dealt.append(holders)
+        return self.hubs + dealt
 
     def copies_of(self, team: int) -> list[int]:
         return [id for id, peer in self.relays.items() if peer.team == team]
@@ -75,20 +98,25 @@ def first_layout(peers: Sequence[Peer], addresses: Sequence[str]) -> Layout:
 
 
 class Route(NamedTuple):
-    """Post `p` adds slice `p % slices`, and answers the teams whose number modulo `groups` is `p // slices`.
+    """Every route has post 0, so its hub sees it if ranks make unmatched calls. No route changes a bit."""
 
-    Every route has post 0, so its hub sees it if ranks make unmatched calls. A route never changes a bit.
-    """
-
-    slices: int
-    groups: int
-
-    def bounds(self, size: int, width: int) -> list[int]:
-        return [size // width * index // self.slices * width for index in range(self.slices + 1)]
+    slices: dict[int, tuple[int, int]]  # Their starts and ends, by post, in one team's order of sending.
+    answers: int  # How many make a result.
+    is_all_to_all: bool = False  # Then post `p` gets the whole vector, and answers only team `p`.
 
 
 @lru_cache(256)
-def route_for(size: int, teams: int, posts: int) -> Route:
-    if teams <= min(posts, MOST_TEAMS_ALL_TO_ALL) and (teams - 2) * size <= MOST_BYTES_ALL_TO_ALL:
-        return Route(1, teams)
-    return Route(min(posts, max(size // LEAST_SLICE_BYTES, 1)), 1)
+def route_for(size: int, width: int, team: int, teams: int, hubs: int) -> Route:
+    def cut(first: int, count: int, in_round: int) -> dict[int, tuple[int, int]]:
+        """Each team begins a round with another slice, so that they do not all send to one hub at once."""
+        bounds = [size // width * index // count * width for index in range(count + 1)]
+        order = (index - index % in_round + (index + team + 1) % in_round for index in range(count))
+        return {first + index: (bounds[index], bounds[index + 1]) for index in order}
+
+    if teams <= min(hubs, MOST_TEAMS_ALL_TO_ALL) and (teams - 2) * size <= MOST_BYTES_ALL_TO_ALL:
+        return Route({post % teams: (0, size) for post in range(team + 1, team + 1 + teams)}, 1, True)
+    if size >= LONG_BYTES:  # Post 0 never moves to a spare hub, so its slice is empty.
+        slices = {0: (0, 0)} | cut(hubs, LONG_POSTS_PER_HUB * hubs, hubs)
+    else:
+        slices = cut(0, count := min(hubs, max(size // LEAST_SLICE_BYTES, 1)), count)
+    return Route(slices, len(slices))

@@ -11,7 +11,7 @@ from drumline.training.collectives.connect import Listener
 from drumline.training.collectives.relay.frames import Bytes, Header, Kind
 from drumline.training.collectives.relay.hub import Hub
 from drumline.training.collectives.relay.layout import Layout
-from drumline.training.collectives.relay.reports import CopyHeld, RelayProgress, Report
+from drumline.training.collectives.relay.reports import CopyHeld, LongSums, RelayProgress, Report
 from drumline.training.collectives.relay.team_end import TeamEnd
 from drumline.training.collectives.relay.trees import Trees
 from drumline.training.collectives.relay.wires import Poller, Wires
@@ -115,4 +115,5 @@ class Relay:
         team = self.team
         counts = (team.received, team.delivered, team.backlog_bytes) if team else (0, 0, 0)
         times = team.take_times() if team else (0, 0.0)
-        self._tell(RelayProgress(self._linked_version, *counts, *times, self._hub.take_arrivals()))
+        long_sums = team.take_long_sums() if team else LongSums()
+        self._tell(RelayProgress(self._linked_version, *counts, *times, self._hub.take_arrivals(), long_sums))

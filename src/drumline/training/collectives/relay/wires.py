@@ -70,7 +70,7 @@ class _Wire:
             if header := self._header:
                 self._header, self._unread = None, memoryview(self._header_bytes)
                 return header, self._payload
-            self._header = header = Header(*HEADER.unpack(self._header_bytes))
+            self._header = header = Header._make(HEADER.unpack(self._header_bytes))
             self._payload = np.empty(header.length, np.uint8)
             self._unread = self._payload.data
 
@@ -118,8 +118,18 @@ class Wires:
     def send(self, relay: int, header: Header, payload: Bytes) -> None:
         if (wire := self._wires.get(relay)) is None or wire.is_lost:
             return
-        wire.unsent.append(deque((HEADER.pack(*header), payload.data)))
-        wire.unsent_bytes += HEADER.size + header.length
+        frame, size, sent = (HEADER.pack(*header), payload.data), HEADER.size + header.length, 0
+        if wire.link and not wire.unsent:
+            try:
+                if (sent := wire.link.sock.sendmsg(frame)) == size:
+                    return
+            except BlockingIOError:
+                pass
+            except OSError as error:
+                return self._lose(wire, lost(self._id, relay, error))
+        wire.unsent.append(deque(frame))
+        drop_written(wire.unsent[-1], sent)
+        wire.unsent_bytes += size - sent
         if wire.link and not wire.awaits_room:
             self._flush(wire, wire.link)
         elif wire.unsent_bytes > MOST_UNSENT_BYTES:

@@ -61,6 +61,10 @@ class CopiesState:
         may_get_copies = not self._is_ending and self._now_s >= self._no_room_until_s
         return may_get_copies and any(self._now_s < team.unchecked_until_s for team in self.teams)
 
+    def new_id(self) -> int:
+        """For a relay, or for a second set of members."""
+        return next(self._ids)
+
     def handle(self, event: m.Event) -> list[m.Instruction]:
         self._out, is_frequent = [], False
         match event:
@@ -172,7 +176,7 @@ class CopiesState:
     def _add(self, team: Team, takes_s: float = 0) -> None:
         if self._obstacle:
             return self._stay(team, self._obstacle)
-        team.second = copy = Copy(next(self._ids), since_s=self._now_s, heard_s=self._now_s)
+        team.second = copy = Copy(self.new_id(), since_s=self._now_s, heard_s=self._now_s)
         self._team_of[copy.id] = team
         faster = {
             node for node, turn_s in self._losing_turns_s.items() if choosing.FAR_SLOWER * turn_s < takes_s
@@ -246,7 +250,7 @@ class CopiesState:
                 case Undecided(names):
                     copy.first_try, copy.digests = copy.digests, None
                     text = f"copies {team} again, to see whether {some_of(names)} differ every time"
-                    self._out += m.Note("copy started", text), m.TryAgain(copy.id, next(self._ids))
+                    self._out += m.Note("copy started", text), m.TryAgain(copy.id, self.new_id())
                 case _:
                     self._enter(copy, Stage.CATCHING_UP)
                     team.refusal, team.unchecked_until_s = "", 0
