@@ -78,6 +78,7 @@ def main() -> None:
         figures |= {
             "longest_hold_cpu_s": np.minimum(wall, cpu).max(),
             "holds_over_100_ms": int(sum(wall > 0.1)),
+            "longest_step_s": np.diff(times, prepend=times[0])[epochs == epoch].max(),
         }
         print_figures(figures)
         start = stop
