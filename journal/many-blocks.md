@@ -55,6 +55,10 @@ The host had 32 cores and a load of 60 to 90, and each row is one run. Workers a
 With blocks this small a window is a whole epoch, so the next epoch's assignment falls in the one before. The aim was 0.1 s. It is about met in the driver's own time, and
 no run on an idle host has shown it by the clock. Two runs have no bytes because the benchmark then kept its timings in a list, which each checkpoint carried.
 
+Since [ranges are cut in NumPy](locating.md), and plans read rows and sizes without making each block's name, the loop's thread has less to compete with for the interpreter. Planning an epoch takes it 0.2 s in all, where it took
+1.2. The other thread gives a window's first answer in 1.5 s and not 3.9. With a load of 35 to 50, the longest turns were 0.06, 0.05 and 0.06 s in one run, and 0.04, 0.03 and 0.03 in another. The old code was not run beside them.
+The longest steps of the second run's later epochs were still 0.45 and 0.47 s. We did not trace them; a buffer there has 31,000 ranges. Its first epoch waited up to 43 s for windows to be made.
+
 **Not done.** While a dataset is planned, collections and naming its last stage still hold the loop for up to 0.45 s, and a resume replays its saved blocks in one turn. For training rows that is
 before the first step. Validation rows are planned when they are first asked for, so once in a run they can hold up a gang.
 

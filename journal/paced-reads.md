@@ -50,3 +50,27 @@ the reads into the time when the cores are idle, since the gradients are on the 
 What is left is about 1 ms in the slowest member's arithmetic. We suspect the kernel's and the tunnel's work for each packet, and did not show it.
 
 `python -m benchmarks.training.row_traffic --designs "no rows" fifth` repeats the comparison with whole epochs, and checks their rows. It takes `--replicas`, which was not timed.
+
+## The node's CPU
+
+Twins and new copies were short of rows, and we blamed the node's one process. `row_reads.py` had stopped using TLS when connections within a host did, and has it again.
+These are CPU seconds for each GB at both ends together, in three alternating runs on a busy host. **The roofline is 1.2 to 1.4**, which is one source read in requests of 4.7 MB.
+
+| | Flat out, 47 sources | 200 | Paced at 90 MB/s, 47 sources | 200 |
+|---|---|---|---|---|
+| Before | 2.8, 3.1, 3.1 | 3.8, 4.3, 4.2 | 4.4, 4.9, 4.9 | 5.5, 5.4, 5.4 |
+| Waiting gathers share a request, and waits cost less (54b7a1f) | 1.6, 1.8, 1.7 | 2.1, 2.0, 2.2 | 4.0, 4.0, 4.2 | 4.1, 3.6, 4.7 |
+| **And the source's kernel paces** (3f18f0b) | 2.0, 1.8, 1.7 | 2.5, 1.9, 2.3 | 2.2, 1.9, 2.1 | 3.5, 3.2, 3.3 |
+
+Flat out, one node read 540 to 660 MB/s from 47 sources, and now 670 to 1,070.
+
+**Flat out,** as a new copy reads, only the pacer had shared requests. So a node that was behind paid the most for each byte. Now a node has 32 requests under way at most, and two to a source, and
+whatever waits for the same source goes as one. If a shared request fails, each gather tries alone, since the missing range may be another's.
+
+**Paced,** a request cost the reader 0.36 ms, over half of it in the interpreter. Each one wakes the process twice, presumably with cold caches.
+Trimming that path gained little: an `epoll` of our own with one-shot events takes two system calls for a wait where the loop's `add_reader` took six. The requests had to be fewer, yet larger ones had spoiled the p99.
+So the size of a request and the size of a burst are now apart. A request is for 10 ms of the node's rate, the source sets `SO_MAX_PACING_RATE`, and its kernel spreads the answer.
+The reader sleeps under `SO_RCVLOWAT` until all has come. On loopback, 900 KB at 90 MB/s arrived as 130 KB every 1.4 ms, which is the pattern of the small requests.
+Second copies use the same option in place of their own loop of sleeps.
+
+With 200 sources a round of gathers has only 190 KB for each, so requests stay small. Only reading further ahead would help there.
