@@ -321,3 +321,21 @@ So a variable that `fn` names counts as a value, and only the others get the tri
 A program that empties its output folder at its top got a finished run's result, and no model file. Repeating the code below the loop for every finished run would start a gang for each trial of a sweep, and
 upload each model twice. Taking all that changed in a named folder for output fails for `/tmp`. So members report the files that they write, and only those at a named place count, which leaves out libraries' caches.
 A file that native code writes, as `torch.save` does, counts if `fn` names it, and then need only exist.
+
+## One home
+
+| Option | Verdict |
+|---|---|
+| One package `reruns` above `training` | `Dataset.collect` and `write_parquet` call it, so `data` would import upwards or need a registry of hooks |
+| One package below `data` | It needs plans, sources and the coordinator |
+| **A package of that name in each of three layers, over one log** | Kept |
+
+What was outside them went in, and what was not theirs went out. The hook that watches a member's files runs in the member, so `training/member` no longer imports `training/reruns`, and a contract lets only
+`training/api.py` do so. All that concerns earlier releases' runs is in `upgrades.py`. The last circle of modules, between refs and values, went when writing a value got a module of its own.
+
+| Word | Its one meaning |
+|---|---|
+| Rerun | A submitted program's later attempt. Its record is the `JobLog`, which had shared the name `CallLog` with the log of collectives |
+| Repeat | A step that runs again, and the comparison of its bits: `training/repeats.py` judges, and `driver/repeat_check.py` keeps the records |
+| Trial | Repeats that are run only for their verdict: of a rerun's first steps and end, or of a new copy |
+| Replay | Collectives that a new copy answers from its twin's log |

@@ -4,17 +4,9 @@ import graphlib
 
 import grimp
 
-# `await ref` fetches its value, and values hold refs.
-ALLOWED = {("drumline.runtime.tasks.refs", "drumline.runtime.tasks.values")}
-
 
 def test_no_modules_import_each_other_in_a_circle():
     """Imports inside functions count too, since they only hide a circle."""
     graph = grimp.build_graph("drumline", exclude_type_checking_imports=True, cache_dir=None)
-    imports = {
-        module: {
-            each for each in graph.find_modules_directly_imported_by(module) if (module, each) not in ALLOWED
-        }
-        for module in graph.modules
-    }
+    imports = {module: graph.find_modules_directly_imported_by(module) for module in graph.modules}
     assert len(list(graphlib.TopologicalSorter(imports).static_order())) == len(imports) > 100

@@ -11,7 +11,7 @@ import pytest
 from drumline import GangFailedError, ResumeError
 from drumline.protocol.control_messages import GetSummaries
 from drumline.training.checkpoints.format import Position
-from drumline.training.driver.repeats import RepeatCheck
+from drumline.training.driver.repeat_check import RepeatCheck
 from drumline.training.member.carried.digests import ArrayDigests
 from drumline.training.member.summaries import Summariser
 from drumline.training.member.tracking import Tracker

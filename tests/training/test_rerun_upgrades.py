@@ -8,11 +8,11 @@ from tests.training.restarting import answer_of
 AS_RELEASED = """
 from msgspec import structs
 from drumline.data.reruns.write_history import WriteNote
-from drumline.runtime.reruns.call_log import CallLog
+from drumline.runtime.reruns.job_log import JobLog
 from drumline.training.reruns.loads import LoadNote
 from drumline.training.reruns.notes import TrainNote
 
-def note_as_released(log, index, note, store=CallLog.note):
+def note_as_released(log, index, note, store=JobLog.note):
     if isinstance(note, TrainNote):
         store(log, index, TrainNote(*structs.astuple(note)[:7]))
     elif isinstance(note, LoadNote):
@@ -21,7 +21,7 @@ def note_as_released(log, index, note, store=CallLog.note):
         store(log, index, WriteNote(*structs.astuple(note)[:7]))
 
 if not again:
-    CallLog.note, CallLog.note_soon = note_as_released, lambda *_: None
+    JobLog.note, JobLog.note_soon = note_as_released, lambda *_: None
     dl.train(summing(), dl.range(3), workers=1, name="daily")
 
 def one_round(day):
@@ -92,7 +92,7 @@ answer(*results)
 def test_a_finished_run_of_a_release_without_notes_answers_no_call(cluster):
     program = """
 if not again:
-    CallLog.note = lambda *_: None
+    JobLog.note = lambda *_: None
 result = dl.train(summing(2 if again else 1), dl.range(10), workers=1, name="day").values[0][1]
 lose_machine(), answer(result)
 """

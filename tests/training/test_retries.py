@@ -56,6 +56,21 @@ def test_a_retry_keeps_its_run_unless_an_edit_may_matter(cluster, ending, edit):
     assert [began_at, total, run if run == "r1" else "r2", tag] == ANEW.get(edit, kept)
 
 
+def test_a_run_that_was_given_up_for_an_edit_does_not_keep_its_name(cluster):
+    def submit(code):
+        program = PROGRAM.format(late=1).replace("    factor =", f"    print({code}, ID)\n    factor =")
+        (script := cluster.work / "night.py").write_text(
+            f"{PRELUDE}import uuid\nID = uuid.uuid4()\n{program}"
+        )
+        return cluster.cli("submit", "--key=night", "--env=FACTOR=1", script, "--", cluster.work, check=False)
+
+    (cluster.work / "late.csv").write_text("late\n1\n"), (cluster.work / "down").touch()
+    assert [submit(code).returncode for code in "12"] == [1, 1]
+    (cluster.work / "down").unlink()
+    assert "resumes from step" in submit("2").output
+    assert json.loads((cluster.work / "answer").read_text())[1:3] == [200, "r2"]
+
+
 @pytest.mark.parametrize(("indent", "is_trained_again"), [("", False), ("    ", True)], ids=["below", "in"])
 def test_files_that_a_finished_run_wrote_come_back(cluster, indent, is_trained_again):
     program = f"""

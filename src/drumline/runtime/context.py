@@ -1,5 +1,6 @@
-"""What code inside a worker can know about where it runs."""
+"""What code can know about where it runs: in a worker, or in a submitted program."""
 
+import os
 from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -41,6 +42,11 @@ def enter_worker(context: WorkerContext) -> None:
 
 def in_worker() -> bool:
     return _current is not None
+
+
+def is_submitted() -> bool:
+    """Whether this process is the program of a job from `drumline submit`."""
+    return "DRUMLINE_JOB" in os.environ and not in_worker()
 
 
 def current_worker() -> WorkerContext:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from drumline.errors import Error
 from drumline.protocol.control_messages import AdmitGang, FinishUnchanged, OpenRun, Placement
 from drumline.rpc.background import BackgroundTasks
-from drumline.runtime.reruns.call_log import unlogged_index
+from drumline.runtime.reruns.job_log import unlogged_index
 from drumline.runtime.session import Session
 
 

@@ -28,8 +28,8 @@ from drumline.data.logical.trees import NOT_FINITE, deep_recursion
 from drumline.data.operators import codec
 from drumline.errors import Error
 from drumline.runtime.code_names import READS_ATTRIBUTE, READS_GLOBAL, names_used
+from drumline.runtime.context import is_submitted
 from drumline.runtime.ownership import is_users
-from drumline.runtime.reruns.call_log import is_submitted
 from drumline.runtime.tasks.refs import ObjectRef
 from drumline.runtime.tasks.remote import ActorClass, ActorHandle, RemoteFunction
 from drumline.runtime.tasks.verbs import get

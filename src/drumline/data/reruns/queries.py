@@ -29,7 +29,7 @@ from drumline.data.reruns.description import (
 )
 from drumline.data.reruns.listings import FixedFiles
 from drumline.data.reruns.write_history import write_history_of
-from drumline.runtime.reruns.call_log import MAX_CONTENT_BYTES, CallLog, call_log_of, is_main_thread
+from drumline.runtime.reruns.job_log import MAX_CONTENT_BYTES, JobLog, is_main_thread, job_log_of
 from drumline.runtime.serialization import dumps
 from drumline.runtime.session import Session
 
@@ -56,7 +56,7 @@ class QueriesNote(Struct, frozen=True, tag="queries 1"):
 class Queries:
     """The queries that this attempt has made, and those that earlier ones keep for their unfinished runs."""
 
-    def __init__(self, log: CallLog) -> None:
+    def __init__(self, log: JobLog) -> None:
         self._log, self._lock = log, threading.Lock()
         self._kept = [note for _, note in log.notes(QueriesNote) if note.run in log.unfinished]
         self._repeats: Counter[tuple[object, ...]] = Counter()
@@ -140,13 +140,13 @@ class Queries:
 
 
 @functools.cache
-def queries_of(log: CallLog) -> Queries:
+def queries_of(log: JobLog) -> Queries:
     return Queries(log)
 
 
 def settled(session: Session, plan: Plan) -> Plan:
     """The plan that a query runs. Blocks in a submitted program, since it lists the files."""
-    if not (log := call_log_of(session)).is_kept:
+    if not (log := job_log_of(session)).is_kept:
         return plan
     plan = queries_of(log).settle(plan)
     write_history_of(log).check_read(walk(plan))

@@ -11,7 +11,7 @@ from drumline.data.logical.plan import Plan
 from drumline.data.reruns.clock_readings import Interval, Reading
 from drumline.data.reruns.description import fixed_sources
 from drumline.errors import ResumeError
-from drumline.runtime.reruns.call_log import CallLog
+from drumline.runtime.reruns.job_log import JobLog
 from drumline.runtime.session import Session
 
 
@@ -43,7 +43,7 @@ class WriteNote(Struct, frozen=True, tag="write 1"):
 class WriteHistory:
     """The names of a write's files end with its tag, so a listing shows which writes it has come after."""
 
-    def __init__(self, log: CallLog) -> None:
+    def __init__(self, log: JobLog) -> None:
         self.notes: dict[int, WriteNote] = {}  # Of all attempts, by index.
         self.read_early: set[int] = set()  # Writes whose files a query read before the program came to them.
         self.misread_folder: str | None = None  # Such a query was meant to see the rows that it replaced.
@@ -88,7 +88,7 @@ class WriteHistory:
 
 
 @functools.cache
-def write_history_of(log: CallLog) -> WriteHistory:
+def write_history_of(log: JobLog) -> WriteHistory:
     return WriteHistory(log)
 
 

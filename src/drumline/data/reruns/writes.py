@@ -28,7 +28,7 @@ from drumline.data.reruns.description import (
 from drumline.data.reruns.queries import queries_of
 from drumline.data.reruns.write_history import FolderVersion, WriteNote, tag_of, write_history_of
 from drumline.errors import ResumeError
-from drumline.runtime.reruns.call_log import CallLog, call_log_of, current_keys
+from drumline.runtime.reruns.job_log import JobLog, current_keys, job_log_of
 from drumline.runtime.reruns.retries import variable_digests
 from drumline.runtime.session import Session
 
@@ -43,7 +43,7 @@ def write_once(
 ) -> None:
     if plan.schema is not None:
         check_keys(keys, plan.schema)
-    log, folder = call_log_of(session), publish.Folder(name, options, keys)
+    log, folder = job_log_of(session), publish.Folder(name, options, keys)
     if not log.is_kept:
         _write(session, plan, folder, log.new_index(), overwrite)
         return
@@ -66,7 +66,7 @@ class _Earlier:
 class _WriteCall:
     """One call, and the earlier attempts' writes to its folder that it may be."""
 
-    def __init__(self, log: CallLog, plan: Plan, folder: publish.Folder) -> None:
+    def __init__(self, log: JobLog, plan: Plan, folder: publish.Folder) -> None:
         self._log, self._plan, self._folder, self._history = log, plan, folder, write_history_of(log)
         notes, described = self._history.notes, describe(request_form(plan))
         self._writers = self._history.writers(nodes_of([plan]))

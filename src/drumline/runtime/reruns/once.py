@@ -9,15 +9,8 @@ from msgspec import Struct
 
 from drumline.errors import Error, PicklingError, ResumeError
 from drumline.runtime.connecting import current_session
-from drumline.runtime.context import in_worker
-from drumline.runtime.reruns.call_log import (
-    MAX_CONTENT_BYTES,
-    AnyNote,
-    CallLog,
-    call_log_of,
-    current_keys,
-    is_submitted,
-)
+from drumline.runtime.context import in_worker, is_submitted
+from drumline.runtime.reruns.job_log import MAX_CONTENT_BYTES, AnyNote, JobLog, current_keys, job_log_of
 from drumline.runtime.serialization import unpack
 from drumline.runtime.tasks.refs import pack_with_refs
 
@@ -47,7 +40,7 @@ def once(key: str, fn: Callable[[], T]) -> T:
         raise ValueError(f"the key of once may have {MAX_KEY_CHARACTERS:,} characters, not {len(key):,}")
     if in_worker():
         raise Error("once records results of the program itself, so a task, actor or rank cannot call it")
-    log = call_log_of(current_session()) if is_submitted() else None
+    log = job_log_of(current_session()) if is_submitted() else None
     with _locks.setdefault(key, threading.RLock()):
         if key not in _results:
             if log and key in _recorded(log):
@@ -63,12 +56,12 @@ def once(key: str, fn: Callable[[], T]) -> T:
 
 
 @functools.cache
-def _recorded(log: CallLog) -> dict[str, bytes]:
+def _recorded(log: JobLog) -> dict[str, bytes]:
     return {note.key: note.result for _, note in log.notes(OnceNote)}
 
 
 @functools.cache
-def _calls_by_key(log: CallLog) -> dict[str, list[tuple[int, str]]]:
+def _calls_by_key(log: JobLog) -> dict[str, list[tuple[int, str]]]:
     found: dict[str, list[tuple[int, str]]] = {}
     for call, note in log.notes(AnyNote):
         for key in note.keys:
@@ -76,7 +69,7 @@ def _calls_by_key(log: CallLog) -> dict[str, list[tuple[int, str]]]:
     return found
 
 
-def _pass_over_calls(log: CallLog, key: str) -> None:
+def _pass_over_calls(log: JobLog, key: str) -> None:
     for index, folder in _calls_by_key(log).get(key, ()):
         if log.last_write.get(folder, -1) >= log.first_index:
             raise ResumeError(

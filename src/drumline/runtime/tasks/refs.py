@@ -9,6 +9,7 @@ from drumline.runtime.context import in_worker
 from drumline.runtime.serialization import pack
 from drumline.runtime.tasks.client import Client, clients_by_driver, worker_client
 from drumline.runtime.tasks.messages import Hold
+from drumline.runtime.tasks.values import fetch_async
 
 T = TypeVar("T", covariant=True)
 
@@ -29,8 +30,6 @@ class ObjectRef(Generic[T]):
 
     def __await__(self) -> Generator[Any, None, T]:
         """`await ref` is `dl.get(ref)` for a coroutine. Cancelling the wait does not cancel the call."""
-        from drumline.runtime.tasks.values import fetch_async
-
         value: T = yield from fetch_async(self.client, self.id).__await__()
         return value
 

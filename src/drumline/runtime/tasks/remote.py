@@ -16,6 +16,7 @@ from drumline.runtime.tasks import runner, values
 from drumline.runtime.tasks.client import Client
 from drumline.runtime.tasks.messages import CreateActor, Definition, Put, TaskSpec
 from drumline.runtime.tasks.refs import ObjectRef, foreign_ref
+from drumline.runtime.tasks.writing import write_value
 
 MAX_CODE_BYTES = 100 * 2**20
 # A store dies with its node, so the driver keeps even large arguments itself, within these bounds.
@@ -113,7 +114,7 @@ def _new_call(
     inline_bytes = MAX_KEPT_ARGUMENT_BYTES if has_room else values.INLINE_BYTES
     if options.inline:
         inline_bytes = values.MAX_INLINE_BYTES
-    value, inside = values.write(client, arguments, "an argument", inline_bytes)
+    value, inside = write_value(client, arguments, "an argument", inline_bytes)
     if value.stored:
         client.post(Put(ref := client.new_ids(1), value))
         needs.append(ObjectRef(client, ref))

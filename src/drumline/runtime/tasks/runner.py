@@ -15,6 +15,7 @@ from drumline.runtime.tasks import values
 from drumline.runtime.tasks.client import joined_client, worker_client
 from drumline.runtime.tasks.messages import Definition, Outcome, Report, Reported, TaskSpec, Value
 from drumline.runtime.tasks.refs import ObjectRef
+from drumline.runtime.tasks.writing import write_value
 
 SLOW_BATCH_S = 0.01
 
@@ -101,13 +102,13 @@ class Runner:
         rebuildable = call.role == "task" and call.retries != 0
         inline_bytes = values.MAX_INLINE_BYTES if call.inline else values.INLINE_BYTES
         if call.returns == 1:
-            value, refs = values.write(None, result, "the result", inline_bytes, rebuildable)
+            value, refs = write_value(None, result, "the result", inline_bytes, rebuildable)
             return Outcome(call.id, [value]), refs
         results = list(result)
         if len(results) != call.returns:
             raise ValueError(f"it returned {len(results)} values, but num_returns is {call.returns}")
         inline_bytes //= call.returns
-        written = [values.write(None, each, "a result", inline_bytes, rebuildable) for each in results]
+        written = [write_value(None, each, "a result", inline_bytes, rebuildable) for each in results]
         return Outcome(call.id, [value for value, _ in written]), [ref for _, refs in written for ref in refs]
 
     def _report(self, only_if_slow: bool = False) -> None:

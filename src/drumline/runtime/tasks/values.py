@@ -4,16 +4,13 @@ import asyncio
 import contextlib
 import os
 import pickle
-import secrets
 import time
 from collections.abc import Callable
 from functools import cache, partial
 from typing import Any, TypeVar
 
-import xxhash
-
 from drumline.errors import DataLostError, Error, GetTimeoutError, TaskError
-from drumline.protocol.store_messages import Keep, UnreadableError
+from drumline.protocol.store_messages import UnreadableError
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.failure import Failure
 from drumline.rpc.frames import MAX_BODY_BYTES, ConnectionLostError
@@ -22,7 +19,6 @@ from drumline.runtime.failures import passed_through_user_code, sendable, task_e
 from drumline.runtime.serialization import dumps, unpack
 from drumline.runtime.tasks.client import Client, worker_client
 from drumline.runtime.tasks.messages import Stored, Unreadable, Value, Wait
-from drumline.runtime.tasks.refs import ObjectRef, pack_with_refs
 from drumline.storage.object_client import Store
 
 T = TypeVar("T")
@@ -33,7 +29,7 @@ REFS_FOR_EACH_ANSWER = 2000  # With `INLINE_BYTES`, this keeps an answer within 
 READS_BEFORE_LOST = 5  # A dead node refuses each at once, and a paused one is given seconds for each.
 
 
-def _with_store(client: Client | None, use: Callable[[NodeInfo, Store], T]) -> T:
+def with_store(client: Client | None, use: Callable[[NodeInfo, Store], T]) -> T:
     """A worker ends with its node. A driver whose node goes moves to another."""
     if client is not None and client.local_store is not None:
         return client.local_store.use(use)
@@ -44,30 +40,6 @@ def _with_store(client: Client | None, use: Callable[[NodeInfo, Store], T]) -> T
         with contextlib.suppress(OSError):
             os.write(2, f"drumline: this worker ends, since it lost its node's store: {error}\n".encode())
         os._exit(1)
-
-
-def write(
-    client: Client | None, obj: object, what: str, inline_bytes: int = INLINE_BYTES, rebuildable: bool = False
-) -> tuple[Value, list[ObjectRef[Any]]]:
-    """Also return the refs inside, which must outlive the sending of the value."""
-    pieces, refs = pack_with_refs(obj, what)
-    ids = tuple(ref.id for ref in refs) if refs else ()
-    if sum(map(len, pieces)) <= inline_bytes:
-        return Value(b"".join(pieces), ids), refs
-    digest = xxhash.xxh3_128()
-    if rebuildable:
-        for piece in pieces:
-            digest.update(piece)
-
-    job = client.job if client else current_worker().caller.job
-    checksum = digest.hexdigest() if rebuildable else ""
-
-    def put(node: NodeInfo, store: Store) -> Stored:
-        # A name for each attempt, so that deleting a lost copy never deletes its successor.
-        info = store.put(f"{job}/values/{secrets.token_hex(12)}", pieces, Keep.VALUE)
-        return Stored(node.id, store.address, info.name, info.size, checksum)
-
-    return Value(b"", ids, _with_store(client, put)), refs
 
 
 def fetch(client: Client, ids: list[int], timeout_s: float | None = None) -> list[Any]:
@@ -109,7 +81,7 @@ def read(client: Client | None, ref: int, value: Value, deadline: float | None =
     failed_reads = 0
     while stored := value.stored:
         try:
-            view = _with_store(client, partial(_view, stored))
+            view = with_store(client, partial(_view, stored))
         except UnreadableError:
             failed_reads += 1
         else:

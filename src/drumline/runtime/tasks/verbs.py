@@ -10,6 +10,7 @@ from drumline.runtime.tasks.exits import ActorExit
 from drumline.runtime.tasks.messages import Cancel, FindActor, Kill, Put, TaskSpec, Wait
 from drumline.runtime.tasks.refs import ObjectRef, foreign_ref
 from drumline.runtime.tasks.remote import ActorHandle
+from drumline.runtime.tasks.writing import write_value
 
 T = TypeVar("T")
 
@@ -17,7 +18,7 @@ T = TypeVar("T")
 def put(value: T) -> ObjectRef[T]:
     """Store a copy of the value, for many tasks to read. A large one is lost if its node is."""
     client = current_client()
-    written, inside = values.write(client, value, "the value")
+    written, inside = write_value(client, value, "the value")
     if any(ref.client is not client for ref in inside):
         raise foreign_ref()
     client.post(Put(ref := client.new_ids(1), written))

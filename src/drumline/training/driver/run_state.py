@@ -15,7 +15,7 @@ from drumline.training.checkpoints.pace import CheckpointPace
 from drumline.training.checkpoints.reader import CheckpointReader
 from drumline.training.driver.inputs import Inputs
 from drumline.training.driver.recorder import Recorder
-from drumline.training.driver.repeats import RepeatCheck
+from drumline.training.driver.repeat_check import RepeatCheck
 from drumline.training.failures import Restarts
 from drumline.training.messages import FilesUsed, InitialState, MemberSpec
 from drumline.training.repeats import Judge

@@ -23,8 +23,8 @@ from drumline.training.member.saved_pieces import SavedPieces
 from drumline.training.member.snapshots import Snapshots
 from drumline.training.member.steps import StepController
 from drumline.training.member.tracking import Tracker
+from drumline.training.member.used_files import watch_files
 from drumline.training.messages import AwaitSaveOrder, FilesUsed, Launch, MemberCutOff, MemberHeartbeat
-from drumline.training.reruns.used_files import watch_files
 
 
 class Member:

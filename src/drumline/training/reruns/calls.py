@@ -12,7 +12,7 @@ from drumline.data.reruns.queries import QueriesNote, queries_of
 from drumline.data.reruns.write_history import write_history_of
 from drumline.errors import Error, GangFailedError, ResumeError, TaskError
 from drumline.protocol.backup_messages import AwaitBackup
-from drumline.runtime.reruns.call_log import CallLog, call_log_of, is_main_thread
+from drumline.runtime.reruns.job_log import JobLog, is_main_thread, job_log_of
 from drumline.runtime.session import Session
 from drumline.training.driver.coordinator import Coordinator, FinishedRun, OtherRunError
 from drumline.training.driver.inputs import Inputs
@@ -36,7 +36,7 @@ from drumline.training.reruns.trials import FirstStepsNote, repeat_end, repeat_f
 
 def run_call(session: Session, fn: Callable[..., object], spec: TrainSpec) -> FinishedRun:
     """Go on with this call's run if an earlier attempt began it, and otherwise begin one."""
-    log = call_log_of(session)
+    log = job_log_of(session)
     if log.is_kept:
         return _Call(log, fn, spec).run()
     return session.run(_coordinate(session, TrainCall(log.new_index()), spec))
@@ -56,9 +56,10 @@ class _OtherStepsError(Error):
 
 
 class _Call:
-    def __init__(self, log: CallLog, fn: Callable[..., object], spec: TrainSpec) -> None:
+    def __init__(self, log: JobLog, fn: Callable[..., object], spec: TrainSpec) -> None:
         self._log, self._name, self._queries = log, spec.name, queries_of(log)
         self._matcher = Matcher(log, fn, spec)
+        self._evidence = self._matcher.evidence
         write_history_of(log).check_read(nodes_of(self._matcher.present.spec.plans.values()))
         self._reason = ""  # Why it does not go on with the run that has its name.
         self._replaces: int | None = None
@@ -79,7 +80,7 @@ class _Call:
     async def _confirm(self, match: Match, inputs: Inputs | None = None) -> None:
         """Repeat what can be repeated without touching the run."""
         log, call, spec = self._log, match.call, match.spec
-        if match.old and (reason := self._matcher.reason_to_doubt(call, match.old)):
+        if match.old and (reason := self._evidence.reason_to_doubt(call, match.old)):
             raise _NotShownError(NotCompared(reason))
         first = {note.run: note for _, note in log.notes(FirstStepsNote)}.get(call.index)
         _require_same(await repeat_first_steps(log.session, spec, first, inputs))
@@ -124,10 +125,10 @@ class _Call:
 
     def _check_new_run(self) -> None:
         """Refuse one that may start from what an earlier attempt has changed, and say why it is needed."""
-        log, name, matcher = self._log, self._name, self._matcher
-        if matcher.doubtful_file:
+        log, name, evidence, present = self._log, self._name, self._evidence, self._matcher.present
+        if evidence.doubtful_file:
             raise ResumeError(
-                f"the program was started again, and {matcher.doubtful_file} has changed since a run that "
+                f"the program was started again, and {evidence.doubtful_file} has changed since a run that "
                 "read it ended. It may hold that run's result, or the input of a new run. Put the call to "
                 "train and the code that changes the file in a call of dl.once"
             )
@@ -137,11 +138,11 @@ class _Call:
                 "Its call to train now differs. Put that query in a call of dl.once"
             )
         if is_main_thread():
-            loads_of(log).check_new_run(name, matcher.present.note)
-        reason = self._reason or (matcher.changed_file and f"{matcher.changed_file} has changed")
+            loads_of(log).check_new_run(name, present.note)
+        reason = self._reason or (evidence.changed_file and f"{evidence.changed_file} has changed")
         if not reason and any(call.state == "open" and call.name == name for call in log.unclaimed):
             reason = "its code, data or options are not the same, or several runs have its name"
-        if name and reason and not matcher.present.spec.resume:
+        if name and reason and not present.spec.resume:
             log.session.print(
                 "stderr", f"drumline: run {name} starts anew after the restart, because {reason}"
             )
@@ -156,7 +157,7 @@ class _Call:
         log.unfinished.add(index)
         if name:
             log.last_run[name] = index
-        named = side_files.digests_of(side_files.named_by(self._matcher.texts), time.time())
+        named = side_files.digests_of(side_files.named_by(self._evidence.texts), time.time())
         note = structs.replace(self._matcher.present.note, named_files=named, replaces=self._replaces)
         if (kept := self._queries.note_for(index)).queries:
             log.note(kept_at, kept)
@@ -200,7 +201,7 @@ class _Call:
 
     def _note_end(self, index: int, note: TrainNote, used: list[FilesUsed], began: float) -> None:
         self._log.unfinished.discard(index)
-        texts, now = self._matcher.texts, self._matcher.present.note
+        texts, now = self._evidence.texts, self._matcher.present.note
         read = {path for each in used for path in each.read}
         named = side_files.named_by(texts) - read
         written = {path for each in used for path in each.written} - read

@@ -12,8 +12,9 @@ from drumline.data.reruns.description import digest_of
 from drumline.errors import ResumeError
 from drumline.protocol.control_messages import FindCheckpoint
 from drumline.runtime.ownership import is_users
-from drumline.runtime.reruns.call_log import CallLog, call_log_of, current_keys, is_main_thread
+from drumline.runtime.reruns.job_log import JobLog, current_keys, job_log_of
 from drumline.runtime.session import Session
+from drumline.training.reruns import upgrades
 from drumline.training.reruns.notes import TrainNote
 
 MOST_ANSWERS = 1000  # To one question. A program that gets more is following a run of another job.
@@ -37,7 +38,7 @@ class LoadNote(Struct, frozen=True, tag="load 1"):
 
 
 class Loads:
-    def __init__(self, log: CallLog) -> None:
+    def __init__(self, log: JobLog) -> None:
         self._log, self._lock = log, threading.Lock()
         self._noted = {
             note.question: (call.index, note) for call, note in log.notes(LoadNote) if note.answers
@@ -61,7 +62,6 @@ class Loads:
                         raise _passed_over(name, "This load is at another place, so it may mean either")
                     self._answered_again[name] = index
                     return run
-            self._check_old_runs(name)
             ahead = self._runs_ahead(name, index)
             saved = log.session.run(log.session.leader.call(FindCheckpoint(name, ahead, is_warm_start)))
             run = saved.artifact.owner if saved else ""
@@ -77,32 +77,18 @@ class Loads:
 
     def _runs_ahead(self, name: str, index: int) -> list[str]:
         """Those to pass over. A program that asks more often than before has skipped any that have ended."""
-        since = min(self._old_places(name), default=self._log.first_index)
+        # Release 0.3.0 noted only the place of a question among the calls.
+        places = [
+            call.index for call, old in self._log.notes(LoadNote) if old.name == name and not old.answers
+        ]
+        since = min(places, default=self._log.first_index)
+        upgrades.check_load(self._log, name, since)
         return [
             call.run
             for call in self._log.unclaimed
             if call.run
             and (not call.note or call.index > since or (call.index > index and call.state == "open"))
         ]
-
-    def _old_places(self, name: str) -> list[int]:
-        """Releases 0.1.0 and 0.2.0 kept no notes, and 0.3.0 only the place of the question."""
-        return [call.index for call, old in self._log.notes(LoadNote) if old.name == name and not old.answers]
-
-    def _check_old_runs(self, name: str) -> None:
-        """Refuse a question that may have come before or after a run that ended under an earlier release."""
-        log = self._log
-        of_0_3 = {call.index for call, old in log.notes(TrainNote) if old.is_of_0_3}
-        # Release 0.3.0 noted only the main thread's questions.
-        since = min(self._old_places(name), default=log.first_index) if is_main_thread() else -1
-        for call in log.unclaimed:
-            is_in_doubt = call.index > since if call.index in of_0_3 else not call.note
-            if is_in_doubt and call.name == name and call.state != "open":
-                raise ResumeError(
-                    f"an earlier release began this job, and its run {call.run} of {name!r} has ended. The "
-                    "program loads that name, and may mean that run, if it skips finished rounds, or the one "
-                    "before it. The checkpoints are kept. Submit the rounds that are left as a new job"
-                )
 
     def check_new_run(self, name: str | None, now: TrainNote) -> None:
         """Refuse a run that may have been meant to start from one that the name has just passed over."""
@@ -147,13 +133,13 @@ def _calling_place() -> str:
 
 
 @functools.cache
-def loads_of(log: CallLog) -> Loads:
+def loads_of(log: JobLog) -> Loads:
     return Loads(log)
 
 
 def settled_name(session: Session, name: str, is_warm_start: bool) -> str:
     """What to look up for a name: in a submitted program, the id of the run that answers it, if any does."""
-    log = call_log_of(session)
+    log = job_log_of(session)
     if not log.is_kept or log.last_run.get(name) in log.unfinished:  # Another thread is following that run.
         return name
     return loads_of(log).run_of(name, is_warm_start)

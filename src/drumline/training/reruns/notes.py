@@ -6,9 +6,16 @@ from msgspec import Struct
 
 from drumline.data.block_stream import Plan
 from drumline.data.reruns.clock_readings import Interval, Reading
-from drumline.data.reruns.description import describe, digest_of, input_digests, parts_of, request_form
+from drumline.data.reruns.description import (
+    describe,
+    digest_of,
+    input_digests,
+    parts_of,
+    request_form,
+    times_follow,
+)
 from drumline.data.reruns.fresh_names import digest_without, fresh_names
-from drumline.runtime.reruns.call_log import CallLog, current_keys, is_main_thread
+from drumline.runtime.reruns.job_log import JobLog, current_keys, is_main_thread
 from drumline.runtime.reruns.retries import last_end, variable_digests
 from drumline.training.driver.run_state import TrainSpec
 
@@ -57,6 +64,12 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
     def has_values_of(self, other: "TrainNote") -> bool:
         return (self.digest, self.readings, self.unstable) == (other.digest, other.readings, other.unstable)
 
+    def may_have_moved_from(self, old: "TrainNote") -> bool:
+        """Whether the calls differ only in readings of the clock, actors, refs and trainable parameters."""
+        return old.digest == self.digest and times_follow(
+            old, self, old.on_main_thread and self.on_main_thread
+        )
+
     def has_data_of(self, old: "TrainNote") -> bool:
         """A run that has saved a checkpoint can do without the one that it started from."""
         return self.data == old.data and self.start in (old.start, "")
@@ -69,7 +82,7 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
         return ", ".join(names) or "a value that its function uses"
 
 
-def note_of(log: CallLog, fn: object, spec: TrainSpec, plans: dict[str, Plan]) -> tuple[TrainNote, set[str]]:
+def note_of(log: JobLog, fn: object, spec: TrainSpec, plans: dict[str, Plan]) -> tuple[TrainNote, set[str]]:
     """With the strings in the function. The plans' files must be fixed."""
     forms = {name: request_form(plan) for name, plan in plans.items()}
     options = [spec.workers, str(spec.seed), spec.shuffle, *([spec.init_from] if spec.init_from else [])]

@@ -8,7 +8,7 @@ from msgspec import Struct, structs
 from drumline.errors import Error, GangFailedError, ResumeError, TaskError
 from drumline.protocol.control_messages import GetRun, Run, SavedCheckpoint
 from drumline.runtime.failures import in_one_line
-from drumline.runtime.reruns.call_log import unlogged_index
+from drumline.runtime.reruns.job_log import unlogged_index
 from drumline.runtime.session import Session
 from drumline.training import repeats
 from drumline.training.checkpoints.format import Packed

@@ -13,14 +13,14 @@ from msgspec import Struct
 from drumline.errors import Error
 from drumline.protocol.call_messages import ListCalls, LoggedCall, NoteCall
 from drumline.protocol.types import Caller
-from drumline.runtime.context import in_worker
+from drumline.runtime.context import in_worker, is_submitted
 from drumline.runtime.session import Session
 
 T = TypeVar("T")
 
 MAX_CONTENT_BYTES = 768 << 10  # Of what a note carries. It must fit in one record of the controller.
 _FIRST_WORKER_INDEX = 2**32
-_logs: dict[tuple[bytes, Caller], "CallLog"] = {}  # One attempt may open several sessions.
+_logs: dict[tuple[bytes, Caller], "JobLog"] = {}  # One attempt may open several sessions.
 _lock = threading.Lock()
 
 # Of the `once` calls that are under way, outermost first. Only calls under equal keys can be the same.
@@ -35,7 +35,7 @@ class AnyNote(Struct, frozen=True):
     attempt: int = 0  # That began its run.
 
 
-class CallLog:
+class JobLog:
     """Numbers a job's calls, and gives each call of an earlier attempt to at most one call of this one.
 
     Only a submitted driver is started again, so only its notes are kept. Use it from the user's threads.
@@ -51,9 +51,8 @@ class CallLog:
         if self.is_kept and session.caller.attempt:
             logged = session.run(session.leader.call(ListCalls(session.caller)))
             self.earlier = [call for call in logged if call.index < _FIRST_WORKER_INDEX]
-        self.unfinished = {
-            call.index for call in self.earlier if call.state == "open"
-        }  # Runs, of any attempt.
+        # The runs of any attempt.
+        self.unfinished = {call.index for call in self.earlier if call.state == "open"}
         self._decoded: dict[type, list[tuple[LoggedCall, Any]]] = {}
         self._unclaimed = {call.index: call for call in self.earlier}
         # A worker cannot count the job's calls, so it takes numbers that no other process has.
@@ -125,11 +124,6 @@ class CallLog:
         return NoteCall(self.session.caller, index, msgspec.msgpack.encode(note))
 
 
-def is_submitted() -> bool:
-    """Whether this process is the program of a job from `drumline submit`."""
-    return "DRUMLINE_JOB" in os.environ and not in_worker()
-
-
 def is_main_thread() -> bool:
     """Only its calls come in the same order in every attempt."""
     return threading.current_thread() is threading.main_thread()
@@ -140,11 +134,11 @@ def unlogged_index() -> int:
     return _FIRST_WORKER_INDEX + secrets.randbits(60)
 
 
-def call_log_of(session: Session) -> CallLog:
+def job_log_of(session: Session) -> JobLog:
     with _lock:
         if (key := (session.key, session.caller)) not in _logs:
             for other in [other for other, log in _logs.items() if log.session.closed and not log.is_kept]:
                 del _logs[other]
-            _logs[key] = CallLog(session)
+            _logs[key] = JobLog(session)
         _logs[key].session = session
         return _logs[key]

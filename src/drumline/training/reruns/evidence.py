@@ -1,0 +1,70 @@
+"""What has changed between an earlier run and a `train` call that may be its own, and what that allows."""
+
+import math
+
+from drumline.data.reruns import side_files
+from drumline.data.reruns.fresh_names import digest_without
+from drumline.protocol.call_messages import LoggedCall
+from drumline.runtime.reruns.job_log import JobLog
+from drumline.runtime.reruns.retries import changed_variables, last_end
+from drumline.training.reruns.notes import TrainNote
+
+LAST_WRITES_S = 2.0  # The members of a cancelled job may write for this long.
+
+
+class Evidence:
+    def __init__(self, log: JobLog, fn: object, now: TrainNote, texts: set[str]) -> None:
+        self._log, self._fn, self._now = log, fn, now
+        self.texts = texts  # The strings in the function.
+        self.changed_file = ""  # An earlier run read it.
+        self.doubtful_file = ""  # An earlier attempt changed it after a run that read it had ended.
+
+    def reason_to_doubt(self, call: LoggedCall, old: TrainNote) -> str:
+        """Why repeated steps, which are few, cannot show that this is that run's call."""
+        now = self._now
+        is_alike = now.has_values_of(old) or self._differs_by_fresh_names(old)
+        if self.texts.intersection(changed_variables(old.variables, now.variables)):
+            return "its function names that variable"
+        if call.state != "open":
+            return "" if is_alike else "the run has ended, and it may matter in any step"
+        is_edit = old.precedes_retry and not is_alike and not now.may_have_moved_from(old)
+        return "it may be an edit for this retry" if is_edit else ""
+
+    def _differs_by_fresh_names(self, old: TrainNote) -> bool:
+        """And by nothing else. A file that is read by such a name may hold another round's input."""
+        now = self._now
+        if old.has_fresh_name_in(old.files | old.named_files):
+            return False
+        if now.has_fresh_name_in(side_files.named_by(self.texts)):
+            return False
+        # A name that was fresh then may have been kept, as `once` does.
+        return old.rest == digest_without([*old.fresh, *now.fresh], self._fn)
+
+    def changed_input(self, call: LoggedCall, old: TrainNote) -> str:
+        """A variable, or a file that an unfinished run names. Earlier changes may be that run's own."""
+        now = self._now
+        changes = side_files.changes(old.named_files) if call.state == "open" else {}
+        files = [path for path, at in changes.items() if at >= now.interval.start]
+        return ", ".join([*files, *(f"${name}" for name in changed_variables(old.variables, now.variables))])
+
+    def has_files_of(self, call: LoggedCall, old: TrainNote) -> bool:
+        """Whether the files that a run's function read are as they were, or as it may have left them."""
+        started_at, edits_from = self._now.interval.start, self._edits_from(call, old)
+        for path, changed_at in side_files.changes(old.files | old.named_files).items():
+            is_since_run = old.ended_at - side_files.CLOCK_LAG_S <= changed_at < started_at
+            if edits_from < changed_at < started_at or (call.state != "open" and not is_since_run):
+                self.changed_file = path
+                return False
+            if call.state != "open" and path in old.files:
+                self.doubtful_file = path
+                return False
+        return True
+
+    def _edits_from(self, call: LoggedCall, old: TrainNote) -> float:
+        """The time after which a change to the run's files is the user's, for a retry."""
+        if not old.precedes_retry:
+            return math.inf
+        later = (note for each, note in self._log.notes(TrainNote) if each.name == call.name)
+        if any(note.attempt > old.attempt and note.code == old.code for note in later):
+            return old.interval.end  # An earlier retry has begun anew, perhaps for this change.
+        return last_end() + (0 if old.ended_at else LAST_WRITES_S)
