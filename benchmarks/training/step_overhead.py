@@ -1,7 +1,7 @@
 """What Drumline's own Python costs in a step of the nightly loop. It also runs on 0.3.0.
 
-One worker has nobody to wait for, so its `all_reduce` is all overhead. Prints median microseconds, and the
-calls and bytecodes of a step, which do not depend on the host's load.
+One worker has nobody to wait for, so its `all_reduce` is all overhead. Prints microseconds, as the median of
+the quietest 100 steps, and the calls and bytecodes of a step, which do not depend on the host's load.
 """
 
 import sys
@@ -16,7 +16,7 @@ import drumline as dl
 sys.path.append(str(Path(__file__).parents[2] / "examples" / "nightly"))
 from model import Model
 
-STEPS, TRACED, ROWS = 8000, 500, 512
+STEPS, BLOCK, TRACED, ROWS = 8000, 100, 500, 512
 
 
 def rows_of(batch):
@@ -42,7 +42,7 @@ def fit(gang):
             users = calling - began + reporting - summed
             times[gang.step] = began - ended, summed - calling, now - reporting, users
             ended = clock()
-    return np.median(times, axis=0) * 1e6
+    return np.median(times.reshape(-1, BLOCK, 4), axis=1).min(axis=0) * 1e6
 
 
 def count(gang):

@@ -65,6 +65,9 @@ class WholeState:
                 edges |= {("<key>", index): key for index, key in enumerate(held)}
             elif kind == "array" and (autograd := arrays.autograd_of(obj)):
                 edges["grad"] = autograd[2]
+            if kind == "attributes":  # A restore may set them in another order.
+                for step in sorted(edges, key=str):
+                    edges[step] = edges.pop(step)
             is_small = len(path) < NAMED_DEPTH and len(edges) <= MOST_NAMED_ENTRIES and are_plain(held)
             if is_named and is_small and kind in ("mapping", "attributes"):
                 with_named_entries.add(path)

@@ -1,0 +1,46 @@
+"""The digests by which two copies of a rank are compared differ exactly where their state does."""
+
+import sys
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from drumline.training.member.tracking import Tracker
+from drumline.training.member.whole_state import WholeState
+
+
+class Member:
+    def __init__(self, value):
+        self.value = value
+
+
+def digests_of(state):
+    (tracker := Tracker()).objects["state"] = {"near": state, "other": 1}
+    tracker.call_from(sys._getframe())
+    found, obstacle = WholeState(tracker).digests()
+    assert obstacle is None
+    return found
+
+
+STATES = {
+    "a float": lambda n: n / 7,
+    "a deep array": lambda n: [[SimpleNamespace(weights=np.full(3, n))]],
+    "a long list": lambda n: [0] * 1000 + [n],
+    "a key": lambda n: [{n: None}],
+    "an object as a key": lambda n: {Member(n): 0},
+    "a set of objects": lambda n: {Member(each + n) for each in range(0, 90, 9)},
+    "a generator": np.random.default_rng,
+}
+
+
+@pytest.mark.parametrize("make", STATES.values(), ids=STATES)
+def test_only_the_entry_that_differs_has_another_digest(make):
+    one, same, other = (digests_of(make(n)) for n in (1, 1, 2))
+    assert one == same
+    assert {name for name, _ in one.items() ^ other.items()} == {"state.near"}
+
+
+def test_the_order_of_keys_counts_but_not_that_of_attributes():
+    assert digests_of([SimpleNamespace(a=1, b=2)]) == digests_of([SimpleNamespace(b=2, a=1)])
+    assert digests_of([{"a": 1, "b": 2}]) != digests_of([{"b": 2, "a": 1}])
