@@ -74,8 +74,16 @@ def test_short_tasks_share_calls_except_at_both_ends_of_a_stage():
 
 
 def test_long_tasks_go_singly():
-    (world := World()).settle(world.first, task_s=0.5)
+    (world := World()).settle(world.first, task_s=1)
     assert set(world.sizes) == {1}
+
+
+def test_executors_of_a_large_cluster_outlast_a_pause_between_stages_but_not_a_long_one():
+    (world := World()).settle(world.first)
+    for pause_s, stopped in (2, 0), (3, SLOTS):
+        world.now += pause_s
+        world.scheduler.tick(world.now)
+        assert sum(isinstance(effect, s.Stop) for effect in world.scheduler.decide(world.now)) == stopped
 
 
 def test_a_crash_is_blamed_on_its_own_task_and_not_on_the_rest_of_its_batch():

@@ -48,7 +48,13 @@ class Executor:
             self._programs.pop(group, None)
         if program is not None:
             self._programs[tasks[0].group], self._cached_for = pickle.loads(program), ("", 0)
-        return [self._run(task, compresses) for task in tasks]
+        with checking_copies():
+            outputs = [self._run(task, compresses) for task in tasks]
+        for task, output in zip(tasks, outputs, strict=True):
+            for key, _ in islice(output.objects(task.index), 1):
+                receipt = msgspec.msgpack.encode(Receipt(task.index, output))
+                self._store.annotate(f"{task.group}/{key}", receipt)
+        return outputs
 
     def _run(self, task: Task, compresses: bool) -> Output:
         branch = task.group, task.partitions[0].branch  # Each branch of a concat has its own broadcast sides.
@@ -57,16 +63,13 @@ class Executor:
         loaded = self._programs[task.group]
         context = Context(self._store, task, self._cache, loaded.version, compresses)
         try:
-            with checking_copies(), closing(_frames_with_rows(context, loaded)) as frames:
+            with closing(_frames_with_rows(context, loaded)) as frames:
                 loaded.sink(context, frames)
         except Error:
             raise
         except (Exception, pl.exceptions.PanicException) as error:
             raise overflow.refusal(error) or task_error(error, f"the stage {loaded.name}") from None
-        output = Output(tuple(context.parts), context.tally.bad_records)
-        for key, _ in islice(output.objects(task.index), 1):
-            self._store.annotate(f"{task.group}/{key}", msgspec.msgpack.encode(Receipt(task.index, output)))
-        return output
+        return Output(tuple(context.parts), context.tally.bad_records)
 
 
 def _frames_with_rows(context: Context, program: StageProgram) -> Generator[pl.DataFrame, None, None]:

@@ -14,13 +14,16 @@ from drumline.data.scheduler.stragglers import Stragglers, patience_s
 from drumline.errors import DataLostError, WorkerCrashedError
 
 IDLE_S = 1.0  # An executor waits this long for the next stage or query.
+# In a large cluster, a stage's last tasks and the next one's planning take longer than that, and a new
+# executor must shake hands with every node.
+LONGEST_IDLE_S = 4.0
 NEEDLESS_S = 0.25  # An attempt that nobody waits for may take this long to end by itself.
 MAX_CRASHES = 4
 RACING_SHARE = 8  # Up to one slot in this many runs backup attempts ahead of tasks that have not started.
 MAX_COPIES = 8
 # A driver can hand single short tasks to about this many executors. More of them get several in one call.
 EXECUTORS_FED_SINGLY = 64
-LONGEST_BATCH_S = 0.6
+LONGEST_BATCH_S = 1.5
 
 
 class RunTask(NamedTuple):
@@ -283,9 +286,10 @@ class Scheduler:
         """Call several times a second while there are executors."""
         # One that waiting tasks call for would only be started again. A backup may need one on another node.
         wanted = self._queue.waiting if self._queue and not self._overdue else 0
+        idle_s = min(IDLE_S * (self.slots // EXECUTORS_FED_SINGLY + 1), LONGEST_IDLE_S)
         for executor, state in list(self._executors.items()):
             if not state.tasks:
-                if now - state.since > IDLE_S and not self._held_back and len(self._idle) > wanted:
+                if now - state.since > idle_s and not self._held_back and len(self._idle) > wanted:
                     self._stop(executor)
             elif (stage := state.tasks[0][0]) not in self._stages or not any(map(_is_missing, state.tasks)):
                 state.needless_since = state.needless_since or now
