@@ -134,8 +134,9 @@ class ReadAggregates:
     def __call__(self, context: Context, wanted: BucketRange) -> Frames:
         keys = self.shuffled.keys or ()
         whole = self.shuffled.share(context, wanted)
-        if not whole.fits and context.version.spares_lone_keys and (hot := HotKey.if_alone(whole, keys)):
-            yield hot.aggregate(self.expressions)
+        is_large = not whole.fits and context.version.spares_lone_keys
+        if is_large and (lone := HotKey.aggregate_if_alone(whole, keys, self.expressions)) is not None:
+            yield lone
             return
         for share in whole.by_keys(keys):
             if share.fits:

@@ -5,9 +5,10 @@ The rows are copied apart by column, once, so that each aggregate reads only wha
 
 import math
 import uuid
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import chain
 from typing import Any, Self, cast
 
@@ -16,7 +17,7 @@ import polars as pl
 
 from drumline.data.logical.expressions import narrowed
 from drumline.data.operators import codec
-from drumline.data.operators.batching import handed_over, rebatched
+from drumline.data.operators.batching import batched, handed_over, rebatched, transform
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.exchange import ReducerInput, subdivide
 from drumline.data.operators.pieces import Locations, MapOutput
@@ -34,9 +35,33 @@ from drumline.protocol.store_messages import Keep
 from drumline.storage.object_client import Buffer
 
 PIVOTS = 1024
+# Each frame is copied as a piece for each set of columns. With so many sets, frames are joined first.
+MANY_SETS = 32
 _COUNT, _PLACE = "__drumline_count", "__drumline_place"
 
 Names = tuple[str, ...]
+
+
+class _SeveralKeysError(Exception):
+    pass
+
+
+@dataclass(frozen=True)
+class _OneKeyInput(ReducerInput):
+    """Rows that are taken to have one key. The first whole pass checks that."""
+
+    keys: Names = ()
+    unchecked: list[pl.DataFrame] = field(default_factory=list)  # The key, until that pass has ended.
+
+    def frames(self) -> Frames:
+        yield from transform(self._checked, super().frames())
+        self.unchecked.clear()
+
+    def _checked(self, frame: pl.DataFrame) -> pl.DataFrame:
+        for key in self.unchecked:
+            if collect(aggregate(self.keys, (), codec.merge([key, frame[key.columns]]).lazy())).height > 1:
+                raise _SeveralKeysError
+        return frame
 
 
 @dataclass(frozen=True)
@@ -53,14 +78,19 @@ class HotKey:
         return cls(share, keys, _distinct(codec.merge(distinct), keys))
 
     @classmethod
-    def if_alone(cls, share: ReducerInput, keys: Names) -> Self | None:
-        """Unless the rows have several keys, which their first frame nearly always shows."""
-        found: list[pl.DataFrame] = []
-        for frame in share.frames():
-            found = [_distinct(codec.merge([*found, _distinct(frame, keys)]), keys)]
-            if found[0].height > 1:
-                return None
-        return cls(share, keys, found[0])
+    def aggregate_if_alone(
+        cls, share: ReducerInput, keys: Names, expressions: Sequence[pl.Expr]
+    ) -> pl.DataFrame | None:
+        """None if the rows have several keys, which their first frame nearly always shows."""
+        if (found := _distinct(next(share.frames()), keys)).height != 1:
+            return None
+        rows = _OneKeyInput(**vars(share), keys=keys, unchecked=[found])
+        try:
+            result = cls(rows, keys, found).aggregate(expressions)
+            deque(rows.frames() if rows.unchecked else (), 0)  # No aggregate read the rows.
+        except _SeveralKeysError:
+            return None
+        return result
 
     def aggregate(self, expressions: Sequence[pl.Expr]) -> pl.DataFrame:
         """The keys and their aggregates. Nothing stays in the store afterwards."""
@@ -83,7 +113,10 @@ class HotKey:
         passes = [each for halves in splits if halves for each in halves.by_passes.values()]
         with ExitStack() as cleanup:
             wanted = [*whole.values(), *(self._read_by(aggregates.values_of(each)) for each in passes)]
-            copies = _copy_apart(share.context, share.frames(), wanted, cleanup)
+            frames = share.frames()
+            if len(wanted) >= MANY_SETS:
+                frames = transform(pl.concat, batched(frames, sizes.FRAME_BYTES))
+            copies = _copy_apart(share.context, frames, wanted, cleanup)
             partials = self._partials(splits, cleanup)
             columns = found.get_columns()
             for at, halves in enumerate(splits):
@@ -149,7 +182,7 @@ class HotKey:
 
 
 def _distinct(rows: pl.DataFrame, keys: Names) -> pl.DataFrame:
-    return codec.detached(collect(aggregate(keys, (), rows.rechunk().lazy())))
+    return codec.detached(collect(aggregate(keys, (), rows[list(keys)].rechunk().lazy())))
 
 
 def _copy_apart(
@@ -159,7 +192,7 @@ def _copy_apart(
     store, group = context.store, context.task.group
     outputs: dict[Names, list[MapOutput]] = {names: [] for names in wanted}
     coders: dict[Names, codec.Codec] = {}
-    stored: list[str] = []
+    read, stored = list(dict.fromkeys(chain.from_iterable(outputs))), list[str]()
     total_bytes = dict.fromkeys(outputs, 0)
     cleanup.callback(store.delete, stored)
     for frame in frames if outputs else ():
@@ -167,17 +200,21 @@ def _copy_apart(
             continue
         buckets: dict[int, Buffer] = {}
         key, held_bytes = "", 0
-        for bucket, names in enumerate(outputs):
-            part = pl.DataFrame([frame.get_column(name) for name in names])
-            coder = coders.get(names) or coders.setdefault(names, codec.codec_for(part))
-            buckets[bucket] = piece = coder.batch(coder.portable(part)).serialize()
+        coders = coders or {names: codec.codec_for(frame[list(names)]) for names in outputs}
+        # One conversion for all sets, since the calls for each would grow with the square of the width.
+        whole = codec.codec_for(frame := frame[read])
+        table = whole.portable(frame).to_arrow()
+        for bucket, (names, coder) in enumerate(coders.items()):
+            [batch] = table.select(names).combine_chunks().to_batches()
+            buckets[bucket] = piece = batch.serialize()
             key, held_bytes = key or f"scratch.{uuid.uuid4().hex}", held_bytes + piece.size
             outputs[names].append(MapOutput(key, store.address, coder.id))
             total_bytes[names] += piece.size
-            if held_bytes > sizes.FRAME_BYTES or bucket == len(outputs) - 1:  # Sets may overlap many times.
+            if held_bytes > sizes.BLOCK_BYTES or bucket == len(outputs) - 1:  # Sets may overlap many times.
                 stored.append(f"{group}/{key}")
                 store.put_buckets(stored[-1], buckets, Keep.INTERMEDIATE, context.compresses)
                 buckets, key, held_bytes = {}, "", 0
+        del frame, table, batch
     return {
         names: ReducerInput(
             context, coders[names].schema, Locations(group, own), at, at + 1, total_bytes[names]
