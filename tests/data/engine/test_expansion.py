@@ -1,10 +1,12 @@
 """Lists that are made or exploded give the same rows, without a frame of all of them."""
 
+import numpy as np
 import polars as pl
 import pytest
 
 import drumline as dl
 from drumline.data import actions as api
+from drumline.data.operators import expansion
 from drumline.data.planner import sizes
 from drumline.data.resuming import RECORDS_OF_OLD_RELEASES, rematerialized
 
@@ -124,3 +126,13 @@ def test_planning_does_not_go_back_through_earlier_materialized_results():
         older, newer = newer, dl.concat([older, newer]).unique().materialize()
     assert newer.count() == 10
     assert api.count(rematerialized(newer.plan, RECORDS_OF_OLD_RELEASES[-1])) == 10
+
+
+def test_cuts_do_not_depend_on_how_many_rows_are_summed_at_once(monkeypatch):
+    frame = pl.int_range(5000, eager=True).to_frame("id")
+    expected = np.random.default_rng(0).pareto(1, 5000) * 3000.3
+    blocks = np.cumsum(expected) // sizes.BLOCK_BYTES
+    monkeypatch.setattr(expansion, "SUMMED_ROWS", 7)
+    parts = expansion.Expand(None, lambda *_: expected, ())._parts(frame)
+    assert [part["id"][0] for part in parts] == [0, *(np.flatnonzero(np.diff(blocks)) + 1)]
+    assert len(parts) > 5

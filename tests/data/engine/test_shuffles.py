@@ -12,7 +12,7 @@ import pytest
 from polars.testing import assert_frame_equal
 
 import drumline as dl
-from drumline.data.operators import codec
+from drumline.data.operators import codec, exchange
 from drumline.data.operators.exchange import ByHash, WriteBuckets
 from drumline.data.operators.groups import Combine, Recombine
 from drumline.data.operators.pieces import Locations, MapOutput
@@ -65,6 +65,46 @@ def test_no_table_is_left_behind_by_a_query_that_ends_before_it_is_stored():
         return await table
 
     assert (asyncio.run(publish()), calls) == (None, [])
+
+
+def test_large_pieces_with_nulls_have_the_bytes_and_buckets_of_small_ones(monkeypatch):
+    ids = pl.int_range(200_003, eager=True).alias("id").to_frame()
+    some = pl.when(pl.col("id") % 5 > 0)
+    frame = ids.with_columns(n=some.then("id"), text=some.then(pl.col("id").cast(pl.String)))
+
+    def written():
+        made = []
+        context = SimpleNamespace(version=CURRENT, emit_buckets=lambda *given: made.append(given))
+        WriteBuckets(3, ByHash("test", ("n", "text")))(context, iter([frame]))
+        [(part, buckets, _)] = made
+        return part, list(buckets.values())
+
+    part, pieces = written()
+    assert all(isinstance(piece, list) for piece in pieces)
+    monkeypatch.setattr(exchange, "UNCOPIED_BYTES", GIB)
+    monkeypatch.setattr(exchange, "HASHED_ROWS", GIB)
+    copied_part, copied = written()
+    assert part == copied_part
+    for parts, piece in zip(pieces, copied, strict=True):
+        rows = codec.codec_of(part.schema).decode([memoryview(b"".join(parts))])
+        assert_frame_equal(rows, codec.codec_of(part.schema).decode([memoryview(piece)]))
+        assert rows["id"].is_sorted()
+
+
+@pytest.mark.parametrize("others", [0, 1], ids=["one key", "a second key in the last row"])
+@pytest.mark.parametrize("columns", [2, 40])
+def test_a_large_bucket_is_taken_for_one_key_only_if_every_row_has_it(connected, others, columns):
+    rows, number = 4_000_000 // columns, pl.col("id")
+    values = {f"v{at}": number * (at + 1) % 1001 for at in range(columns)}
+    # One hash stands for both keys, as if they had collided.
+    key = pl.when(number >= rows - others).then(2**64 + 1).otherwise(pl.lit(1, pl.Int128))
+    aggregates = [pl.col(name).median() for name in values]
+    frame = pl.int_range(rows, eager=True).to_frame("id")
+    found, expected = (
+        each.select(key=key, **values).group_by("key").agg(aggregates).sort("key").collect()
+        for each in (dl.range(rows), frame.lazy())
+    )
+    assert_frame_equal(found, expected)
 
 
 def scattered(frame, count):

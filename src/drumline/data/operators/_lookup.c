@@ -27,6 +27,20 @@ static PyObject *finish(int ok, size_t result, Py_buffer *buffers, int count) {
     return ok ? PyLong_FromSize_t(result) : PyErr_Format(PyExc_ValueError, "the buffers' sizes do not match");
 }
 
+/* The rounds of SplitMix64, in place. */
+static PyObject *mix(PyObject *module, PyObject *args) {
+    Py_buffer b;
+    if (!PyArg_ParseTuple(args, "w*", &b)) return NULL;
+    uint64_t *values = b.buf;
+    size_t count = ITEMS(b, uint64_t);
+    for (size_t row = 0; row < count; row++) {
+        uint64_t value = (values[row] ^ values[row] >> 30) * 0xBF58476D1CE4E5B9;
+        value = (value ^ value >> 27) * 0x94D049BB133111EB;
+        values[row] = value ^ value >> 31;
+    }
+    return finish(1, count, &b, 1);
+}
+
 static PyObject *mark(PyObject *module, PyObject *args) {
     Py_buffer b[2];
     if (!PyArg_ParseTuple(args, "y*w*", b, b + 1)) return NULL;
@@ -136,7 +150,8 @@ static PyObject *find(PyObject *module, PyObject *args) {
 
 static PyMethodDef methods[] = {
     {"mark", mark, METH_VARARGS}, {"test", test, METH_VARARGS}, {"mark_dense", mark_dense, METH_VARARGS},
-    {"test_dense", test_dense, METH_VARARGS}, {"build", build, METH_VARARGS}, {"find", find, METH_VARARGS}, {NULL}};
+    {"test_dense", test_dense, METH_VARARGS}, {"build", build, METH_VARARGS}, {"find", find, METH_VARARGS},
+    {"mix", mix, METH_VARARGS}, {NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_lookup", NULL, -1, methods};
 
 PyMODINIT_FUNC PyInit__lookup(void) { return PyModule_Create(&definition); }

@@ -21,3 +21,6 @@ def build(held: _Words, heads: _Rows, links: _Rows, firsts: _Rows, /) -> int:
 
 def find(held: _Words, heads: _Rows, links: _Rows, codes: _Words, rows: _Rows, firsts: _Rows, /) -> int:
     """Keeps those of `rows` whose code is held, writes the first held row for each, and counts them."""
+
+def mix(values: _Words, /) -> int:
+    """Replaces each value with the result of SplitMix64's rounds."""

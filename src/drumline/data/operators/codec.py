@@ -51,6 +51,14 @@ class _Written(list[Any]):
     write = list.append
 
 
+def in_parts(batch: pa.RecordBatch) -> list[Any]:
+    """The bytes of `batch.serialize()`, in parts that share its memory."""
+    with pa.ipc.new_stream(written := _Written(), batch.schema) as stream:
+        stream.write_batch(batch)
+        ends = list(accumulate(map(len, written)))
+        return written[ends.index(batch.schema.serialize().size) + 1 :]
+
+
 class Codec:
     """Writes and reads frames of one schema."""
 
@@ -78,12 +86,7 @@ class Codec:
         return self._stacking.stack(batch) if self._stacking else batch
 
     def buffers(self, portable: pl.DataFrame) -> list[Any]:
-        """The bytes of `batch(...).serialize()`, in parts that share the frame's memory."""
-        batch, written = self.batch(portable), _Written()
-        with pa.ipc.new_stream(written, batch.schema) as stream:
-            stream.write_batch(batch)
-            ends = list(accumulate(map(len, written)))
-            return written[ends.index(batch.schema.serialize().size) + 1 :]
+        return in_parts(self.batch(portable))
 
     def decode(self, pieces: Iterable[memoryview]) -> pl.DataFrame:
         """One contiguous frame. A single piece is read in place."""

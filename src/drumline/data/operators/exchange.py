@@ -1,7 +1,7 @@
 """The indexed shuffle: a map writes objects that are ordered by bucket, and a reducer reads a range."""
 
 import uuid
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass, replace
 from functools import partial
@@ -15,7 +15,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from drumline.data.logical.expressions import plan_errors
-from drumline.data.operators import codec
+from drumline.data.operators import _flat, codec
 from drumline.data.operators.batching import rebatched, transform
 from drumline.data.operators.context import Context, Frames, Step
 from drumline.data.operators.keys import hash_keys, scramble, spread
@@ -31,13 +31,15 @@ Routed = tuple[pl.DataFrame, NDArray[Any]]  # The rows to write, and for each a 
 Route = Callable[[Context, pl.DataFrame, int], Routed]
 
 STACKED_COLUMNS = 64  # From this width on, a piece has a header for each type instead of each column.
+UNCOPIED_BYTES = 32 << 10  # For each column of a piece. Fewer are quicker to copy than to list.
+HASHED_ROWS = 2**16  # At once, so that the hashes stay in a core's cache.
 FINE_BUCKET = "__drumline_bucket"
 SALT = "__drumline_salt"  # Where it is not 0, it stands in for the top bits of the keys' hash.
 
 
 def _scatter(
     context: Context, frame: pl.DataFrame, route: Route, count: int
-) -> tuple[Part, dict[int, Buffer]]:
+) -> tuple[Part, Mapping[int, Buffer | list[Buffer]]]:
     """Each form of the rows is dropped once the next is made, so the caller should not keep the frame."""
     frame, targets = route(context, frame, count)
     is_stacked = frame.width >= STACKED_COLUMNS and not context.version.is_old
@@ -53,18 +55,30 @@ def _scatter(
         spans = enumerate(pairwise(accumulate(piece_bytes, initial=0)), lowest)
         pieces = {bucket: data[start:end] for bucket, (start, end) in spans if end > start}
         return Part(frame.height, len(data), xxhash.xxh3_64_hexdigest(data), coder.id, count), pieces
-    # NumPy radix-sorts integers of up to 16 bits, with a pass for each byte.
-    targets = (targets - lowest).astype(np.min_scalar_type(int(targets.max()) - lowest))
+    targets = np.subtract(targets, lowest, dtype=np.uint32, casting="unsafe")
     heights = np.bincount(targets)
     if count > 1:
         frame = frame.rechunk()
-        frame = frame[np.argsort(targets, kind="stable").astype(np.uint32)]
+        frame = frame[_in_bucket_order(targets, heights)]
     batch, start, buckets = coder.batch(frame), 0, {}
+    fewest_uncopied = UNCOPIED_BYTES * frame.height * frame.width // codec.size_of(frame)
     for bucket, rows in zip((used := np.flatnonzero(heights)).tolist(), heights[used].tolist(), strict=True):
-        buckets[lowest + bucket] = batch.slice(start, rows).serialize()
+        piece = batch.slice(start, rows)
+        buckets[lowest + bucket] = codec.in_parts(piece) if rows >= fewest_uncopied else piece.serialize()
         start += rows
-    size = sum(piece.size for piece in buckets.values())
+    size = sum(map(_size_of_piece, buckets.values()))
     return Part(frame.height, size, codec.digest([frame]), coder.id, count), buckets
+
+
+def _size_of_piece(piece: Buffer | list[Buffer]) -> int:
+    return sum(map(len, piece)) if isinstance(piece, list) else len(piece)
+
+
+def _in_bucket_order(targets: NDArray[np.uint32], heights: NDArray[np.intp]) -> pl.Series:
+    """A stable `argsort`, by counting."""
+    rows, order = np.arange(len(targets), dtype=np.uint32), np.empty_like(targets)
+    _flat.scatter(rows, targets, (np.cumsum(heights) - heights) * order.itemsize, order)
+    return pl.Series(order)
 
 
 @dataclass(frozen=True)
@@ -89,12 +103,19 @@ class ByHash:
 
     def __call__(self, context: Context, frame: pl.DataFrame, count: int) -> Routed:
         with plan_errors(self.operator):
-            hashes = hash_keys(frame, self.keys)
+            keys = frame if self.keys is None else frame[list({*self.keys} | {SALT} & {*frame.columns})]
+            runs = range(0, max(frame.height, 1), HASHED_ROWS)
+            return frame, np.concatenate(
+                [self._buckets(keys.slice(at, HASHED_ROWS), count).astype(np.uint32) for at in runs]
+            )
+
+    def _buckets(self, frame: pl.DataFrame, count: int) -> NDArray[np.uint64]:
+        hashes = hash_keys(frame, self.keys)
         if SALT in frame and (salt := frame[SALT].to_numpy()).any():
             hashes = np.where(salt, salt.astype(np.uint64) << np.uint64(48), hashes)
         if self.partitions is None:
-            return frame, spread(hashes, count)
-        return frame, spread(hashes, self.partitions) * np.uint64(count) // np.uint64(self.partitions)
+            return spread(hashes, count)
+        return spread(hashes, self.partitions) * np.uint64(count) // np.uint64(self.partitions)
 
 
 @dataclass(frozen=True)
@@ -261,7 +282,7 @@ def rewrite(
             outputs.append(MapOutput(key := f"scratch.{uuid.uuid4().hex}", store.address, part.schema))
             names.append(f"{group}/{key}")
             store.put_buckets(names[-1], buckets, Keep.INTERMEDIATE, side.context.compresses)
-            by_bucket[list(buckets)] += list(map(len, buckets.values()))
+            by_bucket[list(buckets)] += list(map(_size_of_piece, buckets.values()))
             del frame, buckets
     return replace(side, locations=Locations(group, outputs), is_partial=False), by_bucket
 

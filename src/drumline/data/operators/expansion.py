@@ -20,6 +20,7 @@ from drumline.data.planner import sizes
 WHOLE_BYTES = 2 * sizes.FRAME_BYTES  # A result that is expected to be no larger is made at once.
 SAMPLE_ROWS = 64
 FEW_ROWS = 1024
+SUMMED_ROWS = 2**16  # At once. Totals for all rows might take more memory than the frame.
 
 
 @dataclass(frozen=True)
@@ -45,14 +46,20 @@ class Expand:
             order = np.argsort(hashes, kind="stable")
             frame, hashes = frame[order], hashes[order]
             totals = np.cumsum(expected[order])[np.searchsorted(hashes, hashes, "right") - 1]
+            cuts = _crossings(totals, 0)
         else:
-            totals = np.cumsum(expected)
-        # The totals never fall, so each multiple of a block is found by bisection, with no further array.
-        cuts = np.unique(
-            totals.searchsorted(np.arange(1, totals[-1] // sizes.BLOCK_BYTES + 1) * sizes.BLOCK_BYTES)
-        )
-        cuts = cuts[cuts > 0]
-        return [frame[start:stop] for start, stop in pairwise([0, *cuts.tolist(), frame.height])]
+            cuts, total = [], 0.0
+            for start in range(0, len(expected), SUMMED_ROWS):
+                totals = np.cumsum(np.append(total, expected[start : start + SUMMED_ROWS]))[1:]
+                cuts += [start + row for row in _crossings(totals, total)]
+                total = totals[-1]
+        return [frame[start:stop] for start, stop in pairwise(sorted({0, *cuts, frame.height}))]
+
+
+def _crossings(totals: NDArray[Any], before: float) -> list[int]:
+    """The first row that reaches each further multiple of a block. Totals never fall."""
+    blocks = np.arange(before // sizes.BLOCK_BYTES, totals[-1] // sizes.BLOCK_BYTES) + 1
+    return list(map(int, totals.searchsorted(blocks * sizes.BLOCK_BYTES)))
 
 
 def adds_lists(before: pl.Schema, after: pl.Schema) -> bool:

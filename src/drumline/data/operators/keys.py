@@ -6,6 +6,7 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
+from drumline.data.operators import _lookup
 from drumline.data.operators.codec import DataType
 
 Hashes = NDArray[np.uint64]
@@ -59,11 +60,7 @@ def _hash_column(column: pl.Series) -> Hashes:
 def scramble(values: Hashes, salt: int = 0) -> Hashes:
     """SplitMix64: each salt gives hashes that are independent of the others'."""
     mixed = values + np.uint64((salt + 1) * _GOLDEN % 2**64)
-    mixed ^= mixed >> np.uint64(30)
-    mixed *= np.uint64(0xBF58476D1CE4E5B9)
-    mixed ^= mixed >> np.uint64(27)
-    mixed *= np.uint64(0x94D049BB133111EB)
-    mixed ^= mixed >> np.uint64(31)
+    _lookup.mix(mixed)
     return mixed
 
 
