@@ -112,7 +112,7 @@ is not restored still holds the first one.
 | A CSV writer or log handler on a `StringIO`; an array on a `bytearray` | Set-up's buffers are restored in place. A writer or array on one that the loop made is an obstacle |
 | A weak reference or proxy; a record of a structured array | Saved with their targets |
 | The manager of a `with` block around the batch loop, which lies on the value stack | An obstacle if it holds anything that the loop made and the checkpoint saves. Restoring in place would need a second baseline in every epoch |
-| `id(p)` as a key | An obstacle. Only the first key of a dict is looked at |
+| `id(p)` as a key | An obstacle. Only the first key of a dict is looked at. A dict that the loop has dropped does not count: `GradScaler` drops one in its first step, and at first was never saved |
 
 ## A cache with a limit
 

@@ -84,8 +84,10 @@ The new code also keeps each epoch's first state.
 | 100 MB with Adam | 50 s | 0.97, 1.18, 0.53% | 0.78, 1.40, 1.12% |
 | 400 MB, nearly all frozen | 50 s | 0.59, 0.73, 0.54% | 0.96, 1.58, 1.11% |
 
-So a run of about a minute pays under 1% more, but one of 15 s with many small tensors can pay more than that. The likely cause is the start: the first
-snapshot has no summaries before it, and the interval goes by the cheapest of the last three.
+So a run of about a minute pays under 1% more, but one of 15 s with many small tensors can pay more than that. The first snapshot's cost counts for a third, since it is
+cold, and the interval goes by the cheapest of the last three. So the discount lasted for three intervals. It now holds only for the first, and a tensor's digest makes fewer
+calls. For 100 small layers and 15 s, three alternating runs then gave 3.25, 1.38 and 1.65% with 0.3.0, 2.01, 2.42 and 1.83% before these changes, and 1.55, 1.55 and 1.61% after.
+The two changes were not measured apart, and the large models were not measured again.
 
 ## A test that failed under load
 

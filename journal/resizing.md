@@ -44,7 +44,7 @@ loss looks just the same in a checkpoint. The first must not stop a resume, and 
 
 Each member restores a few old ranks' states in turn and compares them with rank 0's, element by element, and one gather joins
 the findings. Pickles could not be compared, since they share a memo and name a variable, not the attribute that differs. No
-snapshot can precede the end of the first step, so nothing spoiled is ever saved. The price is that a read which leaves no trace
+snapshot can precede the end of the first step, so nothing poisoned is ever saved. The price is that a read which leaves no trace
 passes: `x is None`, or a comparison with NaN.
 
 Three kinds of state differ by rank in most PyTorch programs and are let through by rule: random generators, batch-norm
@@ -141,7 +141,7 @@ That also refuses a running count of correct rows, and a loss and its count that
 Rank 0 always stays. So state that no other rank has changed since it was made, such as a copy of the best model that only rank 0
 keeps, loses nothing and is let through. Added ranks copy another rank than 0 for that reason.
 
-The first checkpoint of a run with `min_workers` compares the ranks' marks and names such state. It cannot spoil a running gang to
+The first checkpoint of a run with `min_workers` compares the ranks' marks and names such state. It cannot poison a running gang to
 tell scratch values, so it names those too, with the condition.
 
 ## Schedules

@@ -26,7 +26,7 @@ _GENERATORS = frozenset({random.Random, np.random.Generator, np.random.RandomSta
 
 def _manual_bars(tqdm: Any) -> list[Any]:
     """The open bars that `update` moves, oldest first. One that wraps a loop keeps its count in a frame."""
-    bars = (bar for bar in list(tqdm.tqdm._instances) if bar.iterable is None and hasattr(bar, "start_t"))
+    bars = (bar for bar in list(tqdm.tqdm._instances) if hasattr(bar, "start_t") and bar.iterable is None)
     return sorted(bars, key=lambda bar: bar.start_t)
 
 
