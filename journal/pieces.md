@@ -45,6 +45,9 @@ If `fn` reads anything that differs between members, the result silently depends
 Forbidding every write would refuse the nightly model, which reuses its buffers. Hence "scratch space", and the check that nothing reads it.
 State that comes to differ only between two checks is still not noticed until the next.
 
+A run in which only rank 0 lowered its rate ended before that next check, with no word. So the tracked arrays that `fn` reads are now compared in each snapshot, as averaged parameters
+are. Comparing all that `fn` can reach would refuse a trainer that also holds its own timings. So a check adds 1 to each array in turn, and sees whether the result changes.
+
 Two PyTorch programs got past these checks. One unfroze its batch normalisation in step 5, so each mode of a module now counts as a function of its own.
 The other's optimiser held a head that was not in the module, and never trained it. A GAN's loss rightly reaches parameters outside the module, and walking the
 graph would cost every piece. So only parameters that an optimiser has stepped without a gradient are asked for in the next call, and one that has a gradient there stops the run.

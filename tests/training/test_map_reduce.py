@@ -296,3 +296,18 @@ def test_pytorch_refuses_late_batch_norm_and_a_head_outside_the_module(connected
 
     with pytest.raises(dl.GangFailedError, match=text):
         dl.train(fit, rows(), workers=2, max_restarts=0)
+
+
+def test_tracked_weights_that_drift_apart_stop_the_run_and_timings_beside_them_do_not(connected):
+    def fit(gang, slip_at):
+        state = {"weight": np.zeros(1, np.float32), "seconds": np.zeros(1)}
+        gang.track(state=state)
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(BATCH):
+                sums = gang.map_reduce(lambda piece: sums_of(state["weight"], piece), batch)
+                state["weight"] -= sums[0] / sums[1] / (2 if not gang.rank and gang.step >= slip_at else 1)
+                state["seconds"] += gang.rank
+
+    dl.train(partial(fit, slip_at=99), rows(), workers=2)
+    with pytest.raises(dl.GangFailedError, match=r"reads the tracked .*state\.weight.*ranks 0 and 1"):
+        dl.train(partial(fit, slip_at=6), rows(), workers=2)

@@ -107,6 +107,7 @@ class StepController:
             self.resizer = Resizer(resumption, spec.seed, link, group, tracker, snapshots.tell)
             tracker.resize = self.resizer.restore
 
+        self.one_model.piece_inputs = self.pieces.inputs
         self._summariser.begin_at(start.step)
         if handed:
             self.pieces.counts = handed.piece_counts

@@ -11,6 +11,7 @@ from drumline.errors import GangFailedError
 from drumline.training.collectives.exchange import Array
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.carried import arrays
+from drumline.training.member.carried.digests import numbers_in
 from drumline.training.member.carried.kinds import contents, kind_of, put_back
 from drumline.training.member.carried.marks import Leaf, Marks, is_flat, leaves_of, marks_below, marks_of
 from drumline.training.member.map_reduce.constants import constants_of
@@ -18,6 +19,7 @@ from drumline.training.member.tracking import Tracker
 from drumline.training.repeats import some_of
 
 Rows = dict[str, Array]
+MOST_TRIED_INPUTS = 16
 # A NaN of our own. Arithmetic passes its bits on, and a program's own NaNs have others.
 _POISON_BITS = 0x7FD5A000
 POISON = np.uint32(_POISON_BITS).view(np.float32)
@@ -31,6 +33,7 @@ class Findings:
     scratch_constants: set[str] = field(default_factory=set)
     # What the first check changed alike for both pieces. Ranks agree on a cache, but not on a maximum.
     settled: list[str] = field(default_factory=list)
+    inputs: set[str] = field(default_factory=set)  # The tracked arrays that its result depends on.
 
 
 class Purity:
@@ -76,6 +79,7 @@ class Purity:
             found.settled = sorted(_differing(at_first, marks[3]) - older.keys())
         found.scratch_constants |= _differing(*constants[2:])
         self._compare_ranks([*results, *(marks[3].get(name, 0) for name in found.settled)], marks[3])
+        found.inputs |= set(self._inputs(run, one, results[0], found.inputs))
         return {name: (leaves[name], then) for name, then in older.items() if name in leaves}
 
     def compare_constants(self, constants: dict[str, Any]) -> None:
@@ -110,11 +114,36 @@ class Purity:
         if _has_poison(value):
             raise self._scratch_was_read(f"the reported {name}")
 
+    def tracked_floats(self) -> dict[str, Array]:
+        """Those of NumPy. `shared_backward` has its parameters compared."""
+        return {
+            ".".join(map(str, path)): each
+            for path, each in numbers_in(self._tracker.states())
+            if type(each) is np.ndarray and each.dtype.kind == "f" and each.flags.writeable
+        }
+
     def _scratch_was_read(self, what: str) -> GangFailedError:
         return GangFailedError(
             f"{what} came from what map_reduce's function left in {some_of(self._scratch)}. That is scratch "
             "space, and holds whichever piece this member computed last. Return the numbers with the sums"
         )
+
+    def _inputs(self, run: Callable[[Rows], Array], rows: Rows, usual: int, known: set[str]) -> Iterator[str]:
+        """Changes each array for a moment, since a function may reach timings that it never reads."""
+        tried = [each for each in self.tracked_floats().items() if each[0] not in known]
+        for name, array in sorted(tried, key=lambda each: -each[1].size)[:MOST_TRIED_INPUTS]:
+            before = array.copy()
+            try:
+                with np.errstate(all="ignore"):
+                    array += 1
+                    result = run({column: each.copy() for column, each in rows.items()})
+                is_read = xxh3_64_intdigest(result.tobytes()) != usual
+            except Exception:  # The function may assert something about its state.
+                is_read = True
+            finally:
+                array[...] = before
+            if is_read:
+                yield name
 
     def _tracked_marks(self) -> Marks:
         return marks_below(self._tracker.states())

@@ -94,6 +94,15 @@ class MapReduce:
     def counts(self, counts: bytes) -> None:
         self.findings, self._other_calls = pickle.loads(counts)
 
+    def inputs(self) -> dict[str, Array]:
+        """The tracked arrays that its functions have been seen to read."""
+        names = set().union(*(found.inputs for found in self.findings.values()))
+        return (
+            {name: each for name, each in self.purity.tracked_floats().items() if name in names}
+            if names
+            else {}
+        )
+
     def end_batches(self) -> None:
         self.purity.cure()
         self._batch, self._shelved = None, {}
