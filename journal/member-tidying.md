@@ -14,7 +14,7 @@ These are microseconds in three runs, in turn with 0.3.0, beside 458 to 466 in t
 
 So the addition fell from 0.8–1.6% of a step to 0.4–0.9%. Flags are now looked at only if some are set, a batch's shelf is worked out only for a loop that uses
 `map_reduce`, and `all_reduce` passes through one call fewer. What is left is the note of each batch for `map_reduce`, and the layers that let a group change its
-exchange. Removing those would mean a second copy of the call path, for about 2 µs. Nearly half of the bytecodes are the loader's, as in 0.3.0.
+exchange. Removing those would mean a second copy of the call path, for about 2 µs. About two fifths of the bytecodes are the loader's, as in 0.3.0.
 
 The larger cost, in short runs of models with many tensors, was that of [checkpoints at the start](repeated-steps.md#cost).
 

@@ -40,7 +40,7 @@ loss looks just the same in a checkpoint. The first must not stop a resume, and 
 | Carry only tracked state | An untracked optimiser silently starts again |
 | Read the bytecode | It shows dead variables, which are left out already, but not what happens to an attribute or inside NumPy |
 | Run two trial generations from different ranks' states, and compare | It would also see the reads that NaN misses. But it takes two more generations just after a loss, tries only two ranks' values, and cannot serve `deterministic=False` |
-| **Spoil what differs, and look after one step** | Chosen |
+| **Poison what differs, and look after one step** | Chosen |
 
 Each member restores a few old ranks' states in turn and compares them with rank 0's, element by element, and one gather joins
 the findings. Pickles could not be compared, since they share a memo and name a variable, not the attribute that differs. No
