@@ -27,6 +27,9 @@ def widen(frame):
 
 def fit(gang):
     gang.track(total=(total := np.zeros(100)))
+    print("placed", flush=True)
+    while not os.path.exists(f"{folder}/go"):
+        time.sleep(0.01)
     for epoch in gang.epochs(epochs):
         for batch in epoch.batches(512):
             time.sleep(0.012 if os.path.exists(f"{folder}/slow-{os.getpgrp()}") else 0.004)
@@ -57,10 +60,11 @@ def run(args: argparse.Namespace) -> dict:
         cluster.delay(args.round_trip_ms / 2e3)
         cluster.up()
         options = args.workers, args.replicas, args.epochs, args.steps
-        job = cluster.start(cluster.write(PROGRAM), cluster.work, *options).wait_for_output("step 16 ")
+        job = cluster.start(cluster.write(PROGRAM), cluster.work, *options).wait_for_output("placed")
         held = [member["node"] for member in cluster.status()["gangs"][0]["members"]]
         for spare in {f"n{i}" for i in range(nodes)} - set(held) if args.spare_kb_s else ():
             cluster.namespace(spare).nft(POLICER.format(args.spare_kb_s))
+        (cluster.work / "go").touch()
         wait_for(lambda: f"step {args.at_step} " in job.stdout, "the step of the fault", 120)
         node, struck_at = cluster.status()["gangs"][0]["members"][args.rank]["node"], time.time()
         if args.fault == "slow":
