@@ -45,7 +45,10 @@ def fit_with_lightning(gang):
             if not os.path.exists(released):
                 sum(range(1_000_000))
             x = batch["id"].float().sin()[:, None]
-            return (self.net(x) - x).square().mean()
+            loss = (self.net(x) - x).square().mean()
+            if self.training:
+                self.log("loss", loss)
+            return loss
 
         def validation_step(self, batch):
             self.log("held", self.training_step(batch), sync_dist=True, batch_size=2)

@@ -373,17 +373,19 @@ class CopiesState:
         lacks_rows = self._lacks_rows(team, copy)
         is_urgent = team.must_leave or not (self._keeps_replicas or team.is_mild)
         within_s = choosing.LONGEST_CATCHING_UP_S if is_urgent else choosing.LONGEST_UNHURRIED_S
-        is_near_pace = new.own <= choosing.NEAR_PACE * step_s and (is_urgent or not lacks_rows)
+        is_near_pace = new.own <= choosing.NEAR_PACE * step_s and (team.must_leave or not lacks_rows)
         is_fit = is_near_pace and (self._keeps_replicas or new.own <= (1 - choosing.LEAST_GAIN) * old.own)
         gains_alone = not is_urgent and new.own < choosing.GAINS_ALONE * step_s
         is_far = copy.lacked_rows_at_s and lag_s > choosing.LONGEST_CATCHING_UP_S  # Too far to wait for.
+        # Its node keeps the rows that it reads, so following the gang is how it fetches them.
+        longest_s = choosing.LONGEST_FETCHING_LAG_S if self._keeps_rows else choosing.LONGEST_HEIRS_LAG_S
         if copy.is_waited_for and is_near_pace:
             team.waiting = team.leader if may_wait else None
         elif gained_per_s * within_s > copy.lag:
             self._measure(team)
         elif team.must_leave or (is_fit and not (gains_alone or is_far)):
             copy.is_waited_for, team.waiting = True, team.leader if may_wait else None
-        elif gained_per_s > 0 or ((lacks_rows or gains_alone) and lag_s < self._longest_fetching_lag_s):
+        elif gained_per_s > 0 or ((lacks_rows or gains_alone) and lag_s < longest_s):
             copy.is_waited_for = False
             self._measure(team)
         else:
@@ -394,13 +396,6 @@ class CopiesState:
         if copy.recent.lacks_rows_beside(team.leader.recent):
             copy.lacked_rows_at_s = self._now_s
         return bool(copy.lacked_rows_at_s) and self._now_s - copy.lacked_rows_at_s <= 2 * choosing.RACE_S
-
-    @property
-    def _longest_fetching_lag_s(self) -> float:
-        """A new node keeps the rows that its copy reads, so following the gang is how it fetches them."""
-        if self._keeps_rows:
-            return choosing.LONGEST_FETCHING_LAG_S
-        return choosing.LONGEST_HEIRS_LAG_S * self._keeps_replicas
 
     def _step_s(self, copy: Copy, pacer: Times) -> float:
         """The gang's, in a copy's present measurement, without the waits for copies."""
