@@ -73,4 +73,6 @@ So the size of a request and the size of a burst are now apart. A request is for
 The reader sleeps under `SO_RCVLOWAT` until all has come. On loopback, 900 KB at 90 MB/s arrived as 130 KB every 1.4 ms, which is the pattern of the small requests.
 Second copies use the same option in place of their own loop of sleeps.
 
+With packets of 1,500 bytes the kernel sends 28 to 57 KB at a time, and the sources gain nothing: in one run with 47, they took 2.0 s a GB against 1.8, and the reader 1.2 against 2.4.
+
 With 200 sources a round of gathers has only 190 KB for each, so requests stay small. Only reading further ahead would help there.
