@@ -90,19 +90,22 @@ class SpareHubs:
     def on_relay(self, connection: Connection, message: FromRelay) -> Report:
         """Takes every relay's message. Returns its report, with a version that the serving hubs have too."""
         report, layout = message.report, self._layout
+        if not layout or message.relay not in layout.relays:  # One that was dropped loses all its links.
+            return report
         if hub := self._hubs.get(message.relay):
             if not hub.connection:
                 hub.connection = connection
                 connection.notify(RelayOrder(layout))
-            if not isinstance(report, RelayProgress):  # Whoever takes its posts will see any mismatch too.
-                self._drop([message.relay], "its hub could not go on", is_shunned=True)
-            else:
+            if isinstance(report, RelayProgress):
                 hub.version = report.version
                 if hub.is_serving:
                     hub.until_s = self._now_s + SILENT_S
+            elif not isinstance(report, LinkLost):  # The other end reports that, if it is alive.
+                # Whoever takes its posts will see the mismatch too.
+                self._drop([message.relay], "its hub could not go on", is_shunned=True)
         elif isinstance(report, LinkLost) and report.relay in self._hubs:
             self._drop([report.relay], "a link to its hub was lost", is_shunned=True)
-        elif isinstance(report, RelayProgress) and layout:
+        elif isinstance(report, RelayProgress):
             if message.relay == layout.hubs[0][0]:
                 self._trial.add(self._now_s, report.long_sums, bool(layout.spares))
             if layout.spares:
