@@ -50,7 +50,7 @@ Small programs tried single promises, once each, and all held:
 
 **A dropped leader can overwrite a newer file.** Rank 0 saved a file in steps 700 and 900. Its node was paused just before the first, the replica took over and saved both, and the run ended.
 When the node woke, the old member wrote step 700 over step 900. The documents said that only one copy may overwrite a file, and that the new leader waits until its twin has been ended.
-It cannot wait for a machine that may never return, and a guard cannot stop a call that it has already allowed. Members of an aborted generation have always had this limit. The documents now state it for copies.
+It cannot wait for a machine that may never return, and a guard cannot stop a call that it has already allowed. Members of an aborted generation have always had this limit. Copies have since got [a lease](copies.md#a-dropped-leader-and-files).
 
 **A checker of the simulator had been loosened too far.** It excused a gang that stood still whenever a team had no live copy, so that a paused sole copy could be waited for.
 That also excused killed copies. With the escalation of a last copy's loss removed, 31 of the 35 seeds that hung passed. The excuse now needs a pause, all 35 fail, and that defect is among the planted ones.
