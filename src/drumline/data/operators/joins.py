@@ -182,7 +182,7 @@ class IndexedSide:
         if index.repeats_keys:
             pairs = self._many_partners(index, piece, rows, firsts)
             return transform(lambda pair: self._side_by_side(*pair, names), pairs)
-        return handed_over([self._side_by_side(*self._one_partner(piece, rows, firsts), names)])
+        return handed_over([self._side_by_side(*self._one_partner(piece, rows, firsts, names), names)])
 
     def key_tests(self, schema: pl.Schema) -> tuple[KeyRange | None, pl.Expr | None]:
         if self._index is None:
@@ -195,12 +195,14 @@ class IndexedSide:
     def _keys(self, side: int, frame: pl.DataFrame) -> list[pl.Series]:
         return [frame[name] for name in self._spec.keys[side]]
 
-    def _one_partner(self, passing: pl.DataFrame, rows: Rows, firsts: Rows) -> _Pair:
+    def _one_partner(self, passing: pl.DataFrame, rows: Rows, firsts: Rows, names: list[str]) -> _Pair:
+        dropped = self._merged_keys(self._side, passing, names)
+        held = self._frame[[name for name in self._frame.columns if name not in dropped] or list(dropped[:1])]
         if len(rows) == passing.height:
-            return passing, self._frame[pl.Series(firsts)]
+            return passing, held[pl.Series(firsts)]
         matched = as_mask(passing.height, rows)
         if self._spec.how == "inner" and self._indexes_all:
-            return passing.filter(matched), self._frame[pl.Series(firsts)]
+            return passing.filter(matched), held[pl.Series(firsts)]
         partners = self._gather(_scattered(passing.height, rows, firsts), matched)
         # Filtering last gives nested columns the sizes at which older records cut their blocks.
         return (
@@ -232,11 +234,16 @@ class IndexedSide:
 
     def _side_by_side(self, passing: pl.DataFrame, partners: pl.DataFrame, names: list[str]) -> pl.DataFrame:
         sides = [partners, passing] if self._side == LEFT else [passing, partners]
-        # Polars has said what the columns are called. If some are missing, it merged the keys.
-        merged = LEFT if self._spec.how == "right" else RIGHT
-        dropped = self._spec.keys[merged] if len(names) < passing.width + partners.width else ()
-        columns = [c for at in (LEFT, RIGHT) for c in sides[at] if at != merged or c.name not in dropped]
+        dropped = [self._merged_keys(side, passing, names) for side in SIDES]
+        columns = [column for side in SIDES for column in sides[side] if column.name not in dropped[side]]
         return pl.DataFrame(dict(zip(names, columns, strict=True)))
+
+    def _merged_keys(self, side: int, passing: pl.DataFrame, names: list[str]) -> tuple[str, ...]:
+        """Polars has said what the result's columns are called. If some are missing, it merged the keys."""
+        merged = LEFT if self._spec.how == "right" else RIGHT
+        return (
+            self._spec.keys[side] if side == merged and len(names) < passing.width + self._frame.width else ()
+        )
 
 
 def _scattered(height: int, rows: Rows, values: Rows) -> Rows:

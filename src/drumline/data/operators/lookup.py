@@ -135,8 +135,8 @@ class KeyIndex:
         if _are_their_codes(keys) and _are_their_codes(self._keys):
             return rows, firsts
         equal = pl.Series.eq_missing if self._nulls_equal else pl.Series.eq
-        ours, theirs = pl.Series(firsts), pl.Series(rows)
-        tests = (equal(a.gather(ours), b.gather(theirs)) for a, b in zip(self._keys, keys, strict=True))
+        theirs = keys if count == len(codes) else [key.gather(pl.Series(rows)) for key in keys]
+        tests = (equal(a.gather(pl.Series(firsts)), b) for a, b in zip(self._keys, theirs, strict=True))
         matched = reduce(operator.and_, tests)
         if matched.all(ignore_nulls=False):
             return rows, firsts
