@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from drumline.data.logical.expressions import plan_errors
 from drumline.data.operators import _flat, codec
-from drumline.data.operators.batching import rebatched, transform
+from drumline.data.operators.batching import handed_over, rebatched, transform
 from drumline.data.operators.context import Context, Frames, Step
 from drumline.data.operators.keys import hash_keys, scramble, spread
 from drumline.data.operators.pieces import Locations, MapOutput, Pieces
@@ -55,16 +55,16 @@ def _scatter(
         spans = enumerate(pairwise(accumulate(piece_bytes, initial=0)), lowest)
         pieces = {bucket: data[start:end] for bucket, (start, end) in spans if end > start}
         return Part(frame.height, len(data), xxhash.xxh3_64_hexdigest(data), coder.id, count), pieces
-    targets = np.subtract(targets, lowest, dtype=np.uint32, casting="unsafe")
-    heights = np.bincount(targets)
+    heights = np.bincount(targets := np.ascontiguousarray(targets, np.uint32))
     if count > 1:
-        frame = frame.rechunk()
-        frame = frame[_in_bucket_order(targets, heights)]
+        order, columns = _in_bucket_order(targets, heights), frame.get_columns()
+        del frame
+        frame = pl.DataFrame([column.rechunk().gather(order) for column in handed_over(columns)])
     batch, start, buckets = coder.batch(frame), 0, {}
     fewest_uncopied = UNCOPIED_BYTES * frame.height * frame.width // codec.size_of(frame)
     for bucket, rows in zip((used := np.flatnonzero(heights)).tolist(), heights[used].tolist(), strict=True):
         piece = batch.slice(start, rows)
-        buckets[lowest + bucket] = codec.in_parts(piece) if rows >= fewest_uncopied else piece.serialize()
+        buckets[bucket] = codec.in_parts(piece) if rows >= fewest_uncopied else piece.serialize()
         start += rows
     size = sum(map(_size_of_piece, buckets.values()))
     return Part(frame.height, size, codec.digest([frame]), coder.id, count), buckets
@@ -76,7 +76,7 @@ def _size_of_piece(piece: Buffer | list[Buffer]) -> int:
 
 def _in_bucket_order(targets: NDArray[np.uint32], heights: NDArray[np.intp]) -> pl.Series:
     """A stable `argsort`, by counting."""
-    rows, order = np.arange(len(targets), dtype=np.uint32), np.empty_like(targets)
+    rows, order = pl.int_range(len(targets), dtype=pl.UInt32, eager=True).to_numpy(), np.empty_like(targets)
     _flat.scatter(rows, targets, (np.cumsum(heights) - heights) * order.itemsize, order)
     return pl.Series(order)
 

@@ -73,7 +73,10 @@ class Recombine:
     def _results(self, batch: list[pl.DataFrame]) -> Frames:
         if len(batch) == 1:
             return handed_over(batch)
-        return self.combine.results(codec.merge(list(handed_over(batch))))
+        # Column by column, so that each takes the memory that the last one's parts have left.
+        columns = list(zip(*(frame.get_columns() for frame in handed_over(batch)), strict=True))
+        merged = [pl.concat(parts, rechunk=True) for parts in handed_over(columns)]
+        return self.combine.results(pl.DataFrame(merged))
 
 
 def check_types(aggregates: tuple[pl.Expr, ...], context: Context, frames: Frames) -> Frames:
