@@ -221,7 +221,19 @@ An executor past its limit gives its free pages back every 10 ms, and faults the
 | **Smaller temporaries, three runs** | 12.8 to 13.6 | 284 to 298, beside 198 to 206 for small frames |
 
 Finding where to cut a frame made four arrays as long as it, and now makes one. `unique` wrapped a lone key in a struct, which took 322 ms for a million rows instead of 114.
-Neither changes a block. The other rows would break the memory promise, or make a large shuffle's pieces smaller or more, so large frames still fault 25 times as often as small ones.
+Neither changes a block. The other rows would break the memory promise, or make a large shuffle's pieces smaller or more, so the rest had to come from smaller temporaries too.
+
+With no limit, the two allocators kept only a few MB more than the 52 that one slot may have, and each crossing gave back nearly all of them. Small frames take 0 to 0.7 faults.
+
+| Further changes, each on top of the last | Faults in 1,000 rows |
+|---|---|
+| A range's unfiltered numbers are let go | 10.5 and 12.4 |
+| Large pieces with nulls share the frame's memory, and hashes are mixed in place | 4.7 to 7.0 |
+| Hashes and running totals in runs of 65,536 rows, and a counting sort | 2.4 to 6.9 |
+| **Frames are merged and ordered column by column**, six runs | 1.9 to 4.9 |
+| Not kept: jemalloc's `cache_oblivious:false` and `lg_extent_max_active_fit:20`, which would touch every worker | 1.6 to 3.9 |
+
+Finding a key's first and last rows with our own index, in place of Polars' hash sets, gained nothing (2.9 to 5.3). No block changes.
 
 ## Medians of many columns
 
@@ -229,3 +241,7 @@ The medians of 100 columns of a million rows took 26 s, and those of 10 took 1.2
 From 64 columns on, each pass also transposed them, which pays only where a frame is cut into many pieces. Rows that all have one key are now left unstacked and are not split by
 hash, a pass for partial aggregates is skipped if there are none, and one sort gives both middle values. That takes 7.0 to 7.9 s, and 0.6 to 0.9. The first three changes can move a
 float sum's last bits, so they come with version 4 of the record. One executor still does all the work. `data/quantiles.py` uses all of them, but cannot yet be a part of a plan.
+
+Whether the key is alone is now checked during the copy, in place of a pass of its own, and wide frames are converted once and joined before they are cut into columns. In turn with the code before, on a very busy host, that took
+6.0 to 7.7 s against 6.8 to 7.3. Later it took 5.4 to 5.9 s, or 10.7 to 11.5 times as long as 10 columns. The work is linear, and only the wide rows go to disk, so that ratio cannot fall much below ten
+while one executor does it all. Selecting in place of sorting would save a fifth, but might choose the other of two zeros.

@@ -85,10 +85,53 @@ A task cost the driver about 0.6 ms on those machines, and pickling its argument
 plain `pickle`. While the gang started, the driver also ran thousands of the last stage's tasks, of which the first window needs 256. Until a rank
 has begun, it now asks for 1,024.
 
+## The last stage, and the first epoch
+
+The gang of `night` leaves 120 of 376 slots. They made 25 million rows a second, where the gang wants 42, so the first epoch's steps took about 19 ms and the second's 12.3.
+That is 4.8 µs for a row and slot, and we took it for CPU. **It is not.** These are the CPU seconds of nodes and executors on one busy host, for 5.7 GB of logs and 11.3 million rows. The
+plan was cut and compressed as `night`'s is. The versions ran in turn, three times, and gave the same digests.
+
+| Stage | Before | After | ns a row, after | Where most of it goes |
+|---|---|---|---|---|
+| Scan | 10.3 to 10.7 | 9.8 to 11.8 | 920 | Polars' parser 35%, skipping lines 18%, the kernel 17% |
+| Second pass | 2.7 to 2.9 | 2.5 to 3.0 | 240 | Blosc 34%, the kernel 27%, scattering 12% |
+| Pairing stops | 3.9 to 4.4 | 3.8 to 4.7 | 340 | The user's function 36%, Blosc 31% |
+| The aggregate's first stage | 1.5 to 1.9 | 1.5 to 2.0 | 130 | Decompressing 27%, of all columns though it reads three |
+| Last stage | 5.5 to 6.0 | 4.9 to 5.7 | 460 | The user's expressions 35%, joins 23%, Blosc 20% |
+
+The shares are from before. Joins no longer gather keys that they drop, which is the last stage's gain. The rest is within the noise. The user's expressions and the compression that the network
+needs are over half of the last stage, so no change to the engine halves it. Even three times this host's cost would be 1.4 µs. We infer that the rest is waiting:
+two thirds of the inputs lie on the gang's nodes, 15 machines then serve all rows and their second copies, and the driver is saturated. No profile on those machines has shown it.
+
+| Option | Verdict |
+|---|---|
+| Larger tasks in the last stage | Its tasks are the partitions that checkpoints and epoch plans name |
+| Fetch a task's input ahead | It hides one wait, but the bytes still cross the gang's links |
+| Always make all rows first | A stage that is slower than the gang, or larger than the stores, would hold back the first step for long |
+| **A head start, if the gang takes over half the slots and all rows fit** (0bda9ab) | Rows are made beside their input, by all slots. It lasts at most a third of the wait for the first rows |
+
+This is a trade: the first step comes later, so that the first epoch need not wait for rows. `HEAD_START = 0` gives the other side. A slow gang, or a run that stops after a few steps, only loses by it.
+
+## Several tasks in one call
+
+With all slots at work, the last stage's 21,760 tasks would be bound by the driver. So from 64 executors on, one call carries several tasks of a stage, up to 1.5 s of work, and asks about the hosts'
+copies once. Batches shrink to one task near the end of a stage or a demand. After a crash the stage's tasks go singly, so that the right one is blamed.
+
+| 1,500 tiny tasks, with a gang and second copies | The driver's CPU for each, µs |
+|---|---|
+| Singly | 403, 411, 433 |
+| Up to six in a call | 238, 257, 211 |
+
+The second row made a third fewer second copies in that time, which is part of its gain. Executors also ended after a second without work, which is less than the scan's last tasks and
+the next stage's planning took. Their successors shook hands with the driver and every node again. A large cluster now keeps them for up to 4 s. That was reasoned from the timeline, and not timed alone.
+
+With `night`'s numbers of tasks and tiny contents, planning between two stages took 0.03 to 0.22 s of CPU on this host, so it was left.
+
 ## What has been timed
 
 The run of 54.2 s came before the native call, the sites, the second pass's fetching ahead, plain `pickle` and the smaller first demand. With all of them,
 [later runs](steps.md#with-rows) took 44 to 49 s, and 0.3.0 took 68 and 73 in turn with them. That is 1.5 times as soon, against a target of 2.5. Only the smaller demand was tried alone: 47 s with it, and 49 without.
+Those runs had no batches, no head start, and executors that ended after a second.
 
 Left as they are: the driver lists the input twice, which took 1.2 s; it plans for 0.4 to 0.5 s between large stages, while all machines wait; and it spent 3 s of CPU
 on handshakes, two for each executor and member.
