@@ -1,7 +1,10 @@
 """PyTorch, DDP and Lightning gangs leave a throttled node with the same bits."""
 
+import pickle
+
 import pytest
 
+from drumline.training.collectives.pickling import dumps
 from tests.support.seccomp import skip_without_file_guard
 from tests.training.test_moves import run_throttled
 
@@ -47,7 +50,7 @@ def fit_with_lightning(gang):
             x = batch["id"].float().sin()[:, None]
             loss = (self.net(x) - x).square().mean()
             if self.training:
-                self.log("loss", loss)
+                self.log("loss", loss, on_epoch=True, batch_size=2)
             return loss
 
         def validation_step(self, batch):
@@ -76,3 +79,17 @@ def test_a_pytorch_gang_moves_at_the_first_try(make_cluster, kind):
     run_throttled(cluster, kind, "gang moved", TORCH_PROGRAM)
     if kind != "lightning":  # Its libraries keep process ids.
         assert not [event for event in cluster.json("events") if "differ every time" in event["text"]]
+
+
+def test_equal_tensors_are_sent_as_equal_bytes():
+    torch = pytest.importorskip("torch")
+
+    def tensors():
+        square = torch.arange(9.0).reshape(3, 3)
+        views = square.T[1:], square[0, 1], square[:0]
+        return [*views, square.bfloat16(), square > 3, square.to_sparse(), torch.nn.Parameter(square)]
+
+    ours, twins = tensors(), tensors()
+    assert dumps(ours) == dumps(twins)
+    for sent, received in zip(ours, pickle.loads(dumps(ours)), strict=True):
+        torch.testing.assert_close(received, sent, rtol=0, atol=0, check_stride=not sent.is_sparse)

@@ -8,7 +8,6 @@ from itertools import accumulate, pairwise
 from time import perf_counter
 from typing import Any, Literal, TypeVar
 
-import cloudpickle
 import numpy as np
 from numpy.typing import ArrayLike
 
@@ -18,6 +17,7 @@ from drumline.training.collectives.connect import Listener, Peer, team_of
 from drumline.training.collectives.direct import DirectExchange
 from drumline.training.collectives.exchange import ADD_WORDS, COMBINERS, Array, Combiner, Exchange
 from drumline.training.collectives.link import PeerLostError
+from drumline.training.collectives.pickling import dumps
 from drumline.training.collectives.relay.exchange import RelayExchange
 from drumline.training.collectives.stamp import DTYPES, POSITION, Call
 from drumline.training.collectives.waiting import Waiting
@@ -130,7 +130,7 @@ class CollectiveGroup:
     def broadcast(self, obj: Any, root: int = 0) -> Any:
         if not 0 <= root < self.size:
             raise ValueError(f"root must be a rank from 0 to {self.size - 1}, not {root}")
-        offer = cloudpickle.dumps(obj) if self.rank == root else None
+        offer = dumps(obj) if self.rank == root else None
         [pickled] = self._gather(Call("broadcast", root=root), offer, 0, 1)
         # A new copy of the root must go on with what the other ranks were given.
         return obj if offer and not (self.is_replaying and pickled != offer) else pickle.loads(pickled)
@@ -138,7 +138,7 @@ class CollectiveGroup:
     def all_gather(
         self, obj: Any, what: Literal["all_gather", "snapshot", "epochs"] = "all_gather"
     ) -> list[Any]:
-        return list(map(pickle.loads, self._gather(Call(what), cloudpickle.dumps(obj), self.rank, self.size)))
+        return list(map(pickle.loads, self._gather(Call(what), dumps(obj), self.rank, self.size)))
 
     def barrier(self) -> None:
         self.reduce(Call("barrier").pack(), ADD_WORDS, _NOTHING, _NOTHING)
