@@ -38,7 +38,7 @@ rank names. So every call is compared, and any mix of copies' snapshots is a who
 The [judge](moving.md#what-counts-as-the-same) of 0.3.0 is kept: a variable that differs gets a second try from the same state. A new relay keeps the sums that
 it has delivered until its copy is accepted, and a second set of members simply connects to it. The gang does not notice either try.
 
-Four things that a restart hides made a sound copy differ:
+Five things that a restart hides made a sound copy differ:
 
 - **DDP lays out its buckets anew in its second step,** with two broadcasts. After a restart all ranks do that together, but a new copy would do it alone. Turning that
   off would leave one bucket, with no overlap. So every wrapper now does it before its first step, with the parameters in reverse order. The two broadcasts are answered locally.
@@ -46,6 +46,7 @@ Four things that a restart hides made a sound copy differ:
   copy had met its module, and it was dropped. Replicas would have stopped the run. Modules now go by their parameters' names, and both copies forget the loop's at a hand-over.
 - **The scratch space of `map_reduce`** holds whichever piece a member took last. Two tries can agree by chance, so on real machines it was taken for lost state.
   Until the comparison, each call now ends with both copies computing one and the same piece.
+- **PyTorch pickles a storage with its address,** so copies differed in any `all_gather` of a tensor, as at the end of a Lightning epoch. Messages now hold a storage's bytes alone.
 - **Flags come some calls late** between copies, so rank 0 asked twice to switch the keeping of epochs' first states. This one was found by reading.
 
 ## Files
@@ -100,6 +101,8 @@ The simulator and the first runs corrected these guesses:
 | A replica may lag by 2 s | When its twin was lost, the gang waited over 5 s for a copy that was three times slower | 1 s |
 
 Not solved: a hub that becomes distant delays every team's turn alike, so it is not suspected unless its work slows too.
+
+[Copies that lag](lagging-copies.md) has the later rules for waiting, and for a copy that is short of rows.
 
 ## Results
 
