@@ -1,6 +1,7 @@
 """A leading copy that was dropped while it was paused never touches a file again."""
 
 import json
+import os
 import signal
 import subprocess
 import sys
@@ -51,14 +52,29 @@ input()
 """
 
 
-def test_a_leader_that_is_paused_in_mid_write_does_not_finish_it_over_its_twins(make_cluster):
+@pytest.fixture
+def running(make_cluster):
     skip_without_file_guard()
     cluster = make_cluster(nodes=4, slots=1)
-    folder = cluster.work
-    job = cluster.start(cluster.write(PROGRAM), folder)
-    wait_for(
-        lambda: [each["kind"] for each in cluster.json("events")].count("replica ready") >= 2, "replicas"
-    )
+    job = cluster.start(cluster.write(PROGRAM), cluster.work)
+    wait_for(lambda: sum(each["kind"] == "replica ready" for each in cluster.json("events")) >= 2, "replicas")
+    return cluster, job, cluster.work
+
+
+def test_a_paused_program_loses_its_leaders_and_goes_on_with_their_copies(running):
+    cluster, job, folder = running
+    pids = [member["pid"] for member in cluster.status()["gangs"][0]["members"]]
+    os.kill(job.pid, signal.SIGSTOP)
+    try:
+        wait_for(lambda: all(map(has_ended, pids)), "the end of their leases")
+    finally:
+        os.kill(job.pid, signal.SIGCONT)
+    (folder / "released").touch()
+    assert json.loads(job.wait().stdout.splitlines()[-1]) == [sum(range(12_000))] * 2
+
+
+def test_a_leader_that_is_paused_in_mid_write_does_not_finish_it_over_its_twins(running):
+    cluster, job, folder = running
     gang = cluster.status()["gangs"][0]
     first = gang["members"][0]
     (folder / "first").write_text(str(first["pid"]))
