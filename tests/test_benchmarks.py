@@ -12,8 +12,9 @@ SCRIPTS = [
 ]
 
 
-def test_the_readme_lists_every_script():
-    assert set(re.findall(r"`(\w+/\w+\.py)`", (FOLDER / "README.md").read_text())) == set(map(str, SCRIPTS))
+def test_the_readme_lists_every_script_once():
+    rows = re.findall(r"^\| `(\w+/\w+\.py)`", (FOLDER / "README.md").read_text(), re.MULTILINE)
+    assert sorted(rows) == sorted(map(str, SCRIPTS))
 
 
 def test_every_script_can_be_imported():
