@@ -76,3 +76,14 @@ cases that were compared. Other aggregates stay with Polars. The large join went
 **What is left.** Collecting a gigabyte costs the driver about a CPU second, two thirds of it in the kernel, which clears fresh pages and
 copies from sockets. Polars pays neither the copy nor the node's side of it, and logical nodes may share no memory. `with_row_index` decodes
 every column before a later filter can drop rows. `read_csv` with guessed types searches all bytes for leading zeros, which was a quarter of its executors' samples.
+
+## Against the targets, on 0.3.0
+
+[Datasets](../docs/datasets.md#speed) and [Windows](../docs/windows.md#speed-and-memory) have the tables.
+
+| Target | Missed by |
+|---|---|
+| Operators in twice Polars' time | `read_csv`, `with_row_index` and 1,000 sums, at 2.1 to 2.2 when kept. Collecting a gigabyte, at 3 to 3.5 |
+| Methods and windows in three times | `describe` with a hot value (4.1), `rank` (3.3), and collected aggregates (3.2 to 3.7) |
+| Ten times the rows in 12 times the time | Seven of 19 cases in both runs, and three in one. The worst took 15 to 18 times |
+| The same for columns | Two cases, each in one run, at 13.2 and 13.3 |
