@@ -69,6 +69,22 @@ Now checkpoints wait for the next copy, and if that differs from a survivor that
 
 **A drain does not keep random results of `dl.remote` tasks.** They are made again, as documented, and one that differs raises `DataLostError`.
 
+## Leases, spare hubs and running clusters
+
+| Plan | What it adds |
+|---|---|
+| `files` | Rank 0's leader is paused or cut off at a save, for 3 to 13 s. With the lease's timer removed, the judge caught step 2699 written over step 2999 |
+| `heir` | A replica sends wrong numbers, and its twin is killed. The run must stop with a clean checkpoint |
+| `hubs` | Faults strike idle nodes while they add up long sums. The hubs are forced on, since they gain nothing on one host |
+| `dark` | Every process is killed at once |
+
+Nodes on one kernel count as one host, so earlier runs never took the paths between hosts. Half of the seeds now make each namespace a host.
+One `heir` run failed by a mistake in the check, which looked for a replica just after it had been ended for writing a file.
+
+`client.py` runs the load against a cluster that is already up, and each process records on its own machine. `verdict.py` judges copies of those folders,
+against clean runs that it makes itself, and allows clocks to differ by 0.1 s. A destroyed machine's batches are taken from the clean run, which the survivors' tokens then check.
+On loopback, with three controllers and SeaweedFS as the backup, it passed through five kills of one machine, one of all six, and a restore to empty disks.
+
 ## Not covered
 
-Real machines, power losses, S3 as the backup, PyTorch under faults, gangs that change size, and the refusals of `map_reduce`. Memory is judged only by the stores' own figures.
+Real machines, power losses, PyTorch under faults, gangs that change size, and the refusals of `map_reduce`. Memory is judged only by the stores' own figures.

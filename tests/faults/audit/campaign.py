@@ -17,17 +17,31 @@ from pathlib import Path
 import psutil
 
 from tests.faults.audit import programs
+from tests.faults.audit.client import SETTINGS, UNREACHABLE, note_status
 from tests.faults.audit.judge import Record, breaches
 from tests.faults.hosts import Hosts
 from tests.support.throttle import throttled
 from tests.support.waiting import wait_for
 
-UNREACHABLE = 69
-# Rows of an all-reduce, seconds of sleep in a step, numbers in a row, and steps between checkpoints.
-SETTINGS = {"width": 1, "delay": 0.01, "numbers": 2, "checkpoint_every": 0}
+# Run at the start of every process, since users cannot ask for either.
+APART = """
+import os
+from drumline import linux
+linux.machine_name = lambda: os.readlink("/proc/self/ns/net")
+"""
+HUBS_AT_ANY_COST = """
+from drumline.control import moves
+from drumline.training.driver.hubs import spares, trial
+moves.FARTHEST_HUB, spares.SHUNNED_S, trial.WINDOW_S, trial.MOST_SLOWER_WINDOWS = 1e9, 3, 0.05, None
+"""
 
 
 class BackedUpHosts(Hosts):
+    def customise(self, code):
+        (self.work.parent / "sitecustomize.py").write_text(code)
+        paths = str(self.work.parent), self.env.get("PYTHONPATH")
+        self.env["PYTHONPATH"] = os.pathsep.join(filter(None, paths))
+
     def start_cli(self, *words, **options):
         backup = [f"--backup={self.work / 'backup'}"] * (words[0] == "controller")
         return super().start_cli(*words, *backup, **options)
@@ -81,17 +95,7 @@ class Audit:
     def _watch_status(self):
         while not self._done.wait(1):
             status = json.loads(self.hosts.cli("status", "--json", check=False).stdout or "{}")
-            overfull = [n["id"] for n in status.get("nodes", []) if n["store_bytes"] > n["store_capacity"]]
-            for gang in [each for each in status.get("gangs", []) if each["name"] == "night"][-1:]:
-                entry = {name: gang[name] for name in ("state", "saved_step", "saved_on", "slots_held")}
-                entry |= {
-                    "kind": "status",
-                    "at": time.monotonic(),
-                    "workers": self.workers,
-                    "overfull": overfull,
-                }
-                with open(self.record.folder / "status.jsonl", "a") as file:
-                    file.write(json.dumps(entry) + "\n")
+            note_status(self.record.folder, status, "night", self.workers)
 
     def stop_watching(self):
         self._done.set()
@@ -160,12 +164,12 @@ class Audit:
     # Faults. Each mends what it broke.
 
     def strike(self, fault, *targets):
-        self.faults.append((round(time.monotonic(), 2), fault, *targets))
+        self.faults.append((round(time.time(), 2), fault, *targets))
         with contextlib.suppress(ProcessLookupError, psutil.NoSuchProcess):  # It had just ended.
             getattr(self, fault)(*targets)
 
     def linger(self):
-        time.sleep(self.random.choice([0.3, 0.9, 1.5, 2.2, 3, 5]))
+        time.sleep(self.random.choice([0.3, 0.9, 1.5, 2.2, 3, 5, 7]))
 
     def kill(self, *ids):
         self.hosts.kill(*ids)
@@ -244,6 +248,10 @@ class Audit:
     def one(self):
         self.strike_one([*self.homes() * 2, self.random.choice(self.nodes), "c0"])
 
+    def idle_node(self):
+        """It may be adding up long sums."""
+        self.strike_one(sorted(set(self.nodes) - set(self.homes())))
+
     def old_disk(self):
         self.strike("roll_back", self.random.choice(self.homes() or self.nodes))
 
@@ -274,7 +282,7 @@ class Audit:
 
     def near_the_end(self):
         """In the last steps, below the loop, or in the final commit."""
-        kind, since = self.random.choice(["took", "took", "left", "ended"]), time.monotonic()
+        kind, since = self.random.choice(["took", "took", "left", "ended"]), time.time()
 
         def is_there():
             new = [each for each in self.record.refresh()[kind][-9:] if each["at"] > since]
@@ -287,16 +295,42 @@ class Audit:
         if self.is_running():
             self.one()
 
-    def spoil_a_replica(self, stop_s):
-        """It sends a wrong number, perhaps while its twin is stopped, so that the wrong one counts."""
+    def late_writer(self):
+        """Rank 0's leading copy sleeps through its own save, and perhaps through its twin's next."""
         self.await_replicas()
+        known = len(self.record.refresh()["saving"])
+        wait_for(lambda: self.record.refresh()["saving"][known:] or not self.is_running(), "a save")
+        for leader in [each for each in self.members() if each["rank"] == 0][:1]:
+            stop, go = self.random.choice([("pause", "resume")] * 2 + [("cut_off", "reconnect")])
+            self.faults[-1] += (
+                stop,
+                (id := self.node_of(leader)),
+                (stop_s := self.random.choice([3, 5, 13, 13])),
+            )
+            getattr(self.hosts, stop)(id)
+            time.sleep(stop_s)
+            getattr(self.hosts, go)(id)
+
+    def blackout(self):
+        self.strike("kill", *self.hosts.machines)
+
+    def spoil_a_replica(self, stop_s, ending=signal.SIGCONT):
+        """It sends wrong numbers, perhaps while its twin is stopped or lost, so that the wrong ones count."""
         rank = self.random.randrange(self.workers)
-        twin, *_, replica = [each["pid"] for each in self.members() if each["rank"] == rank]
+
+        def copies():  # A replica that comes to write a file is ended, perhaps just after it was ready.
+            self.await_replicas()
+            pids = [each["pid"] for each in self.members() if each["rank"] == rank]
+            return pids if len(pids) > 1 else None
+
+        twin, *_, replica = wait_for(copies, f"two copies of rank {rank}")
         os.kill(twin, signal.SIGSTOP)
         (self.record.folder / f"spoil-{replica}").touch()
         time.sleep(stop_s)
         with contextlib.suppress(ProcessLookupError):
-            os.kill(twin, signal.SIGCONT)
+            os.kill(twin, ending)
+        if ending == signal.SIGKILL:  # The next copy must have time to differ before the loop ends.
+            self.job.wait(check=False)
 
     def urgent_job(self):
         size = self.random.choice([len(self.nodes), len(self.nodes) - self.teams]) * self.slots
@@ -373,7 +407,11 @@ PLANS = {
     "three": (7, 3, 2, 2, AMONG_REPLICAS),
     "wide": (13, 10, 1, 2, AMONG_REPLICAS),
     "ending": (5, 2, 2, 2, "near_the_end"),
+    "files": (5, 2, 2, 2, "late_writer"),
+    "dark": (5, 2, 2, 2, "blackout one scheduler_retry"),
+    "hubs": (6, 3, 2, 1, "idle_node idle_node idle_node idle_node one urgent_job slow_machine"),
     "differ": (5, 2, 2, 2, ""),
+    "heir": (5, 2, 2, 2, ""),
     "replace": (5, 3, 2, 1, "slow_machine slow_machine slow_machine one"),
     "jobs": (4, 2, 2, 1, "urgent_job urgent_job scheduler_retry one"),
     "jobs2": (5, 2, 2, 2, "urgent_job urgent_job scheduler_retry one"),
@@ -392,23 +430,31 @@ def campaign(folder, plan, seed):
             "numbers": draw([2, 1024]),
             "delay": draw([0.01, 0.002]),
         }
-        steps = 900 if plan == "ending" else 3000
+        steps = {"ending": 900, "hubs": 1500}.get(plan, 3000)
+        if plan == "hubs":
+            settings["width"] = 30_000
+            hosts.customise(APART + HUBS_AT_ANY_COST)
+        elif draw([False, True]):
+            hosts.customise(APART)
         audit = Audit(
             hosts, teams, slots, replicas, steps, seed, checkpoint_every=draw([0, 0, 70]), **settings
         )
-        if draw([False, True]):
+        if draw([False, True]) or plan == "files":
             (audit.record.folder / "save").touch()
+        if plan == "files":
+            (audit.record.folder / "hesitate").touch()
         try:
             audit.begin()
-            deadline = time.monotonic() + (0 if plan == "differ" else 100)
+            deadline = time.monotonic() + (100 if faults else 0)
             while audit.is_running() and time.monotonic() < deadline:
                 if plan != "ending":
                     audit.await_progress()
                     time.sleep(audit.random.choice([0, 1, 3]))
                 if audit.is_running():
                     audit.strike(audit.random.choice(faults.split()))
-            if plan == "differ":
-                audit.strike("spoil_a_replica", audit.random.choice([0, 0.3, 0.7]))
+            if not faults:
+                ending = signal.SIGKILL if plan == "heir" else signal.SIGCONT
+                audit.strike("spoil_a_replica", audit.random.choice([0, 0.3, 0.7]), ending)
             audit.finish()
             (folder / "events").write_text(events := hosts.cli("events", "--json").stdout)
             audit.rebuild()

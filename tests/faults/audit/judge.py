@@ -2,6 +2,7 @@
 
 import json
 from collections import Counter, defaultdict
+from itertools import pairwise
 
 from tests.faults.audit.programs import BATCH, EPOCHS, SAVE_EVERY, token, weight
 
@@ -9,14 +10,18 @@ PARTIAL_S = 10
 
 
 class Record:
-    """`record[kind]` lists the entries in the order of their times."""
+    """`record[kind]` lists the entries in the order of their times, which may be wrong by `skew_s`.
 
-    def __init__(self, folder):
-        self.folder, self._entries, self._offsets = folder, defaultdict(list), Counter()
+    A record that `is_partial` lacks the files of a machine that was destroyed.
+    """
+
+    def __init__(self, folder, pattern="*.jsonl", skew_s=0, is_partial=False):
+        self.folder, self._pattern, self.skew_s, self.is_partial = folder, pattern, skew_s, is_partial
+        self._entries, self._offsets = defaultdict(list), Counter()
         folder.mkdir(exist_ok=True)
 
     def refresh(self):
-        for path in self.folder.glob("*.jsonl"):
+        for path in self.folder.glob(self._pattern):
             with path.open("rb") as file:
                 file.seek(self._offsets[path])
                 lines = file.read().split(b"\n")[:-1]
@@ -31,12 +36,17 @@ class Record:
         return self._entries[kind]
 
 
-def batches(record):
-    return {(each["step"], each["rank"]): each["ids"] for each in record["took"]}
+def taken(record, clean):
+    """The clean run's batches stand in for lost entries. The survivors' tokens show if that is wrong."""
+    return clean["took"] * record.is_partial + record["took"]
+
+
+def batches(entries):
+    return {(each["step"], each["rank"]): each["ids"] for each in entries}
 
 
 def exact_members(record, clean):
-    ids, ranks = batches(record), range(len(clean["trained"][0]["values"]))
+    ids, ranks = batches(taken(record, clean)), range(len(clean["trained"][0]["values"]))
     for got in record["got"]:
         step, rows = got["step"], [ids.get((got["step"], rank), []) for rank in ranks]
         if got["tokens"] != [[token(got["generation"], step, rank, rows[rank]) for rank in ranks]] * 2:
@@ -52,10 +62,11 @@ def exact_members(record, clean):
 
 
 def each_row_once(record, clean):
-    ids, epochs = batches(record), {each["step"]: each["epoch"] for each in record["took"]}
+    entries, right = taken(record, clean), batches(clean["took"])
+    ids, epochs = batches(entries), {each["step"]: each["epoch"] for each in entries}
     for took in record["took"]:
-        if took["ids"] != ids[took["step"], took["rank"]] or not took["is_whole"]:
-            yield f"a batch is damaged, or differs from another of its step and rank: {took}"
+        if took["ids"] != right.get((took["step"], took["rank"])) or not took["is_whole"]:
+            yield f"a batch is damaged, or is not the clean run's for its step and rank: {took}"
     for trained in record["trained"][:1]:
         count = len(trained["values"]) * BATCH * trained["steps"] // EPOCHS - 5
         for epoch in range(EPOCHS):
@@ -69,11 +80,16 @@ def saved_for_good(record, clean):
     confirmed += [(each["at"], each["saved_step"]) for each in record["status"] if each["saved_step"]]
     firsts = {began["life"]: began for began in reversed(record["began"])}
     for began in firsts.values():
-        if began["step"] < (saved := max((step for at, step in confirmed if at < began["at"]), default=0)):
+        saved = max((step for at, step in confirmed if at + record.skew_s < began["at"]), default=0)
+        if began["step"] < saved:
             yield f"step {saved} was saved, and then a gang began lower: {began}"
     steps = [each["step"] for each in record["loaded"]]
     if steps != sorted(steps):
         yield f"the loaded step fell: {steps}"
+    for restored in record["restored"]:
+        steps = [each["step"] for each in record["loaded"] if each["at"] > restored["since"]]
+        if steps != [clean["trained"][0]["steps"]]:
+            yield f"the backup lacks the finished run: it has steps {steps}"
 
 
 def all_slots_or_none(record, clean):
@@ -107,12 +123,16 @@ def same_bits(record, clean):
 
 
 def done_once(record, clean):
-    if len(values := {each["value"] for each in record["once"]}) > 1:
-        yield f"dl.once returned {values}"
-    for once in record["once"][:1]:
-        yield from (f"dl.once called again: {each}" for each in record["drew"] if each["at"] > once["at"])
+    firsts = {once["key"]: once for once in reversed(record["once"])}
+    for once in record["once"]:
+        if once["value"] != firsts[once["key"]]["value"]:
+            yield f"dl.once returned {firsts[once['key']]}, and then {once}"
+    for drew in record["drew"]:
+        if drew["key"] in firsts and drew["at"] > firsts[drew["key"]]["at"] + record.skew_s:
+            yield f"dl.once called again: {drew}"
     for trained in record["trained"][:1]:
-        if {each["rank"] for each in record["ended"]} != set(range(len(trained["values"]))):
+        ranks = {each["rank"] for each in record["ended"]}
+        if ranks != set(range(len(trained["values"]))) and not record.is_partial:
             yield f"some rank never ran the code below the loop: {record['ended']}"
         due = set(range(SAVE_EVERY - 1, trained["steps"], SAVE_EVERY))
         if (record.folder / "save").exists() and (missed := due - {each["step"] for each in record["wrote"]}):
@@ -120,6 +140,21 @@ def done_once(record, clean):
     for urgent in record["urgent"]:
         if set(urgent["values"]) != {len(urgent["values"])}:
             yield f"the urgent job got {urgent}"
+
+
+def one_writer(record, clean):
+    """Only members of an aborted generation may write over a later step's file."""
+    for before, after in pairwise(record["wrote"]):
+        if after["generation"] == before["generation"] and after["step"] < before["step"]:
+            yield f"{after} wrote over {before}"
+
+
+def drained_means_idle(record, clean):
+    for drained in record["drained"]:
+        for took in record["took"]:
+            is_there = took["machine"] == drained["machine"] and took["group"] in drained["groups"]
+            if is_there and drained["since"] + 0.5 < took["at"] < drained["at"] - record.skew_s:
+                yield f"a member steps after {drained}: {took}"
 
 
 PROMISES = (
@@ -130,10 +165,12 @@ PROMISES = (
     bounded_memory,
     same_bits,
     done_once,
+    one_writer,
+    drained_means_idle,
 )
 
 
-def breaches(record, clean):
+def breaches(record, clean, promises=PROMISES):
     """The first breach of each promise that was broken."""
-    found = {promise.__name__: next(promise(record.refresh(), clean), None) for promise in PROMISES}
+    found = {promise.__name__: next(promise(record.refresh(), clean), None) for promise in promises}
     return {name: breach for name, breach in found.items() if breach}

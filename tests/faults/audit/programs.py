@@ -1,6 +1,8 @@
-"""The programs under audit. Each process appends what it sent and got back to its own file in $RECORD."""
+"""The programs under audit. Each process appends what it sent and got back to its own file in $RECORD.
 
-import contextlib
+That may name variables of the machine, as in `$AUDIT_RECORD/night`.
+"""
+
 import json
 import os
 import secrets
@@ -15,14 +17,26 @@ import drumline as dl
 EPOCHS, BATCH, MODULUS, SAVE_EVERY = 3, 6, 1_000_003, 300
 
 
+def in_record(name):
+    return os.path.join(os.path.expandvars(os.environ["RECORD"]), name)
+
+
 def note(kind, **fields):
-    entry = {"kind": kind, "pid": os.getpid(), "group": os.getpgrp(), "at": time.monotonic(), **fields}
-    with open(os.path.join(os.environ["RECORD"], f"{os.getpid()}.jsonl"), "a") as file:
-        file.write(json.dumps(entry) + "\n")
+    entry = {"kind": kind, "machine": os.environ.get("AUDIT_NODE"), "pid": os.getpid(), "group": os.getpgrp()}
+    os.makedirs(in_record(""), exist_ok=True)
+    with open(in_record(f"{os.getpid()}.jsonl"), "a") as file:
+        file.write(json.dumps(entry | {"at": time.time(), **fields}) + "\n")
 
 
 def is_set(switch):
-    return os.path.exists(os.path.join(os.environ["RECORD"], switch))
+    return os.path.exists(in_record(switch)) or switch in os.environ.get("SWITCHES", "").split()
+
+
+def dawdle():
+    """The nodes in $SLUGGISH take turns at being slow, which gets them replaced."""
+    nodes = os.environ.get("SLUGGISH", "").split()
+    is_sluggish = nodes and nodes[int(time.time() / 12) % len(nodes)] == os.environ.get("AUDIT_NODE")
+    time.sleep(float(os.environ["DELAY"]) * (4 if is_sluggish else 1))
 
 
 def token(generation, step, rank, ids):
@@ -42,10 +56,13 @@ def widen(frame):
     return frame.with_columns(x=payload(frame["id"].to_numpy()))
 
 
-def save(step):
-    with open(os.path.join(os.environ["RECORD"], "saved"), "w") as file:
+def save(generation, step):
+    if is_set("hesitate"):
+        note("saving", step=step)
+        time.sleep(0.2)
+    with open(in_record("saved"), "w") as file:
         file.write(str(step))
-    note("wrote", step=step)
+    note("wrote", generation=generation, step=step)
 
 
 def fit(gang):
@@ -55,13 +72,13 @@ def fit(gang):
     own = 0
 
     def sums_of(rows):
-        rounded = np.cos(rows["id"] + model[1]).sum() + np.random.random()
+        rounded = (np.sqrt(rows["id"] + model[1]) % 1).sum() + np.random.random()  # Alike on any processor.
         return np.array([len(rows["id"]), weight(rows["id"], int(model[0])), rounded])
 
     for epoch in gang.epochs(EPOCHS):
         for batch in epoch.batches(BATCH):
             if is_set("slow"):
-                time.sleep(float(os.environ["DELAY"]))
+                dawdle()
             ids, key = batch["id"].tolist(), int(model[0])
             sent = np.zeros((int(os.environ["WIDTH"]), gang.size))  # Every slice has each rank's token.
             sent[:, gang.rank] = token(gang.generation, gang.step, gang.rank, ids)
@@ -85,7 +102,7 @@ def fit(gang):
             if gang.step % 20 == 0:
                 gang.report(key=model[0])
             if gang.rank == 0 and gang.step % SAVE_EVERY == SAVE_EVERY - 1 and is_set("save"):
-                save(gang.step)
+                save(gang.generation, gang.step)
         own += int(gang.all_reduce(np.array([sum(each["id"].sum() for each in gang.validation(8))]))[0])
     note("left", rank=gang.rank)
     time.sleep(is_set("slow"))
@@ -94,13 +111,26 @@ def fit(gang):
     return model.tolist(), own, history["generations"]
 
 
-def draw():
-    note("drew", value=(value := secrets.token_hex(4)))
+def once(key):
+    def draw():
+        note("drew", key=key, value=(value := secrets.token_hex(4)))
+        return value
+
+    note("once", key=key, value=(value := dl.once(key, draw)))
     return value
 
 
+def ledger(count):
+    """Many calls of `dl.once`, so that some meet a fault."""
+    values = []
+    for key in map(str, range(int(count))):
+        values.append(dl.once(f"slowly {key}", lambda key=key: time.sleep(0.3) or once(key)))
+        note("once", key=key, value=values[-1])
+    note("counted", values=values)
+
+
 def train(name, workers, steps, replicas, resume=""):
-    note("once", value=dl.once("draw", draw))
+    once("draw")
     rows = dl.range(int(workers) * BATCH * int(steps) // EPOCHS - 5, blocks=12)
     rows = rows.map_batches(widen).repartition(16)
     options = {"workers": int(workers), "replicas": int(replicas), "resume": bool(resume), "max_restarts": 30}
@@ -116,8 +146,10 @@ def load(name):
 
 def watch(name):
     while True:
-        with contextlib.suppress(dl.Error):  # There is none yet, or its holders are away.
+        try:
             load(name)
+        except dl.Error as error:  # There is none yet, or its holders are away.
+            note("refused", error=repr(error))
         time.sleep(0.2)
 
 
