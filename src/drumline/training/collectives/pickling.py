@@ -1,21 +1,87 @@
 """Pickles what a rank sends so that its two copies, which are compared, give the same bytes."""
 
+import datetime
+import decimal
+import fractions
 import importlib
 import io
+import pathlib
+import pickle
 import sys
 from typing import Any
 
-import cloudpickle
 import numpy as np
 
+from drumline.runtime.serialization import ModulePickler
 
-class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+_NEVER_SHARED = frozenset({bool, float, int, type(None)})
+_SHOWN_EXACTLY = frozenset(
+    {complex, range, decimal.Decimal, fractions.Fraction, pathlib.PosixPath}
+    | {datetime.date, datetime.datetime, datetime.time, datetime.timedelta}
+)
+
+
+class _Pickler(ModulePickler):
+    """A pickle shows which equal values are one object, and a copy that was restored shares other ones.
+
+    So each immutable value gives way to the first that equals it, and each tuple to a new one.
+    """
+
+    def __init__(self, stream: io.BytesIO) -> None:
+        super().__init__(stream, protocol=5)
+        self._firsts: dict[Any, Any] = {}
+
+    def persistent_id(self, obj: Any) -> Any:
+        if (cls := type(obj)) in _NEVER_SHARED:
+            return None
+        if cls is str or cls is bytes:
+            return self._firsts.setdefault((cls, obj), obj)
+        if cls is tuple:
+            return (*obj,)
+        if issubclass(cls, tuple) and hasattr(cls, "_make") and not cls.__dictoffset__:
+            return tuple.__new__(cls, obj)
+        if issubclass(cls, np.generic) and not issubclass(cls, np.void):
+            return self._firsts.setdefault((cls, obj.dtype, obj.tobytes()), obj)
+        if issubclass(cls, np.dtype) and obj.metadata is None:
+            return self._firsts.setdefault((cls, obj, obj.isalignedstruct), obj)
+        return self._firsts.setdefault((cls, repr(obj)), obj) if cls in _SHOWN_EXACTLY else None
+
     def reducer_override(self, obj: Any) -> Any:
-        # PyTorch's own pickle of a tensor's storage holds its address.
+        # A restored slice may no longer lie in the array that it was cut from.
+        if type(obj) is np.ndarray and not obj.flags.forc:
+            return obj.copy().__reduce_ex__(5)
         torch = sys.modules.get("torch")
+        if torch and type(obj) is torch.Tensor and _is_simple(obj, torch):
+            copy = obj.detach().clone(memory_format=torch.contiguous_format)
+            return copy.requires_grad_(obj.requires_grad).__reduce_ex__(5)
+        # PyTorch's own pickle of a tensor's storage holds its address.
         if torch and type(obj) is torch.TypedStorage and (raw := obj._untyped_storage).device.type == "cpu":
             return _storage_of, (torch.empty(0, dtype=torch.uint8).set_(raw).numpy().tobytes(), obj.dtype)
         return super().reducer_override(obj)
+
+
+class _Unpickler(pickle.Unpickler):
+    def persistent_load(self, pid: Any) -> Any:
+        return pid
+
+
+class _Wrapped:
+    """It lets `pickle.loads` read a pickle with persistent ids."""
+
+    def __init__(self, pickled: bytes) -> None:
+        self._pickled = pickled
+
+    def __reduce__(self) -> Any:
+        return _load, (self._pickled,)
+
+
+def _load(pickled: bytes) -> Any:
+    return _Unpickler(io.BytesIO(pickled)).load()
+
+
+def _is_simple(tensor: Any, torch: Any) -> bool:
+    is_dense = tensor.layout is torch.strided and not (tensor.is_nested or tensor.is_quantized)
+    return bool(is_dense and tensor.is_contiguous() and not vars(tensor))
 
 
 def _storage_of(data: bytes, dtype: Any) -> Any:
@@ -27,4 +93,4 @@ def _storage_of(data: bytes, dtype: Any) -> Any:
 
 def dumps(obj: object) -> bytes:
     _Pickler(stream := io.BytesIO()).dump(obj)
-    return stream.getvalue()
+    return pickle.dumps(_Wrapped(stream.getvalue()))
