@@ -18,6 +18,7 @@ from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.generators import seed_generators
 from drumline.training.member.handle import Gang
 from drumline.training.member.heartbeats import send_heartbeats
+from drumline.training.member.libraries import make_libraries_repeat
 from drumline.training.member.relay_switch import RelaySwitch
 from drumline.training.member.saved_pieces import SavedPieces
 from drumline.training.member.snapshots import Snapshots
@@ -64,7 +65,10 @@ class Member:
             lambda: steps.batch_rows is not None,
         )
         read, written = watch_files() if launch.spec.reports_reads else ([], [])
+        if launch.spec.deterministic:
+            tracker.files.watch(link.halt_for)
         try:
+            make_libraries_repeat()
             function = load_in_hash_order(launch.spec.function)
             seed_generators(launch.spec.seed, rank, launch.spec.tickets.get("data"))
             tracker.call_from(sys._getframe())

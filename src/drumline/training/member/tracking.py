@@ -16,6 +16,7 @@ from drumline.training.member.carried.carrier import Capture, Carrier
 from drumline.training.member.carried.marks import Leaf, leaves_of, marks_below
 from drumline.training.member.generators import generator_states, restore_generators
 from drumline.training.member.gradient_weights import GradientWeights
+from drumline.training.member.own_files import OwnFiles
 from drumline.training.member.rebinding import Holders
 from drumline.training.member.settings import Settings
 from drumline.training.member.table_use import TableUse
@@ -46,6 +47,7 @@ class Tracker:
         self.gradient_weights = GradientWeights()
         self.table_use = None if saved and saved.touched is None else TableUse()
         self.carrier = Carrier()
+        self.files = OwnFiles()
         self.unsaved: list[str] = []  # The files, locks and the like that the last capture left out.
         # After a change of size it restores in this class's place, since it compares several ranks' states.
         self.resize: Callable[[Callable[[RankState], None]], None] | None = None
@@ -133,7 +135,7 @@ class Tracker:
 
     def arrive(self, point: Point, source: object) -> None:
         """The first half of `enter`, which changes no state."""
-        self._has_looped = True
+        self._has_looped = self.files.is_in_loop = True
         if point == "batches":
             self.carrier.enter_batches(source)
             return
@@ -183,6 +185,7 @@ class Tracker:
             restore_generators(states := unpack(saved.generators, self._pieces))
             if self._settings and "settings" in states:
                 self._settings.restore(states["settings"])
+            self.files.restore(states.get("files", {}))
             self.gradient_weights.restore(states.get("gradient weights"))
             if self.table_use:
                 self.table_use.restore(saved.touched or {})
@@ -223,7 +226,9 @@ class Tracker:
                     )
 
     def _process_state(self) -> dict[str, Any]:
-        return generator_states() | ({"settings": self._settings.changes()} if self._settings else {})
+        if not self._settings:
+            return generator_states()
+        return generator_states() | {"settings": self._settings.changes(), "files": self.files.digests()}
 
     def _find_anchors(self, point: Point) -> None:
         for name, obj in self.objects.items():

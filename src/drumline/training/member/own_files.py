@@ -1,0 +1,145 @@
+"""The files that the loop writes, such as the best model so far. A restart does not rewind them."""
+
+import os
+import stat
+import sys
+from collections.abc import Callable, Mapping
+from functools import wraps
+from types import FrameType
+from typing import Any
+
+from xxhash import xxh3_64
+
+from drumline.data.reruns.side_files import MOST_FILES
+from drumline.errors import GangFailedError
+from drumline.runtime.on_import import on_import
+from drumline.runtime.ownership import is_users
+
+_EVENTS = frozenset({"open", "os.rename", "os.remove"})
+_Version = tuple[int, int, int] | None  # None if there is no such file.
+
+
+class OwnFiles:
+    """A checkpoint has a digest of each. Reading one that differs from it after a restore stops the run."""
+
+    def __init__(self) -> None:
+        self.is_in_loop = False  # Set-up writes its files again.
+        self._folder = os.path.join(os.getcwd(), "")  # The program's folder is another on each node.
+        # By name, the oldest first: the version that was last seen, and the digest that it should have.
+        self._files: dict[str, tuple[_Version, int | None]] = {}
+        self._unchecked: set[str] = set()
+
+    def watch(self, halt_for: Callable[[GangFailedError], object]) -> None:
+        def hook(event: str, arguments: tuple[Any, ...]) -> None:
+            if event in _EVENTS and self.is_in_loop and not isinstance(arguments[0], int):
+                try:
+                    self._on_event(event, arguments, sys._getframe().f_back)
+                except GangFailedError as error:
+                    halt_for(error)
+
+        sys.addaudithook(hook)
+        on_import("torch", self._watch_torch)
+
+    def digests(self) -> dict[str, int]:
+        """A file is read only once for each time that it is written."""
+        for name, (seen, _) in list(self._files.items()):
+            if (version := _version_of(path := os.path.join(self._folder, name))) != seen:
+                self._unchecked.discard(name)
+                self._files[name] = version, _digest_of(path)
+        return {name: digest for name, (_, digest) in list(self._files.items()) if digest is not None}
+
+    def restore(self, digests: Mapping[str, int]) -> None:
+        self._files = {
+            name: (_version_of(os.path.join(self._folder, name)), digest) for name, digest in digests.items()
+        }
+        self._unchecked = set(digests)
+
+    def _on_event(self, event: str, arguments: tuple[Any, ...], caller: FrameType | None) -> None:
+        path = arguments[0]
+        if event == "os.rename":
+            self._check(path)
+            self._forget(path)
+            self._on_write(arguments[1], caller)
+        elif event == "os.remove" or (flags := arguments[2]) & os.O_APPEND:  # That makes it a log.
+            self._forget(path)
+        else:
+            if flags & os.O_ACCMODE != os.O_WRONLY and not flags & os.O_TRUNC:
+                self._check(path)
+            if flags & os.O_ACCMODE != os.O_RDONLY:
+                self._on_write(path, caller)
+
+    def _on_write(self, path: Any, caller: FrameType | None) -> None:
+        self._forget(path)
+        if _is_named_by_user(os.fsdecode(path), caller):
+            self._files[self._name_of(path)] = None, None
+            if len(self._files) > MOST_FILES:
+                self._forget(os.path.join(self._folder, next(iter(self._files))))
+
+    def _forget(self, path: Any) -> None:
+        self._unchecked.discard(name := self._name_of(path))
+        self._files.pop(name, None)
+
+    def _check(self, path: Any) -> None:
+        if not self._unchecked or (name := self._name_of(path)) not in self._unchecked:
+            return
+        self._unchecked.discard(name)
+        seen, digest = self._files[name]
+        # With another version, native code or another rank has written it since the restore.
+        if _version_of(path) == seen and _digest_of(path) != digest:
+            cause = (
+                "it has been written since, as by steps that were lost" if seen else "this machine lacks it"
+            )
+            raise GangFailedError(
+                f"the training function reads back {name}, which its loop wrote, but that is not the file "
+                f"that the checkpoint knew: {cause}. No checkpoint holds a file, so keep the contents in a "
+                "variable, such as a copy of the best state_dict. To go on regardless, resume with "
+                "deterministic=False"
+            )
+
+    def _name_of(self, path: Any) -> str:
+        return os.path.abspath(os.fsdecode(path)).removeprefix(self._folder)
+
+    def _watch_torch(self, torch: Any) -> None:
+        """`torch.save` opens its file in native code."""
+
+        @wraps(open_writer := torch.serialization._open_zipfile_writer)
+        def watched(file: Any) -> Any:
+            if self.is_in_loop and isinstance(file, str | os.PathLike):
+                self._on_write(file, sys._getframe(1))
+            return open_writer(file)
+
+        torch.serialization._open_zipfile_writer = watched
+
+
+def _is_named_by_user(path: str, frame: FrameType | None) -> bool:
+    """Say whether the user's code opens it or passed it to a library, which may also have caches."""
+    called = None
+    while frame and not is_users(frame.f_globals.get("__name__")):
+        called, frame = frame, frame.f_back
+    if not (frame and called):
+        return bool(frame)
+    code, variables = called.f_code, called.f_locals
+    given = (variables.get(name) for name in code.co_varnames[: code.co_argcount + code.co_kwonlyargcount])
+    names = [os.fsdecode(each) for each in given if isinstance(each, str | os.PathLike)]
+    return path in names or os.path.splitext(path)[0] in names  # NumPy adds a suffix.
+
+
+def _version_of(path: Any) -> _Version:
+    try:
+        found = os.stat(path)
+    except OSError:
+        return None
+    return (found.st_ino, found.st_size, found.st_mtime_ns) if stat.S_ISREG(found.st_mode) else None
+
+
+def _digest_of(path: Any) -> int | None:
+    if not _version_of(path):  # Reading a pipe would empty it.
+        return None
+    digest = xxh3_64()
+    try:
+        with open(path, "rb") as file:
+            while data := file.read(2**20):
+                digest.update(data)
+    except OSError:
+        return None
+    return digest.intdigest()

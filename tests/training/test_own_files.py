@@ -1,0 +1,99 @@
+"""A loop that reads back a file of its own gives the clean run's result after a restart, or is stopped."""
+
+import os
+import pickle
+
+import numpy as np
+import pytest
+
+import drumline as dl
+from tests.training.programs import crash_once_saved
+
+
+def by_numpy():
+    return lambda value, path: np.save(path.with_suffix(""), value), np.load
+
+
+def by_torch():
+    import torch
+
+    return lambda value, path: torch.save(torch.from_numpy(value), path), lambda path: torch.load(
+        path
+    ).numpy()
+
+
+def by_renaming():
+    def save(value, path):
+        path.with_suffix(".new").write_bytes(pickle.dumps(value))
+        path.with_suffix(".new").rename(path)
+
+    return save, lambda path: pickle.loads(path.read_bytes())
+
+
+def train(path, way, saves, loads, crashes=True, loses_file=False, **options):
+    """It is saved at step 10 and lost in step 19. It loads in the given steps, and below the loop."""
+
+    def fit(gang):
+        weights, (save, load) = np.zeros(2), way()
+        gang.track(weights=weights)
+        if loses_file and gang.generation and not gang.rank:
+            os.remove(path)
+        for epoch in gang.epochs(3):
+            for batch in epoch.batches(4):
+                if crashes:
+                    crash_once_saved(gang, path.parent.name, 10, at=19)
+                weights += gang.all_reduce(np.sin(weights + batch["id"].sum()))
+                if gang.step in saves and not gang.rank:
+                    save(weights, path)
+                if gang.step in loads:
+                    weights[:] = gang.broadcast(None if gang.rank else load(path))
+        return weights.tolist(), None if gang.rank else load(path).tolist()
+
+    return dl.train(fit, dl.range(64), workers=2, name=path.parent.name, checkpoint_every=10, **options)
+
+
+@pytest.fixture(params=[by_numpy, by_torch, by_renaming])
+def way(request, connected):
+    if request.param is by_torch:
+        pytest.importorskip("torch")
+    return request.param
+
+
+@pytest.mark.parametrize(("saves", "loads"), [({2}, {15}), ({2, 14, 17}, {15, 21})])
+def test_a_file_that_is_unchanged_or_written_again_gives_the_clean_result(way, tmp_path, saves, loads):
+    restarted = train(path := tmp_path / "best.npy", way, saves, loads)
+    assert restarted.generations == 2
+    assert restarted.values == train(path, way, saves, loads, crashes=False).values
+
+
+def test_a_file_that_lost_steps_wrote_stops_the_run_unless_it_need_not_repeat(way, tmp_path):
+    with pytest.raises(dl.GangFailedError, match=r"reads back \S*best\.npy.*steps that were lost"):
+        train(tmp_path / "best.npy", way, {2, 17}, {15})
+    resumed = train(
+        tmp_path / "best.npy", way, {2, 17}, {15}, crashes=False, resume=True, deterministic=False
+    )
+    assert resumed.steps == 24
+
+
+def test_a_file_that_stayed_on_another_machine_is_named(connected, tmp_path):
+    with pytest.raises(dl.GangFailedError, match=r"reads back \S*best\.npy.*this machine lacks it"):
+        train(tmp_path / "best.npy", by_numpy, {2}, (), loses_file=True)
+
+
+def test_logs_and_a_librarys_own_files_are_not_compared(connected, tmp_path):
+    def fit(gang):
+        import shutil
+
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(1):
+                crash_once_saved(gang, tmp_path.name, 10, at=19)
+                if gang.step == 15:
+                    (tmp_path / "log").read_text(), (tmp_path / "copy" / "step").read_text()
+                with open(tmp_path / "log", "a" if gang.step else "w") as log:
+                    log.write(".")
+                if gang.step in (2, 17):
+                    (tmp_path / "new").mkdir(exist_ok=True)
+                    (tmp_path / "new" / "step").write_text(str(gang.step))
+                    shutil.copytree(tmp_path / "new", tmp_path / "copy", dirs_exist_ok=True)
+
+    assert dl.train(fit, dl.range(24), workers=1, name=tmp_path.name, checkpoint_every=10).generations == 2
