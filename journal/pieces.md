@@ -52,6 +52,22 @@ Two PyTorch programs got past these checks. One unfroze its batch normalisation 
 The other's optimiser held a head that was not in the module, and never trained it. A GAN's loss rightly reaches parameters outside the module, and walking the
 graph would cost every piece. So only parameters that an optimiser has stepped without a gradient are asked for in the next call, and one that has a gradient there stops the run.
 
+## Sound functions that were refused
+
+| `fn` uses | Why it was stopped | Now |
+|---|---|---|
+| A TorchScript module | Its executor rewrites a function after one profiled call, with gradients that round otherwise. The message blamed the clock | Members turn that off, with an empty fusion strategy |
+| `HashingVectorizer` | It stores `id(stop_words)` at its first use, and that differs between nodes | Its pickle in a member leaves the address out |
+| `functools.cache` | Members take other pieces, so their entries differ | A check computes up to 256 entries again. If they come out the same, the cache is passed over |
+| A dict of tensors | Only arrays could be shelved | They are shelved as arrays, and `fn` gets tensors |
+
+Warming TorchScript up before the check would have left the first step after a restart with other bits, under `all_reduce` too. `optimized_execution(False)` around
+each piece did not help: once a call outside had made the rewritten function, pieces used it. The wheel for processors that we tried has no LLVM, and fuses nothing. One that has it loses fusion.
+
+Passing over every cache would let through a helper that reads the weights, whose stale entries depend on who took which piece. That had been so for a cache with a
+`maxsize`, which the check did not look into. Emptying caches for the check would destroy objects that set-up made through one. A cache whose entries do not come out
+the same must be equal on all ranks, which suits a table that is drawn once. It refuses cached scratch buffers if members come to hold other sizes.
+
 ## What it gains
 
 [Steps](steps.md) has the figures for 256 workers, for a slow core and for one host. On 3 machines with no rows, pieces took 8.7, 8.5 and 8.0 ms, where `all_reduce` through

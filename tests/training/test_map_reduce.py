@@ -2,7 +2,7 @@
 
 import random
 import time
-from functools import partial
+from functools import lru_cache, partial
 
 import numpy as np
 import polars as pl
@@ -311,3 +311,85 @@ def test_tracked_weights_that_drift_apart_stop_the_run_and_timings_beside_them_d
     dl.train(partial(fit, slip_at=99), rows(), workers=2)
     with pytest.raises(dl.GangFailedError, match=r"reads the tracked .*state\.weight.*ranks 0 and 1"):
         dl.train(partial(fit, slip_at=6), rows(), workers=2)
+
+
+def test_a_torchscript_module_gives_the_bits_of_the_plain_one_on_a_batch_of_tensors(connected):
+    torch = pytest.importorskip("torch")
+    from drumline.torch import shared_backward
+
+    def fit(gang, is_scripted):
+        layers = torch.nn.Linear(1, 32), torch.nn.LayerNorm(32), torch.nn.Tanh(), torch.nn.Linear(32, 1)
+        model = (
+            torch.jit.script(torch.nn.Sequential(*layers)) if is_scripted else torch.nn.Sequential(*layers)
+        )
+        optimiser = torch.optim.SGD(model.parameters(), lr=0.01)
+
+        def loss(piece):
+            x, y = (piece[name] if is_scripted else torch.from_numpy(piece[name]) for name in "xy")
+            return (model(x[:, None])[:, 0] - y).square().mean()
+
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(BATCH):
+                tensors = {name: torch.from_numpy(batch[name]) for name in "xy"}
+                shared_backward(gang, model, loss, batch | tensors if is_scripted else batch, PIECE)
+                optimiser.step()
+        return [each.tolist() for each in model.parameters()]
+
+    scripted, plain = (dl.train(partial(fit, is_scripted=each), rows(), workers=4) for each in (True, False))
+    assert scripted.values == plain.values
+
+
+def test_a_column_that_needs_a_gradient_is_refused(connected):
+    torch = pytest.importorskip("torch")
+    with pytest.raises(dl.TaskError, match="need no gradient"):
+        dl.train(lambda gang: gang.map_reduce(len, {"x": torch.ones(2, requires_grad=True)}), workers=1)
+
+
+def test_a_vectorizer_may_note_the_address_of_its_stop_words(connected):
+    pytest.importorskip("sklearn")
+
+    def fit(gang):
+        from sklearn.feature_extraction.text import HashingVectorizer
+        from sklearn.pipeline import make_pipeline
+
+        stop_words = [["10"] for _ in range(gang.size)][gang.rank]  # So that the addresses differ.
+        words = make_pipeline(HashingVectorizer(n_features=8, stop_words=stop_words, alternate_sign=False))
+        total = 0
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(BATCH):
+                total += gang.map_reduce(lambda piece: words.transform(piece["text"]).sum(), batch, PIECE)
+        return total
+
+    assert dl.train(fit, rows(), workers=4).values == [ROWS - 11] * 4  # One digit is no word.
+
+
+def with_helper(maxsize, kind):
+    def fit(gang):
+        weight, total = np.ones(1), 0
+
+        @lru_cache(maxsize)
+        def helper(text, base=10):
+            extra = weight[0] if kind == "stale" else random.random() if kind == "drawn" else 0
+            return np.array([int(text, base) + extra, 0])
+
+        def fn(piece):
+            if kind == "changed":
+                kept = helper("0")
+                kept[1] = max(kept[1], piece["id"].max())
+            return sum(helper(text, base=10)[:1] for text in piece["text"])
+
+        for epoch in gang.epochs(2):
+            for batch in epoch.batches(BATCH):
+                total += gang.map_reduce(fn, batch, PIECE)[0]
+                weight += 1
+        return total
+
+    return fit
+
+
+@pytest.mark.parametrize("maxsize", [None, 1000])
+def test_a_cached_helper_must_be_pure(connected, maxsize):
+    assert dl.train(with_helper(maxsize, "pure"), rows(), workers=4).values == [2 * sum(range(ROWS))] * 4
+    for kind in "stale", "drawn", "changed":
+        with pytest.raises(dl.GangFailedError, match=r"(cache of|changes) fn\.helper"):
+            dl.train(with_helper(maxsize, kind), rows(), workers=4)

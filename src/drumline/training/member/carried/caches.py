@@ -7,6 +7,8 @@ from collections.abc import Iterable
 from types import FunctionType
 from typing import Any
 
+from drumline.training.member.carried.kinds import contents
+
 Call = tuple[tuple[Any, ...], dict[str, Any], Any]  # Its arguments, keywords and result.
 
 # It sets off the keywords in every cache's keys.
@@ -26,6 +28,12 @@ def entries_of(cache: Any) -> list[Any] | None:
     if set(map(id, keys)) != set(map(id, parts[end])):
         return None
     return [each for pair in zip(keys, results, strict=True) for each in pair]
+
+
+def table_of(cache: Any) -> list[Any]:
+    """Likewise for a cache with no limit, which keeps a plain dict. Empty for any other."""
+    tables = (each for each in contents(cache, "link").values() if type(each) is dict)
+    return [each for table in tables for pair in table.items() for each in pair]
 
 
 def calls_of(cache: Any, entries: list[Any]) -> list[Call]:

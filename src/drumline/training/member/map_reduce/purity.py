@@ -14,6 +14,7 @@ from drumline.training.member.carried import arrays
 from drumline.training.member.carried.digests import numbers_in
 from drumline.training.member.carried.kinds import contents, kind_of, put_back
 from drumline.training.member.carried.marks import Leaf, Marks, is_flat, leaves_of, marks_below, marks_of
+from drumline.training.member.map_reduce import memos
 from drumline.training.member.map_reduce.constants import constants_of
 from drumline.training.member.tracking import Tracker
 from drumline.training.repeats import some_of
@@ -34,6 +35,7 @@ class Findings:
     # What the first check changed alike for both pieces. Ranks agree on a cache, but not on a maximum.
     settled: list[str] = field(default_factory=list)
     inputs: set[str] = field(default_factory=set)  # The tracked arrays that its result depends on.
+    caches: set[str] = field(default_factory=set)  # Those that it has been seen to fill.
 
 
 class Purity:
@@ -53,7 +55,8 @@ class Purity:
         """A collective call. Returns the scratch space, for `poison`."""
         one = self._group.broadcast(piece)
         other = {name: column[np.arange(len(column)) // 2] for name, column in one.items()}
-        tracked, at_first = self._tracked_marks(), marks_below({"fn": fn})
+        tracked, at_first = self._tracked_marks(), marks_of(leaves := leaves_of({}, {"fn": fn}))
+        misses = memos.misses_in(leaves)
         results, marks, constants, older = [], [], [], {}
         for turn, rows in enumerate((one, other, one, other)):
             results.append(
@@ -66,6 +69,11 @@ class Purity:
                     name: _copy_of_floats(leaves[name].value)
                     for name in _differing(*marks[1:]) & leaves.keys()
                 }
+        now = memos.misses_in(leaves)
+        found.caches |= _differing(misses, now)
+        entries = {name: memos.digest_unless_pure(leaves[name].value) for name in found.caches & now.keys()}
+        pure = [name for name, digest in entries.items() if digest is None]
+        at_first, *marks = (memos.without_entries(each, pure) for each in (at_first, *marks))
         if changed := _differing(tracked, self._tracked_marks()):
             raise _changes(changed, "which is tracked")
         if changed := _differing(marks[0], marks[2]) | _differing(marks[1], marks[3]):
@@ -73,14 +81,16 @@ class Purity:
         if results[:2] != results[2:]:
             raise GangFailedError(
                 "map_reduce's function gave two results for the same rows. It may draw random numbers only "
-                "from the global generators of Python, NumPy and PyTorch, and may not use the clock"
+                "from the global generators of Python, NumPy and PyTorch, and may not use the clock, or code "
+                "that is compiled anew after its first calls"
             )
         if not found.calls:
             found.settled = sorted(_differing(at_first, marks[3]) - older.keys())
         found.scratch_constants |= _differing(*constants[2:])
+        self._compare_caches({name: entries[name] for name in sorted(entries.keys() - pure)})
         self._compare_ranks([*results, *(marks[3].get(name, 0) for name in found.settled)], marks[3])
         found.inputs |= set(self._inputs(run, one, results[0], found.inputs))
-        return {name: (leaves[name], then) for name, then in older.items() if name in leaves}
+        return {name: (leaves[name], then) for name, then in older.items() if name in marks[3]}
 
     def compare_constants(self, constants: dict[str, Any]) -> None:
         """A collective call. Every call compares their digest too, but can name none."""
@@ -147,6 +157,16 @@ class Purity:
 
     def _tracked_marks(self) -> Marks:
         return marks_below(self._tracker.states())
+
+    def _compare_caches(self, digests: Mapping[str, int | None]) -> None:
+        firsts: dict[str, Mapping[str, int | None]] = {}
+        for arithmetic, theirs in self._group.all_gather((self._arithmetic, digests)):
+            if names := _differing(firsts.setdefault(arithmetic, theirs), theirs):
+                raise GangFailedError(
+                    f"map_reduce's function fills the cache of {some_of(names)}, which holds other results "
+                    "than a new call gives. Any member may compute any piece, so a cached function may "
+                    "depend only on its arguments, and its results may not be changed. Remove the cache"
+                )
 
     def _compare_ranks(self, results: list[int], marks: Marks) -> None:
         firsts: dict[str, int] = {}

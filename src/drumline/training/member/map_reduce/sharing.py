@@ -3,6 +3,7 @@
 import contextlib
 import pickle
 import struct
+import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from functools import cached_property, lru_cache, partial
@@ -68,6 +69,7 @@ class MapReduce:
         self._other_calls = self._key = 0
         self._place: Place | None = None
         self._calls_in_place = 0
+        self._tensors: list[str] = []  # The columns that this call was given as tensors.
 
     def on_batch(self, epoch: int, index: int, batch: Rows) -> None:
         """The loader hands it out."""
@@ -112,6 +114,7 @@ class MapReduce:
         self._calls_in_place = self._calls_in_place + 1 if place == self._place else 0
         self._place = place
         self.purity.cure()
+        batch, self._tensors = _as_arrays(batch)
         shelf, shelved = self._shelf_for(batch)
         digest, form, rows = shelved
         count, length = cut(rows, piece_rows)
@@ -122,7 +125,8 @@ class MapReduce:
                 scratch = self.purity.check(fn, partial(self._try_out, fn), piece, found)
             self.purity.compare_constants(_constants(fn, found, piece_rows))
         found.calls += 1
-        terms = xxh32_intdigest(repr((_constants(fn, found, piece_rows), shelf.number)).encode())
+        constants = _constants(fn, found, piece_rows)
+        terms = xxh32_intdigest(repr((constants, shelf.number, self._tensors)).encode())
         if isinstance(relay := group.exchange, RelayExchange):
             position = group.begin_call()
             self._offer_batches(relay, position, fn, shelf, form, piece_rows, terms)
@@ -205,6 +209,8 @@ class MapReduce:
         return result
 
     def _compute(self, fn: Function, rows: Rows, key: bytes) -> Array:
+        for name in self._tensors:
+            rows[name] = sys.modules["torch"].from_numpy(rows[name])
         self._seeds.seed(key)
         self.is_computing = True
         try:
@@ -248,6 +254,21 @@ def _name_of(code: CodeType | None) -> str:
     return f"{code.co_qualname}:{code.co_firstlineno}" if code else ""
 
 
+def _as_arrays(batch: Rows) -> tuple[Rows, list[str]]:
+    """Also returns the names of the columns that were tensors."""
+    if not (torch := sys.modules.get("torch")) or not isinstance(batch, dict):
+        return batch, []
+    tensors: dict[str, Any] = {name: each for name, each in batch.items() if type(each) is torch.Tensor}
+    try:
+        arrays = {name: each.numpy() for name, each in tensors.items()}
+    except (RuntimeError, TypeError) as error:
+        raise TypeError(
+            "map_reduce copies its rows to other members, so a tensor among them must be dense, on the "
+            "processor, of a type that NumPy has, and need no gradient. Make any other inside the function"
+        ) from error
+    return batch | arrays if arrays else batch, list(arrays)
+
+
 def _form_of(batch: Rows) -> Form:
     return tuple([(name, column.dtype, column.shape[1:]) for name, column in batch.items()])
 
@@ -256,7 +277,7 @@ def _length_of(batch: Rows) -> int:
     columns = batch.values() if isinstance(batch, dict) else ()
     lengths = {len(each) if type(each) is np.ndarray and each.ndim else -1 for each in columns}
     if len(lengths) != 1 or -1 in lengths:
-        raise TypeError("map_reduce takes a batch, or another dict of NumPy arrays that have one length")
+        raise TypeError("map_reduce takes a batch, or another dict of arrays or tensors of one length")
     return lengths.pop()
 
 
