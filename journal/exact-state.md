@@ -162,7 +162,36 @@ that the walk from its variables does not reach.
 | An attribute on `gang` | Carried like a variable. Refusing it would have ended programs that wrap `gang.report` |
 | An attribute on an epoch | Refused |
 | Counters and flags in a library | Not saved. Restoring `_is_initialised = True` without the work behind it would break the library. A new copy compares them, but for a restart that would stop sound runs |
-| A file that the loop writes and reads back; native state, such as Numba's generator; a service | Cannot be seen. The manual says so |
+| A file that the loop writes and reads back | [Compared by its digest](#the-best-model-in-a-file) |
+| Native state, such as Numba's generator; a service | Cannot be seen. The manual says so |
 
 Our own tests had used an environment variable as their example of hidden state. They now use an attribute of `sys`.
 The new test also found that a bar which writes to a `StringIO` can be pickled but not loaded, so a restart raised. Bars are now never pickled.
+
+## The best model in a file
+
+A loop saves when its loss improves, and loads that file on a plateau. If the lost steps had saved again, the repeated load got weights from the future.
+More than three steps after the checkpoint, nothing noticed.
+
+| Option | Outcome |
+|---|---|
+| Put the files into the checkpoint, and write them back | Not built. It would store every saved model again, and overwrite the user's files |
+| Refuse any file that was modified after the checkpoint | Not built. It stops a loop that polls a file of settings, and misses a stale file on another machine |
+| **Keep a digest of each file that the loop wrote, and compare it at the first read after a restore** | Chosen. A loop that saves again before it loads goes on |
+
+An audit hook sees Python's `open`, and `torch.save` is wrapped, since it opens its file natively. Only a path that the user's code opens, or passes to the library that it calls, counts.
+A compiler's cache is also written in the loop and read after a restart, and may rightly differ. A snapshot of 100 small layers took 3.3 ms without the hook and 3.1 with it.
+
+## Equal values, other pickles
+
+Two copies of a rank are compared by the bytes that they send. A pickle refers back to an object that it has already written, so it shows which equal strings, tuples
+and dtypes are one object. In a restored list, the old entries share other keys than the new ones. A sound run with replicas was therefore stopped when it gathered its history,
+and a loop with an `SGDClassifier` got no replica.
+
+Pickling with no memo would lose cycles, and two names for one array. So `collectives/pickling.py` replaces each immutable value by the first that equals it, through
+`persistent_id`. It also sends a slice like its copy, since a restored slice no longer lies in the larger array. The comparison of whole states uses the same pickler.
+
+It costs a Python call for each object, and one more copy. In CPU time, a small message went from 4 to 8 µs, 100,000 floats from 1.2 to 8.5 ms, 10,000 small dicts from 1.5 to
+14 ms, and an array of 32 MiB from 22 to 47 ms. `all_reduce` and `map_reduce` send no pickles in a usual step.
+
+A progress bar, and a CSV writer that set-up made, were listed as unsaved, which rules out a copy. A writer keeps nothing between rows, so it is now judged by its file.

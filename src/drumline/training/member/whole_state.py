@@ -1,8 +1,10 @@
 """Digests of all that one process must share with another to stand in for it."""
 
+import csv
 import io
 import itertools
 import sys
+import warnings
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping
 from types import ModuleType
@@ -11,9 +13,10 @@ from typing import Any
 from drumline.runtime.ownership import is_users
 from drumline.storage.artifact_client import digest_of
 from drumline.training.checkpoints.format import STATELESS
-from drumline.training.member.carried import arrays
-from drumline.training.member.carried.baseline import pickle_digest
+from drumline.training.collectives.pickling import dumps
+from drumline.training.member.carried import arrays, buffers
 from drumline.training.member.carried.digests import MOST_NAMED_ENTRIES, array_digest
+from drumline.training.member.carried.exempt import is_progress_bar
 from drumline.training.member.carried.kinds import Kind, are_plain, contents, kind_of
 from drumline.training.member.carried.walk import Found, Path, walk
 from drumline.training.member.generators import generator_states
@@ -38,7 +41,7 @@ class WholeState:
         """Call between two steps. Returns digests by name, and why a new process might lose state."""
         tracker, self._obstacle = self._tracker, None
         try:
-            roots = tracker.states() | tracker.carrier.live_variables()
+            roots = tracker.states() | _outside_bars(tracker.carrier.live_variables())
             roots["the random generators"] = generator_states()
             # Their `state_dict` is among the roots, and the rest of them may be each process's own.
             passed_over = {id(obj) for obj in tracker.objects.values() if has_state_dict(obj)}
@@ -52,6 +55,8 @@ class WholeState:
         def classify(_: Path, obj: Any) -> Kind:
             if id(obj) in passed_over:
                 return "value"
+            if type(obj) is csv.DictWriter:
+                return "attributes"
             return "whole" if isinstance(obj, set | frozenset) or _is_flat(obj) else kind_of(obj)
 
         parts: defaultdict[str, list[object]] = defaultdict(list)
@@ -95,9 +100,13 @@ class WholeState:
             return obj.hex() if type(obj) is float else repr(obj)
         if found.kind == "array":
             return array_digest(obj)
+        if is_progress_bar(obj):
+            return "a progress bar"
+        if file := buffers.file_of(obj):
+            return self._position_in(name, file)
         if found.kind == "fixed":
             return self._position_in(name, obj) if isinstance(obj, io.IOBase) else None
-        return pickle_digest(obj) if found.kind in ("whole", "generator") else list(found.edges)
+        return _pickle_digest(obj) if found.kind in ("whole", "generator") else list(found.edges)
 
     def _position_in(self, name: str, file: Any) -> int | None:
         """A new member opens the file again, which is harmless only if it reads or appends."""
@@ -128,6 +137,21 @@ class WholeState:
         }
 
 
+def _outside_bars(variables: Mapping[str, Any]) -> dict[str, Any]:
+    """The variables in a progress bar's own frame go by the clock."""
+    bars = (name for name, each in variables.items() if name.endswith(".self") and is_progress_bar(each))
+    frames = tuple(name.removesuffix("self") for name in bars)
+    return {name: each for name, each in variables.items() if not name.startswith(frames)}
+
+
+def _pickle_digest(obj: object) -> str | None:
+    try:
+        with warnings.catch_warnings(action="ignore"):
+            return digest_of(dumps(obj))
+    except Exception:  # The snapshot has judged what cannot be pickled.
+        return None
+
+
 def _is_flat(obj: Any) -> bool:
     kind = kind_of(obj)
     if kind not in ("mapping", "sequence") or len(held := contents(obj, kind)) <= MOST_NAMED_ENTRIES:
@@ -143,7 +167,7 @@ def _counters_in(held: Mapping[Any, Any], module: str, depth: int) -> Iterator[o
         elif str(key).startswith("__") or issubclass(cls, ModuleType):
             continue
         elif not issubclass(cls, type) and kind_of(value) == "generator":
-            yield key, pickle_digest(value)
+            yield key, _pickle_digest(value)
         elif depth and cls in (dict, list) and len(value) <= MOST_NAMED_ENTRIES:
             yield from _counters_in(value if cls is dict else dict(enumerate(value)), module, depth - 1)
         elif depth and (value if issubclass(cls, type) else cls).__module__ == module:

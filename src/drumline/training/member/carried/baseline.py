@@ -1,6 +1,7 @@
 """The objects that set-up code made, which every generation makes again, and how they have changed since."""
 
 import contextlib
+import csv
 import inspect
 import io
 import operator
@@ -113,6 +114,8 @@ class Baseline:
         kind, self._digest = kind_of(obj), None
         if issubclass(cls, random_states.PARTS):
             return "generator"
+        if cls is csv.DictWriter:  # The loop may add to its field names.
+            return "attributes"
         is_large = issubclass(cls, dict | list | set | tuple) and native_base(cls).__len__(obj) > MOST_ENTRIES
         if not (is_large or kind == "whole") or issubclass(cls, pl.DataFrame | pl.Series):
             return kind

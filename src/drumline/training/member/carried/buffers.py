@@ -19,9 +19,14 @@ def state_of(obj: Any) -> Any:
 
 def is_writer(obj: Any) -> bool:
     """Say whether it is a CSV writer whose text stays in memory, so that a new one would not do."""
-    writer = obj.writer if type(obj) is csv.DictWriter else obj
+    return type(file_of(obj.writer if type(obj) is csv.DictWriter else obj)) in CLASSES
+
+
+def file_of(writer: Any) -> io.IOBase | None:
+    """The file of a `csv.writer`, which keeps nothing between two rows. None for any other object."""
     methods = gc.get_referents(writer) if type(writer).__module__ == "_csv" else []
-    return any(type(getattr(method, "__self__", None)) in CLASSES for method in methods)
+    files = (getattr(method, "__self__", None) for method in methods)
+    return next((each for each in files if isinstance(each, io.IOBase)), None)
 
 
 def set_state(obj: Any, state: Any) -> None:

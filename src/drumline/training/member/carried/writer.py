@@ -27,7 +27,13 @@ from drumline.training.member.carried.baseline import (
     pickle_digest,
     progress_of,
 )
-from drumline.training.member.carried.exempt import UNKNOWN, is_constant, is_exempt, read_position
+from drumline.training.member.carried.exempt import (
+    UNKNOWN,
+    is_constant,
+    is_exempt,
+    is_progress_bar,
+    read_position,
+)
 from drumline.training.member.carried.frames import variable_of
 from drumline.training.member.carried.kinds import (
     CACHE,
@@ -227,7 +233,7 @@ class ChangeWriter(ModulePickler):
             return not is_same_table(obj, node.copy)
         if isinstance(node.digest, tuple):
             return not self._baseline.is_view(obj) and pickle_digest(obj) != node.digest
-        if is_constant(obj):
+        if is_constant(obj) or buffers.file_of(obj):
             return False
         progress = progress_of(obj)
         if progress == inspect.GEN_CLOSED:
@@ -370,7 +376,8 @@ class ChangeWriter(ModulePickler):
                 return
             lost = "progress" if is_iterator or progress_of(obj) else "state"
             self._obstruct(name, f"a {what}, whose {lost}")
-        self.unsaved[f"{name} ({what})"] = None
+        if not is_progress_bar(obj):
+            self.unsaved[f"{name} ({what})"] = None
 
     def _obstruct(self, name: Hashable, what: str) -> None:
         self.obstacle = self.obstacle or f"{name} holds {what} cannot be saved"
