@@ -15,8 +15,8 @@ from drumline.errors import DataLostError, WorkerCrashedError
 
 IDLE_S = 1.0  # An executor waits this long for the next stage or query.
 # In a large cluster, a stage's last tasks and the next one's planning take longer than that, and a new
-# executor must shake hands with every node.
-LONGEST_IDLE_S = 4.0
+# executor must shake hands with every node. So it waits up to this many times as long.
+MOST_IDLE_SPELLS = 4
 NEEDLESS_S = 0.25  # An attempt that nobody waits for may take this long to end by itself.
 MAX_CRASHES = 4
 RACING_SHARE = 8  # Up to one slot in this many runs backup attempts ahead of tasks that have not started.
@@ -286,7 +286,7 @@ class Scheduler:
         """Call several times a second while there are executors."""
         # One that waiting tasks call for would only be started again. A backup may need one on another node.
         wanted = self._queue.waiting if self._queue and not self._overdue else 0
-        idle_s = min(IDLE_S * (self.slots // EXECUTORS_FED_SINGLY + 1), LONGEST_IDLE_S)
+        idle_s = IDLE_S * min(self.slots // EXECUTORS_FED_SINGLY + 1, MOST_IDLE_SPELLS)
         for executor, state in list(self._executors.items()):
             if not state.tasks:
                 if now - state.since > idle_s and not self._held_back and len(self._idle) > wanted:

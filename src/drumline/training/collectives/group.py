@@ -103,7 +103,7 @@ class CollectiveGroup:
         given = np.asarray(array, order="C")
         call, combiner = self._describe(op, given.dtype, given.shape)
         result = np.empty_like(given) if out is None else _usable_output(given, out)
-        self._call_now(self.exchange.reduce, call, combiner, given.ravel(), result.ravel())
+        self.reduce(call, combiner, given.ravel(), result.ravel())
         return self._deliver(result, op, out)
 
     def all_reduce_async(
