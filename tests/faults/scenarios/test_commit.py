@@ -65,10 +65,9 @@ class Walk:
         yield "noted"
 
     def _ranks_past_snapshot(self):
-        where = self.generation, self.step
-        return [
-            each for each in self.trial.record.refresh()[Stepped] if (each.generation, each.step) == where
-        ]
+        """A held rank looks slow, so it may have a second copy, which records the step too."""
+        where, stepped = (self.generation, self.step), self.trial.record.refresh()[Stepped]
+        return {each.rank for each in stepped if (each.generation, each.step) == where}
 
     def _copies(self):
         return moves.disks_with(self.trial, self.step)
