@@ -272,6 +272,15 @@ def test_thousands_may_first_appear_past_the_sampled_files(tmp_path):
     assert kilometres(tmp_path, "km;n\n0,5;1\n", GROUPED, infer_schema_files=1) == [0.5, 1200, 2500.5]
 
 
+@pytest.mark.parametrize("text", ["1,17E-07", "-6,64e8", "1,200E+03"])
+def test_a_fraction_with_an_exponent_shows_a_decimal_comma(tmp_path, text):
+    assert kilometres(tmp_path, f"km;n\n{text};1\n1,250;2\n") == [float(text.replace(",", ".")), 1.25]
+
+
+def test_a_fraction_with_an_exponent_shows_a_decimal_point(tmp_path):
+    assert kilometres(tmp_path, "km;n\n0,5;1\n", "km;n\n1.5e-7;1\n1.250;2\n") == [0.5, 1.5e-7, 1.25]
+
+
 def test_a_remark_shows_no_notation(tmp_path):
     assert kilometres(tmp_path, "km;note\n2.125;1.200,5\n3.375;paid\n") == [2.125, 3.375]
     assert kilometres(tmp_path, "km;note\n2.125;1.200,5\n", schema_overrides={"note": pl.String}) == [2.125]

@@ -17,7 +17,8 @@ TWO_WAYS = r"[+-]?[1-9][0-9]{0,2}%s[0-9]{3}"  # With the pattern of its mark.
 _TYPOGRAPHY = {"\u2212": "-"} | {chr(ord(sign) + 0xFEE0): sign for sign in "0123456789+-."}  # Full width.
 _GROUPED = r"-?[1-9]\d{0,2}(?P<thousands>[,.' \u00a0\u202f])\d{3}(?:(?P=thousands)\d{3})*(?!(?P=thousands))"
 _NO_BREAK = "[\u00a0\u202f]"  # Between groups of digits, these spaces have no other meaning.
-_FRACTION = r"-?(?![1-9]\d{0,2}%(mark)s\d{3}\b)\d+%(mark)s\d+"  # One that cannot be thousands.
+# One that cannot be thousands.
+_FRACTION = r"-?(?![1-9]\d{0,2}%(mark)s\d{3}\b)\d+%(mark)s\d+(?:[eE][+-]?\d+)?"
 _WORD = re.compile(r"[^\W\d]{2}")
 
 
