@@ -10,8 +10,9 @@ import numpy as np
 import pytest
 
 import drumline as dl
-from drumline.boosting.rounds import VERSION
-from drumline.training.checkpoints.format import RankState
+from drumline.boosting.own_metrics import OwnMetrics, Share
+from drumline.boosting.rounds import VERSION, Saved
+from drumline.training.checkpoints.format import Packed, RankState
 from drumline.training.checkpoints.packing import unpack
 from drumline.training.member.tracking import Tracker
 
@@ -91,6 +92,19 @@ def test_three_stored_rounds_and_two_more_are_five(library, version):
     resumed = predictions(train(library, 5, Tracker(state, pieces), STORED_ROUNDS))
     assert resumed == pytest.approx(predictions(train(library, 5, Tracker())), rel=1e-5)
     assert resumed != pytest.approx(predicted, rel=1e-2)
+
+
+def test_the_metrics_that_combine_their_parts_are_remembered():
+    """Never write this file again. The states above are from before the field."""
+    form = tuple[Packed, dict[str, bytes]]
+    data = Path(__file__).with_name("booster-state-2-combining.bin").read_bytes()
+    saved = Saved.read(unpack(*msgspec.msgpack.decode(data, type=form)), "lightgbm")
+
+    # On its own rows, this metric has the value 1. It must not be tried on all rows, which this share lacks.
+    gang = StandIn(rank=0, size=2, all_gather=lambda own: [own, own], _steps=StandIn(collective=lambda: 1))
+    share = Share("held", [1, 1], np.zeros(1), None, 1.0, whole=None)
+    found = OwnMetrics(gang, saved).results(lambda *_: ("own", gang._steps.collective()), share, index=1)
+    assert (found, saved.combining_metrics) == ([("own", 1.0)], ["held-1"])
 
 
 if __name__ == "__main__":

@@ -73,6 +73,12 @@ LATER_NOTES = [
         WRITE, keys=KEYS, listed="files", versions="inodes", partition_by=("day",), side_files={"a": "b"}
     ),
 ]
+NEWEST_NOTES = [
+    LoadNote("nightly", answers=[("r1", 1)], places={"place"}),
+    replace(TRAIN, fresh=["tmpk3j2h1g0"], rest="rest", outputs={"model.bin": "digest"}),
+    replace(TRAIN, variables={"RATE": "digest"}, retried_at=170.0),
+    replace(WRITE, variables={"DAY": "digest"}),
+]
 
 
 def stored(kind):
@@ -100,3 +106,8 @@ def test_the_notes_of_keys_queries_and_first_steps_open_whole():
     notes = FIXTURE.with_name("call-notes-2.bin").read_bytes()
     kinds = OnceNote | LoadNote | QueriesNote | TrainNote | FirstStepsNote | WriteNote
     assert msgspec.msgpack.decode(notes, type=list[kinds]) == LATER_NOTES
+
+
+def test_the_notes_of_places_fresh_names_and_retries_open_whole():
+    notes = FIXTURE.with_name("call-notes-3.bin").read_bytes()
+    assert msgspec.msgpack.decode(notes, type=list[LoadNote | TrainNote | WriteNote]) == NEWEST_NOTES
