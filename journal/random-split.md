@@ -34,3 +34,20 @@ showed the test the unfiltered keys, until a barrier was put between them.
 
 **Not covered.** The test needs a few hundred distinct keys in a block. It also refuses files that hold all sides, each in files of its own.
 Runs that began before version 4 of the record keep their old sides, which differ from those of a new query.
+
+## Keys of 128 bits
+
+**Problem.** Integers were wrapped to `Int64` for hashing, so that keys of different widths match. Keys that differ only in their high half,
+such as IPv6 networks, then had one hash. A split of 10,000 of them gave 10,000 rows and none. A join of 2 million rows a side took 44 GB,
+because `CountPairs` joined the two sides' distinct keys on their hashes. Both were found by running programs against Polars.
+
+| Option | Verdict |
+|---|---|
+| Polars' hash for every 128-bit value | A small value would no longer match its `Int64` twin, and splits that were right would change |
+| Refuse old runs that have such a column | Most hold small values or were merely slow, and they are promised their bits |
+| **Add a scramble of the high half, if the value fits no 64-bit type** | Only wide values move. Every caller passes its record's version, which has no default, so mypy finds one that forgets |
+
+`CountPairs` now adds up the rows of each hash before it joins. That gives the same count, so it holds for every version.
+Decimals, floats, times, texts, binaries, and lists and structs of those lost nothing in a test of 4,096 keys each (`tests/data/engine/test_keys.py`).
+
+**Not covered.** A run that began before version 4 keeps the old hash, with its lopsided split and slow joins.

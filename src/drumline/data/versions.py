@@ -40,5 +40,10 @@ class Version(IntEnum):
         """Whether a split or sample of a side gets draws of its own."""
         return self >= Version.V0_4
 
+    @property
+    def hashes_wide_keys(self) -> bool:
+        """Whether all bits of a 128-bit integer count in its hash. Earlier, only the low 64 did."""
+        return self >= Version.V0_4
+
 
 CURRENT = max(Version)

@@ -9,6 +9,7 @@ from drumline.data import actions as api
 from drumline.data.operators import expansion
 from drumline.data.planner import sizes
 from drumline.data.resuming import RECORDS_OF_OLD_RELEASES, rematerialized
+from drumline.data.versions import CURRENT
 
 pytestmark = pytest.mark.usefixtures("connected")
 c = pl.col
@@ -133,6 +134,6 @@ def test_cuts_do_not_depend_on_how_many_rows_are_summed_at_once(monkeypatch):
     expected = np.random.default_rng(0).pareto(1, 5000) * 3000.3
     blocks = np.cumsum(expected) // sizes.BLOCK_BYTES
     monkeypatch.setattr(expansion, "SUMMED_ROWS", 7)
-    parts = expansion.Expand(None, lambda *_: expected, ())._parts(frame)
+    parts = expansion.Expand(None, lambda *_: expected, ())._parts(frame, CURRENT)
     assert [part["id"][0] for part in parts] == [0, *(np.flatnonzero(np.diff(blocks)) + 1)]
     assert len(parts) > 5

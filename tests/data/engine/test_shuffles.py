@@ -214,7 +214,7 @@ def test_a_second_pass_combines_the_partial_aggregates_of_many_maps():
     shrink = Fused((Operation("group_by", partial(aggregate, ["k"], merges)),))
     rows = pl.DataFrame({"id": range(1000)}).with_columns(k=pl.col("id") % 10)
     frames = (aggregate(["k"], partials, part.lazy()).collect() for part in rows.iter_slices(50))
-    [combined] = Recombine(Combine(("k",), shrink, Fused(())))(None, frames)
+    [combined] = Recombine(Combine(("k",), shrink, Fused(()), CURRENT))(None, frames)
     assert combined.rows() == [(k, 100, 990 + k) for k in range(10)]
     assert combined["n"].dtype == pl.UInt64, "a hot key can have over 2**32 rows"
 

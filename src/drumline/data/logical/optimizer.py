@@ -104,6 +104,8 @@ def _lower(plan: Plan, version: Version) -> Plan:
                     (draws[child, node.seed],), pl.col(DRAW).is_between(node.low, node.high, "left")
                 )
                 return _as_select(nodes.Reshape((side,), "drop", (DRAW,), {}))
+            case KeySplit():
+                return replace(node, version=version)
             case nodes.WithRowIndex() | ByPlace() if order_depends_on_sizes(node):
                 return node.with_inputs(set_apart(node.inputs[0]))
             case nodes.Reshape():

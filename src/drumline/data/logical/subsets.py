@@ -1,5 +1,6 @@
 """Plan nodes that pass on some of their input's rows unchanged, or check them on the way."""
 
+from dataclasses import field
 from typing import Any, Literal
 
 import polars as pl
@@ -9,6 +10,7 @@ from drumline.data.logical.plan import ByRow, Plan
 from drumline.data.logical.properties import order_depends_on_sizes
 from drumline.data.logical.window_nodes import AcrossRows, Names
 from drumline.data.operators.sampling import are_from_one_side, draws_by_key
+from drumline.data.versions import CURRENT, Version
 from drumline.errors import PlanError
 
 Validation = Literal["m:m", "m:1", "1:m", "1:1"]
@@ -49,6 +51,7 @@ class KeySplit(ByRow):
     low: float
     high: float
     seed: int
+    version: Version = field(default=CURRENT, kw_only=True)  # In an optimised plan, its query's.
 
     operator = "random_split"
 
@@ -58,7 +61,9 @@ class KeySplit(ByRow):
         return frames[0].filter(draws.is_between(self.low, self.high, "left"))
 
     def _draws(self, keys: pl.Series) -> pl.Series:
-        return draws_by_key(keys.struct.unnest().select(pl.selectors.by_name(self.by)), self.seed)
+        return draws_by_key(
+            keys.struct.unnest().select(pl.selectors.by_name(self.by)), self.seed, self.version
+        )
 
 
 class CheckedKeySplit(KeySplit):

@@ -16,6 +16,7 @@ from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.keys import hash_keys, scramble
 from drumline.data.operators.steps import Fused, Operation, collect
 from drumline.data.planner import sizes
+from drumline.data.versions import Version
 
 WHOLE_BYTES = 2 * sizes.FRAME_BYTES  # A result that is expected to be no larger is made at once.
 SAMPLE_ROWS = 64
@@ -30,19 +31,19 @@ class Expand:
     whole_keys: tuple[str, ...]  # Rows that are equal in these stay in one part.
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
-        parts = flat_map(lambda frame: handed_over(self._parts(frame)), frames)
+        parts = flat_map(lambda frame: handed_over(self._parts(frame, context.version)), frames)
         return Fused((self.operation,))(context, parts)
 
-    def _parts(self, frame: pl.DataFrame) -> list[pl.DataFrame]:
+    def _parts(self, frame: pl.DataFrame, version: Version) -> list[pl.DataFrame]:
         with contextlib.suppress(pl.exceptions.PolarsError):  # The operation itself will raise it.
             expected = self.expected_bytes(self.operation, frame) if frame.height > 1 else np.zeros(0)
             if expected.sum() > WHOLE_BYTES:
-                return self._cut(frame, expected)
+                return self._cut(frame, expected, version)
         return [frame]
 
-    def _cut(self, frame: pl.DataFrame, expected: NDArray[Any]) -> list[pl.DataFrame]:
+    def _cut(self, frame: pl.DataFrame, expected: NDArray[Any], version: Version) -> list[pl.DataFrame]:
         if self.whole_keys:
-            hashes = hash_keys(frame, self.whole_keys)
+            hashes = hash_keys(frame, self.whole_keys, version)
             order = np.argsort(hashes, kind="stable")
             frame, hashes = frame[order], hashes[order]
             totals = np.cumsum(expected[order])[np.searchsorted(hashes, hashes, "right") - 1]

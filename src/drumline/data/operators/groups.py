@@ -16,6 +16,7 @@ from drumline.data.operators.keys import hash_keys
 from drumline.data.operators.steps import Fused, aggregate, collect
 from drumline.data.operators.sums import Sums
 from drumline.data.planner import sizes
+from drumline.data.versions import Version
 
 SAMPLED_RUNS, RUN_ROWS = 32, 64  # Runs, because equal keys are often neighbours.
 
@@ -39,6 +40,7 @@ class Combine:
     keys: Keys
     shrink: Fused | Grouping
     otherwise: Fused
+    version: Version
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
         return flat_map(self.results, frames)
@@ -52,7 +54,7 @@ class Combine:
             return False
         starts = np.arange(SAMPLED_RUNS) * (frame.height // SAMPLED_RUNS)
         sample = frame[list(self.keys or frame.columns)][(starts[:, None] + np.arange(RUN_ROWS)).ravel()]
-        repeats = sampled - pl.Series(hash_keys(sample, self.keys)).n_unique()
+        repeats = sampled - pl.Series(hash_keys(sample, self.keys, self.version)).n_unique()
         # Each repeat among the sample's pairs of rows stands for this many in the frame's.
         return repeats * (frame.height / sampled) ** 2 < frame.height / 8
 

@@ -78,17 +78,20 @@ class HeldSide:
     Its own rows come out only in pairs, whatever the kind of join.
     """
 
-    def __init__(self, spec: JoinSpec, side: int, frame: pl.DataFrame) -> None:
-        self._spec, self._side, self._frame = spec, side, frame
+    def __init__(self, context: Context, spec: JoinSpec, side: int, frame: pl.DataFrame) -> None:
+        self._spec, self._side, self._frame, self._version = spec, side, frame, context.version
         self._row_bytes = codec.size_of(frame) / max(frame.height, 1)
 
     def join(self, passing: pl.DataFrame) -> Frames:
         for piece in self.pieces(passing):
             yield self._spec.run(1 - self._side, piece, self._candidates(piece))
 
+    def _hashes_of(self, side: int, frame: pl.DataFrame) -> Hashes:
+        return hash_keys(frame, self._spec.keys[side], self._version)
+
     @cached_property
     def _hashes(self) -> Hashes:
-        return hash_keys(self._frame, self._spec.keys[self._side])
+        return self._hashes_of(self._side, self._frame)
 
     @cached_property
     def _sorted_hashes(self) -> Hashes:
@@ -121,7 +124,7 @@ class HeldSide:
 
     def count_partners(self, passing: pl.DataFrame) -> NDArray[np.intp]:
         """For each passing row. It goes by hashes, so a count may be too high but never too low."""
-        hashes, held = hash_keys(passing, self._spec.keys[1 - self._side]), self._sorted_hashes
+        hashes, held = self._hashes_of(1 - self._side, passing), self._sorted_hashes
         # Searches in rising order stay in the cache, which gains more than the sort costs.
         rising, counts = hashes[order := hashes.argsort()], np.empty(len(hashes), np.intp)
         counts[order] = np.searchsorted(held, rising, "right") - np.searchsorted(held, rising)
@@ -138,7 +141,7 @@ class HeldSide:
         if self._frame.height < max(2 * passing.height, 10_000):
             return self._frame
         present = np.zeros(_CELLS, np.bool_)
-        present[spread(hash_keys(passing, self._spec.keys[1 - self._side]), _CELLS).view(np.intp)] = True
+        present[spread(self._hashes_of(1 - self._side, passing), _CELLS).view(np.intp)] = True
         return self._frame[np.flatnonzero(present.take(self._cells))]
 
 
@@ -153,8 +156,9 @@ class IndexedSide:
         if not spec.makes_pairs and not indexes_all:
             frame = frame.unique(spec.keys[side], maintain_order=True)
         self._spec, self._side, self._frame, self._indexes_all = spec, side, frame.rechunk(), indexes_all
-        self.held, self._held_schema = HeldSide(spec, side, self._frame), (*frame.columns, *frame.dtypes)
-        index = KeyIndex.of(self._keys(side, self._frame), spec.nulls_equal)
+        self.held, self._version = HeldSide(context, spec, side, self._frame), context.version
+        self._held_schema = *frame.columns, *frame.dtypes
+        index = KeyIndex.of(self._keys(side, self._frame), spec.nulls_equal, context.version)
         self._index = index if index and (indexes_all or not index.repeats_keys) else None
         # The result's columns, by both sides' schemas. A reducer meets the same ones in every partition.
         self._empty: dict[object, pl.DataFrame] = context.cache.setdefault(f"columns {id(spec)} {side}", {})
@@ -187,10 +191,11 @@ class IndexedSide:
     def key_tests(self, schema: pl.Schema) -> tuple[KeyRange | None, pl.Expr | None]:
         if self._index is None:
             return None, None
-        names, test = self._spec.keys[1 - self._side], self._index.filter.as_test
+        names = self._spec.keys[1 - self._side]
+        test = self._index.filter.as_test(names, self._version)
         if schema[names[0]] != self._frame.schema[self._spec.keys[self._side][0]] or not self._index.ends:
-            return None, test(names)
-        return KeyRange(names[0], *self._index.ends), test(names)
+            return None, test
+        return KeyRange(names[0], *self._index.ends), test
 
     def _keys(self, side: int, frame: pl.DataFrame) -> list[pl.Series]:
         return [frame[name] for name in self._spec.keys[side]]
@@ -303,8 +308,8 @@ class ShuffleJoin:
         shares = [side.share(context, wanted) for side, wanted in zip(self.sides, ranges, strict=True)]
         for pair in subdivide(shares, self.spec.keys, either_fits):
             if (side := self._side_to_hold(pair)) is not None:
-                hold = HeldSide if context.version.is_old else partial(IndexedSide, context)
-                held = hold(self.spec, side, pair[side].whole())
+                hold = HeldSide if context.version.is_old else IndexedSide
+                held = hold(context, self.spec, side, pair[side].whole())
                 yield from flat_map(held.join, pair[1 - side].frames())
                 del held
             elif (joined := self._join_at_once(pair)) is not None:
@@ -323,7 +328,7 @@ class ShuffleJoin:
         if not all(share.fits for share in pair):
             return None
         left, right = (share.whole() for share in pair)
-        is_small = len(list(HeldSide(self.spec, RIGHT, right).pieces(left))) <= 1
+        is_small = len(list(HeldSide(pair[LEFT].context, self.spec, RIGHT, right).pieces(left))) <= 1
         return self.spec.run(LEFT, left, right) if is_small else None
 
     def _stand_in(self, pair: Sequence[ReducerInput]) -> pl.DataFrame | None:
@@ -349,7 +354,7 @@ class ShuffleJoin:
 
     def _join_every_pair(self, pair: Sequence[ReducerInput]) -> Frames:
         """Each frame of one side with each of the other, and then the rows that never matched."""
-        spec = self.spec
+        spec, context = self.spec, pair[LEFT].context
         empty = [pl.DataFrame(schema=share.schema) for share in pair]
         small_right = [pair[RIGHT].whole()] if pair[RIGHT].fits else None
         right_matched: dict[int, NDArray[np.bool_]] = {}
@@ -360,7 +365,7 @@ class ShuffleJoin:
                 if spec.makes_pairs:
                     in_right = spec.matched(RIGHT, right, left)
                     right_matched[at] = right_matched.get(at, in_right) | in_right
-                    yield from self._join_matched(left.filter(in_left), right.filter(in_right))
+                    yield from self._join_matched(context, left.filter(in_left), right.filter(in_right))
             if spec.how == "semi":
                 yield left.filter(left_matched)
             elif spec.how in KEEPS_UNMATCHED[LEFT]:
@@ -369,9 +374,9 @@ class ShuffleJoin:
             for at, right in enumerate(small_right or pair[RIGHT].frames()):
                 yield spec.run(RIGHT, right.filter(~right_matched[at]), empty[LEFT])
 
-    def _join_matched(self, left: pl.DataFrame, right: pl.DataFrame) -> Frames:
+    def _join_matched(self, context: Context, left: pl.DataFrame, right: pl.DataFrame) -> Frames:
         """Every row has a partner, and each piece meets only its partners, so the kind adds no rows."""
-        pieces = list(HeldSide(self.spec, RIGHT, right).pieces(left))
+        pieces = list(HeldSide(context, self.spec, RIGHT, right).pieces(left))
         for piece in pieces:
             partners = right if len(pieces) == 1 else self.spec.with_partners(RIGHT, right, piece)
             yield self.spec.run(LEFT, piece, partners)

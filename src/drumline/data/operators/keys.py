@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from drumline.data.operators import _lookup
 from drumline.data.operators.codec import DataType
+from drumline.data.versions import Version
 
 Hashes = NDArray[np.uint64]
 
@@ -16,44 +17,60 @@ _NULL = np.uint64(0x6A09E667F3BCC908)  # Unlike the hash of 0, so that two commo
 
 
 def _widest(dtype: DataType) -> DataType:
-    if dtype.is_integer():
-        return pl.Int64
     if dtype.is_float():
         return pl.Float64
     return pl.String if dtype in (pl.Categorical, pl.Enum) else dtype
 
 
-def _hash_values(column: pl.Series) -> Hashes:
+def _hash_wide_integers(column: pl.Series) -> Hashes:
+    """A value that fits in 64 bits is its own hash, so that it matches the narrower types."""
+    is_wide = column.cast(pl.Int64, strict=False).is_null() & column.cast(pl.UInt64, strict=False).is_null()
+    if is_wide.sum() == column.null_count():
+        return _words(column)
+    high = column // pl.Series([2**64], dtype=column.dtype)
+    return _words(column) + np.where(is_wide.to_numpy(), scramble(_words(high)), np.uint64(0))
+
+
+def _words(integers: pl.Series) -> Hashes:
+    """The low 64 bits of each, and 0 for a null."""
+    if integers.dtype != pl.UInt64:
+        integers = integers.cast(pl.Int64, strict=False, wrap_numerical=True)
+    return (integers.fill_null(0) if integers.has_nulls() else integers).to_numpy().view(np.uint64)
+
+
+def _hash_values(column: pl.Series, version: Version) -> Hashes:
+    if column.dtype in (pl.Int128, pl.UInt128) and version.hashes_wide_keys:
+        return _hash_wide_integers(column)
+    if column.dtype.is_integer():
+        return _words(column)
     if isinstance(column.dtype, pl.Decimal):  # As text without trailing zeros, which no scale changes.
         texts = column.cast(pl.String)
         column = texts.str.strip_chars_end("0").str.strip_suffix(".") if column.dtype.scale else texts
-    column = column.cast(_widest(column.dtype), strict=False, wrap_numerical=True)
-    numbers = column if column.dtype == pl.Int64 else column.hash(1)
-    return (numbers.fill_null(0) if numbers.has_nulls() else numbers).to_numpy().view(np.uint64)
+    return _words(column.cast(_widest(column.dtype), strict=False).hash(1))
 
 
-def _hash_lists(column: pl.Series) -> Hashes:
+def _hash_lists(column: pl.Series, version: Version) -> Hashes:
     lengths = column.list.len().fill_null(0).to_numpy().astype(np.int64)
     items, ends = column.explode(empty_as_null=False, keep_nulls=False), np.cumsum(lengths)
     places = (np.arange(len(items)) - np.repeat(ends - lengths, lengths)).view(np.uint64)
     sums = np.zeros(len(items) + 1, np.uint64)
-    np.cumsum(scramble(_hash_column(items) + scramble(places)), out=sums[1:])
+    np.cumsum(scramble(_hash_column(items, version) + scramble(places)), out=sums[1:])
     hashes: Hashes = sums.take(ends) - sums.take(ends - lengths)
     return hashes
 
 
-def _hash_column(column: pl.Series) -> Hashes:
+def _hash_column(column: pl.Series, version: Version) -> Hashes:
     """Nested values go part by part, since a part that is all null in one block has another type there."""
     if column.null_count() == len(column):
         return np.full(len(column), _NULL)
     if isinstance(column.dtype, pl.Struct):
         hashes = np.zeros(len(column), np.uint64)
         for field in column.struct.unnest():
-            hashes = scramble(hashes + _hash_column(field))
+            hashes = scramble(hashes + _hash_column(field, version))
     elif isinstance(column.dtype, pl.List | pl.Array):
-        hashes = _hash_lists(column.cast(pl.List(column.dtype.inner)))
+        hashes = _hash_lists(column.cast(pl.List(column.dtype.inner)), version)
     else:
-        hashes = _hash_values(column)
+        hashes = _hash_values(column, version)
     return np.where(column.is_null().to_numpy(), _NULL, hashes) if column.has_nulls() else hashes
 
 
@@ -64,20 +81,20 @@ def scramble(values: Hashes, salt: int = 0) -> Hashes:
     return mixed
 
 
-def hash_keys(frame: pl.DataFrame, keys: Sequence[str] | None) -> Hashes:
+def hash_keys(frame: pl.DataFrame, keys: Sequence[str] | None, version: Version) -> Hashes:
     """No keys means all columns."""
     first, *others = sorted(frame.columns) if keys is None else keys
-    hashes = scramble(_hash_column(frame[first]))
+    hashes = scramble(_hash_column(frame[first], version))
     for name in others:
-        hashes = scramble(hashes + _hash_column(frame[name]))
+        hashes = scramble(hashes + _hash_column(frame[name], version))
     return hashes
 
 
-def key_codes(keys: Sequence[pl.Series]) -> Hashes:
+def key_codes(keys: Sequence[pl.Series], version: Version) -> Hashes:
     """Cheaper than `hash_keys`, but not spread evenly: an integer is its own code."""
-    codes = _hash_column(keys[0])
+    codes = _hash_column(keys[0], version)
     for key in keys[1:]:
-        codes = codes * np.uint64(_GOLDEN) + _hash_column(key)
+        codes = codes * np.uint64(_GOLDEN) + _hash_column(key, version)
     return np.ascontiguousarray(codes)
 
 

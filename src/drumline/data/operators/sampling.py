@@ -8,6 +8,7 @@ import polars as pl
 
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.keys import Hashes, hash_keys, scramble
+from drumline.data.versions import Version
 
 ROUNDS = 4
 LEAST_BITS = 10  # A narrower word mixes poorly.
@@ -15,9 +16,9 @@ CHUNK_ROWS = 2**15  # The rounds then work within the processor's cache.
 _NEVER = 1e-18
 
 
-def draws_by_key(keys: pl.DataFrame, seed: int) -> pl.Series:
+def draws_by_key(keys: pl.DataFrame, seed: int, version: Version) -> pl.Series:
     """A number in [0, 1) for each row. It is scrambled twice, so that it says nothing of a key's bucket."""
-    hashes = scramble(scramble(hash_keys(keys, keys.columns), seed))
+    hashes = scramble(scramble(hash_keys(keys, keys.columns, version), seed))
     return pl.Series((hashes >> np.uint64(11)) * 2.0**-53)
 
 

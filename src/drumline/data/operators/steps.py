@@ -213,7 +213,7 @@ def note_order(label: bytes, context: Context, frames: Frames) -> Frames:
         # Floats may differ by rounding or added noise, which moves no row.
         exact = [name for name, dtype in frame.schema.items() if not (dtype.is_float() or dtype.is_nested())]
         if frame.height:
-            state.update(hash_keys(frame, exact or None).data)
+            state.update(hash_keys(frame, exact or None, context.version).data)
         yield frame
     context.parts.append(Part(0, 0, state.hexdigest(), b"", layout=label + b"%d" % context.position))
 

@@ -251,7 +251,7 @@ class _Operators(NodePlanner):
         shrink, is_old = operation(node), self.query.version.is_old
         if node.keep == "none":
             shrink = steps.Operation(node.operator, partial(groups.first_and_last, node.subset))
-        combine = groups.Combine(node.subset, steps.Fused((shrink,)), steps.Fused(()))
+        combine = groups.Combine(node.subset, steps.Fused((shrink,)), steps.Fused(()), self.query.version)
         if not (is_old and node.keep == "none"):
             flow = flow.then(None, combine)
         again = None if is_old else groups.Recombine(combine)
@@ -259,8 +259,9 @@ class _Operators(NodePlanner):
         return flow.fuse(node.operator, operation(node))
 
     async def _aggregate(self, node: nodes.Aggregate, flow: Flow) -> Flow:
-        schema, is_new = flow.schema, not self.query.version.is_old
-        checks = self.query.version.checks_overflow
+        version = self.query.version
+        schema, is_new = flow.schema, not version.is_old
+        checks = version.checks_overflow
 
         def split(schema: pl.Schema | None) -> tuple[tuple[pl.Expr, ...], aggregates.Halves | None]:
             whole = node.aggregates
@@ -282,16 +283,17 @@ class _Operators(NodePlanner):
             if is_new and (recombining := aggregates.recombining(partials)):
                 partials, merges = recombining
                 shrink = await self._grouping(node, merges)
-                again = groups.Recombine(groups.Combine(node.keys, shrink, steps.Fused(())))
+                again = groups.Recombine(groups.Combine(node.keys, shrink, steps.Fused(()), version))
             each_row = _by_group(node, groups.aggregate_each_row, partials)
-            combine = groups.Combine(node.keys, await self._grouping(node, partials), each_row)
+            combine = groups.Combine(node.keys, await self._grouping(node, partials), each_row, version)
             flow = flow.then(node.operator, combine)
             sums = (await self._grouping(node, halves.merge)).sums
             reader = partial(groups.ReadAggregates, expressions=halves.merge, sums=sums)
         return replace(await self._by_key(flow, node.keys, reader, again), labels=(node.operator,))
 
     async def _grouping(self, node: nodes.Aggregate, expressions: tuple[pl.Expr, ...]) -> groups.Grouping:
-        sums = None if self.query.version.is_old else await _in_thread(Sums.of, node.keys, expressions)
+        version = self.query.version
+        sums = None if version.is_old else await _in_thread(Sums.of, node.keys, expressions, version)
         return groups.Grouping(sums, _by_group(node, steps.aggregate, expressions))
 
     async def _sort(self, node: nodes.Sort, flow: Flow) -> Flow:
