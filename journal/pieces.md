@@ -75,3 +75,17 @@ relays took 9.5, 9.4 and 8.9. The prototype over plain sockets took 8.3, and MPI
 
 The first version took 1.3 times as long as `all_reduce` on a loaded host: 1,128 against 876 µs for 512 rows, and 3,515 against 2,693 for 2,048. Commit 0289675 does less between
 pieces, and digests the batch after the node's offer.
+
+A batch of one piece has nothing to share, and still costs more. One member with 512 rows took turns of 50 steps, and its median step used 484 µs of CPU time with `all_reduce`
+and 570 with `map_reduce`. Timers showed no single cause:
+
+| Part | µs |
+|---|---|
+| Keeping and putting back the global generators | 15.3 |
+| Seeding them | 7.6 |
+| Shelving the batch, with both digests | 12.1 |
+| The constants, and the function's name | 7.2 |
+| Storing the piece's result, and adding up | 11.4 |
+
+Copying the bytes of Python's generator, in place of `getstate` and `setstate`, took the first from 15.3 to 2.7 µs, and the difference from 86 to 75. The others are each a check, or what lets
+another member take the piece. So on a quiet host, `all_reduce` is still the faster for such a batch.

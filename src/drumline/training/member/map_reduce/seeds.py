@@ -1,5 +1,6 @@
 """The global generators while pieces are computed."""
 
+import ctypes
 import random
 import sys
 from _random import Random
@@ -18,12 +19,16 @@ class PieceSeeds:
 
     def __init__(self) -> None:
         self._python: Any = vars(random)["_inst"]
+        # Its state is all that follows the object's header. `getstate` would make 625 numbers of it.
+        whole = (ctypes.c_char * Random.__basicsize__).from_address(id(self._python))
+        self._python_state = memoryview(whole).cast("B")[object.__basicsize__ :]
         self._bits = np.random.PCG64()  # NumPy's usual generator takes far longer to seed.
         self._state: Any = self._bits.state
 
     def __enter__(self) -> Self:
         self._torch = getattr(sys.modules.get("torch"), "default_generator", None)
-        self._of_python, self._of_numpy = self._python.getstate(), mtrand.get_bit_generator()
+        self._of_python = self._python_state.tobytes(), self._python.gauss_next
+        self._of_numpy = mtrand.get_bit_generator()
         self._of_torch = self._torch and self._torch.get_state()
         return self
 
@@ -38,7 +43,7 @@ class PieceSeeds:
             self._torch.manual_seed(number % 2**63)
 
     def __exit__(self, *_: object) -> None:
-        self._python.setstate(self._of_python)
+        self._python_state[:], self._python.gauss_next = self._of_python
         mtrand.set_bit_generator(self._of_numpy)
         if self._torch:
             self._torch.set_state(self._of_torch)
