@@ -34,6 +34,7 @@ All ran on one host of 32 cores, with a load average of 12 to 107.
 | 2122849 to 8a368a8 | 44 | 522 | 606, 21, 117 | 174 | No breach. One run missed its last fault, by a mistake in the check |
 | 0896368 | 20 | 220 | 221, 14, 23 | 75 | One run had a wrong number with no twin to compare it. See below |
 | be7484b | 13 | 111 | 133, 8, 22 | 32 | No breach. Two runs with a wrong number lost its twin first, so their bits were not judged |
+| 9580617, one run of each plan | 14 | 130 | 181, 3, 24 | 51 | No breach. Three were begun again, since on the loaded host their clean runs had passed 180 s. Those now have 600 s |
 
 Small programs tried single promises, once each, and all held:
 
@@ -68,6 +69,10 @@ Now checkpoints wait for the next copy, and if that differs from a survivor that
 | **The saver waits, and answers rank 0 at once** | Chosen. It waits for at most 30 s, and not at all if there is no room, since a run that saves nothing is not safer |
 
 **A drain does not keep random results of `dl.remote` tasks.** They are made again, as documented, and one that differs raises `DataLostError`.
+
+**A blip can make one of two nodes look slow for good.** On 9580617 the simulator failed 3 of 20,000 seeds with a needless move. With one other node, a node's distance
+is the least that its turns have exceeded its own work. The two come from different reports, so 0.6 s of slowness took that from 4.0 ms to 1.8 ms or less.
+Subtracting the gang's usual work, which one node's blip does not raise, passed those seeds and 8,211 others with two nodes.
 
 ## Leases, spare hubs and running clusters
 

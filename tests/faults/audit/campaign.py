@@ -74,7 +74,7 @@ class Audit:
         hosts = self.hosts
         hosts.restart(*hosts.machines[: -len(self.nodes)], *self.nodes[: self.teams])  # So that it is packed.
         self.await_nodes(self.teams)
-        self.submit("train", "clean", self.workers, self.steps, 1, record=self.clean).wait()
+        self.submit("train", "clean", self.workers, self.steps, 1, record=self.clean).wait(600)
         self.clean.refresh()
         (self.record.folder / "slow").touch()
         self.retry()
@@ -397,7 +397,8 @@ class Audit:
         return self.record.refresh()["loaded"][-1]["step"]
 
     def verdict(self):
-        return breaches(self.record, self.clean) | dict(enumerate(self.complaints))
+        found = breaches(self.record, self.clean) if self.clean["trained"] else {"clean": "it did not end"}
+        return found | dict(enumerate(self.complaints))
 
 
 # Nodes, teams, slots, replicas, and the faults that are drawn.
