@@ -150,7 +150,7 @@ class Watch:
         for id, each in times.items():
             takes_s, usual_s, usual_turn = each.own, usual_own, middle_turn
             if len(turns) == 1 and each.turns:  # With no other to go by, its own past has to do.
-                self._nearest_s[id] = min(self._nearest_s.get(id, each.turn), each.turn - each.own)
+                self._nearest_s[id] = min(self._nearest_s.get(id, each.turn), each.turn - usual_own)
                 usual_turn = usual_own + self._nearest_s[id]
             if hub is not None and each.turn - usual_turn > takes_s - usual_s:
                 takes_s, usual_s = each.turn, usual_turn
