@@ -48,7 +48,8 @@ class World:
             match effect:
                 case s.RunTask(executor, stage, task):
                     needs = stage.needs[task]
-                    assert executor not in self.running or batches[executor]
+                    # Only a large cluster's executors get several tasks in one call.
+                    assert executor not in self.running or (batches[executor] and len(self.node_of) >= 64)
                     self.batch_sizes[executor] = batches[executor] = batches[executor] + 1
                     assert not any(whole.missing for whole in needs.whole)
                     assert all(source.holders[at] for source, at in needs.tasks)
