@@ -29,6 +29,18 @@ They looked for silent wrong results and false refusals at 246e466, on one busy 
 4. **A loop that carried an `SGDClassifier` got no replica.** A restored estimator with equal attributes also has another pickle.
 5. **`1,17E-07` between semicolons was read as text,** unless some number without an exponent showed the decimal comma.
 
+## What became of them
+
+| Finding | Fix | Test |
+|---|---|---|
+| 1 | [The high half is hashed too](random-split.md#keys-of-128-bits), and pairs are counted from each hash's total. Runs of earlier releases keep their hash | `tests/data/engine/test_keys.py` |
+| 2 and 4 | The guess was right. [Equal values are now sent and compared as equal bytes](exact-state.md#equal-values-other-pickles) | `tests/training/collectives/test_pickling.py`, `tests/training/test_replicas_habits.py` |
+| 3 | A bar holds nothing that a copy needs, so it no longer rules one out | `tests/training/test_replicas_habits.py` |
+| 5 | A fraction with an exponent is evidence of a file's notation | `tests/data/test_text_files.py` |
+
+The last fix has a cost, which only resuming real runs of 0.3.0 showed. Such a column now has another type, so a run that read it as text is refused,
+even if it never used the column. `schema_overrides=` does not help. That is not mended: the changelog says to finish such a run first.
+
 ## What the check got wrong, and what it does not show
 
 - The submitted program first printed the time since its start from inside `fn`. Its finished runs were then trained again, as the manual says, with a message that named the variable.
