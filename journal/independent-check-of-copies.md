@@ -15,7 +15,7 @@ It shares their cluster plumbing and none of their checkers. Its job and judge w
 | The same bits | Each process's model after each step, each loaded checkpoint, the result and the reports, against a clean run with one copy |
 | Copies that differ | One replica sends a wrong number, often while its twin is stopped. The run must stop with a clean checkpoint, or end with the clean bits |
 | A takeover skips nothing | Every due file is saved, and every rank runs the code below its loop |
-| `dl.once` and keys | One value over all attempts and retries, and no call after a value has been returned |
+| `dl.once` and keys | One value over all attempts and retries, and no `fn` in a call that began after a value had been returned |
 | Drains | No member steps on a drained node, which is then wiped |
 | Backups | After each job every disk is wiped, and the new cluster must load the last step |
 
@@ -27,7 +27,7 @@ Urgent jobs take the gang's slots, and `submit` is killed and retried. Seeds var
 
 ## Runs
 
-All ran on one host of 32 cores, with a load average of 12 to 107.
+These ran on one host of 32 cores, with a load average of 12 to 107.
 
 | Commits | Runs | Faults | New copies, moves, takeovers | Aborted generations | Result |
 |---|---|---|---|---|---|
@@ -90,6 +90,27 @@ One `heir` run failed by a mistake in the check, which looked for a replica just
 against clean runs that it makes itself, and allows clocks to differ by 0.1 s. A destroyed machine's batches are taken from the clean run, which the survivors' tokens then check.
 On loopback, with three controllers and SeaweedFS as the backup, it passed through five kills of one machine, one of all six, and a restore to empty disks.
 
+## On seven machines
+
+One seed ran on six nodes, three of them controllers, and a client. In 160 s it met four pauses of 8 s, three one-way cuts, a full cut and two power losses,
+beside the client's own drains, urgent jobs and retry. Both training jobs and both urgent jobs passed. The job of 400 `dl.once` calls failed.
+
+**A replaced program called `fn` for a key that was already recorded.** Its machine was paused for 8 s. The next attempt recorded the key, and 0.5 s later the old
+program woke, began its own call with that key, and ran `fn`. Its result was refused, so no caller got a second value and no record was lost.
+But the manual said that `fn` is not called. An attempt read the job's log only at its start, and learned that it was over only when it wrote.
+
+The first guess was a pause between the answer "not recorded" and `fn`, which nothing can prevent. The record showed otherwise: the pause fell in the sleep before the call.
+
+| Design | Verdict |
+|---|---|
+| Excuse replaced programs in the judge | It drops a promise that can be kept |
+| A lease, as for a leader's files | It saves a request, but rests on clocks |
+| **Confirm the attempt before `fn`, as `write_parquet` does** | Chosen. A new key costs a second write of the controller. A recorded key costs nothing more |
+
+A test in `test_zombies.py` fails without that request. A pause inside the call can still make `fn` run late, and the manual now says so.
+So the judge now goes by when the call began, where it went by when `fn` ran. Planted records show that it still catches a repeat and a second value.
+This run's record has no such times and still fails, as it should. The fix has not run on those machines.
+
 ## Not covered
 
-Real machines, power losses, PyTorch under faults, gangs that change size, and the refusals of `map_reduce`. Memory is judged only by the stores' own figures.
+A restore from the backup on real machines, PyTorch under faults, gangs that change size, and the refusals of `map_reduce`. Memory is judged only by the stores' own figures.

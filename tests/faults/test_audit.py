@@ -8,7 +8,8 @@ import pytest
 
 import drumline
 from tests.faults.audit.campaign import Audit, BackedUpHosts
-from tests.faults.audit.judge import breaches
+from tests.faults.audit.client import append
+from tests.faults.audit.judge import Record, breaches, done_once
 from tests.support.network import namespaces_work
 from tests.support.seccomp import skip_without_file_guard
 
@@ -64,3 +65,20 @@ def test_the_judge_catches_copies_that_are_not_compared_and_a_piece_that_is_left
     audit.finish()
     found = breaches(audit.record, audit.clean)
     assert "map_reduce" in found["exact_members"] and "same_bits" in found
+
+
+@pytest.mark.parametrize(
+    ("later", "breach"),
+    [
+        ({"kind": "drew", "asked_at": 3}, "called again"),
+        ({"kind": "drew"}, "called again"),
+        ({"kind": "once"}, "and then"),
+        ({"kind": "drew", "asked_at": 1}, None),
+    ],
+    ids=["a repeat", "a repeat with no beginning", "a second value", "paused inside the call"],
+)
+def test_the_judge_excuses_only_a_call_of_once_that_began_before_the_record(tmp_path, later, breach):
+    append(tmp_path, "once", key="key", value="first", at=2)
+    append(tmp_path, **later, key="key", value="second", at=4)
+    found = breaches(Record(tmp_path), None, [done_once])
+    assert breach in found["done_once"] if breach else not found

@@ -128,7 +128,9 @@ def done_once(record, clean):
         if once["value"] != firsts[once["key"]]["value"]:
             yield f"dl.once returned {firsts[once['key']]}, and then {once}"
     for drew in record["drew"]:
-        if drew["key"] in firsts and drew["at"] > firsts[drew["key"]]["at"] + record.skew_s:
+        # A process can be paused inside `dl.once`, just before `fn`. So the call's beginning counts.
+        asked_at = drew.get("asked_at", drew["at"])
+        if drew["key"] in firsts and asked_at > firsts[drew["key"]]["at"] + record.skew_s:
             yield f"dl.once called again: {drew}"
     for trained in record["trained"][:1]:
         ranks = {each["rank"] for each in record["ended"]}

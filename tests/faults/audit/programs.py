@@ -113,9 +113,10 @@ def fit(gang):
 
 def once(key):
     def draw():
-        note("drew", key=key, value=(value := secrets.token_hex(4)))
+        note("drew", key=key, value=(value := secrets.token_hex(4)), asked_at=asked_at)
         return value
 
+    asked_at = time.time()
     note("once", key=key, value=(value := dl.once(key, draw)))
     return value
 

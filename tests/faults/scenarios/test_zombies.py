@@ -70,6 +70,45 @@ def test_a_submitted_driver_wakes_beside_its_successor(make_cluster, short_job, 
         assert moves.newest_generation(trial) == successor
 
 
+ONCE_AFTER_A_PAUSE = """
+import os, pathlib, sys, time
+import drumline as dl
+
+top = pathlib.Path(sys.argv[1])
+dl.once("connected", int)
+(top / f"began {os.getpid()}").touch()
+while not (top / "go").exists():
+    time.sleep(0.001)
+dl.once("key", (top / f"called {os.getpid()}").touch)
+(top / f"returned {os.getpid()}").touch()
+while not (top / "end").exists():
+    time.sleep(0.05)
+"""
+
+
+def test_a_replaced_driver_wakes_and_does_not_call_what_its_successor_recorded(make_cluster, tmp_path):
+    def pids(word):
+        return [int(path.name.split()[1]) for path in tmp_path.glob(f"{word} *")]
+
+    cluster = make_cluster(**SMALL)
+    submit = cluster.start_cli("submit", cluster.write(ONCE_AFTER_A_PAUSE), "--", tmp_path)
+    cluster.wait_for_status(lambda _: pids("began"), "the first attempt")
+    [zombie] = pids("began")
+    nodes = [node["id"] for node in cluster.status()["nodes"]]
+    [node] = [node for node in nodes if zombie in outside.descendants(cluster.pid(node))]
+    cluster.pause(node)
+    cluster.wait_for_status(lambda _: len(pids("began")) == 2, "a successor")
+    (tmp_path / "go").touch()
+    cluster.wait_for_status(lambda _: pids("returned"), "the successor's record")
+
+    moves.wake(zombie)  # Without its node, which would kill it.
+    cluster.wait_for_status(lambda _: outside.state_of(zombie) == "gone", "the zombie's end")
+    cluster.resume(node)
+    (tmp_path / "end").touch()
+    submit.wait(60)
+    assert zombie not in pids("called") and pids("called") == pids("returned")
+
+
 def test_a_paused_program_wakes_and_has_lost_nothing(make_cluster, short_job):
     with Trial(make_cluster(**SMALL), short_job, holds=[250], every=100) as trial:
         trial.start().reach(250)

@@ -12,6 +12,7 @@ from msgspec import Struct
 
 from drumline.errors import Error
 from drumline.protocol.call_messages import ListCalls, LoggedCall, NoteCall
+from drumline.protocol.control_messages import ConfirmAttempt
 from drumline.protocol.types import Caller
 from drumline.runtime.context import in_worker, is_submitted
 from drumline.runtime.session import Session
@@ -106,6 +107,10 @@ class JobLog:
         with _lock:
             self._next_index += 1
             return self._next_index - 1
+
+    def confirm_complete(self) -> None:
+        """Raises `FencedError` if this attempt is over, since a later one may have added to the log."""
+        self.session.run(self.session.leader.call(ConfirmAttempt(self.session.caller)))
 
     def note(self, index: int, note: Struct) -> None:
         """Returns once the note is durable. It replaces any at that index."""

@@ -47,6 +47,8 @@ def once(key: str, fn: Callable[[], T]) -> T:
                 _pass_over_calls(log, key)
                 _results[key] = _recorded(log)[key]
             else:
+                if log and log.is_kept:
+                    log.confirm_complete()
                 result = _pickled(key, _call_under(key, fn))
                 if log and log.is_kept:
                     log.note(log.new_index(), OnceNote(key, result))
