@@ -112,6 +112,16 @@ two thirds of the inputs lie on the gang's nodes, 15 machines then serve all row
 
 This is a trade: the first step comes later, so that the first epoch need not wait for rows. `HEAD_START = 0` gives the other side. A slow gang, or a run that stops after a few steps, only loses by it.
 
+On 12 machines, with 64 copies and three epochs, one run each:
+
+| | First step, s | Step, ms | Whole job, s |
+|---|---|---|---|
+| 0.3.0 | 19.9 | 11.0 | |
+| No head start | 14.9 | 11.5 | 78.5 |
+| A third | 20.3 | 10.6 | 79.2 |
+
+The whole job is the same, so the head start only moves time. It stays since steps that wait for rows also mislead the choice of machines to replace, and replicas wait for all rows.
+
 ## Several tasks in one call
 
 With all slots at work, the last stage's 21,760 tasks would be bound by the driver. So from 64 executors on, one call carries several tasks of a stage, up to 1.5 s of work, and asks about the hosts'

@@ -65,6 +65,16 @@ Each variant took turns with the base inside one gang.
 
 We nearly made spinning the default on the strength of the runs without rows.
 
+Later, five ways of waiting took turns inside one gang on 48 machines (395dc0e, on the branch `hubs-knobs`). Mean ms:
+
+| | As built | The relay polls for the sum | That, and members wake early | Cores are kept awake | Members spin |
+|---|---|---|---|---|---|
+| 256 workers, `all_reduce`, no rows | 12.3 | 11.5 | 12.0 | 13.5 | 15.2 |
+| 64 workers, likewise | 24.5 | 22.8 | 24.3 | 23.7 | 24.9 |
+| 256 workers, pieces, with rows | 9.87 | 9.79 | 9.85 | 13.3 | 15.0 |
+
+Polling gains 7% with no rows and nothing with them, and burns a core on each machine. Real runs have rows, so it was left out.
+
 ## A 4 MB gradient
 
 The target was 1.75 times 0.3.0's speed, and **it is missed: the step is as long as before.**
@@ -80,6 +90,17 @@ The target was 1.75 times 0.3.0's speed, and **it is missed: the step is as long
 | Perfectly even over 47 machines | 10.9 | 35 |
 | 32 or more spare machines, as Fernhollow has | 8 | 29 |
 
-Only the first row is measured. So 47 machines allow 1.45 times at best, and the target needs 64. **Hubs on spare machines are not built.** A relay can already be only a hub, and a post can move
-between two steps. What is lacking is the driver's part: leasing such relays once sums prove long, and giving their posts back at a loss or a drain.
+Only the first row was measured then. So 47 machines allow 1.45 times at best, and the target needs 64.
 For embeddings, which are why gradients get so large, [summing only the touched rows](pytorch.md) gains more.
+
+### Hubs on spare machines
+
+A relay can be only a hub, and a post can move between two steps. So c73edfa has the driver lease such relays on idle machines once sums prove long. They hold no slot.
+Since the table is only a model of these tunnels, they stay only while sums are quicker than before.
+
+| 4 MB, on 8 machines, of which 3 had no member | Before the hubs, ms | With them | Outcome |
+|---|---|---|---|
+| 24 workers | 39, in one second | 34 to 36 | They stayed. The second in which they joined had a step of 168 ms |
+| 32 workers; 0.3.0 took 71 next | 51 to 57 | 53 to 70 | They were ended after about 5 s |
+
+In one short turn on 48 machines at aac2f06, a step took 58.6 ms against 0.3.0's 51.0, and we saw no hub start. [The release's runs](release-0.4.0.md) have longer turns.
