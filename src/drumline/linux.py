@@ -18,7 +18,6 @@ from drumline.errors import Error
 _PR_SET_CHILD_SUBREAPER = 36
 _SYS_PIDFD_OPEN = 434  # The same on x86-64 and Arm.
 _MFD_CLOEXEC = 1
-_SYNC_FILE_RANGE_WRITE = 2
 _SIGEV_SIGNAL, _TIMER_ABSTIME = 0, 1
 # Libraries of arithmetic choose their code by the maker and by these, of x86-64 and then of Arm.
 _VECTOR_UNITS = ("avx", "fma", "avx2", "avx512f", "avx512_bf16", "amx_tile", "asimd", "sve", "sve2", "bf16")
@@ -38,11 +37,6 @@ def pidfd_open(pid: int) -> int:
 
 def memfd_create(name: str) -> int:
     return _checked(_libc.memfd_create(name.encode(), _MFD_CLOEXEC))
-
-
-def start_writeback(fd: int) -> None:
-    """Have the file's dirty pages written now, without waiting for them. It is only a hint."""
-    _libc.sync_file_range(fd, ctypes.c_int64(0), ctypes.c_int64(0), _SYNC_FILE_RANGE_WRITE)
 
 
 def check_kernel() -> None:

@@ -14,7 +14,6 @@ from typing import Any
 
 from xxhash import xxh3_64_intdigest
 
-from drumline import linux
 from drumline.rpc.sockets import MAX_WRITE_BUFFERS, drop_written
 
 CHUNK_BYTES = 16 * 2**10
@@ -26,19 +25,13 @@ def is_damage(error: OSError) -> bool:
     return error.errno not in (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 
 
-def write(path: str, size: int, offset: int, views: Sequence[memoryview], writes_back: bool = False) -> None:
-    """Write whole chunks, or the last bytes, of an object of `size` bytes.
-
-    With `writes_back` they go to the disk at once. The kernel would otherwise collect a gigabyte, and its
-    burst would stall a gang's steps. See journal/writeback.md.
-    """
+def write(path: str, size: int, offset: int, views: Sequence[memoryview]) -> None:
+    """Write whole chunks, or the last bytes, of an object of `size` bytes."""
     assert offset % CHUNK_BYTES == 0
     fd = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
     try:
         write_all(fd, offset, views)
         write_all(fd, _place_of_sum(size, offset), [memoryview(_sums(path, offset, views))])
-        if writes_back:
-            linux.start_writeback(fd)
     finally:
         os.close(fd)
 

@@ -113,7 +113,7 @@ class Space:
             assert offset + len(data) <= extent.size
             spill_files.write_all(self._fd, extent.offset + offset, [memoryview(data)])
             return
-        self._write_file(extent, offset, memoryview(data))
+        spill_files.write(self.file_of(extent), extent.size, offset, [memoryview(data)])
 
     def damaged(self, spilled: Iterable[Extent]) -> list[Extent]:
         """May wait for the disk."""
@@ -162,14 +162,11 @@ class Space:
 
     def _write_out(self, extent: Extent) -> bool:
         try:
-            self._write_file(extent, 0, self.in_arena(extent, 0, extent.size))
+            spill_files.write(self.file_of(extent), extent.size, 0, [self.in_arena(extent, 0, extent.size)])
         except OSError:
             self._unlink(extent)
             return False
         return True
-
-    def _write_file(self, extent: Extent, offset: int, view: memoryview) -> None:
-        spill_files.write(self.file_of(extent), extent.size, offset, [view], writes_back=True)
 
     def _unlink(self, extent: Extent) -> None:
         with contextlib.suppress(OSError):
