@@ -109,13 +109,12 @@ class BlockStream(Query):
             self.engine.scheduler.even_out(self._stage, evenly)
             self.engine.wake()
 
-    def keep_second_copies(self, even_on_one_machine: bool) -> None:
+    def keep_second_copies(self) -> None:
         """From now on, have each stored partition copied to another node, in the background."""
         if self._stage is None or self._second_copies or self._closed:
             return
-        if even_on_one_machine or not self._is_on_one_machine():
-            self._second_copies = SecondCopies(self.engine, self._stage)
-            self.on_change(self._second_copies.on_change)
+        self._second_copies = SecondCopies(self.engine, self._stage)
+        self.on_change(self._second_copies.on_change)
 
     def lacks_made_rows(self) -> bool:
         """Whether a wanted partition that was made once is not stored now."""

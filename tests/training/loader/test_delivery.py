@@ -63,7 +63,7 @@ class MemoryBlockStream:
     def even_out(self, evenly):
         pass
 
-    def keep_second_copies(self, even_on_one_machine):
+    def keep_second_copies(self):
         pass
 
     def lacks_made_rows(self):

@@ -299,8 +299,9 @@ class RowService:
         limits = {} if once is False else self._node_limits
         self._stream.confine(limits, self._prefetch.starved or once is None)
         self._stream.even_out(not (once or self._prefetch.starved))
-        if self.has_replicas or once is False:
-            self._stream.keep_second_copies(even_on_one_machine=self.has_replicas)
+        # Without replicas a loss restarts the gang anyway, and copying costs more than it would save.
+        if self.has_replicas:
+            self._stream.keep_second_copies()
         if self._prefetch.starved != self._starved:
             self._starved = self._prefetch.starved
             self.on_starved(self._starved)
