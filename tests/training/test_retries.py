@@ -88,3 +88,40 @@ dl.train(fit, dl.range(100), workers=1, name="night")
 lose_machine(), answer(np.load(out / "0.npy").item(), dl.load_checkpoint("night").run != "r1")
 """
     assert answer_of(cluster, program) == [sum(range(100)), is_trained_again]
+
+
+@pytest.mark.parametrize(
+    "afterwards",
+    [
+        "pass",
+        "np.load(out / f'{gang.rank}.npy')",
+        "gang.generation or (wait_for_checkpoint(), os.kill(os.getpid(), signal.SIGKILL))",
+    ],
+    ids=["checkpoints", "read back", "a restart"],
+)
+def test_a_file_comes_back_whatever_followed_its_writing(cluster, afterwards):
+    program = f"""
+shutil.rmtree(out := top / "out", ignore_errors=True), out.mkdir()
+
+def wait_for_checkpoint():
+    while True:
+        try:
+            return dl.load_checkpoint("night")
+        except dl.ResumeError:
+            time.sleep(0.02)
+
+def fit(gang):
+    total = np.zeros(1)
+    gang.track(total=total)
+    for epoch in gang.epochs(1):
+        for batch in epoch.batches(10):
+            total += len(batch["id"])
+            if gang.step == 1:
+                np.save(out / f"{{gang.rank}}.npy", total)
+            if gang.step == 7:
+                {afterwards}
+
+dl.train(fit, dl.range(100), workers=1, name="night", checkpoint_every=4)
+lose_machine(), answer(np.load(out / "0.npy").item())
+"""
+    assert answer_of(cluster, program) == [20]

@@ -15,6 +15,7 @@ from drumline.errors import GangFailedError
 from drumline.runtime.on_import import on_import
 from drumline.runtime.ownership import is_users
 
+WRITTEN_EARLIER = "drumline.written_earlier"  # An audit event for each file that a checkpoint knew.
 _EVENTS = frozenset({"open", "os.rename", "os.remove"})
 _Version = tuple[int, int, int] | None  # None if there is no such file.
 
@@ -53,6 +54,8 @@ class OwnFiles:
             name: (_version_of(os.path.join(self._folder, name)), digest) for name, digest in digests.items()
         }
         self._unchecked = set(digests)
+        for name in digests:
+            sys.audit(WRITTEN_EARLIER, name)
 
     def _on_event(self, event: str, arguments: tuple[Any, ...], caller: FrameType | None) -> None:
         path = arguments[0]

@@ -5,6 +5,7 @@ import sys
 from typing import Any
 
 from drumline.data.reruns.side_files import MOST_FILES
+from drumline.training.member import own_files
 
 _NOT_DATA = (
     "/proc/",
@@ -17,7 +18,7 @@ _NOT_DATA = (
 def watch_files() -> tuple[list[str], list[str]]:
     """In a member: lists that get each path that Python reads, and each that it writes, from now on.
 
-    A file that is only appended to is a log, and in neither.
+    A file that is only appended to is a log, and in neither. Reading back what was written makes it no input.
     """
     read: list[str] = []
     written: list[str] = []
@@ -27,12 +28,16 @@ def watch_files() -> tuple[list[str], list[str]]:
             # The program's folder is another on each node.
             path = os.fsdecode(name).removeprefix(os.path.join(folder, ""))
             is_data = not path.startswith(_NOT_DATA) and "__pycache__" not in path
-            if is_data and path.isprintable() and path not in paths:
+            if is_data and path.isprintable() and path not in paths and path not in written:
                 paths.append(path)
 
     def hook(event: str, arguments: tuple[Any, ...]) -> None:
         if event == "open" and not arguments[2] & os.O_APPEND:
-            add(read if arguments[2] & os.O_ACCMODE == os.O_RDONLY else written, arguments[0])
+            caller = sys._getframe().f_back
+            if not caller or caller.f_globals is not vars(own_files):  # It digests them for checkpoints.
+                add(read if arguments[2] & os.O_ACCMODE == os.O_RDONLY else written, arguments[0])
+        elif event == own_files.WRITTEN_EARLIER:
+            add(written, arguments[0])
         elif event == "os.rename":
             add(written, arguments[1])
 
