@@ -11,8 +11,8 @@ def test_with_no_defect_no_checker_objects(planted, short_job):
 
 
 def test_1_an_all_reduce_that_counts_a_member_twice(planted, short_job):
-    line = "        self._call_now(self.exchange.reduce, call, combiner, source, target)\n"
-    twice = "        if self.calls == 99 and self.rank == 3:\n            source = source * 2\n"
+    line = "        self.reduce(call, combiner, given.ravel(), result.ravel())\n"
+    twice = "        if (self.epoch, self.batch, self.rank) == (0, 98, 3):\n            given = given * 2\n"
     found = without_faults(planted(("training/collectives/group.py", line, twice + line)), short_job)
     assert "the tokens" in found["exact_members"][0]
 
