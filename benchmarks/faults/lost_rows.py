@@ -108,7 +108,9 @@ def main() -> None:
     parser.add_argument("--epochs", type=int, default=2)
     parser.add_argument("--at", type=int, default=-1, help="the step of the fault")
     parser.add_argument("--silent", type=float, default=20, help="for how many seconds")
-    parser.add_argument("--one-copy", action="store_true", help="keep no second copy of the rows")
+    parser.add_argument(
+        "--one-copy", action="store_true", help="with replicas, keep no second copy of the rows"
+    )
     parser.add_argument("--max-tasks", type=int, help="a few for each machine stand for 10,000 on 300")
     args = parser.parse_args()
     sizes.MAX_TASKS = args.max_tasks or sizes.MAX_TASKS

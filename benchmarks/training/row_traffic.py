@@ -23,7 +23,7 @@ from drumline.training.loader.plan import MB, Rules
 FLOOR_STEPS = 600
 RAW = mock.patch.object(service, "open_block_stream", lambda *given: open_block_stream(*given[:-1]))
 UNKEPT = mock.patch.object(ChunkAssignment, "_are_at_home", WindowAssignment._are_at_home)
-ONE_COPY = mock.patch.object(BlockStream, "keep_second_copies")
+ONE_COPY = mock.patch.object(BlockStream, "keep_second_copies")  # Only a run with replicas keeps any.
 
 
 def are_in_a_fifth(self, ranks, blocks, rows, are_at_home=ChunkAssignment._are_at_home) -> np.ndarray:
@@ -89,8 +89,9 @@ def main() -> None:
     parser.add_argument("--batch", type=int, default=8192)
     parser.add_argument("--epochs", type=int, default=4)
     parser.add_argument("--turns", type=int, default=3)
-    parser.add_argument("--designs", nargs="+", choices=DESIGNS, default=list(DESIGNS))
+    parser.add_argument("--designs", nargs="+", choices=DESIGNS)
     args = parser.parse_args()
+    designs = args.designs or [each for each in DESIGNS if each != "one copy" or args.replicas > 1]
     answer = Path(args.data, f"reference-{args.copies}.json" if args.copies else "reference.json")
     expected = json.loads(answer.read_text())["fingerprint"]
 
@@ -99,7 +100,7 @@ def main() -> None:
     dl.connect()
     rows = (rows_of_copies(args.data, args.copies) if args.copies else feature_rows(args.data)).materialize()
     print("Mean, median and p99 step in ms: of the first epoch, and of the others.")
-    for design in args.designs * args.turns:
+    for design in designs * args.turns:
         if design == "no rows":
             ranks = dl.train(partial(fit_one_batch, batch_size=args.batch), **options).values
             print(f"{design:12}", summary(ranks[0]), flush=True)

@@ -299,7 +299,7 @@ class RowService:
         limits = {} if once is False else self._node_limits
         self._stream.confine(limits, self._prefetch.starved or once is None)
         self._stream.even_out(not (once or self._prefetch.starved))
-        # Without replicas a loss restarts the gang anyway, and copying costs more than it would save.
+        # Without replicas, copying costs the steps more than it would save at a loss.
         if self.has_replicas:
             self._stream.keep_second_copies()
         if self._prefetch.starved != self._starved:
