@@ -41,11 +41,20 @@ They looked for silent wrong results and false refusals at 246e466, on one busy 
 The last fix has a cost, which only resuming real runs of 0.3.0 showed. Such a column now has another type, so a run that read it as text is refused,
 even if it never used the column. `schema_overrides=` does not help. That is not mended: the changelog says to finish such a run first.
 
+## A second run
+
+At 7aba9a2, 644 of 651 checks passed, and none had a wrong result. Five ended before their fault could strike. Two had the right bits but got no replica. Neither is mended.
+
+- **A loop that logs once a second.** Copies differed in the time of its last line. Probably the two tries agreed, since neither logged, which is how lost state looks.
+- **Lightning, again.** Load had been the suspect, but it also failed on a much calmer host. A copy that catches up is compared with its twin by the time of a call,
+  in the same second but in another part of the run. A NumPy loop with 40 steps of 30 ms in an epoch got both replicas. With 40 quick calls after each epoch, it lost four copies of four,
+  at 31 ms against 11 to 13, much as Lightning does.
+
 ## What the check got wrong, and what it does not show
 
 - The submitted program first printed the time since its start from inside `fn`. Its finished runs were then trained again, as the manual says, with a message that named the variable.
   The table's result is with that time in `dl.once`.
 - Lightning's new replicas were dropped for being slower than their twins in four runs of four, often with turns twice as long. One of those runs got its replicas later, and one took over with the right bits.
-  The host had up to three times as much work as cores, but no other loop met this. The cause was not found.
+  The host had up to three times as much work as cores, but no other loop met this. The second run found the likely cause.
 - Steps were paced by sleeping, and all nodes were on one host. S3, three controllers and broken links were not tried.
 - The tables' keys had no pattern in their high bits, except by the accident that gave finding 1. Comparing answers alone would have missed it: small joins on those keys were right.
