@@ -62,6 +62,8 @@ Seconds for which training stood still. All runs of one size ended with the same
 
 0.3.0's one run on the 12 machines gave no figure. Soon after its restart it waited for slots until its time ran out, and we do not know why.
 
+[Later runs on 48 machines](release-0.4.0.md#second-copies-of-rows-cost-a-fifth) showed that even the paced copies cost a fifth of the step. Only runs with replicas now make them.
+
 ## What is still poor
 
 - A loss in the first minutes, before the copies are complete, costs what it did.

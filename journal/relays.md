@@ -103,4 +103,4 @@ Since the table is only a model of these tunnels, they stay only while sums are 
 | 24 workers | 39, in one second | 34 to 36 | They stayed. The second in which they joined had a step of 168 ms |
 | 32 workers; 0.3.0 took 71 next | 51 to 57 | 53 to 70 | They were ended after about 5 s |
 
-In one short turn on 48 machines at aac2f06, a step took 58.6 ms against 0.3.0's 51.0, and we saw no hub start. [The release's runs](release-0.4.0.md) have longer turns.
+In one short turn on 48 machines at aac2f06, a step took 58.6 ms against 0.3.0's 51.0, and we saw no hub start. That was not repeated, so their gain at that size is unknown.

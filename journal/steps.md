@@ -100,4 +100,6 @@ With no rows. [`slow_cores.py`](../benchmarks/faults/slow_cores.py) takes three 
 
 ## Not measured
 
+[The release's runs](release-0.4.0.md) came later. At the time of this entry we lacked:
+
 `host`, `tight`, `rough`, `machines`, 1,000 nodes and 20 jobs on this code; the plain form of the whole `night`; and replicas on it after the last changes.
