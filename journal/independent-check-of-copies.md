@@ -114,3 +114,7 @@ This run's record has no such times and still fails, as it should. The fix has n
 ## Not covered
 
 A restore from the backup on real machines, PyTorch under faults, gangs that change size, and the refusals of `map_reduce`. Memory is judged only by the stores' own figures.
+
+## Repeated on the release
+
+The same seed and the same ten faults ran again on seven machines with 02c781b. All five jobs passed, and both models came back from the backup after all six disks were wiped.
