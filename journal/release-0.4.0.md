@@ -1,6 +1,6 @@
 # The last runs of 0.4.0, and what they changed
 
-48 shared machines, 1 TB, 256 workers of 2,048 rows and two epochs, with `OPENBLAS_CORETYPE` unset. The runs are in order, within 35 minutes. Every run that ended was checked.
+48 shared machines, 1 TB, 256 workers of 2,048 rows and two epochs, with `OPENBLAS_CORETYPE` unset. The runs are in order, within 36 minutes. Every run that ended was checked.
 "Overall" is the training time over the steps.
 
 | Code | Form | First step, s | Overall, ms | Median | p99 | Longest | Whole job, s |
@@ -41,7 +41,7 @@ The price is the target of halving the pause at a loss: it is 8.7 and 9.4 s, aga
 
 ## What is left in a step
 
-The median is 5 to 7% under 0.3.0's, and the mean is level. The difference is still a tail: some ten stalls of 0.5 to 2 s in a run, which cost over 1 ms a step. We did not trace them.
+The median is 4 to 7% under 0.3.0's, and the mean is level. The difference is still a tail: some ten stalls of 0.5 to 2 s in a run, which cost over 1 ms a step. We did not trace them.
 The last 2,000 steps of a run mostly took 9 to 12 ms.
 
 | No rows, one turn each | Mean | Median | p99 |
