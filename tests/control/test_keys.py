@@ -81,3 +81,24 @@ def test_a_timeout_outlasts_the_leader_and_a_retry_has_its_own():
     bench.submitted(key="night")
     bench.wait(10)
     assert [(job.state, job.timed_out) for job in bench.status().jobs] == [("running", False)]
+
+
+def test_the_key_that_ended_last_is_kept_longest_after_a_restart():
+    bench = Bench()
+
+    def end(key):
+        bench.wait(0.1)
+        bench.send(messages.CancelJob(bench.submit(key=key).result()))
+
+    for key in ["first", *map(str, range(ENDED_JOBS_KEPT - 1)), "first"]:
+        end(key)
+    bench.restart_controller()
+    end("last")
+    assert "first" in [job.key for job in bench.status().jobs]
+
+
+def test_a_call_never_gets_the_run_of_another_name():
+    program = Bench().submitted()
+    program.open_run(1, name="first")
+    with pytest.raises(Error, match="which has another name"):
+        program.call(messages.OpenRun(program.caller, 0, "second", 1, 1, {}, False))

@@ -63,7 +63,6 @@ def export(name: Name, file: File, overwrite: Overwrite = False, dir: Dir = None
     """Write rank 0's tracked state from the newest saved checkpoint to a file."""
 
     def load() -> tuple[int, State]:
-        os.environ.pop("DRUMLINE_JOB", None)  # If a job runs this command, it must not act as that job.
         os.environ.update(endpoint_of(dir).variables)
         from drumline.training.api import load_checkpoint  # Slow: it imports NumPy and Polars.
 

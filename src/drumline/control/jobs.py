@@ -17,7 +17,7 @@ from drumline.control.schema import JobRecord, NodeRecord
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol.control_messages import Attach, DriverEnded, JobEnded, OpenJob, Submit
 from drumline.protocol.node_messages import DriverOrder
-from drumline.protocol.types import LAST_END_VARIABLE, Caller, Program
+from drumline.protocol.types import LAST_END_VARIABLE, NONCE_VARIABLE, Caller, Program
 from drumline.rpc.frames import FencedError, Request
 
 ENDED_JOBS_KEPT = 200  # And as many again that have keys.
@@ -57,7 +57,8 @@ class Jobs:
         self.on_forgotten: Callable[[str], None] = lambda job: None
         self.all = {record.id: Job(record, outbox.now) for record in records}
         self.running = {id: job for id, job in self.all.items() if job.record.state == "running"}
-        self._ended = [id for id in self.all if id not in self.running]
+        ended = (record for record in records if record.id not in self.running)
+        self._ended = [record.id for record in sorted(ended, key=lambda record: record.ended_at or 0)]
         self._by_key = {job.record.key: job for job in self.all.values()}
         self._by_peer: dict[int, Job] = {}
         self._unsubmitted: dict[str, float] = {}  # When each such program was first reported.
@@ -267,10 +268,13 @@ class Jobs:
             del self._by_key[job.record.key]
             last_end = {LAST_END_VARIABLE: str(job.record.ended_at or 0)}
             program = replace(program, variables=program.variables | last_end)
+        nonce = job.record.nonce if job else program.artifact.owner  # `submit` drew that at random.
+        program = replace(program, variables=program.variables | {NONCE_VARIABLE: nonce})
         record = JobRecord(
             job.record.id if job else self._new_id(), program.artifact.owner, program.script, program
         )
         record.user_key, record.priority, record.deadline = key, request.priority, deadline
+        record.nonce = nonce
         # A retry is the job's next attempt, so it finds what the earlier ones have done.
         record.attempt_nodes = job.record.attempt_nodes if job else []
         record.attempt = record.first_attempt = len(record.attempt_nodes)

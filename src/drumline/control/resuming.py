@@ -57,6 +57,10 @@ def to_resume(runs: dict[str, GangRun], jobs: Jobs, request: OpenRun) -> RunReco
 
 def check_reopening(record: RunRecord, request: OpenRun) -> None:
     """For a restarted program. It has matched the call itself, unless an old release began the run."""
+    if record.name != request.name:
+        raise ResumeError(
+            f"call {record.index} of job {record.job} is run {record.id}, which has another name"
+        )
     if _is_old(record, request) or (record.saved and record.state == "open"):
         refusal = f"job {record.job} was started again, and its call to train differs"
         _check_terms(record, request, refusal, ignored=FILES_TERM)

@@ -61,6 +61,7 @@ class JobRecord(Record):
     deadline: float | None = None  # Seconds since 1970.
     timed_out: bool = False
     first_attempt: int = 0  # Of its last retry.
+    nonce: str = ""  # Random, and the same in all attempts. Only jobs submitted after release 0.4.0 have one.
 
     @property
     def may_go_on(self) -> bool:

@@ -86,3 +86,5 @@ class Program(Struct, frozen=True):
 SENT_VARIABLES = "DRUMLINE_SENT_VARIABLES"
 # Tells a retry when its job last ended, by the wall clock.
 LAST_END_VARIABLE = "DRUMLINE_LAST_END"
+# Gives a submitted program the `nonce` of its job's record.
+NONCE_VARIABLE = "DRUMLINE_JOB_NONCE"

@@ -11,7 +11,7 @@ from drumline.daemons import allow_many_files
 from drumline.errors import Error
 from drumline.launch.discovery import find_cluster
 from drumline.protocol.types import Caller
-from drumline.runtime.context import current_worker, in_worker
+from drumline.runtime.context import current_worker, in_worker, is_submitted
 from drumline.runtime.failures import fatal_error, shorten_uncaught_errors
 from drumline.runtime.session import Session, on_loop
 from drumline.runtime.tasks.client import Client, worker_client
@@ -88,7 +88,7 @@ def session_for_run(name: str | None, is_new: bool) -> Iterator[Session]:
 
 
 def _submitted_as() -> Caller | None:
-    if "DRUMLINE_JOB" not in os.environ:
+    if not is_submitted():
         return None
     return Caller(os.environ["DRUMLINE_JOB"], int(os.environ["DRUMLINE_ATTEMPT"]))
 

@@ -33,6 +33,7 @@ class WorkerContext(WorkerSite, dict=True):
 
 
 _current: WorkerContext | None = None
+_PROGRAM_VARIABLE = "DRUMLINE_PROGRAM_PID"
 
 
 def enter_worker(context: WorkerContext) -> None:
@@ -44,9 +45,14 @@ def in_worker() -> bool:
     return _current is not None
 
 
+def become_program() -> None:
+    """For the process that a node starts for a submitted job. It stays that through an `exec`."""
+    os.environ[_PROGRAM_VARIABLE] = str(os.getpid())
+
+
 def is_submitted() -> bool:
-    """Whether this process is the program of a job from `drumline submit`."""
-    return "DRUMLINE_JOB" in os.environ and not in_worker()
+    """Whether this process is the program of a job from `drumline submit`. Its children are not."""
+    return os.environ.get(_PROGRAM_VARIABLE) == str(os.getpid()) and not in_worker()
 
 
 def current_worker() -> WorkerContext:

@@ -38,6 +38,12 @@ def pipeline(first=scanned):
 def signature(frame):
     return frame.height, frame.with_row_index().hash_rows().sum()
 """
+# A later attempt adopts a function's blocks only from a query with a name, such as a run gives its own.
+NAMED = """
+import functools
+from drumline.data.planner.query import Query
+Query.__init__ = functools.partialmethod(Query.__init__, name="rows")
+"""
 
 
 def start(cluster, body):
@@ -315,7 +321,7 @@ rows = dl.range(600_000, 48).map_batches(first).repartition(12, by="k").map_batc
 assert rows.height == 600_000
 assert rows.select("block", "f").n_unique() == 48, "two versions of a block were mixed"
 """
-    submit = cluster.start_cli("submit", cluster.write(PRELUDE + body), "--", cluster.work)
+    submit = cluster.start_cli("submit", cluster.write(PRELUDE + NAMED + body), "--", cluster.work)
     wait_for((cluster.work / "held").exists, "the second stage")
     [job] = cluster.wait_for_status(
         lambda status: [j for j in status["jobs"] if j["stages"][1:2] and j["stages"][1]["done"] == 11]

@@ -23,7 +23,7 @@ from drumline.data.scheduler.locations import ShuffleLocations
 from drumline.data.scheduler.stage import Stage
 from drumline.data.versions import CURRENT
 from drumline.storage.object_reader import Found
-from tests.data.engine.test_recovery import PRELUDE, go, scans
+from tests.data.engine.test_recovery import NAMED, PRELUDE, go, scans
 from tests.support.waiting import wait_for
 
 MIB, GIB = 2**20, 2**30
@@ -299,7 +299,7 @@ def test_a_node_lost_around_a_second_pass_costs_only_its_own_maps(make_cluster, 
 
 def test_a_successor_adopts_the_outputs_of_both_passes(make_cluster):
     cluster = make_cluster(nodes=4, slots=1)
-    submit = cluster.start_cli("submit", cluster.write(PRELUDE + SHUFFLE), "--", cluster.work, "read")
+    submit = cluster.start_cli("submit", cluster.write(PRELUDE + NAMED + SHUFFLE), "--", cluster.work, "read")
     before = scans_when_held(cluster)
     [job] = cluster.status()["jobs"]
     cluster.wipe(job["node"])

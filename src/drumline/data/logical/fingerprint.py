@@ -3,6 +3,8 @@
 from collections.abc import Callable, Sequence
 from typing import Any
 
+import polars as pl
+
 from drumline.data.io.files import FileSource
 from drumline.data.io.memory import FrameSource
 from drumline.data.io.source import Source
@@ -54,6 +56,20 @@ NODE_FORMS: dict[type[Plan], tuple[str, tuple[str, ...]]] = {
 
 def fingerprint(plan: Plan, pins: Sequence[bytes]) -> str:
     return Digester().digest([pins, plan_form(plan, _with_identity)])
+
+
+def calls_functions(plan: Plan) -> bool:
+    """Whether Python code makes its rows. That may read what no fingerprint covers, such as a saved model."""
+    settings = [settings_of(node) for node in walk(plan) if not isinstance(node, nodes.Scan)]
+    return any(isinstance(node, nodes.MapBatches) for node in walk(plan)) or _holds_function(settings)
+
+
+def _holds_function(setting: object) -> bool:
+    if isinstance(setting, pl.Expr):
+        return '"AnonymousFunction"' in setting.meta.serialize(format="json")
+    if isinstance(setting, dict):
+        setting = list(setting.values())
+    return isinstance(setting, list | tuple) and any(map(_holds_function, setting))
 
 
 def plan_form(plan: Plan, settings: Callable[[Plan], Any]) -> list[tuple[str, list[int], Any]]:

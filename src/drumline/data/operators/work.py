@@ -44,8 +44,9 @@ class Output(Struct, frozen=True, array_like=True, gc=False):
 
 
 def part_key(task: int, position: int, part: Part) -> str:
-    """With the digest in the name, attempts that differ can never be taken for each other."""
-    return f"{task}.{position}.{part.digest}"
+    """The name fixes the rows and their stored form, so attempts that differ in either share no object."""
+    form = f".{part.chunking.size}.{part.chunking.stride}" if part.chunking else ""
+    return f"{task}.{position}.{part.digest}{form}"
 
 
 class Receipt(Struct, frozen=True, array_like=True):

@@ -10,6 +10,7 @@ from typing import NamedTuple, TypeVar, cast
 import numpy as np
 import xxhash
 
+from drumline.data.logical.fingerprint import calls_functions
 from drumline.data.logical.pinning import Pinned
 from drumline.data.operators.blocks import WriteBlocks, write_whole
 from drumline.data.operators.context import Sink, StageProgram
@@ -20,12 +21,13 @@ from drumline.data.planner.flow import Branch, Flow
 from drumline.data.planner.record import QueryRecord
 from drumline.data.scheduler.executors import Work, engine_of
 from drumline.data.scheduler.stage import NOWHERE, Needs, Stage, TaskId
-from drumline.data.scheduler.stores import GROUP_PREFIX
+from drumline.data.scheduler.stores import GROUP_PREFIX, prefix_of_attempt
 from drumline.data.versions import Version
 from drumline.errors import Error, ResumeError
 from drumline.protocol.status_messages import StageProgress
 from drumline.protocol.store_messages import DemoteGroup, SumBuckets
-from drumline.runtime.context import current_worker, in_worker
+from drumline.runtime.context import current_worker, in_worker, is_submitted
+from drumline.runtime.reruns.retries import last_end
 from drumline.runtime.serialization import dumps
 from drumline.runtime.session import Session
 
@@ -58,6 +60,9 @@ class Query:
         # The same in a successor of the driver, and unique in the job, whose tasks may run queries too.
         process = current_worker().lease.id if in_worker() else "driver"
         self.name = f"{process} {next(self.engine.query_numbers)}" if name is None else f"named {name}"
+        # A number says nothing of what a function will read: an attempt may skip rounds, or refit a model.
+        is_known = name is not None or not (is_submitted() and calls_functions(pinned.plan))
+        self._prefix = GROUP_PREFIX if is_known else prefix_of_attempt(session.caller.attempt)
         self.saved = saved or QueryRecord()
         self.saved.pins = list(pinned.pins.values())
         self.version = Version(self.saved.version)
@@ -219,12 +224,13 @@ class Query:
                 )
 
     def _group(self, key: str, needs: Sequence[Needs]) -> str:
-        """Named after its inputs' digests, so that outputs made from other versions are never adopted."""
+        """Named after its inputs' digests and its try, so that no other version's outputs are adopted."""
         inputs = {stage: None for each in needs for stage in (*each.whole, *(s for s, _ in each.tasks))}
         state = xxhash.xxh3_64(f"{self.name}/{self.pinned.fingerprint}/{self.saved.version}/{key}".encode())
+        state.update(str(last_end()).encode())
         for stage in inputs:
             state.update(self._version_of(stage).encode())
-        return f"{self.engine.session.caller.job}/{GROUP_PREFIX}{state.hexdigest()}"
+        return f"{self.engine.session.caller.job}/{self._prefix}{state.hexdigest()}"
 
     def _on_change(self, stage: Stage, tasks: list[int]) -> None:
         for watcher in self.watchers:

@@ -13,10 +13,17 @@ from drumline.data.operators.work import Output, Receipt
 from drumline.data.scheduler.scheduler import Scheduler
 from drumline.data.scheduler.stage import Stage
 from drumline.errors import Error
-from drumline.protocol.store_messages import SILENT_SOURCE_S, CopyObjects, ListObjects, ObjectInfo
+from drumline.protocol.store_messages import (
+    SILENT_SOURCE_S,
+    CopyObjects,
+    DeleteObjects,
+    ListObjects,
+    ObjectInfo,
+)
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.frames import ConnectionLostError, R, Request
 from drumline.rpc.retry import attempts_async
+from drumline.runtime.context import is_submitted
 from drumline.runtime.session import Session
 
 GROUP_PREFIX = "data-"
@@ -40,6 +47,9 @@ class Stores:
         self._addresses = {node.id: node.store_address for node in session.nodes.values()}
         self._audits: dict[str, asyncio.Task[bool | None]] = {}
         self._prefix = f"{session.caller.job}/{GROUP_PREFIX}"
+        if session.caller.attempt and is_submitted():
+            for node in session.nodes:
+                session.spawn_unchecked(self._drop_leftovers(node))
 
     def address(self, node: str) -> str:
         return self._addresses[node]
@@ -144,6 +154,14 @@ class Stores:
                 self._health.set_shunned(node.id, False)
                 return self._offer(node.id, listed)
 
+    async def _drop_leftovers(self, node: str) -> None:
+        """Those that only an earlier attempt could use."""
+        caller = self._session.caller
+        prefixes = tuple(f"{caller.job}/{prefix_of_attempt(each)}" for each in range(caller.attempt))
+        names = (info.name for info in await self.ask(node, ListObjects(self._prefix)))
+        if groups := {name.rpartition("/")[0] for name in names if name.startswith(prefixes)}:
+            await self.ask(node, DeleteObjects(caller, groups=list(groups)))
+
     async def _adopt_from(self, node: str, prefix: str) -> None:
         with contextlib.suppress(Error):
             self._offer(node, await self.ask(node, ListObjects(prefix)))
@@ -159,6 +177,11 @@ class Stores:
                 if _is_all_there(stage.group, receipt.task, receipt.output, names):
                     self._scheduler.found(node, stage, receipt.task, receipt.output)
         self._changed()
+
+
+def prefix_of_attempt(attempt: int) -> str:
+    """Of the groups that no later attempt may adopt."""
+    return f"{GROUP_PREFIX}of-{attempt}-"
 
 
 def _is_all_there(group: str, task: int, output: Output, names: Collection[str]) -> bool:

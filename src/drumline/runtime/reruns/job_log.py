@@ -13,7 +13,7 @@ from msgspec import Struct
 from drumline.errors import Error
 from drumline.protocol.call_messages import ListCalls, LoggedCall, NoteCall
 from drumline.protocol.control_messages import ConfirmAttempt
-from drumline.protocol.types import Caller
+from drumline.protocol.types import NONCE_VARIABLE, Caller
 from drumline.runtime.context import in_worker, is_submitted
 from drumline.runtime.session import Session
 
@@ -45,6 +45,8 @@ class JobLog:
     def __init__(self, session: Session) -> None:
         self.session = session
         self.is_kept = is_submitted() and os.environ["DRUMLINE_JOB"] == session.caller.job
+        # Tells this job from any other, also of another cluster. It is empty if release 0.4.0 began the job.
+        self.nonce = os.environ.get(NONCE_VARIABLE, "") if self.is_kept else secrets.token_hex(16)
         self.has_begun_run = False  # This attempt has made a `train` call that no earlier one had.
         self.last_run: dict[str, int] = {}  # By name, the index of the last that this attempt came to.
         self.last_write: dict[str, int] = {}  # Likewise, by folder.

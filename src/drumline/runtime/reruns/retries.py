@@ -3,7 +3,7 @@
 import hmac
 import os
 
-from drumline.protocol.types import LAST_END_VARIABLE, SENT_VARIABLES
+from drumline.protocol.types import LAST_END_VARIABLE, NONCE_VARIABLE, SENT_VARIABLES
 
 
 def last_end() -> float:
@@ -13,7 +13,7 @@ def last_end() -> float:
 
 def variable_digests(key: bytes) -> dict[str, str]:
     """Of those from `submit --env`. They may be secrets, which a digest without a key could give away."""
-    names = set(os.environ.get(SENT_VARIABLES, "").split()) - {LAST_END_VARIABLE}
+    names = set(os.environ.get(SENT_VARIABLES, "").split()) - {LAST_END_VARIABLE, NONCE_VARIABLE}
     return {name: hmac.digest(key, os.fsencode(os.getenv(name, "")), "sha256")[:8].hex() for name in names}
 
 

@@ -8,16 +8,20 @@ import sys
 from importlib.machinery import SourceFileLoader
 from types import ModuleType
 
+from drumline.protocol.types import NONCE_VARIABLE
+from drumline.runtime.context import become_program
 from drumline.runtime.on_import import on_import
 from drumline.runtime.reruns.draws import record_draws
 
 
 def seed_generators() -> None:
     """Another job gets another seed, and so does the same job number in another cluster."""
-    token, job = os.environ["DRUMLINE_TOKEN"].encode(), os.environ["DRUMLINE_JOB"]
+    # Release 0.4.0 seeded its jobs, which have no nonce, from the token.
+    key = (os.environ.get(NONCE_VARIABLE) or os.environ["DRUMLINE_TOKEN"]).encode()
+    job = os.environ["DRUMLINE_JOB"]
 
     def seed_of(library: str) -> int:
-        return int.from_bytes(hmac.digest(token, f"{job}/seed of {library}".encode(), "sha256")[:4])
+        return int.from_bytes(hmac.digest(key, f"{job}/seed of {library}".encode(), "sha256")[:4])
 
     random.seed(seed_of("random"))
     on_import("numpy.random", lambda module: module.seed(seed_of("numpy")))
@@ -42,6 +46,7 @@ def run_as_main(script: str) -> None:
 
 if __name__ == "__main__":
     del sys.argv[0]
+    become_program()
     seed_generators()
     record_draws()
     run_as_main(sys.argv[0])
