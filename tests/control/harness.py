@@ -21,7 +21,7 @@ from drumline.control.effects import (
 )
 from drumline.protocol import control_messages as messages
 from drumline.protocol import types
-from drumline.protocol.node_messages import Assign, PruneArtifacts
+from drumline.protocol.node_messages import Assign, DropCopies, PruneArtifacts
 from drumline.protocol.status_messages import GetStatus
 from drumline.protocol.types import Artifact, Caller, NodeInfo
 
@@ -31,6 +31,7 @@ class FakeNode:
         self.info, self.peer = info, None
         self.leases, self.drivers, self.copies = [], [], {}
         self.cluster, self.term, self.is_silent = None, 0, False
+        self.is_full, self.is_slow, self.orders = False, False, []  # A slow one's wait for `Bench.catch_up`.
         self.versions, self.processor = {}, messages.Processor()
 
 
@@ -153,6 +154,13 @@ class Bench:
         node.info = replace(node.info, incarnation=0)
         self.feed(Disconnected(peer))
 
+    def catch_up(self, id):
+        node = self.nodes[id]
+        orders, node.orders = node.orders, []
+        for order in orders:
+            node.copies[order.artifact] = order.revision
+            self.feed(Answered(node.peer, order, True))
+
     def end_lease(self, lease):
         self.send(messages.LeaseEnded(lease.id), self.nodes[lease.node].peer)
 
@@ -213,6 +221,10 @@ class Bench:
             case Order(peer, Assign() as order):
                 self._perform(Notify(peer, order))
                 return [] if self._by_peer[peer].is_silent else [Answered(peer, order, True)]
+            case Order(peer, order) if self._by_peer[peer].is_slow:
+                self._by_peer[peer].orders.append(order)
+            case Order(peer, order) if self._by_peer[peer].is_full:
+                return [Answered(peer, order, False)]
             case Order(peer, order):
                 self._by_peer[peer].copies[order.artifact] = order.revision
                 return [Answered(peer, order, True)]
@@ -227,6 +239,11 @@ class Bench:
                 ]:
                     if ended or not keep or artifact.order < keep.order:
                         del copies[artifact]
+            case Notify(peer, DropCopies(_, artifacts) as order):
+                copies = self._by_peer[peer].copies
+                for artifact in [each for each in artifacts if copies.get(each, 0) is None]:
+                    del copies[artifact]
+                self.notices[peer].append(order)
             case Notify(peer, messages.LeasesChanged() as notice):
                 self.pools[peer, notice.pool] = notice
             case Notify(peer, notice):

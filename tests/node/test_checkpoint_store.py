@@ -1,7 +1,9 @@
 import asyncio
+import errno
 import random
 import resource
 import signal
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -12,6 +14,7 @@ from drumline.protocol.control_messages import CopyLost, Replica
 from drumline.protocol.node_messages import (
     ArtifactPart,
     CopyArtifact,
+    DropCopies,
     HoldArtifact,
     NoteCommit,
     PruneArtifacts,
@@ -167,12 +170,38 @@ async def test_parts_come_from_any_store_that_has_the_right_bytes(rig):
     [("*.bundle", 0), ("*.bundle", 8), ("*.bundle", 15), ("*.bundle", 70), ("*.bundle", -1), ("*.part", 5)],
 )
 @with_rig
-async def test_a_damaged_copy_is_not_offered_at_start(rig, pattern, offset):
+async def test_a_damaged_copy_is_kept_but_not_offered_until_it_is_replaced(rig, pattern, offset):
     node = await rig.start()
-    await node.link.call(NoteCommit(1, await hold(node, b"root", LARGE), 1))
+    await node.link.call(NoteCommit(1, artifact := await hold(node, b"root", LARGE), 1))
     flip(files_of(node, pattern)[0], offset)
     assert await node.restart() == {}
+    assert len(files_of(node)) == 3
+    await hold(node, b"root", LARGE)
+    assert await read(node, artifact, LARGE) == LARGE
+    await node.link.call(PruneArtifacts(1, "r1", None))
     assert files_of(node) == []
+
+
+@with_rig
+async def test_a_damaged_copy_goes_on_the_controllers_word_and_a_sound_one_stays(rig):
+    node = await rig.start()
+    await node.link.call(NoteCommit(1, damaged := await hold(node, b"root", LARGE), 1))
+    await node.link.call(NoteCommit(1, sound := await hold(node, b"other", owner="r2"), 1))
+    flip(files_of(node, "*.part")[0], 0)
+    await node.restart()
+    await node.link.call(DropCopies(1, [damaged, sound]))
+    assert len(files_of(node)) == 2
+    assert await read(node, sound, b"other") == b"other"
+
+
+@with_rig
+async def test_a_new_try_replaces_those_that_were_not_committed(rig):
+    node = await rig.start()
+    recorded, *failed = [await hold(node, b"%d" % step, step=step) for step in (1, 2, 3)]
+    other = await hold(node, b"other", owner="r2", step=3)
+    artifact, parts = artifact_of(b"4", step=4)
+    await node.call(HoldArtifact(CALLER, artifact, parts, None, failed[0]))
+    assert set(await node.restart()) == {recorded, other, artifact}
 
 
 @with_rig
@@ -241,9 +270,31 @@ async def test_copies_go_to_two_hosts_where_there_are_two(rig):
 
 
 def open_vault(rig, lost):
-    opened = vault.CheckpointStore(rig.folder / "vault", None, rig.pool, lost.append)
+    opened = vault.CheckpointStore(rig.folder / "vault", None, rig.pool, lost.append, lambda _: lost.clear())
     opened.load()
     return opened
+
+
+@pytest.mark.parametrize("at_start", [False, True])
+@with_rig
+async def test_a_copy_that_was_unreadable_for_a_while_is_offered_again(rig, monkeypatch, at_start):
+    def fail(*_):
+        raise OSError(errno.EIO, "Input/output error")
+
+    held, (artifact, parts) = open_vault(rig, lost := []), artifact_of(b"root", LARGE)
+    await held.hold(artifact, parts)
+    await held.note_commit(artifact, 3)
+    with monkeypatch.context() as fault:
+        fault.setattr(Path, "open", fail)
+        if at_start:
+            held = open_vault(rig, lost)
+        else:
+            await held.check(artifact)
+        assert held.copies == [] and lost == ([] if at_start else [artifact])
+    rechecking = asyncio.create_task(held.recheck_forever())
+    assert await until(lambda: held.copies) == [Replica(artifact, 3)]
+    assert not lost
+    rechecking.cancel()
 
 
 @with_rig

@@ -45,7 +45,9 @@ def delete(
 ) -> None:
     """Delete ended runs' checkpoints from every node."""
     saved = _saved_runs(dir)
-    for run in dict.fromkeys([_only_match(name, saved) for name in names]):
+    runs = {_only_match(name, saved) for name in names}
+    # Newest first, since a run that resumed another may still have that one's checkpoint.
+    for run in sorted(runs, key=lambda run: (len(run), run), reverse=True):
         ask(dir, DeleteCheckpoint(run))
         print(f"Deleted the checkpoint of {run}.")
 

@@ -322,7 +322,7 @@ class Backups:
             wanted = self._wanted(runs)
             for record in (gang.record for gang in runs.values() if gang.record not in wanted):
                 if record.restored and not record.restored.was_fetched and number_of(record.id) not in listed:
-                    self._runs.delete_checkpoint(record.id)
+                    self._runs.delete_checkpoint(record.id, with_users=True)
 
     def _is_copied(self, record: RunRecord) -> bool:
         if not (copy := self._whole.get(record.id)):

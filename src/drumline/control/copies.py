@@ -10,12 +10,13 @@ from drumline.control.outbox import Outbox
 from drumline.control.slots import SlotTable
 from drumline.errors import DataLostError
 from drumline.protocol.control_messages import Replica
-from drumline.protocol.node_messages import CopyArtifact, NoteCommit, PruneArtifacts
+from drumline.protocol.node_messages import CopyArtifact, DropCopies, NoteCommit, PruneArtifacts
 from drumline.protocol.types import Artifact, NodeInfo
 
 COPIES_WANTED = 3
 MAX_REPAIRS_AT_ONCE = 32
 RETRY_S = 1.0
+SHUNNED_S = 60.0
 COPY_TIMEOUT_S = 60.0
 ACKNOWLEDGE_TIMEOUT_S = 120.0
 
@@ -27,12 +28,13 @@ class ReplicaSet:
     artifact: Artifact
     revision: int
     holders: dict[str, MemberNode] = field(default_factory=dict)  # Live ones.
-    noted: dict[str, str] = field(default_factory=dict)  # The host of each node that has noted the commit.
+    noted: dict[str, str] = field(default_factory=dict)  # The host of each holder that has noted the commit.
     acknowledged: bool = False
     waiters: list[tuple[Reply, float]] = field(default_factory=list)  # Each with the time to give up.
     unpruned: dict[str, None] = field(default_factory=dict)  # Nodes that may have older artifacts.
-    # The last third holder is not pruned until it has the new artifact, which may share parts with the old.
+    # The last third holder keeps `base`, its newest, until it has this artifact, which may share its parts.
     third: str | None = None
+    base: Artifact | None = None
     ended: bool = False  # No newer artifact will come.
     retry_at: float = 0
 
@@ -48,6 +50,7 @@ class Copies:
         self._unfinished: dict[str, None] = {}  # Owners that lack a copy or an acknowledgement.
         self._stranded: dict[str, None] = {}  # Owners for which nothing can be done until a node joins.
         self._copying: dict[str, tuple[MemberNode, float]] = {}  # By owner, with the time to try elsewhere.
+        self._failed_at: dict[str, float] = {}  # By node: its last copy, if that failed.
         self._may_prune = False
         self._spared: tuple[Artifact, list[str]] | None = None  # With the nodes that held it.
 
@@ -86,6 +89,7 @@ class Copies:
         if old := self._replica_sets.get(artifact.owner):
             replicas.waiters, replicas.unpruned = old.waiters, old.unpruned | dict.fromkeys(old.holders)
             replicas.third = next((node for node in [*old.holders, old.third] if node not in holders), None)
+            replicas.base = old.artifact if replicas.third in old.holders else old.base
             self._forget(old)
         self._replica_sets[artifact.owner] = replicas
         self._unfinished[artifact.owner] = None
@@ -135,6 +139,19 @@ class Copies:
     def drop_on(self, member: MemberNode, owner: str) -> None:
         self._outbox.at_once(Notify(member.peer, PruneArtifacts(self._term, owner, None)))
 
+    def drop_unsound(self, member: MemberNode, artifacts: list[Artifact]) -> None:
+        if artifacts and self._may_prune:
+            self._outbox.at_once(Notify(member.peer, DropCopies(self._term, artifacts)))
+
+    def doubted(self, member: MemberNode, artifacts: list[Artifact]) -> list[Artifact]:
+        """A copy that has failed a check goes once two sound ones exist. Returns all but the newest saved."""
+        newest = [each for each in artifacts if self.recorded(each.owner) == each]
+        for artifact in newest:
+            self.copy_lost(member.info.id, artifact)
+        spare = [each for each in newest if self._are_apart(self._replica_sets[each.owner].noted)]
+        self.drop_unsound(member, spare)
+        return [each for each in artifacts if each not in newest]
+
     def start_pruning(self) -> None:
         """The records are known to be current."""
         self._may_prune = True
@@ -154,6 +171,7 @@ class Copies:
             if not (replicas := self._replica_sets.get(copy.artifact.owner)):
                 continue
             if copy.artifact == replicas.artifact:
+                self._unfinished[copy.artifact.owner] = None
                 self._add_holder(replicas, member, noted=copy.revision is not None)
             else:
                 replicas.unpruned[member.info.id] = None
@@ -163,6 +181,7 @@ class Copies:
     def node_died(self, node: str) -> None:
         for owner in self._owners_on.pop(node, ()):
             del self._replica_sets[owner].holders[node]
+            self._replica_sets[owner].noted.pop(node, None)
             self._unfinished[owner] = None
         self._copying = {owner: each for owner, each in self._copying.items() if each[0].info.id != node}
 
@@ -183,12 +202,17 @@ class Copies:
         if not (replicas := self._replica_sets.get(owner)):
             self.drop_on(member, owner)
         elif replicas.artifact != order.artifact:
+            if succeeded and member.info.id == replicas.third:
+                replicas.base = max(
+                    order.artifact, replicas.base or order.artifact, key=lambda each: each.order
+                )
             replicas.unpruned[member.info.id] = None
             self._prune(replicas)
         elif succeeded:
+            self._failed_at.pop(member.info.id, None)
             self._add_holder(replicas, member, noted=True)
         else:
-            replicas.third = None
+            replicas.third, self._failed_at[member.info.id] = None, self._outbox.now
             self.copy_lost(member.info.id, order.artifact)
             replicas.retry_at = self._outbox.now + (RETRY_S if isinstance(order, CopyArtifact) else 0)
 
@@ -232,14 +256,19 @@ class Copies:
         preferred = (
             [live[replicas.third]] if replicas.third in live and replicas.third not in draining else []
         )
-        for spares_members in True, False:
-            for member in itertools.chain(preferred, self._membership.rotate()):
-                id, host = member.info.id, member.info.host
-                is_wanted = id not in replicas.holders and not (new_host and host in hosts)
-                # A node that learnt a revision before its return was durable could make the records seem old.
-                if is_wanted and member.is_ready and not (spares_members and self._machines[id].has_members):
-                    return member
-        return None
+        failed_at, best = self._failed_at, None
+        for member in itertools.chain(preferred, self._membership.rotate()):
+            id, host = member.info.id, member.info.host
+            # A node that learnt a revision before its return was durable could make the records seem old.
+            if id in replicas.holders or (new_host and host in hosts) or not member.is_ready:
+                continue
+            has_failed = id in failed_at and self._outbox.now - failed_at[id] < SHUNNED_S
+            cost = failed_at[id] if has_failed else -1, self._machines[id].has_members
+            if cost == (-1, False):
+                return member
+            if not best or cost < best[0]:
+                best = cost, member
+        return best[1] if best else None
 
     def _hosts(self, replicas: ReplicaSet) -> set[str]:
         return {replicas.holders[node].info.host for node in self._staying(replicas)}
@@ -248,9 +277,9 @@ class Copies:
         return replicas.holders.keys() - self._membership.draining
 
     def _are_apart(self, host_by_node: dict[str, str]) -> bool:
-        required = self._membership.copies_required
-        hosts = min(required, len(self._membership.hosts))
-        return len(host_by_node) >= required and len(set(host_by_node.values())) >= hosts
+        if len(host_by_node) < self._membership.copies_required:
+            return False
+        return len(set(host_by_node.values())) > 1 or not self._membership.spans_hosts
 
     def _add_holder(self, replicas: ReplicaSet, member: MemberNode, noted: bool) -> None:
         node = member.info.id
@@ -276,9 +305,10 @@ class Copies:
     def _prune(self, replicas: ReplicaSet) -> None:
         if replicas.acknowledged and self._may_prune:
             keep, spared = replicas.artifact, self._spared[0] if self._spared else None
-            order = PruneArtifacts(self._term, keep.owner, keep, replicas.ended, spared)
             for node in replicas.unpruned:
-                if node != replicas.third and (member := self._membership.live.get(node)):
+                kept, ended = (replicas.base, False) if node == replicas.third else (keep, replicas.ended)
+                if kept and (member := self._membership.live.get(node)):
+                    order = PruneArtifacts(self._term, keep.owner, kept, ended, spared)
                     self._outbox.at_once(Notify(member.peer, order))
             replicas.unpruned = {node: None for node in replicas.unpruned if node == replicas.third}
 

@@ -223,8 +223,8 @@ class GangQueue:
         if ticket.misfit(live):
             alive = sum(node.slots for node in live)
             lacking = f"dead nodes to return: the gang needs {ticket.slots} slots, and {alive} are alive"
-        elif len(live) < self._membership.copies_required:
-            lacking = "a dead node to return or be removed: a checkpoint needs two machines, and one is alive"
+        elif machine := self._membership.lacking_machine():
+            lacking = machine
         elif ticket.misfit(usable) or len(usable) < self._membership.copies_required:
             links = [*ticket.request.links_down, *(("the program", id) for id in ticket.request.unreachable)]
             named = "; ".join(f"{one} cannot talk to {other}" for one, other in links[:LINKS_NAMED])

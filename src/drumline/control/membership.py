@@ -1,7 +1,7 @@
 """Which nodes are alive, and under which incarnation."""
 
 from collections import OrderedDict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -23,6 +23,7 @@ MAX_SILENCE_S = 30.0
 LATENESS_HALF_LIFE_S = 10.0
 REPORT_WAIT_S = 3.0
 COPIES_REQUIRED = 2
+NODES_NAMED = 10
 
 
 @dataclass(eq=False, slots=True)
@@ -70,6 +71,28 @@ class Membership:
         return COPIES_REQUIRED if len(self.records) - len(self._removed) > 1 else 1
 
     @property
+    def spans_hosts(self) -> bool:
+        """A dead node's host still counts, as the node does."""
+        return len(self.hosts) > 1 or len(self._known_hosts()) > 1
+
+    def lacking_machine(self) -> str | None:
+        """What must happen before a checkpoint can be saved, if anything."""
+        if len(self.live) < self.copies_required:
+            return "a dead node to return or be removed: a checkpoint needs two machines, and one is alive"
+        if len(self.hosts) < 2 and self.spans_hosts:
+            away = [each.id for each in self._kept() if self._host_of(each) not in self.hosts]
+            return (
+                f"dead nodes to return or be removed ({', '.join(sorted(away)[:NODES_NAMED])}): "
+                "a checkpoint needs two machines, and all live nodes are on one host"
+            )
+        return None
+
+    def unbroken(self, nodes: Iterable[str], incarnations: Mapping[str, int]) -> list[str]:
+        """Those that are alive, and have not rejoined since they had these incarnations."""
+        infos = (self.live[id].info for id in nodes if id in self.live)
+        return [info.id for info in infos if incarnations.get(info.id, info.incarnation) == info.incarnation]
+
+    @property
     def complete(self) -> bool:
         """Whether any saved checkpoint that the records lack would have been reported by now."""
         return not self.expected and len(self.awaited) < self.copies_required
@@ -95,7 +118,7 @@ class Membership:
 
     def could_return(self) -> list[NodeInfo]:
         """The live nodes, and the dead ones that nobody has given up on."""
-        return [record.info for record in self.records.values() if record.state != "removed"]
+        return [record.info for record in self._kept()]
 
     def is_continuing(self, node: NodeInfo) -> bool:
         record = self.records.get(node.id)
@@ -120,6 +143,8 @@ class Membership:
         id = request.node.id
         previous = self.records[id].info.incarnation if id in self.records else 0
         info = replace(request.node, incarnation=previous + 1)
+        if previous:
+            self._note_reboot(self.records[id], info)
         drain = self.records[id].drain if previous and request.node.incarnation else None
         self.records[id] = NodeRecord(id, info, request.pid, request.dir, request.versions, "alive")
         self.set_drain(id, drain)
@@ -199,6 +224,26 @@ class Membership:
         self.unheard.discard(id)
         self._absent.discard(id)
         self._removed.add(id)
+
+    def _kept(self) -> Iterator[NodeRecord]:
+        return (record for record in self.records.values() if record.state != "removed")
+
+    def _host_of(self, record: NodeRecord) -> str:
+        return record.info.host if record.id in self.live else record.rebooted_as or record.info.host
+
+    def _known_hosts(self) -> set[str]:
+        return set(map(self._host_of, self._kept()))
+
+    def _note_reboot(self, before: NodeRecord, now: NodeInfo) -> None:
+        """A host's name changes when it boots. Its nodes that are still away do not make a second host."""
+        old = self._host_of(before)
+        if old == now.host or old in self.hosts:
+            return
+        has_moved = before.info.address.rpartition(":")[0] != now.address.rpartition(":")[0]
+        if not (has_moved and now.host in self._known_hosts()):
+            for record in (each for each in self._kept() if self._host_of(each) == old):
+                record.rebooted_as = now.host
+                self._outbox.save(record)
 
     def _forget(self, id: str) -> None:
         self.expected.pop(id, None)

@@ -78,8 +78,10 @@ class NodeService:
             owner = copy.artifact.owner
             if gang := self._runs.all.get(owner):
                 is_over = gang.record.state != "open" and not gang.owns_checkpoint
+            elif is_run_id(owner):
+                is_over = self._runs.is_deleted(owner)
             else:
-                is_over = is_run_id(owner) or self._jobs.is_abandoned(owner, noted=copy.revision is not None)
+                is_over = self._jobs.is_abandoned(owner, noted=copy.revision is not None)
             if is_over:
                 self._outbox.when_durable(partial(self._copies.drop_on, member, owner))
 
@@ -146,7 +148,10 @@ class NodeService:
         self._retry_waiting()
 
     def _unnoted_copies(self, member: MemberNode, request: UnnotedCopies) -> None:
-        copies = [Replica(artifact, None) for artifact in request.artifacts]
+        artifacts = request.artifacts + self._copies.doubted(member, request.doubted)
+        if unsaved := list(filter(self._runs.is_never_saved, artifacts)):
+            self._outbox.when_durable(partial(self._copies.drop_unsound, member, unsaved))
+        copies = [Replica(artifact, None) for artifact in artifacts]
         self._unowned += [(member, copy) for copy in self._copies.found(member, copies)]
 
     def _lease_ended(self, member: MemberNode, request: messages.LeaseEnded) -> None:

@@ -15,10 +15,17 @@ from drumline.control.history import CHECKPOINT_SAVED, EventLog, shortened, summ
 from drumline.control.jobs import Jobs
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
-from drumline.control.schema import JobRecord, RunRecord, number_of
-from drumline.errors import ClusterUnavailableError, Error, GangRefusedError
-from drumline.protocol.control_messages import Commit, FindCheckpoint, OpenRun, Run, StoreSummaries
-from drumline.protocol.types import Caller
+from drumline.control.schema import ForgottenRecord, JobRecord, RunRecord, number_of
+from drumline.errors import Error, GangRefusedError
+from drumline.protocol.control_messages import (
+    Commit,
+    FindCheckpoint,
+    NotRecordedError,
+    OpenRun,
+    Run,
+    StoreSummaries,
+)
+from drumline.protocol.types import Artifact, Caller
 from drumline.rpc.frames import FencedError
 
 
@@ -35,9 +42,10 @@ class Runs:
         jobs: Jobs,
         archive: Archive,
         records: list[RunRecord],
+        forgotten: ForgottenRecord,
     ) -> None:
         self._outbox, self._events, self._membership = outbox, events, membership
-        self._cluster = outbox.cluster
+        self._cluster, self._forgotten = outbox.cluster, forgotten
         self._generations, self._copies, self._jobs, self._archive = generations, copies, jobs, archive
         self.all = {record.id: GangRun(record) for record in records}
         self._by_job: dict[str, dict[int, GangRun]] = {}
@@ -54,6 +62,17 @@ class Runs:
     def is_unissued(self, owner: str) -> bool:
         """Whether this is a run's id that these records have not given out yet."""
         return is_run_id(owner) and number_of(owner) > self._cluster.runs
+
+    def is_deleted(self, run: str) -> bool:
+        """Whether the records say so. That they lack a run does not."""
+        return self.all[run].record.deleted if run in self.all else self._forgotten.has(number_of(run))
+
+    def is_never_saved(self, artifact: Artifact) -> bool:
+        """Whether its generation is over, and did not commit it."""
+        if not (gang := self.all.get(artifact.owner)) or gang.is_live(artifact.generation):
+            return False
+        saved = gang.record.saved if gang.owns_checkpoint else None
+        return artifact.generation < gang.record.generations and (not saved or artifact.order > saved.order)
 
     def get(self, run: str) -> GangRun:
         if run not in self.all:
@@ -141,12 +160,17 @@ class Runs:
             record.state = "finished"
             self._close(gang, f"with nothing to add to {record.saved.owner}" if record.saved else "released")
 
-    def delete_checkpoint(self, run: str) -> None:
+    def delete_checkpoint(self, run: str, with_users: bool = False) -> None:
         gang = self.get(run)
         users = [other for other in self.all.values() if other.checkpoint_owner == run]
         for user in [gang, *users]:
             if user.record.state == "open":
                 raise Error(f"run {user.record.id} is still going, and needs that checkpoint")
+        if not with_users and (others := " ".join(user.record.id for user in users if user is not gang)):
+            raise Error(
+                f"the checkpoint of {run} is also that of {others}, which resumed it and saved no other. "
+                f"To give them all up: drumline checkpoints delete {run} {others}"
+            )
         for user in dict.fromkeys([*users, gang]):
             self._lose_checkpoint(user)
         self._archive.store_summaries(run, b"")
@@ -217,10 +241,12 @@ class Runs:
             raise Error(
                 f"run {record.id} cannot save step {artifact.step}: step {record.saved.step} is saved"
             )
-        if not self._copies.are_enough(request.holders):
+        holders = self._membership.unbroken(request.holders, request.incarnations)
+        if not self._copies.are_enough(holders):
             # Recording it would give up a checkpoint that has two copies for one that has not.
-            raise ClusterUnavailableError(
-                f"the checkpoint of step {artifact.step} is on too few live machines"
+            away = f", and it needs {lacking}" if (lacking := self._membership.lacking_machine()) else ""
+            raise NotRecordedError(
+                f"the checkpoint of step {artifact.step} is on too few live machines{away}"
             )
         self._archive.store_run(record.id, has_ended=False)
         self._archive.store_summaries(record.id, request.summaries)
@@ -231,12 +257,10 @@ class Runs:
 
         def announce() -> None:
             self._membership.saved_revision = self._outbox.revision
-            self._copies.keep(artifact, request.holders)
+            self._copies.keep(artifact, holders)
 
         self._outbox.when_durable(announce)
-        self._events.add(
-            CHECKPOINT_SAVED, record.id, f"step {artifact.step}, on {', '.join(request.holders)}"
-        )
+        self._events.add(CHECKPOINT_SAVED, record.id, f"step {artifact.step}, on {', '.join(holders)}")
         self._jobs.note_checkpoint(self._jobs.running[record.job])
         if artifact.final:
             self._close(gang, f"at step {artifact.step}")
@@ -253,6 +277,8 @@ class Runs:
     def _forget(self, gang: GangRun) -> None:
         record = gang.record
         self._archive.forget_run(record.id)
+        self._forgotten.add(number_of(record.id))
+        self._outbox.save(self._forgotten)
         self._outbox.delete(RunRecord, record.id)
         del self.all[record.id], self._by_job[record.job][record.index]
         if not self._by_job[record.job]:

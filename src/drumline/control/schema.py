@@ -38,6 +38,7 @@ class NodeRecord(Record):
     state: Literal["alive", "dead", "unheard", "removed"]
     last_told: int | None = None  # Once it is dead, the newest revision that it can have heard of.
     drain: DrainMode | None = None  # It lasts as long as the node's process.
+    rebooted_as: str | None = None  # The name of its host, if a neighbour has returned under a new one.
 
 
 class JobRecord(Record):
@@ -115,6 +116,21 @@ class RunRecord(Record):
     def current(self) -> int:
         """The generation that runs, or ran last."""
         return self.generations - 1 if self.running is None else self.running
+
+
+class ForgottenRecord(Record):
+    """The numbers of the runs whose records were removed on purpose, each range with its first and last."""
+
+    folder = "forgotten"
+    ranges: list[tuple[int, int]] = []
+
+    def has(self, number: int) -> bool:
+        return any(first <= number <= last for first, last in self.ranges)
+
+    def add(self, number: int) -> None:
+        near = [each for each in self.ranges if each[0] - 1 <= number <= each[1] + 1]
+        ends = [number, *(end for each in near for end in each)]
+        self.ranges = sorted([*(each for each in self.ranges if each not in near), (min(ends), max(ends))])
 
 
 class CallRecord(Record):

@@ -36,7 +36,8 @@ class ClusterState:
         self.archive = Archive(outbox, stored)
         self.generations = Generations(outbox, events, nodes, self.allocator, copies, jobs)
         runs = schema.load(stored, schema.RunRecord)
-        self.runs = Runs(outbox, events, nodes, self.generations, copies, jobs, self.archive, runs)
+        forgotten = next(iter(schema.load(stored, schema.ForgottenRecord)), schema.ForgottenRecord("runs"))
+        self.runs = Runs(outbox, events, nodes, self.generations, copies, jobs, self.archive, runs, forgotten)
         self.calls = CallNotes(outbox, jobs, self.runs, schema.load(stored, schema.CallRecord))
         jobs.on_attempt_over, jobs.on_forgotten = self._attempt_over, self._forget_job
         self.allocator.pools.priority_of = jobs.priority_of

@@ -1,7 +1,9 @@
 """The durable artifacts that a node holds: checkpoints and submitted programs.
 
-The store deletes an intact artifact only on the controller's order. It cannot tell by itself that one with
-no commit note is unsaved: the controller may have committed it and died before saying so.
+The store deletes an artifact only on the word of the controller or of its writer. It cannot tell by itself
+that one with no commit note is unsaved: the controller may have committed it and died before saying so.
+Nor can it tell a damaged copy from a disk that fails for a while, so a copy that fails a check is doubted:
+it is not offered, its files stay, and it is checked again.
 """
 
 import asyncio
@@ -41,6 +43,7 @@ log = logging.getLogger(__name__)
 
 SCRUB_INTERVAL_S = 30.0
 SCRUB_BYTES_PER_S = 5e6
+FIRST_RECHECK_S, LONGEST_RECHECK_S = 0.5, 10.0
 COPY_SILENCE_S = 10.0
 SMALL_PARTS_AT_ONCE = 16
 
@@ -63,11 +66,15 @@ class CheckpointStore:
         read_object: Callable[[Range, memoryview], Awaitable[None]],
         pool: ConnectionPool,
         report_lost: Callable[[Artifact], None],
+        report_found: Callable[[Artifact], None],
     ) -> None:
         self._folder, self._pool = folder, pool
-        self._read_object, self._report_lost = read_object, report_lost
+        self._read_object, self._report_lost, self._report_found = read_object, report_lost, report_found
         self._held: dict[Artifact, _HeldArtifact] = {}
-        self._users: Counter[Path] = Counter()  # Of each file: held artifacts, and those being written.
+        self._doubted: dict[Artifact, _HeldArtifact] = {}
+        self._unknown: dict[Path, int | None] = {}  # As `files.Scan` has them.
+        self._has_doubts = asyncio.Event()
+        self._users: Counter[Path] = Counter()  # Of each file: held or doubted artifacts, and new ones.
         self._naming = asyncio.Lock()  # Orders renames and deletions, which run on several threads.
         self._draft_numbers = itertools.count()
 
@@ -75,15 +82,24 @@ class CheckpointStore:
     def copies(self) -> list[Replica]:
         return [Replica(artifact, held.revision) for artifact, held in self._held.items()]
 
+    @property
+    def doubted(self) -> list[Artifact]:
+        return list(self._doubted)
+
     def load(self) -> None:
         # On the loop: nothing else runs yet, and an idle node needs no thread.
-        found, leftovers = files.scan(self._folder)
-        if leftovers:
-            log.warning("removing %d unfinished or damaged files from %s", len(leftovers), self._folder)
-            files.remove(leftovers)
-        for layout, revision in found:
-            self._held[layout.artifact] = _HeldArtifact(layout, revision)
-            self._users.update(layout.files)
+        found = files.scan(self._folder)
+        if found.leftovers:
+            log.warning("removing %d unfinished files from %s", len(found.leftovers), self._folder)
+            files.remove(found.leftovers)
+        for kept, scanned in (self._held, found.intact), (self._doubted, found.doubted):
+            for layout, revision in scanned:
+                kept[layout.artifact] = _HeldArtifact(layout, revision)
+                self._users.update(layout.files)
+        self._unknown = found.unknown
+        for path in [*self._unknown, *(each.layout.path for each in found.doubted)]:
+            log.error("%s is damaged or cannot be read. It is kept, and checked again", path)
+            self._has_doubts.set()
 
     def list_parts(self, artifact: Artifact) -> list[ArtifactPart]:
         return [
@@ -149,14 +165,21 @@ class CheckpointStore:
     async def check(self, artifact: Artifact) -> None:
         await self._verify(self._find(artifact))
 
+    async def drop_unsaved(self, first: Artifact, until: Artifact) -> None:
+        """On their writer's word that it has not committed these."""
+        alike = (each for each in self._held | self._doubted if each.owner == until.owner)
+        await self.drop_unsound([each for each in alike if first.order <= each.order < until.order])
+
+    async def drop_unsound(self, artifacts: Sequence[Artifact]) -> None:
+        """Those that are doubted, or have no commit note."""
+        unnoted = {artifact for artifact, held in self._held.items() if held.revision is None}
+        await self._drop([each for each in artifacts if each in self._doubted or each in unnoted])
+
     async def prune(self, order: PruneArtifacts) -> None:
         keep = order.keep
-        others = (
-            each for each in self._held if each.owner == order.owner and each not in (keep, order.spared)
-        )
-        await self._drop(
-            [self._held[each] for each in others if order.ended or not keep or each.order < keep.order]
-        )
+        owned = (each for each in self._held | self._doubted if each.owner == order.owner)
+        others = (each for each in owned if each not in (keep, order.spared))
+        await self._drop([each for each in others if order.ended or not keep or each.order < keep.order])
 
     async def scrub_forever(self) -> None:
         """Find damage while other copies can still replace this one."""
@@ -164,6 +187,32 @@ class CheckpointStore:
             for held in list(self._held.values()):
                 await asyncio.sleep(sum(part.size for part in held.layout.parts.values()) / SCRUB_BYTES_PER_S)
                 await self._verify(held)
+
+    async def recheck_forever(self) -> None:
+        """Offer again the copies that were only unreadable for a while."""
+        while await self._has_doubts.wait():
+            self._has_doubts.clear()
+            pause_s = FIRST_RECHECK_S
+            while (self._doubted or self._unknown) and not self._has_doubts.is_set():
+                await asyncio.sleep(pause_s)
+                pause_s = min(2 * pause_s, LONGEST_RECHECK_S)
+                with contextlib.suppress(OSError, Error):
+                    await self._recheck()
+
+    async def _recheck(self) -> None:
+        for path, revision in list(self._unknown.items()):
+            async with self._naming:
+                if path in self._unknown and (layout := await off_loop(files.read_layout, path)):
+                    del self._unknown[path]
+                    self._doubted[layout.artifact] = _HeldArtifact(layout, revision)
+                    self._users.update(layout.files)
+        for artifact, held in list(self._doubted.items()):
+            if await off_loop(files.is_intact, held.layout):
+                async with self._naming:
+                    if self._doubted.get(artifact) is held:
+                        log.warning("the copy of %s is intact after all", artifact)
+                        self._held[artifact] = self._doubted.pop(artifact)
+                        self._report_found(artifact)
 
     def _find(self, artifact: Artifact) -> _HeldArtifact:
         if artifact not in self._held:
@@ -176,21 +225,21 @@ class CheckpointStore:
     async def _verify(self, held: _HeldArtifact) -> None:
         try:
             if self._is_held(held) and not await off_loop(files.is_intact, held.layout):
-                await self._discard_damaged(held)
+                self._doubt(held)
         except OSError as error:
             log.warning("could not check %s: %s", held.layout.path, error)
 
-    async def _discard_damaged(self, held: _HeldArtifact) -> None:
+    def _doubt(self, held: _HeldArtifact) -> None:
         if self._is_held(held):
-            log.error("discarding the damaged copy of %s", held.layout.artifact)
-            self._report_lost(held.layout.artifact)
-            await self._drop([held])
+            artifact = held.layout.artifact
+            log.error("the copy of %s is damaged or cannot be read. It is kept, and checked again", artifact)
+            self._doubted[artifact] = self._held.pop(artifact)
+            self._has_doubts.set()
+            self._report_lost(artifact)
 
-    async def _drop(self, dropped: list[_HeldArtifact]) -> None:
-        released: list[Path] = []
-        for held in dropped:
-            del self._held[held.layout.artifact]
-            released += held.layout.files
+    async def _drop(self, artifacts: list[Artifact]) -> None:
+        dropped = [(self._held if each in self._held else self._doubted).pop(each) for each in set(artifacts)]
+        released = [path for held in dropped for path in held.layout.files]
         async with self._naming:
             notes = [
                 held.layout.commit_note(held.revision)
@@ -223,7 +272,11 @@ class CheckpointStore:
                 async with self._naming:
                     if layout.artifact not in self._held:  # A repeat of the request may have overtaken this.
                         await off_loop(files.publish, self._folder, drafts)
-                        self._held[layout.artifact], is_published = _HeldArtifact(layout), True
+                        revision = self._unknown.pop(layout.path, None)
+                        if replaced := self._doubted.pop(layout.artifact, None):
+                            revision = replaced.revision
+                            self._users -= Counter(replaced.layout.files)
+                        self._held[layout.artifact], is_published = _HeldArtifact(layout, revision), True
         finally:
             if not is_published:
                 async with self._naming:

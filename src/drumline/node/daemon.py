@@ -33,6 +33,7 @@ from drumline.protocol.node_messages import (
     Assign,
     CheckArtifact,
     CopyArtifact,
+    DropCopies,
     Echo,
     HoldArtifact,
     ListParts,
@@ -97,6 +98,7 @@ class NodeDaemon:
             self._store.read_into,
             pool,
             lambda artifact: membership.notify(CopyLost(artifact)),
+            lambda artifact: membership.notify(UnnotedCopies([artifact])),
         )
         self._drivers = Drivers(self._tasks, config, folder, self._processes, pool, self._report_driver_end)
 
@@ -106,6 +108,7 @@ class NodeDaemon:
         )
         membership.obey(CopyArtifact, self._checkpoints.copy)
         membership.obey(PruneArtifacts, self._checkpoints.prune)
+        membership.obey(DropCopies, lambda order: self._checkpoints.drop_unsound(order.artifacts))
         self._routes = Routes()
         self._routes.add(
             Echo, lambda _, echo: pool.ask(echo.via, Echo(), ECHO_TIMEOUT_S) if echo.via else echo.padding
@@ -136,6 +139,7 @@ class NodeDaemon:
             linux.return_free_memory()  # Imports leave megabytes of freed memory behind.
             serve(self._gate, self._routes)
             self._tasks.spawn(self._checkpoints.scrub_forever())
+            self._tasks.spawn(self._checkpoints.recheck_forever())
             self._tasks.spawn(self._report_unnoted_copies())
             await self._membership.keep()
         finally:
@@ -198,8 +202,8 @@ class NodeDaemon:
         async for _ in every(UNNOTED_COPY_S):
             before = unnoted
             unnoted = {copy.artifact for copy in self._checkpoints.copies if copy.revision is None}
-            if lingering := before & unnoted:
-                self._membership.notify(UnnotedCopies(list(lingering)))
+            if (lingering := before & unnoted) or self._checkpoints.doubted:
+                self._membership.notify(UnnotedCopies(list(lingering), self._checkpoints.doubted))
 
     def _assign(self, order: Assign) -> None:
         if (order.term, order.version) < self._last_assignment:
@@ -227,4 +231,6 @@ class NodeDaemon:
     async def _hold_artifact(self, _: Connection, request: HoldArtifact) -> None:
         if request.caller:
             self._check_caller(request.caller)
+        if request.first_unsaved and request.first_unsaved != request.artifact:
+            await self._checkpoints.drop_unsaved(request.first_unsaved, request.artifact)
         await self._checkpoints.hold(request.artifact, request.parts, request.offer)

@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from drumline.errors import Error, ResumeError
+from drumline.errors import ClusterUnavailableError, Error, ResumeError
 from drumline.protocol.types import Artifact, Caller, Lease, NodeInfo, Program
 from drumline.rpc.frames import Request
 
@@ -323,10 +323,14 @@ def generation_topic(run: str, generation: int) -> str:
     return f"generation {generation} of run {run}"
 
 
+class NotRecordedError(ClusterUnavailableError):
+    """The commit has not been recorded, by this leader or an earlier one."""
+
+
 class Commit(Request[None], id=119):
     """Answers once the checkpoint is saved. Raises `FencedError` if its generation is over.
 
-    With too few live holders it raises `ClusterUnavailableError`, and changes nothing.
+    With too few live holders it raises `NotRecordedError`, and changes nothing.
     A final artifact finishes the run and frees its slots.
     """
 
@@ -334,6 +338,7 @@ class Commit(Request[None], id=119):
     artifact: Artifact
     holders: list[str]
     summaries: bytes = b""  # As in `StoreSummaries`. They replace those of the last checkpoint.
+    incarnations: dict[str, int] = {}  # Of the holders. One that has rejoined since may have an empty disk.
 
 
 class StoreSummaries(Request[None], id=130):
@@ -398,6 +403,8 @@ class CancelJob(Request[None], id=125):
 
 
 class DeleteCheckpoint(Request[None], id=126):
+    """Refused while another run has that checkpoint for its own."""
+
     run: str
 
 

@@ -61,6 +61,14 @@ class UnnotedCopies(Request[None], id=505):
     """To the controller: these have had no commit note for a while. It notes or prunes what it can."""
 
     artifacts: list[Artifact]
+    doubted: list[Artifact] = []  # These have failed a check. Their files are kept until it says otherwise.
+
+
+class DropCopies(Request[None], id=530):
+    """Delete those of these that are doubted or have no commit note. They are replaced, or never saved."""
+
+    term: int
+    artifacts: list[Artifact]
 
 
 # From programs.
@@ -150,6 +158,8 @@ class HoldArtifact(Request[None], id=512):
     artifact: Artifact
     parts: list[ArtifactPart]
     offer: Offer | None = None
+    # The writer has failed to commit all from this one up to `artifact`, so the node deletes those first.
+    first_unsaved: Artifact | None = None
 
 
 class ReadPart(Request[bytes], id=513):
@@ -162,7 +172,7 @@ class ReadPart(Request[bytes], id=513):
 
 
 class CheckArtifact(Request[None], id=518):
-    """From a reader that got wrong bytes. The node hashes its copy, and discards it if it is damaged."""
+    """From a reader that got wrong bytes. The node hashes its copy, and stops offering it if that fails."""
 
     artifact: Artifact
 

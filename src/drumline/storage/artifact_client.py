@@ -52,6 +52,7 @@ async def store_artifact(
     prefer: Sequence[str] = (),
     busy: Container[str] = (),
     offer: Offer | None = None,
+    first_unsaved: Artifact | None = None,
 ) -> list[str]:
     """Return the ids of two nodes that have fsynced the artifact, or of the only node.
 
@@ -69,7 +70,8 @@ async def store_artifact(
     loop, size = asyncio.get_running_loop(), sum(part.size for part in parts)
     hedge_after_s = HEDGE_AFTER_S + size / HEDGE_BYTES_PER_S
     deadline = loop.time() + HOLD_LIMIT_S + size / HOLD_LIMIT_BYTES_PER_S
-    request, copies = HoldArtifact(caller, artifact, parts, offer), 1 if len(nodes) == 1 else COPIES
+    request = HoldArtifact(caller, artifact, parts, offer, first_unsaved)
+    copies = 1 if len(nodes) == 1 else COPIES
     untried = _in_order_of_choice(nodes, artifact.owner, prefer, busy)
     asked: dict[asyncio.Task[None], NodeInfo] = {}
     overdue: set[NodeInfo] = set()

@@ -56,6 +56,13 @@ class ScannedArtifact(NamedTuple):
     revision: int | None
 
 
+class Scan(NamedTuple):
+    intact: list[ScannedArtifact]
+    doubted: list[ScannedArtifact]
+    unknown: dict[Path, int | None]  # Bundles whose manifests cannot be read, with their revisions.
+    leftovers: list[Path]  # These are known to belong to no artifact.
+
+
 def _seal(version: int, manifest: bytes) -> bytes:
     return _HEADER.pack(_MAGIC, version, len(manifest), digest_of(b"%d" % version + manifest).encode())
 
@@ -104,7 +111,7 @@ def is_intact(layout: ArtifactLayout) -> bool:
 
 @contextlib.contextmanager
 def _damage_suppressed() -> Iterator[None]:
-    """Only a file that is gone or unreadable is damaged. Other errors, such as EMFILE, are raised."""
+    """Only a file that is gone or unreadable fails a check. Other errors, such as EMFILE, are raised."""
     try:
         yield
     except OSError as error:
@@ -118,7 +125,7 @@ def sync_all(paths: Iterable[Path]) -> None:
 
 
 def publish(folder: Path, drafts: dict[Path, Path]) -> None:
-    """Give fsynced drafts their final names. A crash midway leaves an artifact that `scan` discards."""
+    """Give fsynced drafts their final names. A crash midway leaves an artifact that `scan` doubts."""
     for final, draft in drafts.items():
         draft.replace(final)
     sync(folder)
@@ -135,7 +142,7 @@ def remove(paths: Iterable[Path]) -> None:
             path.unlink()
 
 
-def _read_layout(path: Path) -> ArtifactLayout | None:
+def read_layout(path: Path) -> ArtifactLayout | None:
     with _damage_suppressed(), path.open("rb") as file:
         if len(header := file.read(_HEADER.size)) < _HEADER.size:
             return None
@@ -149,8 +156,7 @@ def _read_layout(path: Path) -> ArtifactLayout | None:
     return None
 
 
-def scan(folder: Path) -> tuple[list[ScannedArtifact], list[Path]]:
-    """Return the artifacts that match their digests, and the files that belong to none of them."""
+def scan(folder: Path) -> Scan:
     make_folder(folder)
     files = set(folder.iterdir())
     revisions: dict[str, int] = {}
@@ -158,11 +164,16 @@ def scan(folder: Path) -> tuple[list[ScannedArtifact], list[Path]]:
         match note.name.split("."):
             case [stem, number, "commit"] if number.isdecimal():
                 revisions[stem] = max(int(number), revisions.get(stem, 0))
-    found = []
-    for path in sorted(files):
-        if path.suffix == ".bundle" and (layout := _read_layout(path)) and is_intact(layout):
-            found.append(ScannedArtifact(layout, revision := revisions.get(path.stem)))
+    found = Scan([], [], {}, [])
+    for path in sorted(path for path in files if path.suffix == ".bundle"):
+        revision = revisions.get(path.stem)
+        if layout := read_layout(path):
+            (found.intact if is_intact(layout) else found.doubted).append(ScannedArtifact(layout, revision))
             files -= layout.files | (set() if revision is None else {layout.commit_note(revision)})
-    if found:
+        else:
+            found.unknown[path] = revision
+    if found.intact:
         sync(folder)  # The last process may have died between a rename and its fsync.
-    return found, sorted(files)
+    # Any part or note may belong to a bundle that cannot be read.
+    found.leftovers.extend(sorted(path for path in files if path.suffix == ".draft" or not found.unknown))
+    return found

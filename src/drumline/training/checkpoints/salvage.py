@@ -17,7 +17,7 @@ def saved_in(folders: Iterable[Path]) -> list[ArtifactLayout]:
     for folder in folders:
         if not (checkpoints := folder / CHECKPOINT_FOLDER).is_dir():
             raise Error(f"{folder} is not a node's folder: it has no {CHECKPOINT_FOLDER}/")
-        found, _ = artifact_files.scan(checkpoints)
+        found = artifact_files.scan(checkpoints).intact
         copies += [copy for copy, revision in found if revision is not None and copy.artifact.owner[0] == "r"]
     return sorted(
         copies, key=lambda copy: (copy.artifact.owner, -copy.artifact.step, not copy.artifact.final)

@@ -1,13 +1,14 @@
 """The driver's side: having two nodes hold each staged checkpoint, and the controller commit it."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import AbstractContextManager
 from typing import Protocol
 
 from drumline.errors import ClusterUnavailableError, DataLostError, Error, OutOfSpaceError
-from drumline.protocol.control_messages import Commit
+from drumline.protocol.control_messages import Commit, NotRecordedError
 from drumline.protocol.node_messages import ArtifactPart
 from drumline.protocol.types import Artifact
 from drumline.rpc.frames import FencedError
@@ -62,12 +63,21 @@ class Saver:
         self._retry_at = self._retry_delay_s = 0.0
         self._holders: list[str] = []
         self._records = OfferedRecords(session.routes, session.address)
-        self._lasting: dict[tuple[str, str], int] = {}  # By node and object: the last snapshot to use it.
+        # None of the checkpoints from this one on has been committed, so their holders may delete them.
+        self._first_unsaved: Artifact | None = None
+        # By node and object: who stored it, and the last snapshot to use it.
+        self._lasting: dict[tuple[str, str], tuple[Sender, int]] = {}
+        self._serials: dict[Sender, float] = {}  # Of each one's newest snapshot.
 
     def note_lasting(self, taken: SnapshotTaken) -> None:
         """Call it with every snapshot as it comes, and later either `add` or `discard`."""
-        node = self._node_of(taken.sender)
-        self._lasting |= {(node, name): taken.serial for part in taken.lasting for _, name in part.objects}
+        node, use = self._node_of(taken.sender), (taken.sender, taken.serial)
+        self._lasting |= {(node, name): use for part in taken.lasting for _, name in part.objects}
+        self._serials[taken.sender] = max(taken.serial, self._serials.get(taken.sender, 0))
+
+    def note_dropped(self, sender: Sender) -> None:
+        """No later snapshot of this copy will be added."""
+        self._serials[sender] = math.inf
 
     def add(self, taken: SnapshotTaken) -> None:
         """Raises `GangFailedError` if the ranks disagree."""
@@ -167,13 +177,20 @@ class Saver:
     async def _save(self, artifact: Artifact, parts: list[ArtifactPart]) -> Artifact:
         session = self._session
         nodes, busy, offer = session.drains.checkpoint_holders(), set(self._member_nodes), self._records.offer
+        unsaved = self._first_unsaved = self._first_unsaved or artifact
         self._holders = await store_artifact(
-            session.pool, nodes, session.caller, artifact, parts, self._holders, busy, offer
+            session.pool, nodes, session.caller, artifact, parts, self._holders, busy, offer, unsaved
         )
-        commit = Commit(session.caller, artifact, self._holders, self._owner.summaries_after(artifact))
+        incarnations = {node.id: node.incarnation for node in nodes if node.id in self._holders}
+        summaries = self._owner.summaries_after(artifact)
+        commit = Commit(session.caller, artifact, self._holders, summaries, incarnations)
         timer = asyncio.get_running_loop().call_later(COMMIT_STALL_S, self._stall)
+        self._first_unsaved = None  # After any other outcome than this refusal, it may have been recorded.
         try:
             await session.leader.call(commit)
+        except NotRecordedError:
+            self._first_unsaved = unsaved
+            raise
         finally:
             timer.cancel()
             self._stalled = False
@@ -204,6 +221,8 @@ class Saver:
             self.discard(taken)
 
     def _delete_lasting_before(self, serial: int) -> None:
-        for node, name in [place for place, used_in in self._lasting.items() if used_in < serial]:
-            del self._lasting[node, name]
-            self._session.collector.delete(node, [name])
+        """A copy that lags is still using its pieces, however far the saved checkpoints have come."""
+        for (node, name), (sender, used_in) in list(self._lasting.items()):
+            if used_in < min(serial, self._serials[sender]):
+                del self._lasting[node, name]
+                self._session.collector.delete(node, [name])

@@ -16,6 +16,7 @@ from typing import Any
 import numpy as np
 
 from drumline.runtime.ownership import is_users
+from drumline.training.member import variables
 from drumline.training.member.carried import random_states
 from drumline.training.member.generators import global_generators
 
@@ -68,10 +69,17 @@ class Settings:
 
     def changes(self) -> Values:
         now, first = self._read(), self._first
-        return {key: now.get(key) for key in sorted(now | first) if now.get(key) != first.get(key)}
+        changed = {key: now.get(key) for key in sorted(now | first) if now.get(key) != first.get(key)}
+        return {
+            key: variables.seal(key[1], first.get(key), value) if key[0] == ENVIRONMENT else value
+            for key, value in changed.items()
+        }
 
-    def restore(self, changes: Values) -> None:
+    def restore(self, changes: Values, is_new_run: bool = False) -> None:
         now, wanted = self._read(), self._first | changes
+        for key, value in changes.items():
+            if key[0] == ENVIRONMENT and isinstance(value, bytes):  # 0.4.0 stored them as text.
+                wanted[key] = variables.value_to_restore(key[1], value, self._first.get(key), is_new_run)
         for key in now | wanted:
             (module, name), value = key, wanted.get(key)
             if value == now.get(key):

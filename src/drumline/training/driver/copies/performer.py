@@ -495,6 +495,8 @@ class Copies:
         for actor in filter(None, (*crew.members, crew.relay)):
             kill(actor)
         self._release_given(crew)
+        for rank in crew.ranks:
+            self._host.saver.note_dropped(self._sender(crew, rank))
         self._run.inputs.drop_readers(crew.number, crew.ranks)
         ids = [lease.id for lease in filter(None, (*crew.leases, crew.relay_lease))]
         ending = EndCopy(

@@ -1,0 +1,162 @@
+"""What counts as a saved checkpoint, and on what evidence a copy is deleted."""
+
+import pytest
+from msgspec.structs import replace
+
+from drumline.errors import Error
+from drumline.protocol import control_messages as messages
+from drumline.protocol.control_messages import NotRecordedError
+from drumline.protocol.node_messages import DropCopies, UnnotedCopies
+from drumline.protocol.types import Artifact
+from tests.control.harness import Bench
+from tests.control.test_runs import start
+
+
+def steps_on(bench, id):
+    return sorted(artifact.step for artifact in bench.nodes[id].copies)
+
+
+def saved_step(bench):
+    return bench.send(messages.FindCheckpoint("nightly")).result().artifact.step
+
+
+def test_a_host_that_is_away_still_counts_until_its_nodes_are_removed():
+    bench = Bench(nodes=4, hosts=2)
+    bench.kill("n1"), bench.kill("n3")
+    program = bench.program()
+    waiting = program.admit(run := program.open_run(1, "nightly"))
+    bench.wait(1)
+    assert not waiting.done and "(n1, n3)" in bench.status().jobs[0].waiting_for
+    for id in "n1", "n3":
+        bench.send(messages.RemoveNode(id)).result()
+    bench.wait(0.2)
+    waiting.result()
+    program.commit(run, 1).result()
+
+
+def test_a_running_gang_saves_nothing_on_one_host_of_two():
+    bench = Bench(nodes=4, hosts=2)
+    program, run = start(bench, workers=1)
+    near = bench.nodes[bench.status().gangs[0].members[0].node].info.host
+    for id in [id for id, node in bench.nodes.items() if node.info.host != near]:
+        bench.kill(id)
+    with pytest.raises(NotRecordedError, match="all live nodes are on one host"):
+        program.commit(run, 1).result()
+
+
+def test_a_single_host_that_has_booted_again_is_still_one_host():
+    bench = Bench(nodes=3)
+    for id, node in bench.nodes.items():
+        bench.kill(id)
+        node.info = replace(node.info, host="after the boot")
+    bench.register("n0")
+    bench.restart_controller(reporting=["n0", "n1"])
+    bench.wait(4)
+    program, run = start(bench)
+    program.commit(run, 1).result()
+
+
+def test_a_holder_that_has_died_since_its_note_does_not_count():
+    bench = Bench(nodes=2)
+    program, run = start(bench, workers=1)
+    bench.nodes["n1"].is_slow = True
+    answer = program.commit(run, 1, final=True)
+    bench.kill("n0")
+    bench.catch_up("n1")
+    bench.wait(1)
+    assert not answer.done
+    bench.nodes["n0"].copies.clear()
+    bench.register("n0")
+    bench.wait(0.2)
+    answer.result()
+    assert steps_on(bench, "n0") == [1]
+
+
+def test_a_commit_whose_holders_have_rejoined_leaves_the_saved_checkpoint():
+    bench = Bench(nodes=4)
+    program, run = start(bench, workers=1)
+    program.commit(run, 10).result()
+    holders = [id for id, node in bench.nodes.items() if not node.leases][:2]
+    incarnations = {id: bench.nodes[id].info.incarnation for id in holders}
+    for id in holders:
+        bench.kill(id)
+        bench.register(id)
+    with pytest.raises(NotRecordedError):
+        program.call(
+            messages.Commit(program.caller, Artifact(run.id, 0, 15, True, ""), holders, b"", incarnations)
+        )
+    assert saved_step(bench) == 10
+
+
+def test_a_third_holder_that_never_catches_up_keeps_only_its_newest():
+    bench = Bench(nodes=3)
+    program, run = start(bench)
+    program.commit(run, 1).result()
+    bench.wait(0.2)
+    bench.nodes["n2"].is_slow = True
+    for step in range(2, 20):
+        program.commit(run, step).result()
+        bench.catch_up("n2")
+        bench.wait(0.1)
+    assert steps_on(bench, "n2") == [18]
+
+
+def test_a_repair_passes_over_an_idle_node_that_is_full():
+    bench = Bench(nodes=3, slots=1)
+    program, run = start(bench, workers=1)
+    program.commit(run, 1, final=True).result()
+    bench.kill("n1")
+    start(bench, "other", workers=1)
+    bench.nodes["n3"] = type(bench.nodes["n0"])(replace(bench.nodes["n1"].info, id="n3"))
+    bench.nodes["n3"].is_full = True
+    bench.register("n3")
+    start(bench, "another", workers=1)
+    assert bench.nodes["n2"].leases and not bench.nodes["n3"].leases
+    bench.wait(3)
+    assert steps_on(bench, "n2") == [1]
+
+
+def test_what_an_ended_generation_never_committed_is_dropped():
+    bench = Bench(nodes=2)
+    program, run = start(bench)
+    program.commit(run, 1).result()
+    program.admit(run, after=0).result()
+    node, left = bench.nodes["n0"], [Artifact(run.id, 0, 2, False, ""), Artifact(run.id, 1, 3, False, "")]
+    node.copies |= dict.fromkeys(left)
+    bench.send(UnnotedCopies(left), node.peer).result()
+    assert steps_on(bench, "n0") == [1, 3]
+
+
+@pytest.mark.parametrize("nodes", [2, 3])
+def test_a_doubted_copy_goes_only_once_two_sound_ones_exist(nodes):
+    bench = Bench(nodes=nodes)
+    program, run = start(bench)
+    program.commit(run, 1, final=True).result()
+    bench.wait(0.2)
+    node = bench.nodes["n0"]
+    bench.send(UnnotedCopies([], list(node.copies)), node.peer).result()
+    assert any(isinstance(each, DropCopies) for each in bench.notices[node.peer]) == (nodes == 3)
+
+
+def test_copies_of_a_run_that_the_records_merely_lack_are_kept():
+    bench = Bench()
+    program, run = start(bench)
+    program.commit(run, 1, final=True).result()
+    del bench.records[f"run/{run.id}"]
+    bench.restart_controller()
+    bench.wait(1)
+    assert steps_on(bench, "n0") == [1]
+
+
+def test_a_checkpoint_is_not_deleted_under_a_run_that_resumed_it():
+    bench = Bench()
+    program, first = start(bench)
+    program.commit(first, 7, final=True).result()
+    second = program.open_run(2, "nightly", resume=True)
+    program.call(messages.FinishUnchanged(program.caller, second.id))
+    with pytest.raises(Error, match="checkpoints delete r1 r2"):
+        bench.send(messages.DeleteCheckpoint(first.id)).result()
+    assert saved_step(bench) == 7
+    for run in second, first:
+        bench.send(messages.DeleteCheckpoint(run.id)).result()
+    assert steps_on(bench, "n0") == []
