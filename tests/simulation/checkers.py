@@ -18,6 +18,7 @@ class Checkers:
         self.acknowledged = {}  # Each run's newest artifact.
         # After a disk is put back, what no node remembers may be done again. Checkpoints must still hold.
         self.is_rolled_back = False
+        self.may_use_one_host = False  # An operator has removed the other.
         self._requests = {}
         self._noted = defaultdict(set)
         self._recorded = set()
@@ -100,10 +101,14 @@ class Checkers:
         self._over[run] = max(self._over[run], generation)
 
     def _is_on_two(self, artifact, or_same):
+        def hosts(nodes):
+            return 1 if self.may_use_one_host else len({self.cluster.nodes[id].info.host for id in nodes})
+
         return any(
             other.owner == artifact.owner
             and (other.order > artifact.order or (or_same and other == artifact))
             and len(nodes) >= min(2, len(self.cluster.nodes))
+            and hosts(nodes) >= min(2, hosts(self.cluster.nodes))
             for other, nodes in self._noted.items()
         )
 

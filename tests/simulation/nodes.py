@@ -18,7 +18,14 @@ from drumline.protocol.control_messages import (
     SpeedSample,
     Witness,
 )
-from drumline.protocol.node_messages import Assign, CopyArtifact, NoteCommit, PruneArtifacts, UnnotedCopies
+from drumline.protocol.node_messages import (
+    Assign,
+    CopyArtifact,
+    DropCopies,
+    NoteCommit,
+    PruneArtifacts,
+    UnnotedCopies,
+)
 from drumline.rpc.frames import FencedError
 from tests.simulation.leaders import Client
 
@@ -101,6 +108,10 @@ class Node(Client):
                     if ended or not keep or artifact.order < keep.order:
                         self.cluster.checkers.on_pruned(artifact)
                         del copies[artifact]
+            case DropCopies(_, artifacts):
+                for artifact in [each for each in artifacts if copies.get(each, 0) is None]:
+                    self.cluster.checkers.on_pruned(artifact)
+                    del copies[artifact]
             case NoteCommit(_, artifact, revision) | CopyArtifact(_, artifact, revision):
                 sources = (
                     [self.cluster.nodes[h.id] for h in order.holders]

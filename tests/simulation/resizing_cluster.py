@@ -1,6 +1,6 @@
 """A seed's cluster once more, with gangs that may shrink, and a node that stays away until they finish."""
 
-from drumline.protocol.control_messages import AdmitGang
+from drumline.protocol.control_messages import AdmitGang, RemoveNode
 from tests.simulation.checkers import Checkers
 from tests.simulation.cluster import FAULTS_BEGIN_S, FAULTS_END_S, Cluster
 from tests.simulation.nodes import Node
@@ -37,6 +37,12 @@ class ResizingCluster(Cluster):
             if all(each.finished or each.excused for each in self.workloads.values()):
                 self.nodes[node.info.id] = Node(self, self._infos[node.info.id], node.disk)
             else:
+                others = {info.host for id, info in self._infos.items() if id != node.info.id}
+                if (
+                    len(others) == 1 and node.info.host not in others
+                ):  # Nothing is saved until it is given up.
+                    self.checkers.may_use_one_host = True
+                    self.operator.start(self.operator.ask(RemoveNode(node.info.id)))
                 self.world.after(1.0, return_once_all_have_finished)
 
         if (node := self.random.choice(list(self.nodes.values()))).alive:
