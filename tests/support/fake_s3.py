@@ -92,7 +92,12 @@ class _Handler(BaseHTTPRequestHandler):
 
     def on_put(self, request):
         source = self.headers.get("x-amz-copy-source")
-        self.s3.objects[request.key] = self.s3.objects[_key(source)] if source else self.body
+        if (data := self.s3.objects.get(_key(source)) if source else self.body) is None:
+            return self.reply(404, _xml(Error=_xml(Code="NoSuchKey")))
+        if "If-None-Match" not in self.headers:
+            self.s3.objects[request.key] = data
+        elif self.s3.objects.setdefault(request.key, data) is not data:
+            return self.reply(412, _xml(Error=_xml(Code="PreconditionFailed")))
         self.reply(200, _xml(CopyObjectResult="") if source else "")
 
     def on_delete(self, request):

@@ -62,7 +62,7 @@ class ProgramService:
             messages.OpenJob: jobs.open,
             messages.Submit: jobs.submit,
             messages.Attach: self._attach,
-            messages.ConfirmAttempt: answering(lambda request: jobs.confirm(request.caller)),
+            messages.ConfirmAttempt: answering(self._confirm),
             messages.CloseJob: answering(self._close_job),
             messages.CancelJob: answering(self._cancel_job),
             messages.WantLeases: self._want_leases,
@@ -100,6 +100,17 @@ class ProgramService:
         self._jobs.attach(call, request)
         if request.is_driver:
             self._runs.driver_attached(request.caller.job)
+
+    def _confirm(self, request: messages.ConfirmAttempt) -> None:
+        self._jobs.confirm(request.caller)
+        if not (lease := request.lease):
+            return
+        node, table = self._state.membership.records.get(lease.node), self._state.allocator.table
+        if not node or node.state != "alive" or node.info.incarnation != request.incarnation:
+            raise FencedError(f"node {lease.node} has been declared dead since this worker began")
+        # A new leader learns a node's leases only when the node reports.
+        if lease.node in table.machines and lease.id not in table.leases:
+            raise FencedError("this worker's lease has ended")
 
     def _close_job(self, request: messages.CloseJob) -> None:
         job = self._jobs.running.get(request.caller.job)

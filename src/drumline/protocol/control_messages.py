@@ -141,9 +141,14 @@ class Attach(Request[list[NodeInfo]], id=107):
 
 
 class ConfirmAttempt(Request[None], id=108):
-    """Raises `FencedError` if the caller's job has ended, or has a later attempt."""
+    """Raises `FencedError` if the caller's job has ended, or has a later attempt.
+
+    A worker adds its lease and its node's incarnation, and is refused if either is over.
+    """
 
     caller: Caller
+    lease: Lease | None = None
+    incarnation: int = 0
 
 
 class CloseJob(Request[None], id=109):

@@ -55,6 +55,12 @@ def is_submitted() -> bool:
     return os.environ.get(_PROGRAM_VARIABLE) == str(os.getpid()) and not in_worker()
 
 
+def goes_with_the_job(path: str) -> bool:
+    """Whether it lies in a job's scratch folder, which a node keeps as `scratch/JOB` beside `node.json`."""
+    above = Path(os.path.realpath(path)).parents
+    return any(each.name == "scratch" and os.path.exists(each.with_name("node.json")) for each in above)
+
+
 def current_worker() -> WorkerContext:
     if _current is None:
         raise Error("this code runs only inside a worker")

@@ -8,8 +8,8 @@ import pytest
 
 import drumline as dl
 from drumline.data import publish
+from drumline.data.io.destination import Destination
 from drumline.data.logical.pinning import pin
-from drumline.data.operators.destination import Destination
 from drumline.data.planner.query import run_query
 from tests.data import paused_writer
 from tests.support.waiting import wait_for
@@ -34,7 +34,7 @@ dl.range(6000, 9).repartition(24, by="id").map_batches(held_back).write_parquet(
 KILLED_WHILE_PUBLISHING = """
 import os, pathlib, signal, sys
 import drumline as dl
-from drumline.data.operators.destination import Destination
+from drumline.data.io.destination import Destination
 
 HERE = pathlib.Path(sys.argv[1])
 sync = Destination.sync

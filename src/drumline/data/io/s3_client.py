@@ -56,12 +56,7 @@ class S3Client:
         bucket, key = _place(folder).values()
         query = {"Bucket": bucket, "Prefix": key and f"{key}/"} | ({} if recursive else {"Delimiter": "/"})
         while True:
-            try:
-                page = self._request(lambda s3: s3.list_objects_v2(**query))
-            except NotFoundError:
-                if "ContinuationToken" in query:
-                    raise
-                return
+            page = self._request(lambda s3: s3.list_objects_v2(**query))
             yield from (_file(bucket, item["Key"], item["Size"], item) for item in page.get("Contents", ()))
             yield from (f"{SCHEME}{bucket}/{item['Prefix'][:-1]}" for item in page.get("CommonPrefixes", ()))
             if not page.get("IsTruncated"):
@@ -81,8 +76,10 @@ class S3Client:
 
         return self._request(get)
 
-    def write(self, path: str, data: bytes) -> None:
-        self._request(lambda s3: s3.put_object(**_place(path), Body=data))
+    def write(self, path: str, data: bytes, if_new: bool = False) -> None:
+        """With `if_new`, raises `ExistsError` if there is such an object, perhaps from an earlier try."""
+        condition = {"IfNoneMatch": "*"} if if_new else {}
+        self._request(lambda s3: s3.put_object(**_place(path), Body=data, **condition))
 
     def copy(self, source: str, target: str) -> None:
         self._request(lambda s3: s3.copy_object(**_place(target), CopySource=_place(source)))

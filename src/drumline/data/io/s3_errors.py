@@ -5,6 +5,7 @@ from contextlib import contextmanager
 
 # Errors that may pass, though their status says that the request was at fault.
 _PASSING_CODES = {
+    "ConditionalRequestConflict",
     "OperationAborted",
     "RequestLimitExceeded",
     "RequestTimeout",
@@ -20,6 +21,10 @@ class S3Error(OSError):
 
 class NotFoundError(S3Error, FileNotFoundError):
     pass
+
+
+class ExistsError(S3Error):
+    """A request to create an object found one there."""
 
 
 class BadKeysError(S3Error):
@@ -47,7 +52,12 @@ def as_s3_errors() -> Iterator[None]:
         message = str(error).replace(" (reached max retries: 0)", "")  # Botocore's count, not ours.
         if status in (408, 429) or (status >= 500 and status != 501) or code in _PASSING_CODES:
             raise BusyError(message) from None
-        kinds = {400: BadKeysError, 401: BadKeysError, 403: BadKeysError, 404: NotFoundError}
+        if status == 404 and error.operation_name != "HeadObject":  # Only that reply has no body.
+            if code in (None, "", "404"):  # A gateway's own answer, which says nothing about the store.
+                raise NoAnswerError(message) from None
+            if code == "NoSuchBucket" or error.operation_name == "ListObjectsV2":
+                raise S3Error(message) from None
+        kinds = dict.fromkeys((400, 401, 403), BadKeysError) | {404: NotFoundError, 412: ExistsError}
         raise kinds.get(status, S3Error)(message) from None
     except (
         exceptions.ConnectionError,

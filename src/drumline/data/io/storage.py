@@ -1,6 +1,7 @@
 """What a place that holds files must offer."""
 
 import io
+import os
 from contextlib import AbstractContextManager
 from typing import NamedTuple, Protocol
 
@@ -49,6 +50,14 @@ class Storage(Protocol):
 
     def open(self, file: File) -> AbstractContextManager[io.BufferedReader]:
         """Raises `DataLostError` if the file differs from its listing, before the read or after it."""
+
+
+def absolute_path(path: str) -> str:
+    """As the kernel reads it: `link/..` is the folder above the link's target."""
+    parts = os.path.expanduser(path).split("/")
+    after = len(parts) - parts[::-1].index("..") if ".." in parts else 0
+    head = [os.path.realpath("/".join(parts[:after]))] if after else []
+    return os.path.abspath("/".join(head + parts[after:]))
 
 
 def is_hidden(name: str) -> bool:

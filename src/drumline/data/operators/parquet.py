@@ -8,10 +8,10 @@ from dataclasses import dataclass
 import polars as pl
 
 from drumline.data.io import parquet_keys
+from drumline.data.io.destination import Destination
 from drumline.data.operators import codec
 from drumline.data.operators.batching import rebatched
 from drumline.data.operators.context import Context, Frames
-from drumline.data.operators.destination import Destination
 from drumline.data.operators.partitions import by_folder
 from drumline.data.operators.work import Part
 from drumline.data.planner import sizes

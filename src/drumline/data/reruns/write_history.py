@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from drumline.data.io.written_names import tag_in
 from drumline.data.logical.plan import Plan
 from drumline.data.reruns.clock_readings import Interval, Reading
 from drumline.data.reruns.description import fixed_sources
@@ -57,7 +58,7 @@ class WriteHistory:
         self._by_tag[tag_of(self._log.session, index)] = index
 
     def writer_of(self, path: str) -> int | None:
-        return self._by_tag.get(path.removesuffix(".parquet").rpartition("-")[2])
+        return self._by_tag.get(tag_in(path))
 
     def writers(self, nodes: Iterable[Plan]) -> set[int]:
         """The writes whose files these nodes scan."""

@@ -1,7 +1,7 @@
 """Decides whether a `write_parquet` call is made, passed over or refused when its program starts again."""
 
 import time
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -13,6 +13,7 @@ from drumline.data.logical.fingerprint import settings_of
 from drumline.data.logical.pinning import pin
 from drumline.data.logical.plan import Plan, Scan
 from drumline.data.operators.partitions import check_keys
+from drumline.data.output_folder import Folder
 from drumline.data.planner.query import run_query
 from drumline.data.reruns import side_files
 from drumline.data.reruns.description import (
@@ -43,11 +44,11 @@ def write_once(
 ) -> None:
     if plan.schema is not None:
         check_keys(keys, plan.schema)
-    log, folder = job_log_of(session), publish.Folder(name, options, keys)
+    log, folder = job_log_of(session), Folder(name, options, keys)
+    publish.prepare(session, folder)
     if not log.is_kept:
         _write(session, plan, folder, log.new_index(), overwrite)
         return
-    # The inputs are listed before the folder is, or they might hold what a paused predecessor then commits.
     call = _WriteCall(log, queries_of(log).settle(plan), folder)
     if (earlier := call.same() or call.unrepeatable()) and log.claim(earlier.index):
         log.last_write[folder.url] = earlier.index
@@ -66,7 +67,7 @@ class _Earlier:
 class _WriteCall:
     """One call, and the earlier attempts' writes to its folder that it may be."""
 
-    def __init__(self, log: JobLog, plan: Plan, folder: publish.Folder) -> None:
+    def __init__(self, log: JobLog, plan: Plan, folder: Folder) -> None:
         self._log, self._plan, self._folder, self._history = log, plan, folder, write_history_of(log)
         notes, described = self._history.notes, describe(request_form(plan))
         self._writers = self._history.writers(nodes_of([plan]))
@@ -137,10 +138,10 @@ class _WriteCall:
     def make(self, overwrite: bool) -> None:
         log, note, index, began = self._log, self._note, self._log.new_index(), time.time()
         # What an earlier attempt of the call has left there is no reason to refuse it.
-        is_own = bool(self._earlier) and all(at is not None and log.is_unclaimed(at) for at in self._present)
+        own_tags = {tag_of(log.session, each.index) for each in self._earlier}
         log.note(index, note)
         self._history.add(index, note)
-        _write(log.session, self._plan, self._folder, index, overwrite or is_own)
+        _write(log.session, self._plan, self._folder, index, overwrite, own_tags)
         log.last_write[note.folder] = index
         read = side_files.digests_of(side_files.named_by(self._texts), began)
         log.note(index, replace(note, finished=True, side_files=read))
@@ -171,6 +172,10 @@ class _WriteCall:
         return earlier.index in self._present and self._folder.holds_finished(tag, earlier.note.since_attempt)
 
 
-def _write(session: Session, plan: Plan, folder: publish.Folder, index: int, overwrite: bool) -> None:
+def _write(
+    session: Session, plan: Plan, folder: Folder, index: int, overwrite: bool, own_tags: Collection[str] = ()
+) -> None:
     tag = tag_of(session, index)
-    run_query(session, pin(plan), lambda query: publish.write_parquet(query, folder, tag, overwrite))
+    run_query(
+        session, pin(plan), lambda query: publish.write_parquet(query, folder, tag, overwrite, own_tags)
+    )

@@ -1,0 +1,146 @@
+"""The disk or S3 store that `write_parquet` writes to. Each operation is safe to repeat, and S3's are."""
+
+import contextlib
+import os
+import shutil
+import uuid
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
+
+from drumline.data.io.s3_client import REQUESTS_AT_ONCE, SCHEME, S3Client
+from drumline.data.io.s3_errors import BadKeysError, ExistsError
+from drumline.durable import make_folder, sync
+
+
+class Entry(NamedTuple):
+    """A file, a folder, or a symbolic link to either."""
+
+    path: str
+    is_folder: bool = False
+    version: object = None  # Differs if another file has taken its name.
+
+
+@dataclass(frozen=True)
+class Destination:
+    """Paths in S3 are `bucket/key`. Nothing outside them is touched, so a grant of one prefix is enough."""
+
+    s3: S3Client | None
+
+    def is_file(self, path: str) -> bool:
+        if not self.s3:
+            return os.path.isfile(path)
+        try:
+            return self.s3.find(path) is not None
+        except BadKeysError:
+            # A grant of `folder/*` leaves out `folder`. Wrong keys fail at the next request.
+            return False
+
+    def entries(self, folder: str, recursive: bool = False) -> list[Entry]:
+        """A missing folder has none, and no link is followed. With `recursive`, folders are left out."""
+        if not self.s3:
+            return list(_local_entries(folder, recursive))
+        return [
+            Entry(item.removeprefix(SCHEME), is_folder=True)
+            if isinstance(item, str)
+            else Entry(item.path.removeprefix(SCHEME), version=(item.size, item.version))
+            for item in self.s3.list(folder, recursive)
+            if isinstance(item, str) or not item.path.endswith("/")
+        ]
+
+    def is_link_to_folder(self, entry: Entry) -> bool:
+        return not self.s3 and entry.version is None and os.path.isdir(entry.path)
+
+    def read(self, path: str, size: int | None = None) -> bytes | None:
+        """The file, or its first bytes."""
+        with contextlib.suppress(FileNotFoundError):
+            if not self.s3:
+                with open(path, "rb") as file:
+                    return file.read(size)
+            if size is None:
+                return self.s3.read(path)[0]
+            if found := self.s3.find(path):  # An empty object has no range.
+                return self.s3.read(path, range(size))[0] if found.size else b""
+        return None
+
+    def write_first(self, path: str, data: bytes) -> bytes | None:
+        """Of all who write this file, alone in a new folder, one wins. Returns what it wrote.
+
+        None if the folder above has gone.
+        """
+        folder, name = os.path.split(path)
+        if self.s3:
+            with contextlib.suppress(ExistsError):
+                self.s3.write(path, data, if_new=True)
+            return self.read(path)
+        with contextlib.suppress(FileNotFoundError):
+            os.mkdir(draft := f"{folder}.{uuid.uuid4().hex}")
+            self.write(f"{draft}/{name}", data)
+            sync(draft)
+            try:
+                os.rename(draft, folder)  # It cannot replace a folder that has a file.
+            except OSError:
+                if not os.path.exists(path):
+                    raise
+            sync(os.path.dirname(folder))
+        return self.read(path)
+
+    def write(self, path: str, data: bytes | memoryview) -> None:
+        if self.s3:
+            return self.s3.write(path, bytes(data))
+        with open(path, "wb") as file:
+            file.write(data)
+            file.flush()
+            os.fsync(file.fileno())
+
+    def move(self, source: str, target: str) -> None:
+        """Does nothing if the source is gone: another process may be making the same moves."""
+        with contextlib.suppress(FileNotFoundError):
+            if self.s3:
+                self.s3.copy(source, target)
+                return self.delete(source)
+            os.replace(source, target)
+
+    def delete(self, path: str) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            (self.s3.delete if self.s3 else os.unlink)(path)
+
+    def make_folder(self, path: str) -> None:
+        if not self.s3:
+            make_folder(Path(path), 0o777)
+
+    def delete_folder(self, path: str) -> None:
+        if self.s3:
+            with ThreadPoolExecutor(REQUESTS_AT_ONCE) as threads:
+                list(threads.map(self.delete, [entry.path for entry in self.entries(path, recursive=True)]))
+            return
+        while os.path.lexists(path):
+            with contextlib.suppress(FileNotFoundError):  # Another attempt is removing files too.
+                shutil.rmtree(path)
+
+    def delete_empty_folders(self, path: str) -> None:
+        for folder, _, _ in () if self.s3 else os.walk(path, topdown=False):
+            with contextlib.suppress(OSError):
+                os.rmdir(folder)
+
+    def sync(self, folder: str) -> None:
+        if not self.s3:
+            with contextlib.suppress(FileNotFoundError):
+                sync(folder)
+
+
+def _local_entries(folder: str, recursive: bool) -> Iterator[Entry]:
+    with contextlib.suppress(FileNotFoundError), os.scandir(folder) as entries:
+        for entry in entries:
+            if entry.is_symlink():
+                yield Entry(entry.path)
+            elif not entry.is_dir():
+                with contextlib.suppress(FileNotFoundError):
+                    status = entry.stat()
+                    yield Entry(entry.path, version=(status.st_size, status.st_mtime_ns))
+            elif recursive:
+                yield from _local_entries(entry.path, recursive)
+            else:
+                yield Entry(entry.path, is_folder=True)

@@ -1,0 +1,151 @@
+"""A write's hidden folder, which any process can bring to its end. See journal/commits.md.
+
+A write happens if its plan becomes the verdict while the folder is open. Only one verdict can be stored, so
+a rival that stores a refusal first has stopped the write for good. Every step may be repeated, or come late
+from a process that was paused: files enter the table only from here, and only those that the plan names go.
+"""
+
+import contextlib
+import os
+import time
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+import msgspec
+from msgspec import Struct
+
+from drumline.data.io.destination import Destination
+from drumline.data.io.written_names import WriteId
+from drumline.durable import Versioned
+
+PLAN_FORMAT = 1
+STEPS_AT_ONCE = 16
+_STATE = "state"
+OPEN = "open"  # Written once, before any other file, and deleted before any other.
+CLOSING = "closing"  # The writer is about to look for rivals, and then to commit.
+VERDICT = "verdict/plan.json"
+_REFUSAL = b"null"
+
+
+class CommitPlan(Struct, frozen=True):
+    """Paths are relative to the table's folder."""
+
+    version: int
+    markers: dict[str, str]  # By staged name. They keep all readers out while the table is a mixture.
+    parts: dict[str, str]  # Likewise.
+    old: list[str]
+
+
+@dataclass(frozen=True)
+class Staging:
+    files: Destination
+    path: str
+
+    @property
+    def table(self) -> str:
+        return os.path.dirname(self.path)
+
+    def state(self) -> set[str]:
+        return self._names_in(f"{self.path}/{_STATE}")
+
+    def staged(self) -> set[str]:
+        return self._names_in(self.path)
+
+    def open(self) -> None:
+        self.files.make_folder(f"{self.path}/{_STATE}")
+        self.files.write(self._of_state(OPEN), b"")
+
+    def announce(self) -> None:
+        self.files.write(self._of_state(CLOSING), b"")
+
+    def commit(self, plan: CommitPlan) -> bool:
+        """Whether the plan was carried out, by this process or another."""
+        self.files.sync(self.path)
+        if self._carry_out(self._decide(msgspec.json.encode(plan))):
+            return True
+        return self._names_in(self.table).issuperset(plan.parts.values())
+
+    def settle(self) -> None:
+        """Finish the write if it has committed, and otherwise stop it. Then remove the folder."""
+        has_files = bool(self.staged())
+        if OPEN in (state := self.state()):
+            is_decided = VERDICT in state
+            self._carry_out(
+                self.files.read(self._of_state(VERDICT)) if is_decided else self._decide(_REFUSAL)
+            )
+        elif not has_files:  # It may be about to open.
+            return self.files.delete_empty_folders(self.path)
+        self.remove()
+
+    def remove(self) -> None:
+        """Only for a write that is finished, or can no longer commit."""
+        self.files.delete(self._of_state(OPEN))
+        self.files.sync(f"{self.path}/{_STATE}")
+        for _ in range(10):  # A needless task may still be adding a file.
+            with contextlib.suppress(OSError):
+                return self.files.delete_folder(self.path)
+            time.sleep(0.05)
+        self.files.delete_folder(self.path)
+
+    def _decide(self, proposal: bytes) -> bytes | None:
+        return self.files.write_first(self._of_state(VERDICT), proposal)
+
+    def _carry_out(self, verdict: bytes | None) -> bool:
+        """Old files go last: they may be the query's input, and a crash must not lose both versions."""
+        # In S3 a verdict can also be stored after the folder has been removed. That one does not count.
+        if not verdict or verdict == _REFUSAL or OPEN not in self.state():
+            return False
+        plan, staged = self._decode(verdict), self.staged()
+        for moves in plan.markers, plan.parts:
+            sources = {
+                f"{self.table}/{moves[name]}": f"{self.path}/{name}" for name in moves if name in staged
+            }
+            for_each(self.files.make_folder, folders_of(sources))
+            for_each(self.files.move, sources.values(), sources)
+            self._sync_folders_of(moves.values())
+        if not self._names_in(self.table).issuperset(plan.parts.values()):
+            if not self.staged().isdisjoint(plan.parts):
+                raise OSError(f"some files could not be moved out of {self.path}")
+            return False  # A later write has replaced them, or someone has deleted them.
+        for names in plan.old, list(plan.markers.values()):
+            for_each(self.files.delete, [f"{self.table}/{name}" for name in names])
+            self._sync_folders_of(names)
+        return True
+
+    def _decode(self, verdict: bytes) -> CommitPlan:
+        try:
+            if (version := msgspec.json.decode(verdict, type=Versioned).version) != PLAN_FORMAT:
+                raise OSError(f"{self.path} has a plan of format {version}, which this version cannot read")
+            plan = msgspec.json.decode(verdict, type=CommitPlan)
+        except (msgspec.DecodeError, UnicodeError) as error:
+            raise OSError(f"the plan in {self.path} is damaged: {error}") from None
+        if any(".." in name.split("/") for name in [*plan.markers.values(), *plan.parts.values(), *plan.old]):
+            raise OSError(f"the plan in {self.path} names a file outside its table")
+        return plan
+
+    def _sync_folders_of(self, names: Iterable[str]) -> None:
+        for_each(self.files.sync, folders_of(f"{self.table}/{name}" for name in names))
+
+    def _of_state(self, name: str) -> str:
+        return f"{self.path}/{_STATE}/{name}"
+
+    def _names_in(self, folder: str) -> set[str]:
+        return {entry.path[len(folder) + 1 :] for entry in self.files.entries(folder, recursive=True)}
+
+
+def finish_marked(files: Destination, marker: str, write: WriteId) -> None:
+    """Finish the write that left this marker, if its plan is in the marker's folder or above it."""
+    folder = marker
+    while folder := folder.rpartition("/")[0]:
+        if VERDICT in (staging := Staging(files, f"{folder}/{write.staging}")).state():
+            return staging.settle()
+
+
+def folders_of(paths: Iterable[str]) -> set[str]:
+    return set(map(os.path.dirname, paths))
+
+
+def for_each(step: Callable[..., object], *arguments: Iterable[object]) -> None:
+    with ThreadPoolExecutor(STEPS_AT_ONCE) as threads:
+        list(threads.map(step, *arguments))

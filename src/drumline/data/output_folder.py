@@ -1,0 +1,125 @@
+"""The folder that `write_parquet` writes to: what is in it, what may go, and who else is writing there."""
+
+import contextlib
+import os
+import time
+from collections.abc import Collection, Iterator, Mapping
+from typing import Any
+
+from drumline.data.io.destination import Destination, Entry
+from drumline.data.io.folders import is_leftover, is_partition
+from drumline.data.io.s3_client import SCHEME, S3Client
+from drumline.data.io.s3_errors import BadKeysError
+from drumline.data.io.staging import CLOSING, OPEN, VERDICT, Staging
+from drumline.data.io.storage import absolute_path
+from drumline.data.io.written_names import STAGING, are_whole, marked_by, tag_in
+from drumline.errors import Error, PlanError
+from drumline.runtime.context import goes_with_the_job
+
+RIVAL_WAIT_S = 5.0  # For a writer that is about to commit. A dead one is stopped after that.
+
+
+class Folder:
+    """`before` is what it held when the call began, which was before the call listed its input."""
+
+    def __init__(self, name: str, options: Mapping[str, Any], partition_by: tuple[str, ...] = ()) -> None:
+        self.name, self.partition_by = name, partition_by
+        if name.startswith(SCHEME):
+            self.destination, self.url = Destination(S3Client(options)), name.rstrip("/")
+        elif "://" in name or not name:
+            raise PlanError(f"write_parquet: {name!r} is neither a path nor an {SCHEME} URL.")
+        else:
+            self.destination, self.url = Destination(None), absolute_path(name)
+            if goes_with_the_job(self.url):
+                raise PlanError(
+                    f"write_parquet: {name} would be in {self.url}, which is deleted when the job ends. The "
+                    "node cannot enter the folder that the job was submitted from. Give an absolute path "
+                    f"that all nodes share, or an {SCHEME} URL."
+                )
+        self.path = self.url.removeprefix(SCHEME)
+        with self.naming_errors():
+            if self.destination.is_file(self.path):
+                raise PlanError(f"write_parquet: {name} is a file. It needs a folder.")
+        self.before: list[Entry] = []
+        self.others: list[Staging] = []  # The other writes to this very folder, when the call began.
+
+    def entries(self) -> list[Entry]:
+        entries = self.destination.entries(self.path, recursive=True)
+        return [entry for entry in entries if f"/{STAGING}" not in entry.path[len(self.path) :]]
+
+    def files(self) -> list[str]:
+        return [entry.path for entry in self.before]
+
+    def holds_finished(self, tag: str, since_attempt: int) -> bool:
+        if any(map(marked_by, self.files())):
+            return False
+        writes = are_whole(self.files()).items()
+        return any(whole and write.tag == tag and write.attempt >= since_attempt for write, whole in writes)
+
+    def stagings(self) -> list[Staging]:
+        """Of the writes to this folder, to one below it, and to a table of which it is a partition."""
+        found = {
+            entry.path[: entry.path.find("/", at + 1)]
+            for entry in self.destination.entries(self.path, recursive=True)
+            if (at := entry.path.find(f"/{STAGING}", len(self.path))) >= 0 and "/" in entry.path[at + 1 :]
+        }
+        folder = self.path
+        with contextlib.suppress(PermissionError, BadKeysError):
+            while is_partition(os.path.basename(folder)):
+                above = self.destination.entries(folder := os.path.dirname(folder))
+                found |= {each.path for each in above if os.path.basename(each.path).startswith(STAGING)}
+        return [Staging(self.destination, path) for path in sorted(found)]
+
+    def rivals(self, stagings: list[Staging], own: Staging | None = None) -> list[Staging]:
+        """Those that are committing. Of two that meet only one waits, or each might stop the other."""
+        rivals = [each for each in stagings if each != own and {OPEN, CLOSING} <= each.state()]
+        deadline = time.monotonic() + RIVAL_WAIT_S
+        for rival in (each for each in rivals if not own or each.path < own.path):
+            while rival.state() & {OPEN, VERDICT} == {OPEN} and time.monotonic() < deadline:
+                time.sleep(0.05)
+        return rivals
+
+    def replaced(self, overwrite: bool, own_tags: Collection[str]) -> list[str]:
+        """The files that the write is to delete. `own_tags` are those of the call's earlier attempts."""
+        old = [path for path in self.files() if path.endswith(".parquet")]
+        if not overwrite and (len(old) < len(self.before) or any(tag_in(p) not in own_tags for p in old)):
+            raise PlanError(
+                f"write_parquet: {self.name} already has files. Pass overwrite=True to replace them."
+            )
+        for entry in filter(self._is_read, self.before):
+            if self.destination.is_link_to_folder(entry):
+                raise PlanError(
+                    f"write_parquet: {entry.path} is a link to a folder. Readers follow it, and overwrite=True "
+                    "deletes nothing through a link. Remove the link, or write to the folder that it leads to."
+                )
+            if not entry.path.endswith(".parquet") and self.destination.read(entry.path, 4) == b"PAR1":
+                raise PlanError(
+                    f"write_parquet: {entry.path} is a Parquet file that would be read with the new rows, "
+                    "since overwrite=True deletes only files that end in .parquet. Remove it, or rename it."
+                )
+        return old
+
+    def check_unchanged(self) -> None:
+        before, now = self._table_of(self.before), self._table_of(self.entries())
+        if changed := sorted(path for path, _ in before ^ now):
+            raise Error(
+                f"write_parquet: {self.name} has changed since this write began, as {changed[0]} shows. "
+                "Another program may be writing there. Nothing was written."
+            )
+
+    def _table_of(self, entries: list[Entry]) -> set[tuple[str, object]]:
+        parquet = {(each.path, each.version) for each in entries if each.path.endswith(".parquet")}
+        return parquet | {(each.path, None) for each in entries if self._is_read(each)}
+
+    def _is_read(self, entry: Entry) -> bool:
+        *folders, name = entry.path[len(self.path) + 1 :].split("/")
+        return not is_leftover(name) and all(is_partition(each) or not is_leftover(each) for each in folders)
+
+    @contextlib.contextmanager
+    def naming_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            if isinstance(error, Error):
+                raise
+            raise Error(f"write_parquet: {self.name}: {error}") from None
