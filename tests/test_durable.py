@@ -8,7 +8,9 @@ import pytest
 
 from drumline.control.records import open_records
 from drumline.control.records.interface import ControllerPeer
-from drumline.data.publish import Folder, _Attempt
+from drumline.data.io.written_names import WriteId
+from drumline.data.output_folder import Folder
+from drumline.data.publish import Write
 from drumline.launch import ports
 from drumline.launch.folder import ClusterFolder
 
@@ -60,8 +62,9 @@ def test_an_etcd_members_folder(tmp_path, lasts):
 
 
 def test_written_parquet_files(tmp_path, lasts):
-    folder = _Attempt(Folder(str(tmp_path / "a/b"), {}), "tag", 0, False)
-    folder.begin([])
-    folder.publish(folder.finish_staging([], {"x": int}), [])
+    write = Write(Folder(str(tmp_path / "a/b"), {}), WriteId("tag", 0), False)
+    write.begin()
+    write.close([], {"x": int})
+    write.commit()
     (part,) = tmp_path.glob("a/b/*.parquet")
     assert lasts(part)

@@ -7,7 +7,7 @@ import signal
 from tests.support.processes import is_running
 from tests.support.waiting import wait_for
 
-OPERATIONS = ["entries", "make_folder", "write", "move", "delete"]
+OPERATIONS = ["entries", "make_folder", "write", "write_first", "move", "delete"]
 IDS = list(range(100, 160))  # Of the successor's last write.
 
 PROGRAM = """

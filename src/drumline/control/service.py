@@ -17,6 +17,7 @@ from drumline.protocol import status_messages as status
 from drumline.protocol.backup_messages import AwaitBackup, NextBackupOrder
 from drumline.protocol.call_messages import ListCalls, NoteCall
 from drumline.protocol.move_messages import EndCopy, FindIdleNodes, LeaseCopy, LeaseRelays, NoteMove
+from drumline.rpc.frames import FencedError
 
 # These read checkpoints, or give out numbers that a newer disk may have given out already.
 NEEDS_CURRENT_RECORDS = (
@@ -105,7 +106,7 @@ class ProgramService:
         self._jobs.confirm(request.caller)
         if not (lease := request.lease):
             return
-        node, table = self._state.membership.records.get(lease.node), self._state.allocator.table
+        node, table = self._membership.records.get(lease.node), self._allocator.table
         if not node or node.state != "alive" or node.info.incarnation != request.incarnation:
             raise FencedError(f"node {lease.node} has been declared dead since this worker began")
         # A new leader learns a node's leases only when the node reports.

@@ -89,8 +89,8 @@ class Folder:
         for entry in filter(self._is_read, self.before):
             if self.destination.is_link_to_folder(entry):
                 raise PlanError(
-                    f"write_parquet: {entry.path} is a link to a folder. Readers follow it, and overwrite=True "
-                    "deletes nothing through a link. Remove the link, or write to the folder that it leads to."
+                    f"write_parquet: {entry.path} is a link to a folder. Readers follow it, and "
+                    "overwrite=True deletes nothing through a link. Remove the link, or write to its target."
                 )
             if not entry.path.endswith(".parquet") and self.destination.read(entry.path, 4) == b"PAR1":
                 raise PlanError(

@@ -29,7 +29,7 @@ def test_machines_are_lost_with_files_half_written(make_cluster):
     # The first partition is read to count its keys, so it must not be held back.
     slow = SLOW_WRITE.replace('.repartition(24, by="id")', "").replace("> 3 and", "> 0 and")
     program = cluster.start(PARTITIONED.format(keys=3) + slow, cluster.work)
-    wait_for(lambda: len(list(cluster.work.glob("out/.*/*"))) >= 3, "some staged files")
+    wait_for(lambda: len(list(cluster.work.glob("out/.*/*.staged"))) >= 3, "some staged files")
     cluster.wipe("n1", "n2")
     (cluster.work / "go").touch()
     program.wait()

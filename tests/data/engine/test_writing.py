@@ -10,6 +10,7 @@ import drumline as dl
 from drumline.data import publish
 from drumline.data.io.destination import Destination
 from drumline.data.logical.pinning import pin
+from drumline.data.output_folder import Folder
 from drumline.data.planner.query import run_query
 from tests.data import paused_writer
 from tests.support.waiting import wait_for
@@ -64,21 +65,19 @@ def write_old_rows(cluster):
 def test_machines_are_lost_with_files_half_written(make_cluster):
     cluster = make_cluster(nodes=4, slots=1)
     program = cluster.start(SLOW_WRITE, cluster.work)
-    wait_for(lambda: len(list(cluster.work.glob("out/.*/*"))) >= 4, "some staged files")
+    wait_for(lambda: len(list(cluster.work.glob("out/.*/*.staged"))) >= 4, "some staged files")
     cluster.wipe("n1", "n2")
     (cluster.work / "go").touch()
     program.wait()
     assert ids_in(cluster.work / "out") == list(range(6000))
 
 
-def test_a_folder_left_half_replaced_cannot_be_read(cluster):
+def test_a_folder_left_half_replaced_is_never_read_as_it_is(cluster):
     write_old_rows(cluster)
     cluster.run(KILLED_WHILE_PUBLISHING, cluster.work, check=False)
-    with pytest.raises(dl.InputError, match="unfinished-write"):
-        dl.read_parquet(cluster.work / "out")
     with pytest.raises(pl.exceptions.PolarsError):
         pl.read_parquet(cluster.work / "out" / "*.parquet")
-    cluster.run(KILLED_WHILE_PUBLISHING, cluster.work)
+    dl.read_parquet(cluster.work / "out")  # It completes the write.
     assert ids_in(cluster.work / "out") == list(range(100))
 
 
@@ -110,7 +109,7 @@ def test_a_write_that_is_cancelled_within_a_step_leaves_no_staging_folder(tmp_pa
 
     async def write(query):
         tasks.append(asyncio.current_task())
-        await publish.write_parquet(query, publish.Folder(str(tmp_path), {}), "tag", False)
+        await publish.write_parquet(query, Folder(str(tmp_path), {}), "tag", False)
 
     monkeypatch.setattr(Destination, "make_folder", make_late)
     monkeypatch.setattr(Destination, "delete_folder", lambda *given: [delete_folder(*given), removed.set()])

@@ -7,6 +7,7 @@ from fnmatch import translate
 from posixpath import basename
 
 from drumline.data.io.storage import Contents, DeniedError, File, Storage
+from drumline.data.io.written_names import marked_by
 from drumline.errors import InputError
 
 WILDCARD = re.compile(r"[*?\[]")
@@ -66,6 +67,7 @@ class FolderSearch:
     def __init__(self, storage: Storage) -> None:
         self._storage = storage
         self._listed: dict[str, Contents] = {}
+        self.markers: list[str] = []  # Of unfinished writes, in the folders that `refuse_tables` has seen.
 
     def below(self, folder: str) -> list[File]:
         files, pending = [], [folder]
@@ -111,7 +113,9 @@ class FolderSearch:
                     break
 
     def _refuse_table(self, folder: str) -> None:
-        for log in self._list_if_allowed(folder).folders:
+        contents = self._list_if_allowed(folder)
+        self.markers += [file.path for file in contents.files if marked_by(file.path)]
+        for log in contents.folders:
             if (name := basename(log)) not in _TABLES:
                 continue
             if name != "metadata" or any(

@@ -6,17 +6,21 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from drumline.data.io.destination import Destination
 from drumline.data.io.folders import WILDCARD, FolderSearch
 from drumline.data.io.local import LocalStorage
 from drumline.data.io.s3 import S3Storage
 from drumline.data.io.s3_client import SCHEME
 from drumline.data.io.source import Split
-from drumline.data.io.storage import File, Inode, Storage
+from drumline.data.io.staging import finish_marked
+from drumline.data.io.storage import File, Inode, Storage, absolute_path
+from drumline.data.io.written_names import are_whole
 from drumline.errors import InputError, PlanError, ResumeError
 
 Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
 
 _PIN_FORMAT = 1
+_LOOKS = 8
 _COMPRESSED = (".gz", ".gzip", ".zst", ".zstd", ".bz2", ".xz", ".zip")
 _EXPANSION = 5  # A guess, which only sizes tasks.
 _OPENING_BYTES = 16 << 10  # Opening a file takes about as long as parsing this much.
@@ -54,7 +58,32 @@ class Listing:
 
     def files(self) -> tuple[list[File], set[str]]:
         """The files in reading order, and the folders in which they were searched for."""
-        files, roots, search = [], set(), FolderSearch(self.storage)
+        last = None
+        for _ in range(_LOOKS):
+            files, roots = self._search(search := FolderSearch(self.storage))
+            paths = [file.path for file in files]
+            if search.markers:
+                if paths == last:
+                    break
+                self._finish_write(search.markers[0])
+            # Part of a write's files may be what was asked for, or what a commit had moved in by then.
+            elif paths == last or all(are_whole(paths if roots else ()).values()):
+                return files, roots
+            last = paths
+        if search.markers:
+            raise _unfinished(search.markers[0], "Write the folder again, with overwrite=True")
+        raise InputError(f"{self.named[0]} keeps changing while it is listed.")
+
+    def _finish_write(self, marker: str) -> None:
+        destination = Destination(self.storage.client if isinstance(self.storage, S3Storage) else None)
+        try:
+            finish_marked(destination, marker.removeprefix(SCHEME))
+        except OSError as error:
+            advice = f"Read it once as a user who may write there, which completes it ({error})"
+            raise _unfinished(marker, advice) from None
+
+    def _search(self, search: FolderSearch) -> tuple[list[File], set[str]]:
+        files, roots = [], set()
         for path in self.named:
             is_pattern = self._glob and WILDCARD.search(path) is not None
             if (self.storage.is_local or not is_pattern) and (file := self.storage.find(path)):
@@ -91,6 +120,13 @@ class Listing:
         versions = msgspec.msgpack.decode(encoded, type=list[Inode | str | None])
         known = dict(zip(files if latest == pinned else decode_pins(latest), versions, strict=True))
         return [File(file.path, file.size, file.modified_ns, known.get(file)) for file in files]
+
+
+def _unfinished(marker: str, advice: str) -> InputError:
+    return InputError(
+        f"{marker} shows that write_parquet has not finished there, so the folder may lack rows or repeat "
+        f"them. {advice}."
+    )
 
 
 def encode_pins(files: list[File]) -> bytes:
@@ -135,4 +171,4 @@ def _absolute(path: str) -> str:
         return SCHEME + rest.rstrip("/")
     if is_url and scheme.isalnum() and scheme != "file":
         raise PlanError(f"{path}: only local paths and s3:// URLs can be read.")
-    return os.path.abspath(os.path.expanduser(path.removeprefix("file://")))
+    return absolute_path(path.removeprefix("file://"))

@@ -16,7 +16,7 @@ import msgspec
 from msgspec import Struct
 
 from drumline.data.io.destination import Destination
-from drumline.data.io.written_names import WriteId
+from drumline.data.io.written_names import marked_by
 from drumline.durable import Versioned
 
 PLAN_FORMAT = 1
@@ -134,10 +134,10 @@ class Staging:
         return {entry.path[len(folder) + 1 :] for entry in self.files.entries(folder, recursive=True)}
 
 
-def finish_marked(files: Destination, marker: str, write: WriteId) -> None:
+def finish_marked(files: Destination, marker: str) -> None:
     """Finish the write that left this marker, if its plan is in the marker's folder or above it."""
-    folder = marker
-    while folder := folder.rpartition("/")[0]:
+    folder, write = marker, marked_by(marker)
+    while write and (folder := folder.rpartition("/")[0]):
         if VERDICT in (staging := Staging(files, f"{folder}/{write.staging}")).state():
             return staging.settle()
 

@@ -13,7 +13,6 @@ from drumline.data.reruns.clock_readings import Interval, Reading
 from drumline.data.reruns.description import fixed_sources
 from drumline.errors import ResumeError
 from drumline.runtime.reruns.job_log import JobLog
-from drumline.runtime.session import Session
 
 
 class FolderVersion(NamedTuple):
@@ -39,6 +38,7 @@ class WriteNote(Struct, frozen=True, tag="write 1"):
     partition_by: tuple[str, ...] = ()
     side_files: dict[str, str] = {}
     variables: dict[str, str] = {}  # A digest of each from `submit --env` that its steps name.
+    frames: str = ""  # A digest of the rows in memory that it reads, if any.
 
 
 class WriteHistory:
@@ -55,7 +55,7 @@ class WriteHistory:
 
     def add(self, index: int, note: WriteNote) -> None:
         self.notes = self.notes | {index: note}  # Other threads may be going through it.
-        self._by_tag[tag_of(self._log.session, index)] = index
+        self._by_tag[tag_of(self._log, index)] = index
 
     def writer_of(self, path: str) -> int | None:
         return self._by_tag.get(tag_in(path))
@@ -93,5 +93,9 @@ def write_history_of(log: JobLog) -> WriteHistory:
     return WriteHistory(log)
 
 
-def tag_of(session: Session, index: int) -> str:
+def tag_of(log: JobLog, index: int) -> str:
+    """No other write has it, on any cluster. A job from before 0.5.0 has no nonce, and keeps its tags."""
+    if log.nonce:
+        return hmac.digest(log.nonce.encode(), f"write {index}".encode(), "sha256").hex()[:16]
+    session = log.session
     return hmac.digest(session.key, f"{session.caller.job}/write {index}".encode(), "sha256").hex()[:8]

@@ -30,7 +30,7 @@ from drumline.data.reruns.queries import queries_of
 from drumline.data.reruns.write_history import FolderVersion, WriteNote, tag_of, write_history_of
 from drumline.errors import ResumeError
 from drumline.runtime.reruns.job_log import JobLog, current_keys, job_log_of
-from drumline.runtime.reruns.retries import variable_digests
+from drumline.runtime.reruns.retries import last_end, variable_digests
 from drumline.runtime.session import Session
 
 
@@ -47,7 +47,7 @@ def write_once(
     log, folder = job_log_of(session), Folder(name, options, keys)
     publish.prepare(session, folder)
     if not log.is_kept:
-        _write(session, plan, folder, log.new_index(), overwrite)
+        _write(log, plan, folder, log.new_index(), overwrite)
         return
     call = _WriteCall(log, queries_of(log).settle(plan), folder)
     if (earlier := call.same() or call.unrepeatable()) and log.claim(earlier.index):
@@ -75,6 +75,8 @@ class _WriteCall:
         self._texts = parts_of(
             [settings_of(each) for each in nodes_of([plan]) if not isinstance(each, Scan)]
         ).texts
+        sources = (each.source for each in nodes_of([plan]) if isinstance(each, Scan))
+        frames = [source.pin() for source in sources if isinstance(source, FrameSource)]
         variables = variable_digests(log.session.key)
         self._note = WriteNote(
             folder.url,
@@ -87,6 +89,7 @@ class _WriteCall:
             listed=listed,
             versions=versions,
             partition_by=folder.partition_by,
+            frames=digest_of(frames) if frames else "",
             variables={name: variables[name] for name in self._texts & variables.keys()},
         )
         self._earlier = [
@@ -103,10 +106,9 @@ class _WriteCall:
         """The committed write that this one is, if it or a later one has replaced this one's input."""
         log, history, folder = self._log, self._history, self._folder
         read = set(self._writers)
-        if any(
-            isinstance(each, Scan) and isinstance(each.source, FrameSource) for each in nodes_of([self._plan])
-        ):
-            read |= history.read_early & self._present  # The frame may hold the folder's collected rows.
+        if self._note.frames:  # They may hold the folder's rows, which any library can have read.
+            present = {index for index in self._present if index is not None}
+            read |= present if self._has_new_frames() else present & history.read_early
         last = max(filter(log.is_unclaimed, read), default=-1)
         committed = [each for each in self._earlier if each.index <= last and self._is_committed(each)]
         if not committed:
@@ -114,7 +116,8 @@ class _WriteCall:
         if self._note.keys:
             return committed[0]
         # An equal call may be a loop's next round. But no program skips ahead of a run that has not ended.
-        if not self._has_run_ahead(committed[-1].index):
+        # Other rows in a retry may also come from an edit, which must not be passed over.
+        if not self._has_run_ahead(committed[-1].index) or (last_end() and self._has_new_frames()):
             raise ResumeError(
                 f"the program was started again, and its write to {folder.name} may be one that has already "
                 "replaced its own input, or a new one. Nothing was written. Give each such write a key, as "
@@ -138,13 +141,21 @@ class _WriteCall:
     def make(self, overwrite: bool) -> None:
         log, note, index, began = self._log, self._note, self._log.new_index(), time.time()
         # What an earlier attempt of the call has left there is no reason to refuse it.
-        own_tags = {tag_of(log.session, each.index) for each in self._earlier}
+        unclaimed = filter(log.is_unclaimed, self._history.notes if self._earlier else ())
+        own_tags = {tag_of(log, at) for at in unclaimed}
         log.note(index, note)
         self._history.add(index, note)
-        _write(log.session, self._plan, self._folder, index, overwrite, own_tags)
+        _write(log, self._plan, self._folder, index, overwrite, own_tags)
         log.last_write[note.folder] = index
         read = side_files.digests_of(side_files.named_by(self._texts), began)
         log.note(index, replace(note, finished=True, side_files=read))
+
+    def _has_new_frames(self) -> bool:
+        """Whether it has rows in memory that no earlier write to this folder had."""
+        frames, earlier = self._note.frames, self._earlier
+        return bool(frames) and not any(
+            each.note.frames == frames or self._has_same_plan(each) for each in earlier
+        )
 
     def _has_same_plan(self, earlier: _Earlier) -> bool:
         old, new = earlier.note, self._note
@@ -168,14 +179,14 @@ class _WriteCall:
         return earlier.note.finished or self._holds(earlier)
 
     def _holds(self, earlier: _Earlier) -> bool:
-        tag = tag_of(self._log.session, earlier.index)
+        tag = tag_of(self._log, earlier.index)
         return earlier.index in self._present and self._folder.holds_finished(tag, earlier.note.since_attempt)
 
 
 def _write(
-    session: Session, plan: Plan, folder: Folder, index: int, overwrite: bool, own_tags: Collection[str] = ()
+    log: JobLog, plan: Plan, folder: Folder, index: int, overwrite: bool, own_tags: Collection[str] = ()
 ) -> None:
-    tag = tag_of(session, index)
+    tag = tag_of(log, index)
     run_query(
-        session, pin(plan), lambda query: publish.write_parquet(query, folder, tag, overwrite, own_tags)
+        log.session, pin(plan), lambda query: publish.write_parquet(query, folder, tag, overwrite, own_tags)
     )

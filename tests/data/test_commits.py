@@ -1,0 +1,321 @@
+"""A writer is killed or paused at each step of its commit, with a reader and a second writer beside it."""
+
+import itertools
+import shutil
+import threading
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+import drumline as dl
+from drumline.data import output_folder, publish
+from drumline.data.io import staging
+from drumline.data.io.destination import Destination
+from drumline.data.io.listing import Listing
+from drumline.data.io.local import LocalStorage
+from drumline.data.io.written_names import WriteId, tag_in
+from drumline.data.output_folder import Folder
+
+STEPS = ["entries", "read", "write", "write_first", "move", "delete", "make_folder", "delete_folder"]
+DAYS = {"a0": (0, 1), "b0": (1, 2), "c0": (0, 2)}  # The partitions of each write, by its tag.
+CURRENT = SimpleNamespace(run=lambda confirmation: confirmation.close())
+
+
+class Killed(BaseException):
+    pass
+
+
+class Table:
+    def __init__(self, name, options):
+        self.name, self.options = name, options
+        self.folder = Folder(name, options)
+
+    def begin(self, tag, overwrite=True, name=None):
+        publish.prepare(CURRENT, folder := Folder(name or self.name, self.options))
+        write = publish.Write(folder, WriteId(tag, 0), overwrite)
+        write.begin()
+        for day in DAYS[tag]:
+            folder.destination.write(f"{write.staging.path}/{day}.staged", b"PAR1")
+        return write
+
+    def end(self, write, tag):
+        """Whether it succeeded."""
+        try:
+            write.close([f"day={day}/{day}.staged" for day in DAYS[tag]], None)
+            write.commit()
+        except (dl.Error, OSError):
+            return False
+        finally:
+            write.clean_up()
+        return True
+
+    def write(self, tag):
+        try:
+            return self.end(self.begin(tag), tag)
+        except OSError:  # Its staging folder was removed.
+            return False
+
+    def raw(self, below=""):
+        """The names that another library would find."""
+        return [each.path for each in self.folder.entries() if each.path.startswith(self.folder.path + below)]
+
+    def read(self, below=""):
+        return [tag_in(file.path) for file in Listing(self.name + below, True, self.options).files()[0]]
+
+    def check_no_mixture_shows(self):
+        for below in "/", "/day=1/":
+            if not any("unfinished-write" in path for path in self.raw(below)):
+                tags = list(map(tag_in, self.raw(below)))
+                assert len(set(tags)) <= 1 and len(tags) in ((2,) if below == "/" else (0, 1))
+
+
+@pytest.fixture(params=["folder", "s3"])
+def new_table(request, tmp_path, monkeypatch):
+    monkeypatch.setattr(output_folder, "RIVAL_WAIT_S", 0.01)
+    monkeypatch.setattr(staging.os, "fsync", lambda fd: None)
+    store, numbers = request.getfixturevalue("s3_store") if request.param == "s3" else None, itertools.count()
+
+    def make():
+        name = f"{'s3://bucket' if store else tmp_path}/t{next(numbers)}"
+        if store:
+            store.objects.clear()
+        table = Table(name, store.options() if store else {})
+        assert table.write("a0")
+        return table
+
+    return make
+
+
+class Interruption:
+    """Stops the thread that runs `work` before one of its steps, for good or until `wake`."""
+
+    def __init__(self, monkeypatch):
+        self._thread = None
+        for module in staging, publish:  # In turn, so that each number is one step.
+            monkeypatch.setattr(module, "for_each", lambda step, *arguments: list(map(step, *arguments)))
+        for name in STEPS:
+            monkeypatch.setattr(Destination, name, self._counted(getattr(Destination, name)))
+
+    def start(self, work, step):
+        """Whether it has that many steps."""
+        self._left, self._stopped, self._woken = step, threading.Event(), threading.Event()
+        self._is_killed, self.result = False, None
+
+        def run():
+            try:
+                self.result = work()
+            except Killed:
+                pass
+            finally:
+                self._stopped.set()
+
+        self._thread = threading.Thread(target=run)
+        self._thread.start()
+        self._stopped.wait()
+        return self._left < 0
+
+    def wake(self, only_to_die=False):
+        self._is_killed = only_to_die
+        self._woken.set()
+        self._thread.join()
+
+    def _counted(self, perform):
+        def counted(*arguments, **keywords):
+            if threading.current_thread() is self._thread:
+                self._left -= 1
+                if self._left == -1:
+                    self._stopped.set()
+                    self._woken.wait()
+                if self._is_killed:
+                    raise Killed
+            return perform(*arguments, **keywords)
+
+        return counted
+
+
+@pytest.mark.parametrize("is_killed", [True, False], ids=["killed", "paused"])
+@pytest.mark.parametrize("is_read", [True, False], ids=["read", "unread"])
+def test_a_writer_stops_at_each_step(new_table, monkeypatch, is_killed, is_read):
+    writer = Interruption(monkeypatch)
+    for step in itertools.count():
+        table = new_table()
+        write = table.begin("b0")
+        if not writer.start(lambda: table.end(write, "b0"), step):  # noqa: B023
+            break
+        table.check_no_mixture_shows()
+        if is_read:
+            assert table.read("/day=1") in (["a0"], ["b0"])
+            assert table.read("/*/*.parquet") in (["a0"] * 2, ["b0"] * 2)
+        assert table.write("c0")
+        writer.wake(only_to_die=is_killed)
+        assert list(map(tag_in, table.raw())) == ["c0"] * 2
+    assert step > 20 and writer.result
+    assert table.read() == ["b0"] * 2 and not table.folder.stagings()
+
+
+def test_of_two_writers_that_overlap_exactly_one_commits(new_table, monkeypatch):
+    writer = Interruption(monkeypatch)
+    for step in itertools.count():
+        table = new_table()
+        publish.prepare(CURRENT, folder := Folder(table.name, table.options))
+        first, second = table.begin("b0"), publish.Write(folder, WriteId("c0", 0), True)
+        second.begin()  # It looked before the first had begun.
+        for day in DAYS["c0"]:
+            folder.destination.write(f"{second.staging.path}/{day}.staged", b"PAR1")
+        was_stopped = writer.start(lambda: table.end(first, "b0"), step)  # noqa: B023
+        has_won = table.end(second, "c0")
+        writer.wake()
+        assert has_won != writer.result
+        assert list(map(tag_in, table.raw())) == ["c0" if has_won else "b0"] * 2
+        if not was_stopped:
+            break
+
+
+def test_one_that_completes_a_dead_writers_commit_stops_at_each_step(new_table, monkeypatch):
+    helper = Interruption(monkeypatch)
+    for step in itertools.count():
+        table = new_table()
+        with monkeypatch.context() as patch, pytest.raises(Killed):
+            write = table.begin("b0")
+            write.close([f"day={day}/{day}.staged" for day in DAYS["b0"]], None)
+            patch.setattr(Destination, "move", lambda *_: (_ for _ in ()).throw(Killed))
+            write.commit()
+        was_stopped = helper.start(write.staging.settle, step)
+        table.check_no_mixture_shows()
+        assert table.write("c0")
+        helper.wake()
+        assert list(map(tag_in, table.raw())) == ["c0"] * 2
+        if not was_stopped:
+            break
+
+
+def test_a_write_to_a_partition_and_one_to_its_table_exclude_each_other(new_table, monkeypatch):
+    writer = Interruption(monkeypatch)
+    for step in itertools.count():
+        table = new_table()
+        whole, part = table.begin("b0"), table.begin("c0", name=f"{table.name}/day=1")
+        was_stopped = writer.start(lambda: table.end(whole, "b0"), step)  # noqa: B023
+        has_won = table.end(part, "c0")
+        writer.wake()
+        assert has_won != writer.result
+        assert set(table.read("/day=1")) == {"c0" if has_won else "b0"}
+        if not was_stopped:
+            break
+
+
+def test_a_write_whose_staged_file_is_gone_changes_nothing(new_table):
+    write = (table := new_table()).begin("b0")
+    table.folder.destination.delete(f"{write.staging.path}/1.staged")
+    assert not table.end(write, "b0")
+    assert list(map(tag_in, table.raw())) == ["a0"] * 2
+
+
+def test_a_file_that_came_during_the_write_is_not_deleted(new_table):
+    write = (table := new_table()).begin("b0")
+    table.folder.destination.write(f"{table.folder.path}/day=0/batch-c0.parquet", b"PAR1")
+    assert not table.end(write, "b0")
+    assert sorted(table.read()) == ["a0", "a0", "c0"]
+
+
+def test_a_write_counts_as_finished_only_while_it_has_all_its_files(new_table):
+    table = new_table()
+    for is_whole in True, False:
+        publish.prepare(CURRENT, table.folder)
+        assert table.folder.holds_finished("a0", 0) == is_whole
+        table.folder.destination.delete(table.raw()[0])
+
+
+def test_overwrite_refuses_parquet_files_that_it_would_leave(new_table):
+    table = new_table()
+    for name, data in ("notes.txt", b"notes"), ("empty", b""), ("_metadata", b"PAR1"):
+        table.folder.destination.write(f"{table.folder.path}/{name}", data)
+    assert table.write("b0")
+    table.folder.destination.write(f"{table.folder.path}/000000_0", b"PAR1")
+    with pytest.raises(dl.PlanError, match="000000_0 is a Parquet file"):
+        table.write("c0")
+
+
+def test_a_listing_that_a_commit_overtakes_is_made_again(tmp_path, monkeypatch):
+    table, list_folder = Table(str(tmp_path), {}), LocalStorage.list
+    write, pending = table.begin("a0"), [True]
+    for day in DAYS["a0"]:
+        (tmp_path / f"day={day}").mkdir()
+
+    def commit_after_one_partition(storage, folder, is_tree_wanted):
+        found = list_folder(storage, folder, is_tree_wanted)
+        if "day=" in folder and pending:
+            assert pending.pop() and table.end(write, "a0")
+        return found
+
+    monkeypatch.setattr(LocalStorage, "list", commit_after_one_partition)
+    assert table.read() == ["a0"] * 2
+
+
+def test_overwrite_follows_no_link(tmp_path):
+    (tmp_path / "archive").mkdir()
+    (kept := tmp_path / "archive/old.parquet").touch()
+    table = Table(str(tmp_path / "out"), {})
+    assert table.write("a0")
+    (tmp_path / "out/_source").symlink_to(kept.parent)
+    (tmp_path / "out/linked.parquet").symlink_to(kept)
+    assert table.write("b0") and table.read() == ["b0"] * 2
+    (tmp_path / "out/day=7").symlink_to(kept.parent)
+    with pytest.raises(dl.PlanError, match="day=7 is a link"):
+        table.write("c0")
+    assert kept.exists()
+
+
+def test_a_path_means_what_it_means_to_the_kernel(tmp_path):
+    (tmp_path / "far/away").mkdir(parents=True)
+    (tmp_path / "link").symlink_to(tmp_path / "far/away")
+    table = Table(f"{tmp_path}/link/../out", {})
+    assert table.write("a0")
+    assert table.read() == ["a0"] * 2 and (tmp_path / "far/out").is_dir()
+    with pytest.raises(dl.PlanError, match="neither a path"):
+        Folder("", {})
+
+
+def test_a_full_disk_leaves_the_old_table(tmp_path, monkeypatch):
+    table = Table(str(tmp_path), {})
+    assert table.write("a0")
+    write, mkdir = table.begin("b0"), Path.mkdir
+
+    def no_room_for_partitions(path, *arguments, **keywords):
+        if path.name.startswith("day="):
+            raise OSError(28, "No space left on device")
+        mkdir(path, *arguments, **keywords)
+
+    monkeypatch.setattr(Path, "mkdir", no_room_for_partitions)
+    assert not table.end(write, "b0")
+    assert list(map(tag_in, table.raw())) == ["a0"] * 2
+
+
+@pytest.mark.parametrize("below", ["", "/day=0", "/*/*.parquet"])
+def test_a_folder_that_0_4_0_left_half_written_is_refused_until_it_is_written_again(tmp_path, below):
+    (tmp_path / "day=0").mkdir()
+    (tmp_path / ".drumline-staging-0123abcd-0").mkdir()
+    for name in "unfinished-write-0-0123abcd.parquet", "day=0/part-00000-0-0123abcd.parquet":
+        (tmp_path / name).write_text("x")
+    (tmp_path / ".drumline-staging-0123abcd-0/1.staged").write_text("x")
+    with pytest.raises(dl.InputError, match=r"unfinished-write.*overwrite=True"):
+        (table := Table(str(tmp_path), {})).read(below)
+    assert table.write("a0") and table.read() == ["a0"] * 2 and not table.folder.stagings()
+
+
+def test_a_commit_of_format_1_is_completed(tmp_path):
+    shutil.unpack_archive(Path(__file__).parents[1] / "formats/commit-1.tar.gz", tmp_path)
+    table = Table(str(tmp_path / "table"), {})
+    assert table.read() == ["b0"] * 2 and not table.folder.stagings()
+
+
+@pytest.mark.parametrize("code", ["", "NoSuchKey", "NoSuchBucket"])
+def test_a_listing_that_gets_404_is_never_taken_for_empty(s3_store, code):
+    table = Table("s3://bucket/t", s3_store.options(max_retries=0))
+    assert table.write("a0")
+    s3_store.refuse = lambda request: (404, code) if request[:2] == ("LIST", "t/day=1/") else None
+    with pytest.raises(dl.InputError, match="ListObjectsV2"):
+        table.read("/day=*/*.parquet")
+    s3_store.refuse = lambda request: (404, code) if request[:2] == ("LIST", "t/") else None
+    with pytest.raises(dl.Error, match="ListObjectsV2"):
+        table.begin("b0")
