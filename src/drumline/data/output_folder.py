@@ -72,10 +72,10 @@ class Folder:
 
     def rivals(self, stagings: list[Staging], own: Staging | None = None) -> list[Staging]:
         """Those that are committing. Of two that meet only one waits, or each might stop the other."""
-        rivals = [each for each in stagings if each != own and {OPEN, CLOSING} <= each.state()]
+        rivals = [each for each in stagings if each != own and {OPEN, CLOSING} <= each.names()]
         deadline = time.monotonic() + RIVAL_WAIT_S
         for rival in (each for each in rivals if not own or each.path < own.path):
-            while rival.state() & {OPEN, VERDICT} == {OPEN} and time.monotonic() < deadline:
+            while rival.names() & {OPEN, VERDICT} == {OPEN} and time.monotonic() < deadline:
                 time.sleep(0.05)
         return rivals
 

@@ -127,17 +127,16 @@ class Write:
             partial(self._files.write, data=WARNING), [f"{self.staging.path}/{name}" for name in markers]
         )
         self.staging.announce()
-        if missing := parts.keys() - self.staging.staged():
+        if missing := {OPEN, *parts} - self.staging.names():
             raise Error(
                 f"write_parquet: {len(missing)} of the files that the nodes wrote to {self.staging.path} are "
                 "not there. All nodes must share that folder. Nothing was written."
             )
-        self.check_not_stopped()
         self._stagings = self._folder.stagings()
         self._rivals = self._folder.rivals(self._stagings, self.staging)
 
     def check_not_stopped(self) -> None:
-        if OPEN not in self.staging.state():
+        if OPEN not in self.staging.names():
             raise self._stopped() from None
 
     def commit(self) -> None:

@@ -21,7 +21,6 @@ from drumline.durable import Versioned
 
 PLAN_FORMAT = 1
 STEPS_AT_ONCE = 16
-_STATE = "state"
 OPEN = "open"  # Written once, before any other file, and deleted before any other.
 CLOSING = "closing"  # The writer is about to look for rivals, and then to commit.
 VERDICT = "verdict/plan.json"
@@ -46,18 +45,15 @@ class Staging:
     def table(self) -> str:
         return os.path.dirname(self.path)
 
-    def state(self) -> set[str]:
-        return self._names_in(f"{self.path}/{_STATE}")
-
-    def staged(self) -> set[str]:
+    def names(self) -> set[str]:
         return self._names_in(self.path)
 
     def open(self) -> None:
-        self.files.make_folder(f"{self.path}/{_STATE}")
-        self.files.write(self._of_state(OPEN), b"")
+        self.files.make_folder(self.path)
+        self.files.write(self._path_of(OPEN), b"")
 
     def announce(self) -> None:
-        self.files.write(self._of_state(CLOSING), b"")
+        self.files.write(self._path_of(CLOSING), b"")
 
     def commit(self, plan: CommitPlan) -> bool:
         """Whether the plan was carried out, by this process or another."""
@@ -68,20 +64,18 @@ class Staging:
 
     def settle(self) -> None:
         """Finish the write if it has committed, and otherwise stop it. Then remove the folder."""
-        has_files = bool(self.staged())
-        if OPEN in (state := self.state()):
-            is_decided = VERDICT in state
-            self._carry_out(
-                self.files.read(self._of_state(VERDICT)) if is_decided else self._decide(_REFUSAL)
-            )
+        has_files = bool(self.names())
+        if OPEN in (names := self.names()):
+            is_decided = VERDICT in names
+            self._carry_out(self.files.read(self._path_of(VERDICT)) if is_decided else self._decide(_REFUSAL))
         elif not has_files:  # It may be about to open.
             return self.files.delete_empty_folders(self.path)
         self.remove()
 
     def remove(self) -> None:
         """Only for a write that is finished, or can no longer commit."""
-        self.files.delete(self._of_state(OPEN))
-        self.files.sync(f"{self.path}/{_STATE}")
+        self.files.delete(self._path_of(OPEN))
+        self.files.sync(self.path)
         for _ in range(10):  # A needless task may still be adding a file.
             with contextlib.suppress(OSError):
                 return self.files.delete_folder(self.path)
@@ -89,14 +83,14 @@ class Staging:
         self.files.delete_folder(self.path)
 
     def _decide(self, proposal: bytes) -> bytes | None:
-        return self.files.write_first(self._of_state(VERDICT), proposal)
+        return self.files.write_first(self._path_of(VERDICT), proposal)
 
     def _carry_out(self, verdict: bytes | None) -> bool:
         """Old files go last: they may be the query's input, and a crash must not lose both versions."""
         # In S3 a verdict can also be stored after the folder has been removed. That one does not count.
-        if not verdict or verdict == _REFUSAL or OPEN not in self.state():
+        if not verdict or verdict == _REFUSAL or OPEN not in (staged := self.names()):
             return False
-        plan, staged = self._decode(verdict), self.staged()
+        plan = self._decode(verdict)
         for moves in plan.markers, plan.parts:
             sources = {
                 f"{self.table}/{moves[name]}": f"{self.path}/{name}" for name in moves if name in staged
@@ -105,7 +99,7 @@ class Staging:
             for_each(self.files.move, sources.values(), sources)
             self._sync_folders_of(moves.values())
         if not self._names_in(self.table).issuperset(plan.parts.values()):
-            if not self.staged().isdisjoint(plan.parts):
+            if not self.names().isdisjoint(plan.parts):
                 raise OSError(f"some files could not be moved out of {self.path}")
             return False  # A later write has replaced them, or someone has deleted them.
         for names in plan.old, list(plan.markers.values()):
@@ -127,8 +121,8 @@ class Staging:
     def _sync_folders_of(self, names: Iterable[str]) -> None:
         for_each(self.files.sync, folders_of(f"{self.table}/{name}" for name in names))
 
-    def _of_state(self, name: str) -> str:
-        return f"{self.path}/{_STATE}/{name}"
+    def _path_of(self, name: str) -> str:
+        return f"{self.path}/{name}"
 
     def _names_in(self, folder: str) -> set[str]:
         return {entry.path[len(folder) + 1 :] for entry in self.files.entries(folder, recursive=True)}
@@ -138,7 +132,7 @@ def finish_marked(files: Destination, marker: str) -> None:
     """Finish the write that left this marker, if its plan is in the marker's folder or above it."""
     folder, write = marker, marked_by(marker)
     while write and (folder := folder.rpartition("/")[0]):
-        if VERDICT in (staging := Staging(files, f"{folder}/{write.staging}")).state():
+        if VERDICT in (staging := Staging(files, f"{folder}/{write.staging}")).names():
             return staging.settle()
 
 
