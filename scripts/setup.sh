@@ -64,6 +64,8 @@ install_for_tests() {
     install_program chromium chromium ""
     install_program ip iproute2 ""
     install_program nft nftables ""
+    install_program systemd-analyze systemd ""
+    install_program mkfs.ext4 e2fsprogs ""
     install_promtool
     wait $python
 }

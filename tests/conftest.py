@@ -7,6 +7,7 @@ import pytest
 
 from tests.support import fake_s3, network
 from tests.support.cluster import Cluster
+from tests.support.no_skips import NoSkips
 from tests.support.quick import QuickRun
 
 SMALL = {"nodes": 3, "slots": 2, "memory": "128MB"}
@@ -14,11 +15,14 @@ SMALL = {"nodes": 3, "slots": 2, "memory": "128MB"}
 
 def pytest_addoption(parser):
     parser.addoption("--quick", action="store_true", help="skip every test that starts a process")
+    parser.addoption("--no-skips", action="store_true", help="fail every test that lacks a tool or a right")
 
 
 def pytest_configure(config):
     if config.getoption("quick"):
         config.pluginmanager.register(QuickRun())
+    if config.getoption("no_skips"):
+        config.pluginmanager.register(NoSkips())
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -18,6 +18,7 @@ from pathlib import Path
 from tests.independent.program import note
 from tests.independent.workload import DRUMLINE, PATIENCE
 from tests.support.network import Network, address_of
+from tests.support.processes import stop_all
 from tests.support.throttle import throttled
 
 UNSHARE = ["unshare", "--user", "--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
@@ -56,7 +57,7 @@ class Machine:
             daemon.wait()
 
     def back_up(self):
-        self.signal(signal.SIGSTOP)
+        stop_all(self.namespace.processes)
         shutil.rmtree(self.backup, ignore_errors=True)
         shutil.copytree(self.disk, self.backup, ignore=shutil.ignore_patterns("store", "scratch"))
         self.signal(signal.SIGCONT)

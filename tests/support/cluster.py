@@ -9,7 +9,7 @@ import sys
 import textwrap
 from pathlib import Path
 
-from tests.support.processes import Program, clean_environment, kill_group
+from tests.support.processes import Program, clean_environment, group_of, kill_group, stop_all
 from tests.support.waiting import PATIENCE_S, wait_for
 
 
@@ -106,7 +106,7 @@ class Cluster:
     def copy_disk(self, id):
         """Return a copy of a running machine's disk at one instant, for `roll_back`."""
         copy = self.work / f"disk-{id}-{next(self._serials)}"
-        self.pause(id)
+        stop_all(lambda: group_of(self.pid(id)))
         try:
             shutil.copytree(self.disk(id), copy, ignore=_sockets)
         finally:

@@ -5,11 +5,13 @@ import os
 import signal
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 import psutil
 
 from drumline.launch.processes import occupied_groups
+from drumline.linux import stat_of
 from tests.support.waiting import PATIENCE_S, wait_for
 
 SHOWN_CHARACTERS = 8000
@@ -20,6 +22,42 @@ def is_running(pid):
         return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
     except psutil.NoSuchProcess:
         return False
+
+
+def stop_all(find_pids):
+    """Return once no thread of these processes runs. SIGSTOP alone lets each finish its system call."""
+
+    def send(number):
+        for pid in find_pids():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+
+    def have_stopped():
+        send(signal.SIGSTOP)
+        deadline = time.monotonic() + 1
+        while time.monotonic() < deadline:
+            if not any(map(_has_running_threads, find_pids())):
+                return True
+            time.sleep(0.002)
+        send(signal.SIGCONT)  # One may be waiting for another, as a parent does in `vfork`.
+        return False
+
+    wait_for(have_stopped, "the processes to stop")
+
+
+def _has_running_threads(pid):
+    try:
+        return any(stat_of(f"{pid}/task/{id}").state not in "TtZX" for id in os.listdir(f"/proc/{pid}/task"))
+    except (FileNotFoundError, ProcessLookupError):
+        return os.path.exists(f"/proc/{pid}")
+
+
+def group_of(leader):
+    members = []
+    for pid in psutil.pids():
+        with contextlib.suppress(ProcessLookupError):
+            members += [pid] if os.getpgid(pid) == leader else []
+    return members
 
 
 def kill_group(pid):
