@@ -31,6 +31,14 @@ CONTINUABLE = {
     "cegb_penalty_feature_coupled": (),
 }
 OWN_TO_A_RANK = ("num_threads", "verbosity")
+NOT_OF_TREES = (
+    *OWN_TO_A_RANK,
+    "num_machines",
+    "tree_learner",
+    "pre_partition",
+    "metric",
+    "first_metric_only",
+)
 
 
 def train(
@@ -95,11 +103,15 @@ class _LightGBMTrainer:
     def begin(self, saved: Saved, rounds_done: int, objective: Callback) -> int:
         self._own_metrics = OwnMetrics(self._gang, saved)
         counts = {name: self._count(rows, name) for name, rows in self._valid_sets.items()}
-        repeated = 0 if self._is_continuable() else rounds_done
+        settings = repr(sorted(each for each in self._params.items() if each[0] not in NOT_OF_TREES))
+        is_edited, saved.settings = bool(rounds_done) and saved.settings not in (None, settings), settings
+        if is_edited and self._can_add_to_a_model():
+            saved.kept_rounds = rounds_done
+        repeated = range(0) if self._is_continuable() else range(saved.kept_rounds, rounds_done)
         if not rounds_done:
             model = self.load(saved) if saved.model else None
         else:
-            model = _first_rounds(saved.model, saved.first_round) if repeated else _first_rounds(saved.model)
+            model = _first_rounds(saved.model, saved.first_round + repeated.start if repeated else None)
         predictor = _InnerPredictor.from_booster(model, self._params) if model else None
         self._train_set._update_params(self._params)._set_predictor(predictor)
         self._construct(model, is_version_1=saved.version == 1)
@@ -109,9 +121,24 @@ class _LightGBMTrainer:
             for name, rows in self._valid_sets.items()
         ]
         first_round = saved.first_round if rounds_done else model.current_iteration() if model else 0
-        for step in range(repeated):
+        for step in repeated:
             self._update(first_round + step, objective)
+        steps = self._gang._steps
+        if repeated and steps.is_resumed and (is_edited or not steps.resizer):
+            steps.guarded(self._check_regrown, saved.model)
         return first_round
+
+    def _check_regrown(self, saved: bytes) -> None:
+        now, then = (self.trees(each).partition(b"end of trees")[0] for each in (self.dump(), saved))
+        if any(gathered(self._gang, now.partition(b"Tree=0")[2] != then.partition(b"Tree=0")[2])):
+            raise ResumeError(
+                "with these settings LightGBM must compute the saved rounds again, and they gave other "
+                "trees. Its parameters, objective, weights or processors have changed. Resume with the "
+                "earlier ones, or add to the saved model with init_from. The checkpoint is kept"
+            )
+
+    def evaluated_labels(self) -> list[np.ndarray]:
+        return [np.asarray(() if each.label is None else each.label) for each in self._valid_sets.values()]
 
     @property
     def rows(self) -> int:
@@ -177,14 +204,18 @@ class _LightGBMTrainer:
         if rows.init_score is None and is_on(params, "boost_from_average", default=True):
             network.starting_score = lightgbm_rows.starting_score(gang, rows, params)
 
+    def _can_add_to_a_model(self) -> bool:
+        """A model's predictions would take the place of an `init_score`."""
+        sets = self._train_set, *self._valid_sets.values()
+        return boosting_of(self._params) != "rf" and all(each.init_score is None for each in sets)
+
     def _is_continuable(self) -> bool:
         params, rows = self._params, self._train_set
         return (
             all(params[name] in values for name, values in CONTINUABLE.items() if name in params)
             and objective_of(params) != "rank_xendcg"
             and rows.position is None
-            # A model's predictions would take the place of these.
-            and all(each.init_score is None for each in (rows, *self._valid_sets.values()))
+            and self._can_add_to_a_model()
         )
 
     def _update(self, number: int, objective: Callback) -> None:

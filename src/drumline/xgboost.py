@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import json
 from collections.abc import Mapping, Sequence
 from functools import cache, partial
 from typing import Any
@@ -112,6 +113,19 @@ def _check_matrices(gang: Gang, dtrain: xgb.DMatrix, evals: Sequence[tuple[xgb.D
             raise ValueError(f"make the QuantileDMatrix of {name} with ref=dtrain, or its scores are wrong")
 
 
+def _first_rounds(whole: xgb.Booster, rounds: int | None) -> xgb.Booster:
+    """XGBoost's slice drops the model's categories, and would then take a scoring frame's own codes."""
+    part = whole[:rounds]
+    if "c" not in (whole.feature_types or ()):
+        return part
+    documents = [json.loads(each.save_raw("json")) for each in (whole, part)]
+    boosters = (each["learner"]["gradient_booster"] for each in documents)
+    source, target = (each.get("gbtree", each)["model"] for each in boosters)  # DART wraps its trees.
+    if "cats" in source:
+        target["cats"] = source["cats"]
+    return xgb.Booster(model_file=bytearray(json.dumps(documents[1], ensure_ascii=False).encode()))
+
+
 class _XGBoostTrainer:
     library = "xgboost"
 
@@ -190,6 +204,9 @@ class _XGBoostTrainer:
             "num_row": lambda: sum(counts),
         }
 
+    def evaluated_labels(self) -> list[np.ndarray]:
+        return [matrix.get_label() for matrix, _ in self._evals]
+
     def predictions(self) -> np.ndarray:
         return np.asarray(self._booster.predict(self._dtrain, output_margin=True))
 
@@ -202,7 +219,9 @@ class _XGBoostTrainer:
     @staticmethod
     def load(saved: Saved) -> xgb.Booster:
         booster = xgb.Booster(model_file=bytearray(saved.model))
-        return booster[: saved.best_rounds] if saved.best_rounds else booster
+        if saved.best_rounds in (None, 0, booster.num_boosted_rounds()):
+            return booster
+        return _first_rounds(booster, saved.best_rounds)
 
     def _over_all_rows(self, matrix: xgb.DMatrix, metric: str) -> float:
         """Every rank has a model without trees evaluate all ranks' predictions."""

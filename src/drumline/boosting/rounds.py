@@ -7,7 +7,7 @@ from typing import Any, Generic, Protocol, TypeVar
 
 import numpy as np
 
-from drumline.boosting.ranks import SAME_VALUE, first_difference, require_same
+from drumline.boosting.ranks import SAME_VALUE, first_difference, gathered, require_same
 from drumline.errors import Error, ResumeError
 from drumline.runtime.arguments import whole_number
 from drumline.training.api import Checkpoint, Gang
@@ -30,6 +30,9 @@ class Saved:
     best_rounds: int | None = None  # Under early stopping, the length of the best model.
     bests: dict[str, tuple[int, float]] = field(default_factory=dict)  # By score: its best length and loss.
     combining_metrics: list[str] = field(default_factory=list)  # The user's that call a collective.
+    evaluated: list[int] | None = None  # A checksum of each set of rows that `bests` were scored on.
+    settings: str | None = None  # LightGBM's parameters in the rounds after `kept_rounds`.
+    kept_rounds: int = 0  # This run's first rounds, which LightGBM grew with other parameters.
     version: int = VERSION  # A run that began with version 1 keeps it, and that version's bins and stopping.
 
     @classmethod
@@ -69,6 +72,9 @@ class RoundTrainer(Protocol[B]):
         """Load the model, which has `rounds_done` rounds of this run. Return how many it has from before."""
 
     def boost(self, number: int, objective: Callback, metric: Callback) -> list[Score]: ...
+
+    def evaluated_labels(self) -> list[np.ndarray]:
+        """Of this rank's rows in each set, before `begin`."""
 
     def predictions(self) -> np.ndarray:
         """For this rank's training rows."""
@@ -121,6 +127,14 @@ def _follow(saved: Saved, scores: list[Score], rounds: int, min_delta: float) ->
     saved.best_rounds = next((best for best, _ in saved.bests.values()), None)
 
 
+def _checksums(gang: Gang, labels: list[np.ndarray]) -> list[int]:
+    """They do not depend on how the rows are dealt among the ranks."""
+    own = [
+        int(np.asarray(each, np.float32).view(np.uint32).sum(dtype=np.uint64)) + each.size for each in labels
+    ]
+    return [sum(parts) % 2**63 for parts in zip(*gathered(gang, own), strict=True)]
+
+
 def boost(
     gang: Gang,
     trainer: RoundTrainer[B],
@@ -141,10 +155,13 @@ def boost(
     gang._steps.track_booster({TRACKED_NAME: (state := _State(trainer))})
     saved = state.saved
     if not gang.step:
-        saved.version, saved.combining_metrics = VERSION, []
+        saved.version, saved.combining_metrics, saved.kept_rounds = VERSION, [], 0
+    evaluated = _checksums(gang, trainer.evaluated_labels()) if patience else None
     saved.first_round, state.has_begun = trainer.begin(saved, gang.step, objective), True
-    if not gang.step or not patience:  # Another run's best score says nothing about this one's.
+    # The best score of another run, or on other rows, says nothing about the rounds to come.
+    if not gang.step or not patience or saved.evaluated not in (None, evaluated):
         saved.best_rounds, saved.bests = None, {}
+    saved.evaluated = evaluated
     for step in gang._steps.rounds(count, trainer.rows, state.watch, sys._getframe(1)):
         number = saved.first_round + step
         oldest = min((best for best, _ in saved.bests.values()), default=number)

@@ -1,6 +1,7 @@
 """The gang's loops in place of Lightning's, which read a batch ahead and know nothing of checkpoints."""
 
 import math
+from collections import Counter
 from collections.abc import Generator, Iterator
 from types import SimpleNamespace
 from typing import Any
@@ -13,10 +14,14 @@ from lightning.pytorch.loops.fetchers import _DataFetcher
 from lightning.pytorch.trainer.states import RunningStage, TrainerFn
 
 from drumline.lightning.logs import join_epoch, logging_batch, numbers_in
+from drumline.lightning.settings import Settings
 from drumline.training.member.epoch import Batch
 from drumline.training.member.handle import Gang
 
 STOPPER_LIMITS = "monitor", "patience", "min_delta", "stopping_threshold", "divergence_threshold"
+# Of what `FitLoop._carried` lists after the optimisers and schedulers.
+ROLES = ("epochs", "batches", "validation batches", "stopping", "callbacks", "precision")
+ROLES += ("logger", "validation results", "end", "clock")
 
 
 class FitLoop(_FitLoop):
@@ -42,8 +47,11 @@ class FitLoop(_FitLoop):
         self.on_run_start()
         gang, steps = self._gang, self._gang._steps
         gang.track(model=self.trainer.lightning_module)
-        carried = self._carried()
+        self._settings = settings = Settings(self.trainer)
+        # Checkpoints name an object by the first of these variables that holds it.
+        by_role, carried = self._by_role(), self._carried()
         for epoch in steps.epochs(self._epochs(), is_open=True):
+            settings.apply()
             if gang._count_batches(self._batch_size) != self.loader.last_given:
                 self._combined_loader = None  # The number of workers has changed, so Lightning asks again.
             self._go_on_from_end()
@@ -56,10 +64,12 @@ class FitLoop(_FitLoop):
                     "new one. Make them all in configure_optimizers"
                 )
             self.epoch_loop.reset()
+            settings.note()
             steps.expect_epochs(max(self._epochs(), epoch.index + 1))
             for batch in epoch.batches(self._batch_size):
                 if not self._train_on(batch):
                     break
+            settings.apply()
             if not self.epoch_loop._num_ready_batches_reached():
                 self._note_end()  # The epoch is ended below the loop, so that a longer run goes on within it.
                 break
@@ -71,15 +81,31 @@ class FitLoop(_FitLoop):
         if self.epoch_progress.current.processed < self.epoch_progress.current.started:
             self._end_epoch()
         self.on_run_end()
-        carried.clear()  # A variable is saved only while some later line reads it.
+        del by_role, carried  # A variable is saved only while some later line uses it.
 
     def _optimisation(self) -> list[object]:
         return [*self.trainer.optimizers, *(each.scheduler for each in self.trainer.lr_scheduler_configs)]
 
+    def _by_role(self) -> dict[str, object]:
+        """The items of `_carried`, by names that stay the same when a callback or scheduler is added."""
+        roles: dict[str, object] = {"settings": self._settings.values}
+        if self._gang._tracker.began_in < 4:  # Such a run knows them by their places.
+            return roles
+        model, *items = self._carried()
+        optimisers, count = len(self.trainer.optimizers), len(self._optimisation())
+        roles |= {"model": model} | dict(zip(ROLES, items[count:], strict=True))
+        named = [("optimiser" if at < optimisers else "scheduler", items[at]) for at in range(count)]
+        callbacks: Any = roles.pop("callbacks")
+        seen: Counter[str] = Counter()
+        for name, each in named + [(each.state_key, each) for each in callbacks if each is not None]:
+            roles[f"{name} {seen[name]}"] = each
+            seen[name] += 1
+        return roles
+
     def _carried(self) -> list[object]:
         """What changes from step to step. Checkpoints do not look into Drumline's objects, such as this.
 
-        They find each item by its index. A timer's readings would mean nothing on another machine.
+        A timer's readings would mean nothing on another machine.
         """
         trainer, validation = self.trainer, self.validation
         callbacks = [each for each in trainer.callbacks if not isinstance(each, ProgressBar)]
@@ -125,6 +151,7 @@ class FitLoop(_FitLoop):
     def _train_on(self, batch: Batch) -> bool:
         """Returns False if Lightning has ended the epoch early."""
         loop = self.epoch_loop
+        self._settings.apply()
         self._go_on_from_end()
         if loop.done:
             return False
@@ -140,6 +167,7 @@ class FitLoop(_FitLoop):
             return False
         finally:
             loop.on_iteration_done()
+            self._settings.note()
             self._forget_ids()
         if timers:
             self._clock.elapsed_s = self._gang.broadcast(timers[0].time_elapsed())
@@ -149,6 +177,7 @@ class FitLoop(_FitLoop):
         join_epoch(self._gang, self.epoch_loop._results)
         self.on_advance_end()
         self.on_iteration_done()
+        self._settings.note()
         self._forget_ids()
         self._gang.report(**numbers_in(self.trainer.callback_metrics))
 
@@ -163,10 +192,16 @@ class FitLoop(_FitLoop):
 class ValidationLoop(_EvaluationLoop):
     """Is its own loader, so that it can close a pass that Lightning leaves unfinished."""
 
-    def __init__(self, trainer: pl.Trainer, gang: Gang, batch_size: int) -> None:
-        super().__init__(
-            trainer, TrainerFn.FITTING, RunningStage.VALIDATING, verbose=False, inference_mode=False
-        )
+    def __init__(
+        self,
+        trainer: pl.Trainer,
+        gang: Gang,
+        batch_size: int,
+        function: TrainerFn = TrainerFn.FITTING,
+        stage: RunningStage = RunningStage.VALIDATING,
+        inference_mode: bool = False,
+    ) -> None:
+        super().__init__(trainer, function, stage, verbose=False, inference_mode=inference_mode)
         self._gang, self._batch_size = gang, batch_size
         self._pass: Generator[dict[str, Any], None, None] | None = None
 
@@ -175,6 +210,9 @@ class ValidationLoop(_EvaluationLoop):
         return self._pass
 
     def _evaluation_step(self, batch: dict[str, Any], *arguments: Any) -> None:
+        if self._data_source.instance is not self:  # The user's loader may give anything.
+            super()._evaluation_step(batch, *arguments)
+            return
         # Lightning has read ahead, so the gang's count is that of the next batch.
         with logging_batch(self._results, len(next(iter(batch.values())))):
             super()._evaluation_step(batch, *arguments)

@@ -6,6 +6,7 @@ import torch
 from lightning.fabric.utilities.distributed import _sync_ddp_if_available
 from lightning.pytorch.plugins.environments import LightningEnvironment
 from lightning.pytorch.strategies import DDPStrategy
+from lightning.pytorch.trainer.states import TrainerFn
 
 from drumline.lightning.logs import batch_rows
 from drumline.torch import average_gradients, weigh_by_rows
@@ -17,6 +18,15 @@ class _Strategy(DDPStrategy):
         super().__init__(cluster_environment=_Environment(gang.rank), **ddp)
         self._gang = gang
         self._frozen: list[torch.nn.Parameter] = []
+
+    def warm_start(self, module: torch.nn.Module) -> None:
+        self._gang._steps.guarded(self._gang._tracker.fill_ahead, "model", module)
+
+    def setup(self, trainer: Any) -> None:
+        """The module is built by now. Just before this, Lightning would restore a `ckpt_path`."""
+        if trainer.state.fn == TrainerFn.FITTING:
+            self.warm_start(self.lightning_module)
+        super().setup(trainer)
 
     def _setup_model(self, model: torch.nn.Module) -> torch.nn.parallel.DistributedDataParallel:
         self._frozen = [each for each in model.parameters() if not each.requires_grad]

@@ -4,9 +4,10 @@ from typing import Any
 
 import lightning.pytorch as pl
 from lightning.pytorch import callbacks
+from lightning.pytorch.trainer.states import RunningStage, TrainerFn
 from lightning.pytorch.utilities.model_helpers import is_overridden
 
-from drumline.lightning.loops import FitLoop
+from drumline.lightning.loops import FitLoop, ValidationLoop
 from drumline.lightning.strategy import _Strategy
 from drumline.runtime.arguments import whole_number
 from drumline.torch import init_process_group
@@ -14,6 +15,7 @@ from drumline.training.member.handle import Gang
 
 # These would write on whichever machine has rank 0, or draw over the program's own display.
 _OFF_UNLESS_GIVEN = ("logger", "enable_checkpointing", "enable_progress_bar", "enable_model_summary")
+_EVALUATIONS = (TrainerFn.VALIDATING, RunningStage.VALIDATING), (TrainerFn.TESTING, RunningStage.TESTING)
 _REFUSED_CALLBACKS = {
     callbacks.StochasticWeightAveraging: "replaces the scheduler, which a restart would lose. "
     "Use WeightAveraging, and make the scheduler in configure_optimizers",
@@ -48,6 +50,10 @@ class Trainer(pl.Trainer):
             self.fit_loop.max_epochs = -1
         self._check_settings()
         self.fit_loop = FitLoop(self, gang, self.batch_size)
+        modes = {"inference_mode": self.test_loop.inference_mode}
+        self.validate_loop, self.test_loop = (
+            ValidationLoop(self, gang, self.batch_size, *stages, **modes) for stages in _EVALUATIONS
+        )
         # Drumline stops a gang itself. Lightning would catch SIGTERM, and ask about it in every step.
         self._signal_connector.register_signal_handlers = lambda: None
         self.fit_loop.epoch_loop._broadcast_sigterm_tensor = lambda: None
@@ -65,7 +71,39 @@ class Trainer(pl.Trainer):
         """Train on the gang's rows, and validate on its validation rows. `model` is tracked as "model"."""
         self._check_callbacks()
         validates = "validation" in self.gang._steps.loaders and is_overridden("validation_step", model)
+        # Callbacks may copy the weights in `setup`. The strategy fills in the layers that are made there.
+        self.strategy.warm_start(model)
         super().fit(model, self.fit_loop.loader, self.fit_loop.validation if validates else None)
+
+    def validate(self, model: Any = None, dataloaders: Any = None, *arguments: Any, **options: Any) -> Any:
+        """Score all ranks' rows: the gang's validation rows, unless a loader is given."""
+        loaders = self._loaders(self.validate_loop, "val", model, dataloaders, options)
+        return super().validate(model, loaders, *arguments, **options)
+
+    def test(self, model: Any = None, dataloaders: Any = None, *arguments: Any, **options: Any) -> Any:
+        """As `validate`, with `test_step`."""
+        loaders = self._loaders(self.test_loop, "test", model, dataloaders, options)
+        return super().test(model, loaders, *arguments, **options)
+
+    def predict(self, *arguments: Any, **options: Any) -> Any:
+        self._check_own_loader()
+        return super().predict(*arguments, **options)
+
+    def _loaders(self, loop: object, stage: str, model: Any, given: Any, options: dict[str, Any]) -> Any:
+        has_hook = is_overridden(f"{stage}_dataloader", model or self.lightning_module)
+        if given is None and not (has_hook or options.get("datamodule")):
+            return loop
+        self._check_own_loader()
+        return given
+
+    def _check_own_loader(self) -> None:
+        if self.gang.size > 1 and self._accelerator_connector.use_distributed_sampler:
+            raise ValueError(
+                "Lightning would give each rank only a part of its loader's rows, which may be a share "
+                "already. Give each rank a loader of its own rows, and the Trainer "
+                "use_distributed_sampler=False. With no loader, test and validate read the validation rows "
+                "of dl.train"
+            )
 
     def _check_callbacks(self) -> None:
         for kind, why in _REFUSED_CALLBACKS.items():

@@ -11,7 +11,7 @@ from drumline.durable import Versioned
 from drumline.errors import ResumeError
 from drumline.training.loader.resizing import Resize, Resizes
 
-VERSION = 3
+VERSION = 4
 # Smaller pieces travel in messages and lie in the manifest, which saves a file and an fsync for each.
 MAX_INLINE_BYTES = 16 * 2**10
 # These cannot be saved, but between two steps they hold nothing that set-up does not give them again.
@@ -119,6 +119,8 @@ class RankState(Struct, frozen=True):
     batch_count: int | None = None  # The last answer to `len(batches)`.
     is_one_model: bool = False  # Whether the ranks have always rounded alike, and been compared.
     touched: dict[str, Touched] | None = None  # None if the run began by gathering its sparse gradients.
+    # The rest are new in format 4.
+    began_in: int = 3  # The format of the run's first checkpoint, or 3 for an earlier one.
 
     def digests(self) -> Iterator[str]:
         carried = self.carried.packed() if self.carried else ()

@@ -75,7 +75,7 @@ class StepController:
         self._resumption = resumption  # The checkpoint, if there is one.
         self._start = start = resumption.position if resumption else Position()
         # Whether the checkpoint is an earlier run's, whose function may have been another.
-        self._is_resumed = bool(resumption and resumption.saved.artifact.owner != link.sender.run)
+        self.is_resumed = bool(resumption and resumption.saved.artifact.owner != link.sender.run)
         self._had_finished = bool(resumption and resumption.saved.artifact.final)
 
         # Where a restart would go on, if a snapshot were taken now.
@@ -100,7 +100,7 @@ class StepController:
         self.shown_step: int | None = None
 
         # A survey finds what would keep the gang from shrinking. It ends at the first snapshot.
-        self._wants_survey = spec.may_shrink and (self._is_resumed or not resumption)
+        self._wants_survey = spec.may_shrink and (self.is_resumed or not resumption)
         self._survey: Survey | None = None
         self.resizer: Resizer | None = None  # After a change of size, until the first step has ended.
         if resumption and resumption.compared:
@@ -281,7 +281,7 @@ class StepController:
         if self.resizer:
             self.resizer.older = marks.keys() - values.remade.keys()
         if is_here:
-            values.restore(resumption, leaves, marks, is_resized, self._is_resumed)
+            values.restore(resumption, leaves, marks, is_resized, self.is_resumed)
         self.shown_step = None
         if is_resized:
 
@@ -323,7 +323,7 @@ class StepController:
             return ()
         if size == start.batch_size or not start.batch:
             return start.resizes
-        if not (self._is_resumed or resumption.compared):
+        if not (self.is_resumed or resumption.compared):
             self._link.halt_for(
                 ResumeError(f"the batch size is {size}, but before the restart it was {start.batch_size}")
             )

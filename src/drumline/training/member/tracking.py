@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from drumline.errors import ResumeError
-from drumline.training.checkpoints.format import Origin, Packed, RankState
+from drumline.training.checkpoints.format import VERSION, Origin, Packed, RankState
 from drumline.training.checkpoints.packing import pack, unpack
 from drumline.training.member import in_place, warm_start
 from drumline.training.member.carried.arrays import Path, arrays_in, memory_of
@@ -55,6 +55,8 @@ class Tracker:
             own = {digest: (pieces or {})[digest] for digest in origin.digests()}
             initial = InitialState(origin.run, origin.tracked, origin.anchors, own)
         self.initial = initial
+        self._filled: set[str] = set()  # Names that `init_from` filled before they were tracked.
+        self.began_in = saved.began_in if saved else VERSION
         # Whether `track` restores at once, as it does in runs that 0.3.0 began and in those with no loop.
         self._fills_at_track = bool(saved and saved.fills_at_track)
         self._shapes: dict[str, dict[str, str]] = {}  # Of set-up's arrays, by tracked name and path.
@@ -118,6 +120,7 @@ class Tracker:
                 self._note_shapes(name, found)
         if initial := self.initial:
             kept = unpack(initial.anchors, initial.pieces)
+            new = [name for name in new if name not in self._filled]
             for name, state in warm_start.initial_states(new, self.objects, initial).items():
                 _load(name, objects[name], state, kept.get((name, "track"), {}))
         for name, obj in objects.items():
@@ -127,6 +130,18 @@ class Tracker:
                 _load(name, obj, unpack(packed, self._pieces), self._kept_at_track.get((name, "track"), {}))
             if not saved:
                 self._owed.pop(name, None)
+
+    def fill_ahead(self, name: str, module: Any) -> None:
+        """Give a PyTorch module that is still being built, and tracked later, what `init_from` has for it."""
+        if not self.initial or name in self.objects:
+            return
+        saved = warm_start.initial_states([name], self.objects | {name: module}, self.initial)[name]
+        shapes = {key: warm_start.shape_of(each) for key, each in module.state_dict().items()}
+        misfits = [key for key, each in saved.items() if shapes.get(key, False) != warm_start.shape_of(each)]
+        for key in misfits:
+            del saved[key]
+        module.load_state_dict(saved, strict=False)
+        (self._filled.discard if misfits or shapes.keys() - saved.keys() else self._filled.add)(name)
 
     def enter(self, point: Point, restore: bool, source: object = None) -> None:
         """Call inside `source`, a loop's iterator. `restore` says that the checkpoint is from this loop."""
@@ -267,6 +282,7 @@ class Tracker:
             fills_at_track=self._fills_at_track or not self._has_looped,
             shapes=pack(self._shapes, "the shapes", pieces),
             touched=dict(self.table_use.touched) if self.table_use else None,
+            began_in=self.began_in,
         )
         if (initial := self.initial) and self._has_looped:
             state = replace(state, origin=Origin(initial.run, initial.tracked, initial.anchors))

@@ -14,7 +14,7 @@ import numpy as np
 from drumline.data.api import Scaler, Vocabulary
 from drumline.errors import ResumeError
 from drumline.training.checkpoints.packing import unpack
-from drumline.training.member.carried.kinds import PLAIN
+from drumline.training.member.carried.kinds import PLAIN, kind_of
 from drumline.training.member.in_place import children, has_state_dict, is_array, is_torch, state_of
 from drumline.training.messages import InitialState
 
@@ -40,6 +40,11 @@ def initial_states(names: Iterable[str], tracked: Mapping[str, Any], initial: In
         for sizes in _sizes(now, before, f"tracked {name!r}", initial.run)
     }
     return {name: _fitted(tracked[name], saved[name], growth, {}) for name in names}
+
+
+def shape_of(value: Any) -> tuple[int, ...] | None:
+    """None for anything but an array. The tensors of a lazy module have no shape yet."""
+    return tuple(value.shape) if kind_of(value) == "array" else None
 
 
 def _encoder(value: Any) -> Scaler | Vocabulary | None:

@@ -1,0 +1,136 @@
+"""Warm starts, edited resumes and evaluation give what Lightning gives alone."""
+
+import importlib.util
+
+import polars as pl
+import pytest
+
+import drumline as dl
+from tests.training.programs import crash_once_saved
+
+pytestmark = [
+    pytest.mark.skipif(not importlib.util.find_spec("lightning"), reason="needs Lightning"),
+    pytest.mark.usefixtures("connected"),
+]
+
+
+def train(fit, **options):
+    import drumline.lightning  # noqa: F401  Members then start with it imported.
+
+    x = (pl.col("id") / 40).cast(pl.Float32)
+    rows = dl.range(40).select(x=x, y=3 * x)
+    return dl.train(fit, rows, validation=rows.limit(21), workers=2, **options)
+
+
+def line(schedule=None, builds_late=False, at_step=lambda module: 0):
+    import lightning
+    import torch
+
+    class Line(lightning.LightningModule):
+        def __init__(self):
+            super().__init__()
+            if not builds_late:
+                self.slope = torch.nn.Parameter(torch.zeros(1))
+
+        def setup(self, stage):
+            if builds_late:
+                self.slope = torch.nn.Parameter(torch.zeros(1))
+
+        def training_step(self, batch):
+            loss = (self.slope * batch["x"] - batch["y"] - at_step(self)).square().mean()
+            self.log("loss", loss, on_epoch=True)
+            return loss
+
+        def test_step(self, batch):
+            self.log("rows", float(len(batch["y"])), reduce_fx="sum")
+
+        validation_step = test_step
+
+        def configure_optimizers(self):
+            optimiser = torch.optim.SGD(self.parameters(), lr=0.1)
+            return [optimiser], [schedule(optimiser)] if schedule else []
+
+    return Line()
+
+
+def trainer(gang, epochs=1, **options):
+    from drumline.lightning import Trainer
+
+    return Trainer(gang, 5, max_epochs=epochs, **options)
+
+
+@pytest.mark.parametrize("builds_late", [False, True])
+def test_callbacks_see_the_weights_of_a_warm_start(builds_late):
+    def fit(gang):
+        from lightning.pytorch.callbacks import LambdaCallback
+
+        seen, hooks = [], ["on_fit_start", "on_train_start"] + ["setup"] * (not builds_late)
+
+        def look(_, module, stage=None):
+            seen.append(module.slope.item())
+
+        trainer(gang, callbacks=[LambdaCallback(**dict.fromkeys(hooks, look))]).fit(line(None, builds_late))
+        return set(seen)
+
+    train(fit, name="monday")
+    monday = dl.load_checkpoint("monday").state["model"]["slope"].item()
+    assert train(fit, init_from="monday").values[0] == {monday} != {0}
+
+
+def test_test_and_validate_cover_all_ranks_rows():
+    def fit(gang):
+        import torch
+
+        share = gang.share("validation")
+        loader = torch.utils.data.DataLoader([{"y": y} for y in share["y"]], batch_size=2)
+        (plain := trainer(gang)).fit(model := line())
+        scores = [plain.test(model, verbose=False), plain.validate(model, verbose=False)]
+        scores.append(trainer(gang, use_distributed_sampler=False).test(model, loader, verbose=False))
+        try:
+            plain.test(model, loader)
+        except ValueError as error:
+            return [each[0]["rows"] for each in scores], "use_distributed_sampler=False" in str(error)
+
+    assert train(fit).values == [([21, 21, 21], True)] * 2
+
+
+def test_a_resume_finds_state_after_a_scheduler_and_a_callback_are_added():
+    def fit(gang, epochs, is_edited):
+        import torch
+        from lightning.pytorch.callbacks import Callback, EarlyStopping
+
+        class Count(Callback):
+            steps = 0
+
+            def on_train_batch_end(self, *_):
+                self.steps += 1
+
+        callbacks = [EarlyStopping("loss", patience=99)] * is_edited + [count := Count()]
+        schedule = is_edited and (lambda optimiser: torch.optim.lr_scheduler.StepLR(optimiser, 1, 0.9))
+        (made := trainer(gang, epochs, callbacks=callbacks)).fit(line(schedule))
+        return made.global_step, count.steps, gang.step
+
+    train(lambda gang: fit(gang, 2, False), name="edited")
+    assert train(lambda gang: fit(gang, 3, True), name="edited", resume=True).values[0] == (12, 12, 12)
+
+
+def test_a_setting_that_a_callback_changed_survives_a_restart():
+    def fit(gang, crashes):
+        from lightning.pytorch.callbacks import LambdaCallback
+
+        def clip(trainer, _):
+            if trainer.current_epoch == 0:
+                trainer.gradient_clip_val = 0.5
+
+        def at_step(module):
+            if crashes:
+                crash_once_saved(gang, "clipped", 6)
+            return 1000 * (module.global_step == 7)
+
+        trainer(gang, 2, callbacks=[LambdaCallback(on_train_epoch_end=clip)]).fit(
+            model := line(at_step=at_step)
+        )
+        return model.slope.item()
+
+    restarted = train(lambda gang: fit(gang, True), name="clipped", checkpoint_every=6)
+    assert restarted.generations == 2 and restarted.values == train(lambda gang: fit(gang, False)).values
