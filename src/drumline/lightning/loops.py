@@ -20,8 +20,18 @@ from drumline.training.member.handle import Gang
 
 STOPPER_LIMITS = "monitor", "patience", "min_delta", "stopping_threshold", "divergence_threshold"
 # Of what `FitLoop._carried` lists after the optimisers and schedulers.
-ROLES = ("epochs", "batches", "validation batches", "stopping", "callbacks", "precision")
-ROLES += ("logger", "validation results", "end", "clock")
+ROLES = (
+    "epochs",
+    "batches",
+    "validation batches",
+    "stopping",
+    "callbacks",
+    "precision",
+    "logger",
+    "validation results",
+    "end",
+    "clock",
+)
 
 
 class FitLoop(_FitLoop):

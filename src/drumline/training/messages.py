@@ -39,6 +39,7 @@ class MemberSpec(Struct, frozen=True):
     initial: InitialState | None = None  # Only for a generation that starts at step 0.
     reports_reads: bool = False
     may_shrink: bool = False  # Whether `min_workers` is below `workers`.
+    last_recorded: int = 0  # The last lost step of which rank 0 had sent a `StepSummary` by itself.
 
 
 class Sender(Struct, frozen=True):
@@ -155,7 +156,7 @@ class SnapshotTaken(FromMember[float], id=1006):
 
 
 class StepSummary(FromMember[None], id=1007):
-    """Of one of the first steps after a checkpoint."""
+    """Of one of the first steps after a checkpoint. Rank 0 also sends some of later steps, by itself."""
 
     position: Position  # After the step.
     arithmetic: str  # Equal for members that round alike.
@@ -163,6 +164,7 @@ class StepSummary(FromMember[None], id=1007):
     model: str  # One digest of the step's largest sum and of modules' parameters, or "" if it had neither.
     unsaved: list[str]
     samples: dict[str, list[list[float]]] = {}  # If 0.3.0 began the run: what it may have sampled, by name.
+    is_alone: bool = False
 
 
 class FilesUsed(FromMember[None], id=1012):

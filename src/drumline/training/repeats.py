@@ -98,6 +98,7 @@ class StoredSummaries(Struct, frozen=True):
     # Digests of the user's modules that workers imported, which `code` may miss.
     modules: dict[str, str] = {}
     summaries: list[OldSummary] = []  # Format 1 has only these. They stay until a later step is saved.
+    last: StepRecord | None = None  # As `LastStep` has it.
 
     def encode(self) -> bytes:
         return bytes([VERSION]) + zlib.compress(msgspec.msgpack.encode(self), 1)
@@ -161,6 +162,32 @@ class Repeats:
             for at, each in self.records.items()
             if at > step and self._arithmetic in (None, each.arithmetic)
         }
+
+
+class LastStep:
+    """Rank 0's record of the furthest step that has run since the newest saved checkpoint."""
+
+    def __init__(self, record: StepRecord | None = None) -> None:
+        self.record = record
+        self._first_repeat: StepRecord | None = None  # If it was undecided.
+
+    @property
+    def step(self) -> int:
+        return self.record.position.step if self.record else 0
+
+    def add(self, record: StepRecord, judge: Judge, moving: set[str]) -> Verdict | Undecided:
+        """`moving` has the arrays that changed from step to step in the first repeated ones."""
+        if record.position.step < self.step:
+            return NOT_RECORDED
+        (earlier := Repeats([self.record] if self.record else [])).judge = judge
+        verdict = earlier.compare(record, self._first_repeat)
+        # Those came out right, so they hold no timing. A file that each repeat writes anew would act as one.
+        if isinstance(verdict, Undecided) and set() < moving - judge.volatile <= set(verdict.names):
+            verdict = Differs(verdict.names)
+        self._first_repeat = record if isinstance(verdict, Undecided) else None
+        if not isinstance(verdict, Undecided | Differs):
+            self.record = record
+        return verdict
 
 
 def some_of(names: Collection[str]) -> str:

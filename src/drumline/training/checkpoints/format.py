@@ -121,10 +121,11 @@ class RankState(Struct, frozen=True):
     touched: dict[str, Touched] | None = None  # None if the run began by gathering its sparse gradients.
     # The rest are new in format 4.
     began_in: int = 3  # The format of the run's first checkpoint, or 3 for an earlier one.
+    set_up: Packed | None = None  # The constants of tracked objects and schedulers, as the loop began.
 
     def digests(self) -> Iterator[str]:
         carried = self.carried.packed() if self.carried else ()
-        others = self.anchors, self.generators, self.value, self.marks, self.shapes
+        others = self.anchors, self.generators, self.value, self.marks, self.shapes, self.set_up
         for packed in (*self.tracked.values(), *others, *carried):
             if packed:
                 yield from packed.digests()

@@ -69,10 +69,10 @@ class Generation:
         self._copies = Copies(self, owner, placement.leases)
         self.lend = self._copies.lend
         self.saver = Saver(session, owner, nodes, self._snapshot_group, self._copies.node_of)
-        self._yielding = Yielding(self._yield)
+        self._yielding = Yielding(self._yield, self._is_checkable)
         # A gang that may shrink surveys its state at its first snapshot, and hands none over before that.
         self._awaits_survey = self._spec.may_shrink
-        owner.after_saved = self._yielding.on_saved
+        owner.after_saved, owner.check.after_record = self._yielding.on_saved, self._yielding.end_if_ready
         self._wait_shown = contextlib.ExitStack()
         self._recorder, self._check = owner.recorder, owner.check
 
@@ -159,6 +159,9 @@ class Generation:
         # The node may stop before its ranks have moved.
         if not self._session.drains.nodes.isdisjoint(self._nodes):
             self._yielding.order_checkpoint()
+
+    def _is_checkable(self) -> bool:
+        return not self._spec.deterministic or self._check.has_record_after(self._progress.saved_step or 0)
 
     def _yield(self, reason: str) -> None:
         if not self.saver.has_final:

@@ -3,6 +3,8 @@
 import asyncio
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from drumline.errors import GangFailedError
 from drumline.protocol.control_messages import GetSummaries, Run, StoreSummaries
 from drumline.protocol.types import Artifact
@@ -12,6 +14,7 @@ from drumline.training.messages import StepSummary
 from drumline.training.old_samples import OldSummary
 from drumline.training.repeats import (
     Differs,
+    LastStep,
     NotCompared,
     RepeatAgainError,
     Repeats,
@@ -24,6 +27,7 @@ from drumline.training.repeats import (
 )
 
 SEND_AFTER_S = 0.05  # Lets the records of quick steps share one write.
+SEND_LAST_AFTER_S = 2.0
 
 
 class RepeatCheck:
@@ -39,6 +43,12 @@ class RepeatCheck:
         self.on_verdict: Callable[[Verdict], None] | None = None
         # If set, it gets each record and the gang's size, and may end the generation in the same way.
         self.on_record: Callable[[StepRecord, int], None] | None = None
+        self.after_record: Callable[[], None] = lambda: None  # Once all ranks' record of a step is kept.
+        self.last = LastStep()
+        self._newest: StepRecord | None = None  # Of this generation.
+        self._moving: set[str] = set()  # What differs from the record before that.
+        self._early: list[StepSummary] = []  # Rank 0's own, which came before that.
+        self._sent_last = 0
         self._session, self._warn = session, warn
         self._repeats, self._of_other_code = Repeats(), Repeats()
         self._old: list[OldSummary] = []
@@ -58,6 +68,7 @@ class RepeatCheck:
             stored = StoredSummaries.decode(data)
             if stored.run == run.id or self._has_code_of(stored):
                 self._repeats, self._old = Repeats(stored.steps), stored.summaries
+                self.last = LastStep(stored.last)
             else:
                 self._of_other_code, self._old_of_other_code = Repeats(stored.steps), stored.summaries
             self._workers, self._last_stored_step = stored.workers, max(self._repeats.records, default=0)
@@ -65,8 +76,8 @@ class RepeatCheck:
     def begin_generation(self, saved: Artifact | None, workers: int) -> None:
         if not saved or workers != self._workers:
             self._repeats, self._of_other_code, self._sent = Repeats(), Repeats(), {}
-            self._old, self._old_of_other_code = [], []
-        self._workers, self._arriving = workers, {}
+            self._old, self._old_of_other_code, self.last = [], [], LastStep()
+        self._workers, self._arriving, self._newest, self._early = workers, {}, None, []
         if saved and saved != self._saved:
             self.on_saved(saved)
         if not self._repeats.records:
@@ -74,6 +85,10 @@ class RepeatCheck:
 
     def add(self, summary: StepSummary) -> None:
         """Raises an `Error` if the summary's generation must end."""
+        if summary.is_alone:
+            self._early.append(summary)
+            self._compare_last()
+            return
         self._compare_samples(summary)
         key = summary.sender.generation, summary.position.step
         ranks = self._arriving.setdefault(key, {})
@@ -87,28 +102,41 @@ class RepeatCheck:
         self._send_soon()
         self._compare_with_other_code(record)
         self._act_on(record)
+        before, self._newest = self._newest or record, record
+        self._moving = {name for name, _ in record.digests.items() - before.digests.items()}
+        if self.last.record and self.last.record.arithmetic != record.arithmetic:
+            self.last = LastStep()
+        self._compare_last()
+        self.after_record()
+
+    def has_record_after(self, step: int) -> bool:
+        return bool(self._repeats.after(step))
 
     def to_store_with(self, artifact: Artifact) -> bytes:
         steps = self._sent[artifact] = self._repeats.after(artifact.step)
         modules = self._session.modules.served if self._session.modules else {}
         old = [each for each in self._old if each.position.step > artifact.step]
-        stored = StoredSummaries(self._run, self._code, self._workers, steps, modules, old)
-        return stored.encode() if steps or old else b""
+        last, self._sent_last = self.last.record if self.last.step > artifact.step else None, self.last.step
+        stored = StoredSummaries(self._run, self._code, self._workers, steps, modules, old, last)
+        return stored.encode() if steps or old or last else b""
 
     def on_saved(self, artifact: Artifact) -> None:
         self._saved, self._sent = artifact, {artifact: self._sent.get(artifact, [])}
         self._repeats.on_saved(artifact.step)
+        if self.last.step <= artifact.step:
+            self.last = LastStep()
         self._send_soon()
 
     def tell_again(self) -> None:
-        self._sent = {}
+        self._sent, self._sent_last = {}, 0
         self.send()
 
     def send(self) -> None:
         if self._timer:
             self._timer.cancel()
         self._timer, saved = None, self._saved
-        if saved and self._repeats.after(saved.step) not in ([], self._sent.get(saved)):
+        has_gone_on = self.last.step not in (0, self._sent_last)
+        if saved and (has_gone_on or self._repeats.after(saved.step) not in ([], self._sent.get(saved))):
             data = self.to_store_with(saved)
             self._session.tell_leader(StoreSummaries(self._session.caller, self._run, saved, data))
 
@@ -120,7 +148,7 @@ class RepeatCheck:
             case Differs(names):
                 if not self._tell(verdict):
                     raise GangFailedError(_stop_message(self._repeats.records[step], names))
-                self._repeats = Repeats([record])
+                self._repeats, self.last = Repeats([record]), LastStep()
             case Same() if step >= self._last_stored_step:
                 self._tell(verdict)
             case repeats.OTHER_POSITION:
@@ -128,6 +156,17 @@ class RepeatCheck:
             case NotCompared(reason) if verdict is repeats.OTHER_ARITHMETIC:
                 self._tell(verdict)
                 self._warn("arithmetic", f"got other bits in step {step - 1}, and goes on, since {reason}")
+
+    def _compare_last(self) -> None:
+        """One rank that rounds differently changes rank 0's numbers too, so all ranks' arithmetic counts."""
+        while self._early and self._newest:
+            record = replace(StepRecord.of([self._early.pop(0)]), arithmetic=self._newest.arithmetic)
+            match self.last.add(record, self._repeats.judge, self._moving):
+                case Undecided(names):
+                    raise RepeatAgainError(f"{some_of(names)} came out differently, as a timing would")
+                case Differs(names):
+                    raise GangFailedError(_stop_message(record, names))
+            self._send_soon(SEND_LAST_AFTER_S)
 
     def _tell(self, verdict: Verdict) -> bool:
         listener, self.on_verdict = self.on_verdict, None
@@ -163,8 +202,12 @@ class RepeatCheck:
         is_edited = any(not library or library.digest(name) != old for name, old in stored.modules.items())
         return self._code is not None and stored.code == self._code and not is_edited
 
-    def _send_soon(self) -> None:
-        self._timer = self._timer or asyncio.get_running_loop().call_later(SEND_AFTER_S, self.send)
+    def _send_soon(self, after_s: float = SEND_AFTER_S) -> None:
+        loop = asyncio.get_running_loop()
+        if self._timer and self._timer.when() > loop.time() + after_s:
+            self._timer.cancel()
+            self._timer = None
+        self._timer = self._timer or loop.call_later(after_s, self.send)
 
 
 def _stop_message(first: StepRecord, names: list[str]) -> str:

@@ -89,6 +89,7 @@ class RunState:
             tickets=self.inputs.tickets,
             threads=min(threads, spec.slots_per_worker),
             initial=spec.initial if not start and isinstance(spec.initial, InitialState) else None,
+            last_recorded=self.check.last.step,
             may_shrink=spec.min_workers < spec.workers,
             reports_reads=self.call.files_used is not None,
         )

@@ -1,4 +1,7 @@
-"""Ends a generation that must give way to a higher job or a drain, once it has saved a checkpoint."""
+"""Ends a generation that must give way to a higher job or a drain, once it has saved a checkpoint.
+
+It first lets a later step be recorded, or the check of repeated steps would have nothing to compare.
+"""
 
 import asyncio
 import math
@@ -9,11 +12,13 @@ from drumline.protocol.control_messages import YIELD_REPEAT_S, YieldWanted
 
 STANDS_S = 4 * YIELD_REPEAT_S  # A request that has not been repeated for this long is withdrawn.
 ORDER_AGAIN_S = 30.0  # The checkpoint may have failed, or the state may be one that cannot be saved.
+RECORD_WAIT_S = 10.0
 
 
 class Yielding:
-    def __init__(self, end: Callable[[str], None]) -> None:
-        self._end = end
+    def __init__(self, end: Callable[[str], None], is_checkable: Callable[[], bool]) -> None:
+        self._end, self._is_checkable = end, is_checkable
+        self._saved_at: float | None = None  # Of the first checkpoint since it was asked.
         self._for_job, self._heard_at, self._ordered_at = "", -math.inf, -math.inf
         self._order, self._is_awaited = asyncio.Event(), False
 
@@ -23,9 +28,10 @@ class Yielding:
 
     def on_wanted(self, notice: YieldWanted) -> None:
         if monotonic() - self._heard_at > STANDS_S:
-            self._ordered_at = -math.inf
+            self._ordered_at, self._saved_at = -math.inf, None
         self._for_job, self._heard_at = notice.for_job, monotonic()
         self.order_checkpoint()
+        self.end_if_ready()
 
     def order_checkpoint(self) -> None:
         """Call it again and again, since rank 0 may not be listening yet."""
@@ -35,5 +41,12 @@ class Yielding:
 
     def on_saved(self) -> None:
         if monotonic() - self._heard_at < STANDS_S:
+            self._saved_at = self._saved_at or monotonic()
+            self.end_if_ready()
+
+    def end_if_ready(self) -> None:
+        if not self._saved_at or monotonic() - self._heard_at >= STANDS_S:
+            return
+        if self._is_checkable() or monotonic() - self._saved_at > RECORD_WAIT_S:
             gave = f"it gave its slots to job {self._for_job}, which has a higher priority"
             self._end(gave if self._for_job else "one of its nodes is draining")

@@ -1,7 +1,8 @@
 """What a gang hands to the training function: an epoch, its batches, and an all-reduce that is under way."""
 
 import sys
-from collections.abc import Iterator
+import weakref
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from typing import Protocol
 
@@ -33,7 +34,7 @@ class Epoch:
     def __init__(self, steps: Steps, index: int) -> None:
         self.index = index
         self._steps = steps
-        self._batches: Iterator[Batch] | None = None
+        self._batches: Callable[[], object] | None = None  # Weakly, so that `break` closes them.
 
     def batches(self, size: int) -> "EpochBatches":
         """Yield this rank's remaining batches, as dicts of arrays by column that are the caller's to keep.
@@ -42,7 +43,6 @@ class Epoch:
         """
         if "data" not in self._steps.loaders:
             raise RuntimeError("there are no batches, because dl.train was given no data")
-        self._check_unread()
         return EpochBatches(self, whole_number(size, "the batch size", 1))
 
     def _check_unread(self) -> None:
@@ -50,6 +50,24 @@ class Epoch:
             raise RuntimeError(
                 "batches() may be called once in each epoch, apart from len(): a second pass is another epoch"
             )
+
+
+class Epochs(Iterator[Epoch]):
+    """The epochs that remain. Only a `for` loop holds its generator, so `break` closes that at once."""
+
+    def __init__(self, begin: Callable[[], Iterator[Epoch]]) -> None:
+        self._begin = begin
+        self.under_way: Callable[[], Iterator[Epoch] | None] = lambda: None
+        self._held: Iterator[Epoch] | None = None
+
+    def __iter__(self) -> Iterator[Epoch]:
+        if not (epochs := self.under_way()):
+            self.under_way = weakref.ref(epochs := self._begin())
+        return epochs
+
+    def __next__(self) -> Epoch:
+        self._held = iter(self)
+        return next(self._held)
 
 
 class EpochBatches(Iterator[Batch]):
@@ -61,9 +79,9 @@ class EpochBatches(Iterator[Batch]):
 
     def __iter__(self) -> Iterator[Batch]:
         """The generator itself, so that a `for` loop pays for no further call."""
-        if self._epoch._batches is not self._batches:
+        if not self._epoch._batches or self._epoch._batches() is not self._batches:
             self._epoch._check_unread()
-            self._epoch._batches = self._batches
+            self._epoch._batches = weakref.ref(self._batches)
         return self._batches
 
     def __next__(self) -> Batch:

@@ -90,9 +90,12 @@ class OneModel:
         ):
             raise _began_apart(ranks, names)
 
-    def at_loop_end(self) -> None:
-        """Code below the loop may do as it likes with one rank's model."""
-        self._offered, self._has_left_loop = self._digests(is_last=True), True
+    def at_loop_end(self, is_late: bool) -> None:
+        """Code below the loop may do as it likes with one rank's model. If `is_late`, it has already run."""
+        self._offered, self._has_left_loop = {} if is_late else self._digests(is_last=True), True
+
+    def reenter_loop(self) -> None:
+        self._has_left_loop = False
 
     def offer(self) -> Offer:
         if not self._has_left_loop:

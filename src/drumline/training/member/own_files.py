@@ -29,6 +29,7 @@ class OwnFiles:
         # By name, the oldest first: the version that was last seen, and the digest that it should have.
         self._files: dict[str, tuple[_Version, int | None]] = {}
         self._unchecked: set[str] = set()
+        self.writes = 0
 
     def watch(self, halt_for: Callable[[GangFailedError], object]) -> None:
         def hook(event: str, arguments: tuple[Any, ...]) -> None:
@@ -74,7 +75,7 @@ class OwnFiles:
     def _on_write(self, path: Any, caller: FrameType | None) -> None:
         self._forget(path)
         if _is_named_by_user(os.fsdecode(path), caller):
-            self._files[self._name_of(path)] = None, None
+            self._files[self._name_of(path)], self.writes = (None, None), self.writes + 1
             if len(self._files) > MOST_FILES:
                 self._forget(os.path.join(self._folder, next(iter(self._files))))
 

@@ -1,9 +1,12 @@
 """Following a tracked name to the object that the function has since put in its place."""
 
+import sys
 from collections.abc import Callable, Collection
 from functools import partial
 from types import FrameType
 from typing import Any, NoReturn
+
+import numpy as np
 
 from drumline.errors import GangFailedError
 from drumline.runtime.ownership import is_users
@@ -11,7 +14,7 @@ from drumline.training.member.carried.digests import ArrayDigests, numbers_in
 from drumline.training.member.carried.frames import calls_below, read_variables
 from drumline.training.member.carried.kinds import Globals, contents, kind_of
 from drumline.training.member.carried.marks import marks_below
-from drumline.training.member.in_place import has_state_dict
+from drumline.training.member.in_place import has_state_dict, is_array, state_of
 
 MOST_ENTRIES = 4096  # In a container that is searched for a tracked object.
 MOST_DEPTH = 4
@@ -32,7 +35,7 @@ class Holders:
         held = [(key, read().get(key)) for read, key in self._places]
         if held and all(value is self.first for _, value in held):
             return self.first
-        alike = {id(value): (key, value) for key, value in held if type(value) is type(self.first)}
+        alike = {id(value): (key, value) for key, value in held if self._is_alike(value)}
         if self._is_named:
             return self._namesake([value for _, value in alike.values()], last)
         # A variable that holds another tracked object is a loop's, which merely passed over this one.
@@ -44,6 +47,24 @@ class Holders:
                 "clear which to save. Track it under the name of the one to follow, or give the other a copy"
             )
         return rivals[0][1] if rivals else last
+
+    def state_of(self, obj: Any) -> Any:
+        """What to save for the object that `current` gave. An array is saved as the kind that was tracked."""
+        if isinstance(self.first, np.ndarray) and not isinstance(obj, np.ndarray):
+            return obj.numpy(force=True) if is_array(obj) else np.asarray(obj)
+        if is_array(self.first) and not isinstance(self.first, np.ndarray):
+            return sys.modules["torch"].as_tensor(obj)
+        return state_of(obj)
+
+    def _is_alike(self, value: Any) -> bool:
+        """Arithmetic makes a scalar of an array with no dimensions, and a tensor of a parameter."""
+        first: Any = self.first
+        if type(value) is type(first):
+            return True
+        if is_array(first):
+            is_number = is_array(value) or isinstance(value, np.number | np.bool_ | float | int)
+            return is_number and tuple(getattr(value, "shape", ())) == tuple(first.shape)
+        return any(isinstance(first, each) and isinstance(value, each) for each in (dict, list, set))
 
     def _namesake(self, objects: list[Any], last: object) -> Any:
         """The rebound one, unless another holder of that name may be the one that is meant."""

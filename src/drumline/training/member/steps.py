@@ -5,7 +5,7 @@ from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import Future
 from time import monotonic
 from types import FrameType
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 
 import numpy as np
 
@@ -19,7 +19,7 @@ from drumline.training.loader.resizing import Resizes
 from drumline.training.member.awaited_order import AwaitedOrder
 from drumline.training.member.copying import Copying
 from drumline.training.member.driver_link import DriverLink
-from drumline.training.member.epoch import Batch, Epoch, Pending
+from drumline.training.member.epoch import Batch, Epoch, Epochs, Pending
 from drumline.training.member.epoch_values import EpochValues
 from drumline.training.member.map_reduce.purity import Purity, refuse_in_piece
 from drumline.training.member.map_reduce.sharing import Function, MapReduce
@@ -40,6 +40,12 @@ T = TypeVar("T")
 SNAPSHOT_FLAG, RELAYS_FLAG = 1, 2
 SWITCH_START_FLAG = 4  # Begin or cease to keep each epoch's first state.
 SHARE_BATCH_ROWS = 2**16
+# Where the function is. A loop that was "left" by `break` may be taken up by another `for`.
+Stage = Literal["set-up", "in the loop", "left", "exhausted"]
+UNSEEN_END = (
+    "it left its loop while a variable held the iterator, so its state at that time is not known. Write the "
+    "`enumerate` or the generator in the `for` statement itself, or read the epochs to their end"
+)
 
 
 class StepController:
@@ -68,7 +74,7 @@ class StepController:
         self.reporter = Reporter(link, group)
         self.loaders = {name: Loader(ticket, group.rank) for name, ticket in spec.tickets.items()}
         self.pieces = MapReduce(group, Purity(group, tracker, self.one_model.arithmetic), spec.seed)
-        self._summariser = Summariser(link, tracker, snapshots, spec.deterministic)
+        self._summariser = Summariser(link, group, tracker, snapshots, spec)
         self._values = EpochValues(tracker, snapshots, resumption)
 
         # Where this generation began. None of these changes.
@@ -90,12 +96,14 @@ class StepController:
 
         # Where the training function is.
         self._epochs_called = False
+        self._stage: Stage = "set-up"
+        self._is_open = False  # Whether the loop is a trainer's.
+        self._index, self._began = start.epoch, (0.0, 0)  # Of the epoch, with its first time and step.
         self._epochs_iterator: Callable[[], object] = lambda: None  # A weak reference.
         self._epoch: Epoch | None = None  # None outside the epoch loop's body.
         self._has_batched = False  # Whether a batch loop has begun in this generation.
-        self.batch_rows: int | None = None  # Of the batch in hand, for training or validation.
-        self._is_in_batch = False  # Whether a training batch is in hand, even during validation.
-        self.is_validating = False
+        self._training_rows: int | None = None  # Of the training batch in hand, even during validation.
+        self._validating: dict[object, int] = {}  # The rows in hand of each pass, the innermost last.
         # While the code above the batch loop runs again, `gang.step` is this: the epoch's first step.
         self.shown_step: int | None = None
 
@@ -120,11 +128,26 @@ class StepController:
         """No snapshot is taken while it stays the same."""
         return self.step, self._group.epoch
 
+    @property
+    def batch_rows(self) -> int | None:
+        """Of the batch in hand, for training or validation."""
+        return next(reversed(self._validating.values())) if self._validating else self._training_rows
+
+    @property
+    def is_validating(self) -> bool:
+        return bool(self._validating)
+
+    @property
+    def _is_in_batch(self) -> bool:
+        return self._training_rows is not None and self._epoch is not None
+
     def collective(self, call: Callable[..., T], *arguments: Any) -> T:
         """Make a collective call. Its flags tell all ranks whether a snapshot follows this step."""
         if self.pieces.is_computing:
             refuse_in_piece("make a collective call")
-        if monotonic() >= self._snapshots.ask_at and self._snapshots.is_due():
+        # Repeated steps are saved once they have been compared.
+        is_compared = self.step >= self._summariser.repeats_until - 1
+        if monotonic() >= self._snapshots.ask_at and is_compared and self._snapshots.is_due():
             self._group.flags |= SNAPSHOT_FLAG
         return self.guarded(call, *arguments)
 
@@ -168,9 +191,8 @@ class StepController:
         else:
             self.reporter.epochs = whole_number(count, "the number of epochs", 0)
         self._begin_loop(is_open)
-        epochs = self._epochs(self.reporter.epochs)
-        self._epochs_iterator = weakref.ref(epochs)  # Weakly, so that `break` closes it.
-        return epochs
+        self._is_open = is_open
+        return Epochs(self._new_epochs)
 
     def expect_epochs(self, count: int) -> None:
         self.reporter.epochs = count
@@ -214,14 +236,16 @@ class StepController:
         group.batch = self._next_batch = self._next_batch or 0
         for batch, rows in self._read("data", epoch.index, self.reporter.epochs, size, group.batch, resizes):
             calls = group.calls
-            if self.step < self._summariser.until:
-                self._summariser.before_step()
-            self.batch_rows = rows
+            self._summariser.before_step(self.step)
+            self._hold(rows)
             self._tracker.gradient_weights.add_batch(rows)
             self.pieces.on_batch(epoch.index, group.batch, batch)
-            group.meanwhile, self._is_in_batch = self._prepare_batch, True
-            yield batch
-            self._is_in_batch = False
+            group.meanwhile = self._prepare_batch
+            try:
+                yield batch
+            finally:
+                if self._epoch is epoch:
+                    self._training_rows = None
             self._check_current(epoch)
             if self.pieces.purity.is_poisoned:
                 self.guarded(self.pieces.purity.check_step)
@@ -232,7 +256,7 @@ class StepController:
             self.epoch_rows += rows
             group.batch = self._next_batch = group.batch + 1
             self._end_step(rows)
-        self.batch_rows = None
+        self._hold(None)
         # Should the function return now, a longer run would go on with the next epoch.
         self._next_epoch, self._next_batch = epoch.index + 1, None
 
@@ -243,17 +267,20 @@ class StepController:
         return found
 
     def validation(self, size: int) -> Iterator[Batch]:
-        outer = self.batch_rows, self.is_validating
-        self.is_validating = True
+        key = object()
         try:
-            for batch, self.batch_rows in self._read("validation", 0, None, size, 0, ()):  # noqa: B020
+            for batch, rows in self._read("validation", 0, None, size, 0, ()):
+                self._validating.pop(key, None)
+                self._validating[key] = rows
                 yield batch
         finally:
-            self.batch_rows, self.is_validating = outer
+            self._validating.pop(key, None)
 
     def finish(self, value: object) -> Position:
         """Wait until the function has returned on every rank."""
         self._check_restored()
+        if self._stage == "in the loop":
+            self._leave_epochs("left", is_late=True)
         if self._tracker.lacks_its_loop:
             self.halt_for(
                 ResumeError(
@@ -269,7 +296,7 @@ class StepController:
 
     def _enter_batches(self, epoch: Epoch, size: int) -> None:
         tracker, values, start = self._tracker, self._values, self._start
-        tracker.arrive("batches", epoch._batches)
+        tracker.arrive("batches", epoch._batches and epoch._batches())
         if not (resumption := self._resumption) or self._has_batched:
             values.note()
             tracker.restore("batches", True)
@@ -279,7 +306,7 @@ class StepController:
         is_resized = bool(self.resizer) or (is_here and size != start.batch_size)
         leaves, marks = values.note(is_needed=True)
         if self.resizer:
-            self.resizer.older = marks.keys() - values.remade.keys()
+            self.resizer.older, self.resizer.made = marks.keys() - values.remade.keys(), marks
         if is_here:
             values.restore(resumption, leaves, marks, is_resized, self.is_resumed)
         self.shown_step = None
@@ -329,15 +356,30 @@ class StepController:
             )
         return start.resized(self._group.size, resumption.gang_rows).resizes
 
-    def _leave_epochs(self) -> None:
-        self.one_model.at_loop_end()
+    def _hold(self, rows: int | None) -> None:
+        """Training goes on or ends, so a pass over the validation rows that was left half read is over."""
+        self._training_rows = rows
+        self._validating.clear()
+
+    def _leave_epochs(self, stage: Stage, is_late: bool = False) -> None:
+        """The loop's one exit. If `is_late`, it was not noticed until the function had returned."""
+        if self._stage != "in the loop":
+            return
+        self._stage, carrier = stage, self._tracker.carrier
+        self._hold(None)
+        # No checkpoint holds the variables of an epoch that was left, so a longer run takes the next one.
+        # A trainer keeps those in its own state.
+        if self._epoch and not self._is_open and (self._next_batch is not None or "data" not in self.loaders):
+            self._next_epoch, self._next_batch = self._index + 1, None
+        carrier.epochs_done, carrier.was_left_early = self._next_epoch - self._start.epoch, stage == "left"
+        self.one_model.at_loop_end(is_late)
         is_poisoned = self.resizer and self.resizer.has_poisoned
         obstacle = "it changed size with no step left to take" if is_poisoned else None
-        self.guarded(self._tracker.leave_epochs, obstacle)
+        self.guarded(self._tracker.leave_epochs, UNSEEN_END if is_late else obstacle)
         self._copying.leave_loop(self.step)
 
     def _is_summarised(self) -> bool:
-        return self.step < self._summariser.until and self.batch_rows is not None and not self.is_validating
+        return self.step < self._summariser.until and self._training_rows is not None and not self._validating
 
     def _epoch_at(self, index: int) -> Epoch:
         return self._epoch if self._epoch and self._epoch.index == index else Epoch(self, index)
@@ -357,21 +399,48 @@ class StepController:
         outer, carrier.top = carrier.top, top
         self.guarded(self._tracker.enter, "epochs", True, self._epochs_iterator())
         self._copying.before_steps(self.step)
-        self._group.epoch = self.step
+        self._group.epoch, self._stage = self.step, "in the loop"
         try:
             while self.step < count:
-                if self.step < self._summariser.until:
-                    self._summariser.before_step()
-                self.batch_rows = rows
+                self._summariser.before_step(self.step)
+                self._hold(rows)
                 yield self.step
                 self.collective(self._group.mark, "step")
                 self._group.epoch += 1
                 self._end_step(rows)
         finally:
-            self._leave_epochs()
-            self.batch_rows, carrier.top = None, outer
+            self._leave_epochs("exhausted")
+            carrier.top = outer
 
-    def _epochs(self, count: int) -> Generator[Epoch, None, None]:
+    def _new_epochs(self) -> Iterator[Epoch]:
+        self._epochs_iterator = weakref.ref(epochs := self._epochs())
+        return epochs
+
+    def _epochs(self) -> Generator[Epoch, None, None]:
+        if self._stage == "exhausted":
+            return
+        if self._stage == "set-up":
+            self._enter_epochs(self.reporter.epochs)
+        else:
+            self._reenter_epochs()
+        while self._index < self.reporter.epochs:
+            epoch = self._begin_epoch()
+            try:
+                yield epoch
+            except GeneratorExit:
+                self._leave_epochs("left")
+                raise
+            self._end_epoch()
+        self._leave_epochs("exhausted")
+
+    def _reenter_epochs(self) -> None:
+        self._stage = "in the loop"
+        self._tracker.reenter_epochs()
+        self.one_model.reenter_loop()
+        self._end_epoch()
+
+    def _enter_epochs(self, count: int) -> None:
+        self._stage = "in the loop"
         end_set_up()
         self.guarded(self.one_model.at_loop_start)
         tracker, was_saved_here = self._tracker, self._start.batch is None or self._start.epoch >= count
@@ -385,39 +454,36 @@ class StepController:
             self.shown_step = start.step
         if was_saved_here:
             self._join()
-        index = self._start.epoch
-        while index < self.reporter.epochs:
-            self._group.epoch, self._group.batch = index, 0
-            self._epoch = Epoch(self, index)
-            tracker.carrier.begin_epoch()
-            began_at, first_step = monotonic(), self.step
-            self._copying.begin("epoch")
-            if (handed := self._copying.handed) and handed.resumption.state.epoch_start:
-                self._snapshots.inherit_start(handed.resumption.state.epoch_start)
-            elif self._keeps_start and not (self.resizer and self.resizer.has_poisoned):
-                self._snapshots.keep_start(self.step if self.shown_step is None else self.shown_step)
-            if self._survey or self.resizer:
-                self._values.watch_epoch()
-            try:
-                yield self._epoch
-            except GeneratorExit:
-                self._leave_epochs()
-                raise
-            self._check_restored()
-            self._epoch = self.batch_rows = None
-            self._is_in_batch = False
-            self.pieces.end_batches()
-            self._snapshots.drop_start()
-            self._vote_on_start(self.step - first_step, monotonic() - began_at, self._next_epoch > index)
-            self.collective(self._group.mark, "epoch end")
-            self._keeps_start ^= self._group.take_flag(SWITCH_START_FLAG)
-            index += 1
-            self._next_epoch, self._next_batch = index, None
-            if self._snapshots.is_put_off:
-                self._take_snapshot()
-            if self._group.agreed_flags & HAND_OVER_FLAG and index < self.reporter.epochs:
-                self._hand_over()
-        self._leave_epochs()
+
+    def _begin_epoch(self) -> Epoch:
+        self._group.epoch, self._group.batch = self._index, 0
+        self._epoch = Epoch(self, self._index)
+        self._tracker.carrier.begin_epoch()
+        self._began = monotonic(), self.step
+        self._copying.begin("epoch")
+        if (handed := self._copying.handed) and handed.resumption.state.epoch_start:
+            self._snapshots.inherit_start(handed.resumption.state.epoch_start)
+        elif self._keeps_start and not (self.resizer and self.resizer.has_poisoned):
+            self._snapshots.keep_start(self.step if self.shown_step is None else self.shown_step)
+        if self._survey or self.resizer:
+            self._values.watch_epoch()
+        return self._epoch
+
+    def _end_epoch(self) -> None:
+        self._check_restored()
+        self._epoch, (began_at, first_step) = None, self._began
+        self._hold(None)
+        self.pieces.end_batches()
+        self._snapshots.drop_start()
+        self._vote_on_start(self.step - first_step, monotonic() - began_at, self._next_epoch > self._index)
+        self.collective(self._group.mark, "epoch end")
+        self._keeps_start ^= self._group.take_flag(SWITCH_START_FLAG)
+        self._index += 1
+        self._next_epoch, self._next_batch = self._index, None
+        if self._snapshots.is_put_off:
+            self._take_snapshot()
+        if self._group.agreed_flags & HAND_OVER_FLAG and self._index < self.reporter.epochs:
+            self._hand_over()
 
     def _vote_on_start(self, steps: int, epoch_s: float, is_whole: bool) -> None:
         """After an epoch, rank 0 decides for all whether the next one keeps its first state."""
@@ -431,8 +497,7 @@ class StepController:
 
     def _end_step(self, rows: int) -> None:
         group, reporter, every_steps = self._group, self.reporter, self._snapshots.every_steps
-        if self.resizer:
-            self.resizer.check_step()
+        if self.resizer and self.guarded(self.resizer.check_step):
             self.resizer = self._tracker.resize = None
         self.step += 1
         if self.step <= self._summariser.until:
@@ -458,7 +523,8 @@ class StepController:
             self._hand_over()
 
     def _take_snapshot(self) -> None:
-        if self._next_batch is not None and not self._snapshots.start:
+        is_poisoned = self.resizer and self.resizer.has_poisoned
+        if is_poisoned or (self._next_batch is not None and not self._snapshots.start):
             self._snapshots.is_put_off = True
             return
         if survey := self._survey:

@@ -1,5 +1,6 @@
 """A member's side of the check of repeated steps, which catches state that no checkpoint can see."""
 
+import math
 from collections import defaultdict
 from collections.abc import Mapping
 from itertools import islice
@@ -8,6 +9,7 @@ from time import monotonic
 import numpy as np
 
 from drumline.training.checkpoints.format import Position
+from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.carried.arrays import Path, arrays_in, is_dense
 from drumline.training.member.carried.digests import (
     ArrayDigests,
@@ -17,29 +19,53 @@ from drumline.training.member.carried.digests import (
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.snapshots import Snapshots
 from drumline.training.member.tracking import Tracker
-from drumline.training.messages import StepSummary
+from drumline.training.messages import MemberSpec, StepSummary
 from drumline.training.old_samples import SAMPLED_ARRAYS, sample_of
 from drumline.training.repeats import SUMMARISED_STEPS
 
 MOST_NAMES = 32  # For one tracked object. Past that, neighbouring arrays share a digest.
+# Rank 0's later summaries take this share of the time, of which so much may be saved up. Each counts as
+# taking some time at least, which spares the driver.
+LATE_SHARE, MOST_SAVED_UP_S, LEAST_COST_S = 0.005, 0.05, 0.00025
 
 
 class Summariser:
-    """Sends the digests of all tracked arrays after each step below `until`."""
+    """Sends the digests of all tracked arrays after each step below `until`.
 
-    def __init__(self, link: DriverLink, tracker: Tracker, snapshots: Snapshots, is_wanted: bool) -> None:
-        self.until = 0
+    All ranks do so in the first steps after a checkpoint. Rank 0 goes on as often as it can afford, and
+    after the loop has written a file. What differs in a repeated step stays in the model, so comparing the
+    last of those covers the steps before it.
+    """
+
+    def __init__(
+        self,
+        link: DriverLink,
+        group: CollectiveGroup,
+        tracker: Tracker,
+        snapshots: Snapshots,
+        spec: MemberSpec,
+    ) -> None:
+        is_wanted, self._group = spec.deterministic, group
+        self.until = self._all_until = 0
+        self._goes_on = is_wanted and not group.rank
+        self.repeats_until = spec.last_recorded if self._goes_on else 0
+        self._affordable_at, self._writes = -math.inf, 0
         self.digests_sums = True
         self._link, self._tracker, self._snapshots, self._is_wanted = link, tracker, snapshots, is_wanted
         self._largest = 0, ""  # The size and digest of the step's largest sum, which is its gradient.
         self._sampled_steps = SUMMARISED_STEPS if tracker.is_of_old_run else 0  # That are left.
         self._sampled_sum: list[float] = []
+        self._sums_s = 0.0  # Spent on this step's.
 
     def begin_at(self, step: int) -> None:
-        self.until = step + SUMMARISED_STEPS if self._is_wanted else 0
+        self.until = self._all_until = step + SUMMARISED_STEPS if self._is_wanted else 0
 
-    def before_step(self) -> None:
-        self._largest = 0, ""  # A batch that was left by `break` may have set it.
+    def before_step(self, step: int) -> None:
+        if self._goes_on and self.until <= step >= self.repeats_until - 1:
+            writes = self._tracker.files.writes
+            if step < self.repeats_until or writes != self._writes or monotonic() >= self._affordable_at:
+                self.until, self._writes = step + 1, writes
+        self._largest, self._sums_s = (0, ""), 0.0  # A batch that was left by `break` may have set them.
 
     def on_reduced(self, result: np.ndarray) -> None:
         if self.digests_sums and result.size > self._largest[0]:
@@ -47,10 +73,11 @@ class Summariser:
             self._largest = result.size, ArrayDigests().of(result)
             if self._sampled_steps:
                 self._sampled_sum = sample_of(result)
-            self._snapshots.summaries_s += monotonic() - began
+            self._sums_s += monotonic() - began
 
     def on_step(self, position: Position) -> None:
         began, tracker, one_model = monotonic(), self._tracker, self._snapshots.one_model
+        calls, is_of_all = self._group.calls, position.step <= self._all_until
         digest, (size, of_sum) = ArrayDigests().of, self._largest
         digests: dict[str, str] = {}
         for name, state in (tracker.watch() if tracker.watch else tracker.states()).items():
@@ -60,11 +87,17 @@ class Summariser:
         model = digest_of_parts(parts) if parts else ""
         if model and not digests:
             digests[f"an all_reduce of {size} numbers" if size else "the model's parameters"] = model
-        sender, samples = self._link.sender, self._samples() if self._sampled_steps else {}
-        self._link.notify(
-            StepSummary(sender, position, one_model.arithmetic, digests, model, tracker.unsaved, samples)
-        )
-        self._snapshots.summaries_s += monotonic() - began
+        summary = self._link.sender, position, one_model.arithmetic, digests, model, tracker.unsaved
+        if is_of_all:
+            self._link.notify(StepSummary(*summary, self._samples() if self._sampled_steps else {}))
+        if not is_of_all or position.step == self.repeats_until:
+            self._link.notify(StepSummary(*summary, is_alone=True))
+        self._goes_on &= self._group.calls == calls  # A `state_dict` that calls a collective needs all ranks.
+        cost_s = monotonic() - began + self._sums_s
+        if is_of_all:
+            self._snapshots.summaries_s += cost_s
+        paid_until = max(self._affordable_at, began - MOST_SAVED_UP_S / LATE_SHARE)
+        self._affordable_at = paid_until + (0 if is_of_all else max(cost_s, LEAST_COST_S) / LATE_SHARE)
 
     def _samples(self) -> dict[str, list[list[float]]]:
         """0.3.0 did not follow every rebound name, so it may have sampled the first object instead."""

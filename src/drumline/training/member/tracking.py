@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from drumline.errors import ResumeError
 from drumline.training.checkpoints.format import VERSION, Origin, Packed, RankState
 from drumline.training.checkpoints.packing import pack, unpack
-from drumline.training.member import in_place, warm_start
+from drumline.training.member import in_place, tracked_constants, warm_start
 from drumline.training.member.carried.arrays import Path, arrays_in, memory_of
 from drumline.training.member.carried.carrier import Capture, Carrier
 from drumline.training.member.carried.marks import Leaf, leaves_of, marks_below
@@ -18,6 +18,7 @@ from drumline.training.member.generators import generator_states, restore_genera
 from drumline.training.member.gradient_weights import GradientWeights
 from drumline.training.member.own_files import OwnFiles
 from drumline.training.member.rebinding import Holders
+from drumline.training.member.schedulers import Schedulers
 from drumline.training.member.settings import Settings
 from drumline.training.member.table_use import TableUse
 from drumline.training.messages import InitialState
@@ -59,6 +60,10 @@ class Tracker:
         self.began_in = saved.began_in if saved else VERSION
         # Whether `track` restores at once, as it does in runs that 0.3.0 began and in those with no loop.
         self._fills_at_track = bool(saved and saved.fills_at_track)
+        self.carrier.baseline.is_made_alike = not self._fills_at_track
+        # What set-up made, as the loop began: by tracked name, and of the schedulers.
+        self._constants: dict[str, tracked_constants.Constants] = {}
+        self._schedulers: Schedulers | None = None
         self._shapes: dict[str, dict[str, str]] = {}  # Of set-up's arrays, by tracked name and path.
         self._anchors: dict[tuple[str, Point], in_place.Anchors] = {}
         self._holders: dict[str, Holders] = {}
@@ -159,6 +164,11 @@ class Tracker:
         self.carrier.enter_epochs(source, carried.functions if carried else [])
         if self._fills_at_track:
             self.carrier.mark_copies(_arrays_in(self.states()))
+        elif not self.watch:
+            self._constants = {
+                name: tracked_constants.constants_in(each) for name, each in self.states().items()
+            }
+            self._schedulers = Schedulers(self.carrier.baseline)
 
     def restore(self, point: Point, is_here: bool) -> None:
         """The second half of `enter`."""
@@ -196,6 +206,8 @@ class Tracker:
             self._restore_carried(saved, point)
             now = self._marks_by_name() if self._tracked_wins else {}
             self._load_tracked(saved, point, [name for name in loaded if now[name] != loaded[name]])
+        if self._schedulers and saved.set_up and (self._tracked_wins or self.resize):
+            self._schedulers.follow_edits(unpack(saved.set_up, self._pieces)["schedulers"])
         if with_generators:
             restore_generators(states := unpack(saved.generators, self._pieces))
             if self._settings and "settings" in states:
@@ -216,9 +228,14 @@ class Tracker:
         kept = unpack(saved.anchors, self._pieces)
         # The first object of a rebound name may have other uses. The new one comes with the carried state.
         rebound = saved.carried.rebound if saved.carried else ()
+        constants = (
+            unpack(saved.set_up, self._pieces)["tracked"] if saved.set_up and self._tracked_wins else {}
+        )
         for name in names:
             if name in saved.tracked and name not in rebound:
                 state = unpack(saved.tracked[name], self._pieces)
+                if name in constants and name in self._constants:
+                    tracked_constants.renew(state, constants[name], self._constants[name])
                 _load(name, self.objects[name], state, kept.get((name, point), {}))
 
     def _marks_by_name(self) -> dict[str, object]:
@@ -249,6 +266,9 @@ class Tracker:
         for name, obj in self.objects.items():
             self._anchors[name, point] = in_place.find_anchors(obj)
 
+    def reenter_epochs(self) -> None:
+        self._at_loop_end = None
+
     def leave_epochs(self, obstacle: str | None = None) -> None:
         """Code below the loop must not move the state of a run that is later given more epochs."""
         tracked = _arrays_in(self.states())
@@ -268,6 +288,8 @@ class Tracker:
         generators, capture = self._at_loop_end or (self._process_state(), None)
         if self._has_looped and self.carrier.top:
             is_last = value is not NO_VALUE
+            if capture and not is_last:
+                capture = Capture("it reads batches after it has left its loop over the epochs")
             capture = capture or self.carrier.capture(arrays, in_epoch and not is_last, is_last)
             rebound = [name for name, obj in self.objects.items() if obj is not self._holders[name].first]
             carried, self.unsaved = capture.pack(arrays, rebound, pieces), capture.unsaved
@@ -284,6 +306,9 @@ class Tracker:
             touched=dict(self.table_use.touched) if self.table_use else None,
             began_in=self.began_in,
         )
+        if self._schedulers:
+            set_up = {"tracked": self._constants, "schedulers": self._schedulers.first}
+            state = replace(state, set_up=pack(set_up, "the constants of set-up", pieces))
         if (initial := self.initial) and self._has_looped:
             state = replace(state, origin=Origin(initial.run, initial.tracked, initial.anchors))
         return state, pieces
@@ -294,7 +319,7 @@ class Tracker:
         for name, holders in self._holders.items():
             self.objects[name] = holders.current(self.objects[name], tracked)
         self.carrier.late = {name: self.objects[name] for name in self.carrier.late}
-        return {name: in_place.state_of(obj) for name, obj in self.objects.items()}
+        return {name: self._holders[name].state_of(obj) for name, obj in self.objects.items()}
 
     def first_states(self) -> dict[str, Any]:
         """Of the objects that were given to `track`."""

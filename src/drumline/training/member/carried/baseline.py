@@ -29,6 +29,7 @@ from drumline.training.member.carried.kinds import (
     Globals,
     Kind,
     are_plain,
+    contents,
     extras,
     has_extras,
     kind_of,
@@ -55,6 +56,8 @@ class SeenObject:
     extras: dict[str, Any] | None = None  # None if its class allows none.
     digest: Hashable = None  # Of a whole object or an array. Else, what `progress_of` said.
     hooks: int = 0  # Of a tensor.
+    requires_grad: bool = False
+    constants: dict[str, Any] = field(default_factory=dict)  # The plain attributes of a whole object.
     storage: Hashable = None  # Of an array. Assigning to a tensor's `data` gives it another.
     copy: Any = None  # Of a small array, a Polars table, a buffer or a cache's entries.
     layout: Layout | None = None  # Of a set.
@@ -70,6 +73,7 @@ class Baseline:
         self.self_saving: set[Hashable] = set()  # Tracked names with a `state_dict` that the user wrote.
         self._imported: dict[str, None] = {}  # The modules that functions import in their bodies.
         self.hook_id = 0
+        self.is_made_alike = True  # False if `track` restores at once, so that set-up sees saved state.
         self._bytes_left = COPIED_BYTES
         self._digest: Hashable = None  # Of the object that was last classified.
 
@@ -98,7 +102,7 @@ class Baseline:
             elif kind == "whole" and (state := buffers.state_of(obj)) is not None:
                 node.copy = state
             elif kind == "whole" and self._digest:
-                node.digest = self._digest
+                node.digest, node.constants = self._digest, constants_of(obj)
                 edges |= {("<code>", index): code for index, code in enumerate(_users_code_in(obj))}
             elif cls is CACHE and kind == "link" and (entries := caches.entries_of(obj)) is not None:
                 node.copy = entries
@@ -126,6 +130,7 @@ class Baseline:
 
     def _note_array(self, node: SeenObject, saved_anyway: Collection[Hashable]) -> None:
         array = node.obj
+        node.requires_grad = getattr(array, "requires_grad", False)
         node.hooks, node.storage = arrays.hooks_of(array), arrays.storage_of(array)[0]
         if not (arrays.memory_of(array) in saved_anyway or arrays.is_read_only(array)):
             node.digest = arrays.digest_of(array)
@@ -153,6 +158,13 @@ class Baseline:
         for key in path[1:]:
             obj = node.edges.get(key, MISSING) if (node := self.nodes.get(id(obj))) else MISSING
         return obj
+
+
+def constants_of(obj: Any) -> dict[str, Any]:
+    """The plain attributes of an instance that has all its state in attributes, as an estimator has."""
+    cls: Any = type(obj)
+    held = contents(obj, "attributes") if native_base(cls) is object else {}
+    return {name: each for name, each in held.items() if type(each) in PLAIN}
 
 
 def is_same(now: Mapping[Any, Any], then: Mapping[Any, Any]) -> bool:

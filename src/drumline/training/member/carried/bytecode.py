@@ -1,6 +1,7 @@
 """What a function's bytecode says about a place where it waits: its live variables, and its loops."""
 
 import dis
+import zlib
 from bisect import bisect_left, bisect_right
 from dataclasses import dataclass
 from functools import cache, lru_cache
@@ -33,6 +34,9 @@ class Site:
     takes_one_item: bool  # True of `for`, `yield from` and `next`, but not of `list` or `sum`.
     in_comprehension: bool  # Or in any other loop that is not known to be a plain `for`.
     in_with: bool
+    # The places on the value stack of what its expression has computed so far. None if that is not known.
+    operands: range | None
+    expression: str  # A hash of the instructions that computed those.
 
 
 @lru_cache(maxsize=16)
@@ -60,6 +64,7 @@ def site_at(code: CodeType, offset: int) -> Site:
         here.opname in ("FOR_ITER", "SEND") or _calls_next(here, instructions[:index]),
         any(loops.values()),
         _is_in_with(code, here.offset),
+        *_operands(code, index, [at for at, each in enumerate(instructions) if each.offset in loops]),
     )
 
 
@@ -73,6 +78,54 @@ def global_names(code: CodeType) -> tuple[str, ...]:
 def imported_names(code: CodeType) -> tuple[str, ...]:
     """The modules that the code, or code nested in it, imports."""
     return tuple(dict.fromkeys(names_used(code, ("IMPORT_NAME",))))
+
+
+def _operands(code: CodeType, index: int, loops: list[int]) -> tuple[range | None, str]:
+    """Below them lie the iterators of the `for` loops, and the state of `with` and `except` blocks."""
+    instructions, depths = _instructions(code), _depths(code)
+    if (name := instructions[index].opname) == "FOR_ITER":
+        return range(0), ""
+    index += name == "PRECALL"  # In Python 3.11 that may make the call itself.
+    here = instructions[index]
+    if index + 1 not in depths or not (name == "SEND" or here.opname.startswith("CALL")):
+        return None, ""
+    top = depths[index] - 2 if name == "SEND" else depths[index + 1] - 1
+    handlers = dis.Bytecode(code).exception_entries  # type: ignore[attr-defined]
+    blocks = [entry.depth for entry in handlers if entry.start <= here.offset < entry.end]
+    bottom = max([0, *blocks, *(depths[at] for at in loops)])
+    if top <= bottom:
+        return range(0), ""
+    first = max(at for at in range(index) if depths.get(at, top) <= bottom)
+    last = max(at for at in range(index) if depths.get(at, top + 1) <= top)
+    named = (each for each in instructions[first:last] if each.opname != "EXTENDED_ARG")
+    text = [
+        (each.opname, "" if each.opcode in _JUMPS else each.argrepr.partition(" at 0x")[0]) for each in named
+    ]
+    return range(bottom, top), f"{zlib.crc32(repr(text).encode()):08x}"
+
+
+@cache
+def _depths(code: CodeType) -> dict[int, int]:
+    """The height of the value stack before each instruction that can be reached."""
+    instructions = _instructions(code)
+    index_of = {each.offset: index for index, each in enumerate(instructions)}
+    handlers = dis.Bytecode(code).exception_entries  # type: ignore[attr-defined]
+    waiting = [(index_of[entry.target], entry.depth + 1 + entry.lasti) for entry in handlers] + [(0, 0)]
+    depths: dict[int, int] = {}
+    while waiting:
+        index, depth = waiting.pop()
+        if index in depths or index == len(instructions):
+            continue
+        depths[index], each = depth, instructions[index]
+        if each.opcode in _JUMPS:
+            waiting.append(
+                (index_of[each.argval], depth + dis.stack_effect(each.opcode, each.arg, jump=True))
+            )
+        if each.opname == "RETURN_GENERATOR":  # The first `send` pushes its value.
+            waiting.append((index + 1, depth + 1))
+        elif each.opname not in _NO_FALL_THROUGH:
+            waiting.append((index + 1, depth + dis.stack_effect(each.opcode, each.arg, jump=False)))
+    return depths
 
 
 def _is_in_with(code: CodeType, offset: int) -> bool:

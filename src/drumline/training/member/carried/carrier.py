@@ -1,22 +1,23 @@
 """Follows the training function through its loops, and saves or restores its variables there."""
 
 import weakref
-from collections.abc import Callable, Hashable, Mapping
+from collections.abc import Callable, Collection, Hashable, Mapping
 from dataclasses import dataclass, field
-from inspect import CO_GENERATOR, GEN_CREATED, getgeneratorstate
-from types import FrameType, GeneratorType
+from inspect import CO_GENERATOR, GEN_CREATED, getgeneratorstate, isroutine
+from types import BuiltinMethodType, FrameType, GeneratorType, MethodType
 from typing import Any
 
 from drumline.errors import ResumeError
 from drumline.runtime.ownership import is_users
 from drumline.training.checkpoints.format import Carried, CarriedValue
 from drumline.training.checkpoints.packing import pack, unpack
-from drumline.training.member.carried import arrays, frames
+from drumline.training.member.carried import arrays, frames, operands
 from drumline.training.member.carried.arrays import Path
 from drumline.training.member.carried.baseline import Baseline
 from drumline.training.member.carried.frames import ActiveCall
-from drumline.training.member.carried.kinds import Globals, contents, count_as_users, put_back
+from drumline.training.member.carried.kinds import Globals, contents, count_as_users, kind_of, put_back
 from drumline.training.member.carried.reader import ChangeReader
+from drumline.training.member.carried.walk import walk
 from drumline.training.member.carried.writer import ChangeWriter
 
 LATE = "<tracked>"  # Stands for a function's name, before the names that were tracked inside the loop.
@@ -80,13 +81,16 @@ class Carrier:
         self.of_gang: dict[str, Any] = {}  # The attributes that the function has given its gang.
         self._older: set[int] = set()  # The ids of the variables' values, as the epoch began.
         self._remade: weakref.WeakSet[Any] = weakref.WeakSet()  # Generators from above the batch loop.
+        # The counts of the `enumerate`s around the epochs as the first began, and how many are over since.
+        self._first_counts: list[int] | None = None
+        self.epochs_done, self.was_left_early = 0, False
         self._unwrapped: set[Hashable] = set()  # Call paths that were searched, and have no wrappers.
 
     def enter_epochs(self, source: object, saved_labels: list[str]) -> None:
         self._saved_labels = saved_labels
         self._epoch_calls = calls = frames.calls_below(self.top)
         self._epochs = _Loop(_weakly(source), calls)
-        functions = [call.frame for call in calls if not call.frame.f_code.co_flags & CO_GENERATOR]
+        functions = [call.frame for call in calls if not _is_generator(call)]
         module = functions[-1].f_globals.get("__name__", "__main__") if functions else None
         if module and not module.startswith("drumline."):  # A booster's loop is Drumline's own.
             count_as_users(module)
@@ -101,6 +105,8 @@ class Carrier:
         self._batches = _Loop(lambda: None, [])
         self._older = set(map(id, self._variables(self._epoch_calls).values()))
         self._remade.clear()
+        if self._first_counts is None:
+            self._first_counts = self._epoch_counts(False) if self._wrappers(self._epoch_calls, False) else []
 
     def enter_batches(self, source: object) -> None:
         self._batches = _Loop(_weakly(source), frames.calls_below(self.top))
@@ -134,14 +140,23 @@ class Carrier:
         )
         variables = self._variables(outer + calls)
         try:
-            writer.write(variables, in_with=any(call.site.in_with for call in calls))
+            in_with = any(call.site.in_with for call in calls)
+            writer.write(variables, in_with, frames.under_construction(calls))
         except Exception as error:  # Any object's own pickling code may raise anything.
             return Capture(f"its variables cannot be pickled: {error}")
         counts = [frames.count_of(each) for each in self._counters(self._batches)] if wrappers else []
         loop = {
             "batch counts": counts if in_epoch else [],
             "epoch counts": self._epoch_counts(in_epoch) if wrappers else [],
+            "operands": [name for name in variables if operands.PREFIX in name],
         }
+        if is_last and self.was_left_early and self._first_counts:  # The counters have gone.
+            if any(
+                _is_generator(call) and call.frame in self._frames(outer).values()
+                for call in self._batches.first
+            ):
+                return Capture("it left an `enumerate` of its steps early, which lost the count")
+            loop["epoch counts"] = [count + self.epochs_done for count in self._first_counts]
         functions = list(self._frames(outer + calls))
         unsaved = list(writer.unsaved)
         return Capture(writer.obstacle, writer.streams, writer.arrays, unsaved, loop, functions, memory)
@@ -160,7 +175,8 @@ class Carrier:
         }
         loop = unpack(saved.loop, pieces)
         reader = ChangeReader(self.baseline, streams, data, self.epoch_at, self._frames(calls))
-        values = reader.apply(self._variables(calls))
+        self._check_operands(variables := self._variables(calls), loop.get("operands", ()), calls)
+        values = reader.apply(variables)
         if not in_epoch and "numbers" in loop:  # All that format 2 holds of the epoch's start.
             values |= loop["numbers"].pop((), {})
             for path, numbers in loop["numbers"].items():
@@ -171,6 +187,27 @@ class Carrier:
             counters = self._counters(self._batches if in_epoch else self._epochs)
             for counter, count in zip(counters, counts, strict=False):
                 frames.set_count(counter, count)
+
+    def _check_operands(
+        self, variables: Mapping[str, Any], saved: Collection[str], calls: list[ActiveCall]
+    ) -> None:
+        """An expression that was edited, or saved in format 3, goes on only if no operand needs a restore."""
+        named = {name: each for name, each in variables.items() if operands.PREFIX not in name}
+        if not (unsaved := variables.keys() - named.keys() - set(saved)):
+            return
+        reached = {id(each.obj) for each in walk(named, lambda _, obj: kind_of(obj))}
+        takers = {call.frame for call in frames.calls_below(self.top) if call.site.takes_one_item}
+        for name in sorted(unsaved):
+            frame, value = self._frames(calls)[name.partition(".")[0]], variables[name]
+            value = value.__self__ if isinstance(value, MethodType | BuiltinMethodType) else value
+            if id(value) in self.baseline.nodes or kind_of(value) == "fixed" or isroutine(value):
+                continue
+            if frame in takers or id(value) in reached:
+                raise ResumeError(
+                    f"{frame.f_code.co_qualname} (line {frame.f_lineno}) reads its batches in the middle of "
+                    "an expression, whose other parts the checkpoint does not hold. Put the batch, or the "
+                    "result of the call that reads them, in a variable first. The checkpoint is kept"
+                )
 
     def live_variables(self) -> dict[str, Any]:
         """Those of the frames that wait for a batch, and the globals that their code uses."""
@@ -190,8 +227,11 @@ class Carrier:
             return {name: value for (at, _, name), value in named if at == label}
 
         self.late |= of(LATE)
+        running = {call.frame for call in frames.calls_below(self.top)}
         for label, frame in self._frames(calls).items():
             frames.write_variables(frame, of(label))
+            if frame in running:
+                operands.write(frame, of(label))
 
     def _wrappers(self, calls: list[ActiveCall], in_epoch: bool) -> list[Any]:
         """The search takes a pass over the heap, so it is not repeated where it found nothing."""
@@ -244,12 +284,19 @@ class Carrier:
     def _variables(self, calls: list[ActiveCall]) -> dict[str, Any]:
         """The live variables, as `function.variable`."""
         variables: dict[str, Any] = {}
+        waiting = {call.frame for call in frames.calls_below(self.top) if call in calls}
         for label, frame in self._frames(calls).items():
             live = frozenset().union(*(call.site.live for call in calls if call.frame is frame))
             bound = frames.read_variables(frame)
             variables |= {f"{label}.{name}": bound[name] for name in sorted(live & bound.keys())}
+            if frame in waiting:
+                variables |= {f"{label}.{name}": each for name, each in operands.read(frame).items()}
         variables["<gang>.attributes"] = self.of_gang
         return variables | {f"{LATE}.{name}": obj for name, obj in self.late.items()}
+
+
+def _is_generator(call: ActiveCall) -> bool:
+    return bool(call.frame.f_code.co_flags & CO_GENERATOR)
 
 
 def _by_memory(tracked: TrackedArrays) -> dict[Hashable, Path]:

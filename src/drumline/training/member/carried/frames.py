@@ -102,7 +102,15 @@ def hidden_state(calls: list[ActiveCall], first: list[ActiveCall], outer: list[A
             return f"{_name(call)} collects items in one expression"
         if any((call.frame, loop) not in epoch_loops for loop in call.site.loops):
             return f"{_name(call)} reads inside another `for` loop"
+        if call.site.operands is None:
+            return f"{_name(call)} reads inside an operator, a property or the head of a `with` block"
     return None
+
+
+def under_construction(calls: list[ActiveCall]) -> list[Any]:
+    """The objects whose `__init__` waits. Their class returns them, whatever becomes of the variable."""
+    inits = (call.frame for call in calls if call.frame.f_code.co_name == "__init__")
+    return [read_variables(each).get(each.f_code.co_varnames[0]) for each in inits if each.f_code.co_argcount]
 
 
 def wrappers_of(source: object) -> list[Iterator[Any]]:

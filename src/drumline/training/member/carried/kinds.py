@@ -1,5 +1,6 @@
 """How each kind of object is looked into, and how its contents are put back."""
 
+import argparse
 import datetime
 import decimal
 import enum
@@ -125,7 +126,9 @@ def _kind_of_instances(cls: Any) -> Kind | None:
         return "whole" if hasattr(cls, "__next__") else "fixed"
     if package in ("drumline", "logging"):
         return "fixed"
-    is_open = is_users(cls.__module__) or hasattr(cls, "load_state_dict")
+    is_open = (
+        is_users(cls.__module__) or hasattr(cls, "load_state_dict") or issubclass(cls, argparse.Namespace)
+    )
     return "attributes" if native is object and is_open else "whole"
 
 

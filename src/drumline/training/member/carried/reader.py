@@ -30,7 +30,7 @@ from drumline.training.member.carried.kinds import (
     kind_of,
     put_back,
 )
-from drumline.training.member.carried.writer import EXTRAS, HOOKS, OVERLAPS, SETS, VARIABLE
+from drumline.training.member.carried.writer import CONSTANTS, EXTRAS, HOOKS, OVERLAPS, SETS, VARIABLE
 from drumline.training.member.generators import global_generators
 
 
@@ -66,6 +66,11 @@ class ChangeReader(StoredUnpickler):
             elif kind == EXTRAS and not path:
                 obj, saved = change
                 put_back(obj, "attributes", contents(obj, "attributes") | _without_gaps(saved))
+            elif kind == CONSTANTS:
+                (obj, names), node = change, nodes.get(id(self._baseline.find(path)))
+                if node and node.cls is type(obj):
+                    made = {name: node.constants[name] for name in names if name in node.constants}
+                    put_back(obj, "attributes", contents(obj, "attributes") | made)
             elif kind == HOOKS:
                 arrays.next_hook_id(at_least=change[0])
             elif kind == EXTRAS:
@@ -130,6 +135,8 @@ class ChangeReader(StoredUnpickler):
             now = contents(node.obj, node.kind)
             wanted = {} if removed is None else {k: v for k, v in node.held.items() if k not in removed}
             wanted |= {key: self._merged(value, now.get(key, MISSING)) for key, value in changed.items()}
+            if not node.layout and layout and layout[0] and not isinstance(node.obj, set):
+                wanted = _with_constants(node, wanted, *layout[0])
             if not is_same(now, wanted):
                 put_back(node.obj, node.kind, _without_gaps(wanted), natively)
             if node.layout and layout:
@@ -164,6 +171,9 @@ class ChangeReader(StoredUnpickler):
         # An element that the loop never wrote belongs to set-up, like any other constant.
         if unchanged and node.copy is not None:
             np.copyto(node.obj, node.copy, where=arrays.mask_of(unchanged, node.obj.shape))
+        if autograd and len(autograd) > 3:  # The loop left the flag alone. A frozen tensor has no gradient.
+            role, was_trained, gradient, _ = autograd
+            autograd = role, node.requires_grad, gradient if node.requires_grad or not was_trained else None
         arrays.with_autograd(node.obj, autograd)
 
     def _array_at(self, place: tuple[str, int]) -> Any:
@@ -201,6 +211,21 @@ class ChangeReader(StoredUnpickler):
                 if theirs.cell_contents is not MISSING:
                     ours.cell_contents = theirs.cell_contents
         return fresh
+
+
+def _with_constants(
+    node: SeenObject, saved: dict[Any, Any], first: list[Any], kept: list[Any]
+) -> dict[Any, Any]:
+    """`first` has the keys that the saving process's set-up made, of which its loop left `kept` alone."""
+    made, known, constant = node.held, set(first), set(kept)
+    if node.kind == "sequence" and len(made) != len(first):
+        if len(kept) < len(first):
+            return saved
+        return dict(enumerate([*made.values(), *list(saved.values())[len(first) :]]))  # It only appended.
+    if known - made.keys() and any(type(key) is not str for key in made.keys() - known):
+        return saved  # Set-up numbers its entries anew in each process, as PyTorch does a module's hooks.
+    merged = {key: made.get(key, MISSING) if key in constant else each for key, each in saved.items()}
+    return merged | {key: each for key, each in made.items() if key not in known and key not in saved}
 
 
 def _without_gaps(held: Mapping[Any, Any]) -> dict[Any, Any]:

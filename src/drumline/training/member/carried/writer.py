@@ -7,6 +7,7 @@ by value. All entries share one memo, so two names for one object stay two names
 import inspect
 import io
 import itertools
+import operator
 import pickle
 import warnings
 from collections import OrderedDict, defaultdict
@@ -21,6 +22,7 @@ from drumline.training.member.carried.baseline import (
     MISSING,
     Baseline,
     SeenObject,
+    constants_of,
     has_keys_of,
     is_same,
     is_same_table,
@@ -51,6 +53,7 @@ from drumline.training.member.generators import global_generators
 Change = tuple[Any, ...]  # A path, a kind, and then what that kind needs.
 # Kinds of change beside those of objects, and names of streams beside those of variables.
 VARIABLE, SETS, EXTRAS, OVERLAPS, HOOKS = "variable", "<sets>", "<extras>", "<overlaps>", "<hooks>"
+CONSTANTS = "<constants>"
 _EMPTY_IF_FALSE = frozenset({dict, list, set, OrderedDict})
 
 
@@ -92,8 +95,12 @@ class ChangeWriter(ModulePickler):
         self._named = {id(each): ("function", name) for name, each in by_value.FUNCTIONS.items()}
         self._named |= {id(each): ("global", name) for name, each in global_generators().items()}
 
-    def write(self, variables: Mapping[str, Any], in_with: bool = False) -> None:
+    def write(self, variables: Mapping[str, Any], in_with: bool = False, built: Iterable[Any] = ()) -> None:
+        """`built` has the objects whose constructors wait for the loop."""
         self._survey()
+        for each in built:
+            if id(each) not in self._nodes or id(each) in self._replaced:
+                self._obstruct(f"{type(each).__name__}.__init__", "an object under construction, which")
         if in_with:
             self._managed = held_by_managers(self._nodes.keys() - self._replaced)
         entries: dict[str, list[Change]] = defaultdict(list)
@@ -125,6 +132,8 @@ class ChangeWriter(ModulePickler):
             self._add_stream(f"{EXTRAS}{number or ''}", [((), EXTRAS, *each) for each in found])
         if (hook_id := arrays.next_hook_id()) > self._baseline.hook_id:
             self._add_stream(HOOKS, [((), HOOKS, hook_id)])
+        if constants := self._constants_in_replaced():
+            self._add_stream(CONSTANTS, constants)
         if orders := set_layouts.orders_of(self._sets.values()):
             self._add_stream(SETS, [((), SETS, *order) for order in orders])
         for node in self._numbered.values():
@@ -138,6 +147,15 @@ class ChangeWriter(ModulePickler):
                 self._obstruct(name, "bytes that an array of the loop's lies in, which")
         if self._made and (placed := overlaps.placements(self._made, self._changing_arrays())):
             self.streams[OVERLAPS] = pickle.dumps(placed)
+
+    def _constants_in_replaced(self) -> list[Change]:
+        """The plain attributes that the loop left alone, in library objects that are saved by value."""
+        found = []
+        for node in (self._nodes[key] for key in self._seen if key in self._replaced):
+            now = constants_of(node.obj) if node.constants else {}
+            if names := [name for name, each in node.constants.items() if now.get(name, MISSING) is each]:
+                found.append((node.path, CONSTANTS, node.obj, names))
+        return found
 
     def _note_keys(self, name: Hashable, keys: Iterable[Any]) -> None:
         self._keys |= {key: name for key in keys if type(key) is int}
@@ -283,7 +301,23 @@ class ChangeWriter(ModulePickler):
             return self._difference(now, then)
         # Plain values need no call of `persistent_id` each.
         is_plain = are_plain(now.values()) and are_plain(now)
-        return pickle.dumps(now) if is_plain else now, None, *([layout] if layout else [])
+        kept = None if node.layout else self._left_alone(node, now)
+        return pickle.dumps(now) if is_plain else now, None, *([layout or kept] if layout or kept else [])
+
+    def _left_alone(self, node: SeenObject, now: dict[Any, Any]) -> tuple[list[Any], list[Any]] | None:
+        """The keys that set-up gave a dict or list, and those of them that still hold what it put there."""
+        then = node.held
+        if not (self._baseline.is_made_alike and are_plain(then)):
+            return None
+        if node.kind == "sequence":  # Once items have moved, one that is in its first place is so by chance.
+            is_shuffled = sorted(map(id, itertools.islice(now.values(), len(then)))) == sorted(
+                map(id, then.values())
+            )
+            is_grown = all(map(operator.is_, now.values(), then.values()))
+            if isinstance(node.obj, set) or len(now) < len(then) or (is_shuffled and not is_grown):
+                return None
+        kept = [key for key, each in then.items() if now.get(key, MISSING) is each]
+        return list(then), [key for key in kept if id(then[key]) not in self._replaced]
 
     def _cache_change(self, node: SeenObject) -> Change | None:
         if (entries := caches.entries_of(node.obj)) is None:
@@ -325,12 +359,14 @@ class ChangeWriter(ModulePickler):
             return place, arrays.autograd_of(array), b"", True
         if arrays.is_read_only(array) or self._baseline.is_view(array):
             return None
+        autograd: Any = arrays.autograd_of(array)
+        if autograd and autograd[1] == node.requires_grad and self._baseline.is_made_alike:
+            autograd = *autograd, True  # Then the flag is set-up's.
         is_tracked = arrays.memory_of(array) in self._tracked_memory
         if is_tracked or node.digest is None or arrays.digest_of(array) != node.digest:
             node.digest = None  # What has changed once is not worth hashing twice.
             unchanged = arrays.unchanged_elements(array, node.copy)
-            return self._data(array, str(node.path[0])), arrays.autograd_of(array), unchanged
-        autograd = arrays.autograd_of(array)
+            return self._data(array, str(node.path[0])), autograd, unchanged
         return autograd and (None, autograd)
 
     def _data(self, array: Any, name: str) -> tuple[str, int]:

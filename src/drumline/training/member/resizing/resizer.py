@@ -42,6 +42,9 @@ class Resizer:
         self.has_poisoned = False  # On any rank.
         self._set_up: Marks = {}
         self.older: set[str] | None = None  # In mid-epoch, what the code above the batch loop did not make.
+        self.made: Marks = {}  # In mid-epoch, before the restore.
+        # One old rank has no other to differ from, so the new ranks are compared after their first step.
+        self._inherited: Marks | None = None  # Until then: what that rank's loop had changed.
         states = [resumption.state, *resumption.compared]
         # The names whose contents differ, for those that no comparison in place will see.
         self._uncompared = {
@@ -64,6 +67,8 @@ class Resizer:
         self._uncompared = set()
         leaves = self._leaves(variables := tracker.carrier.live_variables())
         generators = differences.generators(leaves) & found.keys()
+        if self._resumption.workers == 1:
+            generators = self._seeded_by_rank(differences.generators(leaves))
         if self._group.rank >= self._resumption.workers:  # Another rank has their state too.
             for number, name in enumerate(sorted(generators)):
                 entropy = [self._seed, self._group.rank, self._resumption.position.step, number]
@@ -75,15 +80,56 @@ class Resizer:
         self._scratch.poison(leaves, rest)
         self.has_poisoned = bool(rest)
         tracker.carrier.assign(variables)
+        if self._resumption.workers == 1:
+            made, marks = tracker.marks_in(self._resumption.state), marks_of(leaves)
+            self._inherited = {
+                name: mark
+                for name, mark in marks.items()
+                if mark != self._set_up.get(name) and (name in (self.older or marks) or mark not in made)
+            }
+        self._tell_of(measured)
+
+    def _seeded_by_rank(self, generators: set[str]) -> set[str]:
+        """Those that set-up, or the code above the batch loop, seeds otherwise on some rank."""
+        ranks = self._group.all_gather(
+            {name: (self._set_up.get(name), self.made.get(name)) for name in generators}
+        )
+        return {name for name in generators if any(each.get(name) != ranks[0].get(name) for each in ranks)}
+
+    def _tell_of(self, measured: set[str]) -> None:
         if measured and not self._group.rank:
             self._tell(
                 f"keeps each rank's own {some_of(measured)}. Added up over the ranks, they do not count "
                 "each row from before the change of size once"
             )
 
-    def check_step(self) -> None:
-        """Call at the end of the first step."""
-        self._scratch.check(self._leaves(self._tracker.carrier.live_variables()))
+    def check_step(self) -> bool:
+        """Call at the end of each step, until it says that all is well."""
+        leaves = self._leaves(variables := self._tracker.carrier.live_variables())
+        self._scratch.check(leaves)
+        inherited, self._inherited = self._inherited, None
+        if not (own := inherited is not None and self._parted(leaves, inherited)):
+            return True
+        self._scratch.poison(leaves, own)
+        self.has_poisoned = True
+        self._tracker.carrier.assign(variables)
+        return False
+
+    def _parted(self, leaves: dict[str, Leaf], inherited: Marks) -> Differences:
+        """What every rank took from the one old rank, and an added rank has now changed in its own way."""
+        group = self._group
+        marks = marks_of({name: leaves[name] for name in inherited if name in leaves})
+        first = group.broadcast(marks)
+        own = {name for name, mark in marks.items() if mark not in (inherited[name], first.get(name))}
+        names = set().union(
+            *group.all_gather(own - differences.generators(leaves) - differences.statistics(leaves))
+        )
+        measured = set.intersection(*group.all_gather(names & differences.measurements(leaves)))
+        self._tell_of(measured)
+        rest = {name: leaves[name] for name in sorted(names - measured) if name in leaves}
+        found = merged(group.all_gather(group.broadcast(Reference(rest)).differences(rest)))
+        # A `state_dict` only shows what its object holds, which has its own name here.
+        return {name: bits for name, bits in found.items() if ".state_dict()" not in name}
 
     def check_return(self, value: object) -> None:
         """Call if the function returns without a step."""
@@ -140,9 +186,10 @@ class Resizer:
 
     def _refuse(self, names: Collection[str], more: str = "") -> NoReturn:
         before = self._resumption.workers
+        owners = f"the checkpoint's {before} ranks each have their" if before > 1 else "each rank has its"
         self._link.halt_for(
             ResumeError(
-                f"the checkpoint's {before} ranks each have their own {some_of(names)}, so "
+                f"{owners} own {some_of(names)}, so "
                 f"{self._group.size} workers cannot go on from it{more}. Resume with workers={before}, or "
                 "keep such state equal on all ranks, as by adding up what all_reduce returns. The checkpoint "
                 "is kept"

@@ -1,0 +1,123 @@
+"""PyTorch's schedulers, when a resume finds that their constants have changed.
+
+Most compute each rate from the one before. With a new length and the saved rate, such a scheduler would be
+in a state that neither run has: a cosine that had reached 0 would stay there. So it is stepped again from its
+start, after the same has been shown to give the saved rate with the earlier constants.
+"""
+
+import copy
+import sys
+import warnings
+from collections.abc import Hashable
+from typing import Any
+
+from drumline.errors import ResumeError
+from drumline.training.member.carried.baseline import Baseline
+from drumline.training.member.carried.kinds import PLAIN
+
+Path = tuple[Hashable, ...]
+# The attributes of a scheduler and of those inside it, and then its optimiser's groups.
+State = tuple[list[dict[str, Any]], list[dict[str, Any]]]
+_NOT_RECURSIVE = "LambdaLR", "CosineAnnealingWarmRestarts", "CyclicLR", "OneCycleLR"
+
+
+class Schedulers:
+    """Make it where the loop begins. `first` is for checkpoints."""
+
+    def __init__(self, baseline: Baseline) -> None:
+        self._baseline, module = baseline, sys.modules.get("torch.optim.lr_scheduler")
+        found = [
+            node for node in baseline.nodes.values() if module and issubclass(node.cls, module.LRScheduler)
+        ]
+        inner = {id(each) for node in found for each in _family(node.obj)[1:]}
+        self._first = {
+            id(node.obj): _plain(_state_of(node.obj))
+            for node in found
+            if id(node.obj) not in inner and not _is_one_of(node.obj, "ReduceLROnPlateau")
+        }
+        self.first: dict[Path, State] = {baseline.nodes[key].path: each for key, each in self._first.items()}
+
+    def follow_edits(self, saved: dict[Path, State]) -> None:
+        """Call after each restore, with the checkpoint's `first`."""
+        for path, then in saved.items():
+            now = self._first.get(id(scheduler := self._baseline.find(path)), then)
+            if (now[0], _rates(now)) != (then[0], _rates(then)):
+                _follow(scheduler, ".".join(map(str, path)), then, now)
+
+
+def _follow(scheduler: Any, name: str, then: State, now: State) -> None:
+    restored, steps = _state_of(scheduler), getattr(scheduler, "last_epoch", None)
+    if steps is None:  # A chain does not count.
+        steps = _family(scheduler)[-1].last_epoch - now[0][-1]["last_epoch"]
+    else:
+        steps -= now[0][0]["last_epoch"]
+    before, after = _stepped(scheduler, restored, then, steps), _stepped(scheduler, restored, now, steps)
+    _load(scheduler, restored)
+    if before and after and _rates(before) == _rates(after):
+        return
+    if before and after and _rates(before) == _rates(restored):
+        for live, old, new in zip(_parts(scheduler), *map(_joined, (before, after)), strict=True):
+            live.update({key: each for key, each in new.items() if old.get(key) != each})
+    elif not _is_one_of(scheduler, *_NOT_RECURSIVE):
+        raise ResumeError(
+            f"the constants of the scheduler {name} have changed, and its saved rate does not follow from "
+            "its steps alone, so the new rate cannot be known. Resume with the earlier constants, such as "
+            "its length and first rate, or begin a new schedule with init_from. The checkpoint is kept"
+        )
+
+
+def _stepped(scheduler: Any, restored: State, first: State, steps: int) -> State | None:
+    """None if it cannot be stepped from there."""
+    try:
+        _load(scheduler, restored)
+        for live, values in zip(_parts(scheduler), _joined(first), strict=True):
+            live.update(copy.deepcopy(values))
+        with warnings.catch_warnings(action="ignore"):
+            for _ in range(steps):
+                scheduler.step()
+    except Exception:  # The user's own scheduler may raise anything.
+        return None
+    return _plain(_state_of(scheduler))
+
+
+def _family(scheduler: Any) -> list[Any]:
+    return [scheduler, *(each for inner in getattr(scheduler, "_schedulers", ()) for each in _family(inner))]
+
+
+def _parts(scheduler: Any) -> list[dict[str, Any]]:
+    groups = getattr(getattr(scheduler, "optimizer", None), "param_groups", ())
+    return [*(each.__dict__ for each in _family(scheduler)), *groups]
+
+
+def _state_of(scheduler: Any) -> State:
+    parts, count = list(map(dict, _parts(scheduler))), len(_family(scheduler))
+    return parts[:count], parts[count:]
+
+
+def _load(scheduler: Any, state: State) -> None:
+    for live, values in zip(_parts(scheduler), _joined(state), strict=True):
+        live.clear()
+        live.update(values)
+
+
+def _joined(state: State) -> list[dict[str, Any]]:
+    return state[0] + state[1]
+
+
+def _plain(state: State) -> State:
+    own, groups = ([{k: v for k, v in part.items() if _is_plain(v)} for part in parts] for parts in state)
+    return copy.deepcopy((own, groups))
+
+
+def _is_plain(value: Any) -> bool:
+    if isinstance(value, dict):
+        return all(map(_is_plain, value.items()))
+    return all(map(_is_plain, value)) if isinstance(value, list | tuple) else type(value) in PLAIN
+
+
+def _rates(state: State) -> list[Any]:
+    return [group.get("lr") for group in state[1]]
+
+
+def _is_one_of(scheduler: Any, *names: str) -> bool:
+    return any(cls.__name__ in names for cls in type(scheduler).__mro__)

@@ -1,0 +1,52 @@
+"""The numbers and texts in tracked state that set-up made and nothing changed, such as an optimiser's rate.
+
+A checkpoint holds them with the rest of that state, but an edit or another size must take effect.
+"""
+
+from collections.abc import Hashable, Iterator
+from typing import Any
+
+from drumline.training.member.carried.kinds import PLAIN
+from drumline.training.member.carried.marks import MOST_NAMED_ENTRIES
+from drumline.training.member.in_place import children
+
+MOST_DEPTH = 6
+Path = tuple[Hashable, ...]
+Constants = dict[Path, Any]
+
+
+def constants_in(state: Any) -> Constants:
+    return {
+        (*path, key): held[key]
+        for path, held, keys in _containers(state)
+        for key in keys
+        if _is_plain(held[key])
+    }
+
+
+def renew(saved: Any, then: Constants, now: Constants) -> None:
+    """Where a checkpoint's state is as set-up made it `then`, give it what set-up makes `now`."""
+    if not (edited := {path: each for path, each in now.items() if repr(then.get(path, ...)) != repr(each)}):
+        return
+    for path, held, _ in _containers(saved):
+        for key, value in ((at[-1], each) for at, each in edited.items() if at[:-1] == path):
+            is_there = key in held if isinstance(held, dict) else type(key) is int and key < len(held)
+            is_as_made = repr(held[key] if is_there else ...) == repr(then.get((*path, key), ...))
+            if is_as_made and (is_there or isinstance(held, dict)):
+                held[key] = value
+
+
+def _containers(obj: Any, path: Path = ()) -> Iterator[tuple[Path, Any, list[Hashable]]]:
+    """Each dict, list or instance's attributes, with its plain keys."""
+    if len(path) < MOST_DEPTH and 0 < len(inside := children(obj)) <= MOST_NAMED_ENTRIES:
+        keys = [key for key in inside if type(key) in PLAIN]
+        if isinstance(obj, dict | list) or hasattr(obj, "__dict__"):
+            yield path, obj if isinstance(obj, list) else inside, keys
+        for key in keys:
+            yield from _containers(inside[key], (*path, key))
+
+
+def _is_plain(value: Any) -> bool:
+    if type(value) is tuple:
+        return all(map(_is_plain, value))
+    return type(value) in PLAIN and type(value) is not bytes

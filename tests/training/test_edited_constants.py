@@ -1,0 +1,139 @@
+"""What the loop changed is restored, and what it left alone comes from set-up, wherever it lies."""
+
+import argparse
+import random
+
+import numpy as np
+import pytest
+
+import drumline as dl
+
+pytestmark = pytest.mark.usefixtures("connected")
+
+
+def resumed(fit, name, first, second, workers=(2, 2)):
+    dl.train(lambda gang: fit(gang, *first), dl.range(120), workers=workers[0], name=name)
+    options = {"workers": workers[1], "name": name, "resume": True}
+    return dl.train(lambda gang: fit(gang, *second), dl.range(120), **options).values
+
+
+@pytest.mark.parametrize("tracks", [False, True])
+def test_a_constant_beside_a_counter_follows_an_edit_and_the_size(tracks):
+    def fit(gang, epochs, rate):
+        from sklearn.linear_model import SGDRegressor
+
+        made = rate, gang.size
+        args, table, pair, log = argparse.Namespace(made=made, steps=0), {"made": made}, [made, 0], [made]
+        estimator = SGDRegressor(eta0=rate)
+        if tracks:
+            gang.track(table=table, pair=pair, log=log, nested={"args": args})
+        for epoch in gang.epochs(epochs):
+            for _ in epoch.batches(60 // gang.size):
+                args.steps += 1
+                table["steps"], pair[1] = table.get("steps", 0) + 1, pair[1] + 1
+                log.append(0)
+                estimator.partial_fit([[1.0]], [1.0])
+        made = {args.made, table["made"], pair[0], log[0], (estimator.eta0, gang.size)}
+        return made, {args.steps, table["steps"], pair[1], len(log) - 1, estimator.t_ - 1}
+
+    pytest.importorskip("sklearn")
+    assert resumed(fit, f"beside {tracks}", (1, 0.1), (2, 0.2), (2, 3)) == [({(0.2, 3)}, {4})] * 3
+
+
+def test_tracked_state_that_code_below_the_loop_changed_still_wins():
+    def fit(gang, epochs, rate):
+        gang.track(state=(state := {"rate": rate, "runs": 0}))
+        for epoch in gang.epochs(epochs):
+            for _ in epoch.batches(30):
+                pass
+        state["runs"] += 1
+        return state
+
+    assert resumed(fit, "below", (1, 0.1), (2, 0.2))[0] == {"rate": 0.2, "runs": 2}
+
+
+def scheduled(gang, epochs, kind, tracks=False, by_hand=False):
+    import torch
+    from torch.optim import lr_scheduler
+
+    optimiser = torch.optim.SGD([torch.zeros(1, requires_grad=True)], lr=1.0)
+    scheduler = lr_scheduler.CosineAnnealingLR(optimiser, epochs - (kind != "cosine"))
+    if kind == "sequence":
+        scheduler = lr_scheduler.SequentialLR(optimiser, [lr_scheduler.LinearLR(optimiser), scheduler], [1])
+    if tracks:
+        gang.track(optimiser=optimiser, scheduler=scheduler)
+    rates = []
+    for epoch in gang.epochs(epochs):
+        for _ in epoch.batches(30):
+            optimiser.step()
+        rates.append(optimiser.param_groups[0]["lr"])
+        scheduler.step()
+        if by_hand:
+            optimiser.param_groups[0]["lr"] += 0.5
+    return rates[3:]
+
+
+@pytest.mark.parametrize(("kind", "tracks"), [("cosine", False), ("cosine", True), ("sequence", False)])
+def test_a_scheduler_with_a_new_length_gives_the_rates_of_the_longer_run(kind, tracks):
+    pytest.importorskip("torch")
+    [longer] = dl.train(lambda gang: scheduled(gang, 6, kind), dl.range(120), workers=1).values
+    assert resumed(scheduled, f"{kind} {tracks}", (3, kind, tracks), (6, kind, tracks))[0] == longer
+
+
+def test_a_new_length_is_refused_if_the_loop_also_sets_the_rate():
+    pytest.importorskip("torch")
+    with pytest.raises(dl.ResumeError, match=r"constants of the scheduler scheduled\.scheduler"):
+        resumed(scheduled, "by hand", (1, "cosine", False, True), (6, "cosine", False, True))
+
+
+def test_a_layer_that_set_up_no_longer_freezes_is_trained():
+    torch = pytest.importorskip("torch")
+
+    def fit(gang, epochs, is_frozen):
+        gang.track(layer=(layer := torch.nn.Linear(1, 1).requires_grad_(not is_frozen)))
+        for epoch in gang.epochs(epochs):
+            for _ in epoch.batches(30):
+                pass
+        return layer.weight.requires_grad
+
+    assert resumed(fit, "frozen", (1, True), (2, False)) == [True, True]
+
+
+def test_ranks_that_join_a_single_one_get_their_own_streams_and_constants():
+    def fit(gang, epochs):
+        own, shared = np.random.default_rng(gang.rank), np.random.default_rng(0)
+        state, scratch, weights = {"rank": gang.rank}, np.zeros(1), np.zeros(1)
+        for epoch in gang.epochs(epochs):
+            for batch in epoch.batches(30 // gang.size):
+                state["step"], scratch[:] = gang.step, batch["id"].sum()
+                weights += gang.all_reduce(scratch)
+                draws = gang.all_gather((own.random(), np.random.rand(), random.random(), shared.random()))
+        return state["rank"], [len(set(each)) for each in zip(*draws, strict=True)], weights.item()
+
+    expected = [(rank, [3, 3, 3, 1], 2 * sum(range(120))) for rank in range(3)]
+    assert resumed(fit, "streams", (1,), (2,), (1, 3)) == expected
+
+
+def test_a_single_ranks_own_count_is_not_copied():
+    def fit(gang, epochs):
+        total = 0
+        for epoch in gang.epochs(epochs):
+            for batch in epoch.batches(30 // gang.size):
+                total += int(batch["id"].sum())
+        return gang.all_gather(total)
+
+    with pytest.raises(dl.ResumeError, match=r"each rank has its own fit\.total"):
+        resumed(fit, "count", (1,), (2,), (1, 3))
+    assert dl.load_checkpoint("count").step == 4
+
+
+def test_a_tracked_name_follows_its_array_into_a_scalar():
+    def fit(gang):
+        gang.track(bias=(bias := np.zeros(())))
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(30):
+                bias = bias - 1
+
+    dl.train(fit, dl.range(120), workers=2, name="scalar")
+    dl.train(fit, dl.range(120), workers=2, name="scalar", init_from="scalar")
+    assert dl.load_checkpoint("scalar").state["bias"] == -4

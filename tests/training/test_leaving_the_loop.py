@@ -1,0 +1,122 @@
+"""`break`, `return` and a held iterator end a loop as its normal end does."""
+
+import numpy as np
+import pytest
+
+import drumline as dl
+from tests.training.programs import crash_once_saved
+
+pytestmark = pytest.mark.usefixtures("connected")
+
+
+def train(fit, name=None, **options):
+    return dl.train(fit, dl.range(100), workers=2, name=name, **options)
+
+
+def first_then_resumed(fit, name):
+    train(lambda gang: fit(gang, 2, True), name)
+    return train(lambda gang: fit(gang, 4, False), name, resume=True).values[0]
+
+
+def test_a_run_that_returned_in_mid_epoch_goes_on_with_the_next_one():
+    def fit(gang, epochs, stops):
+        steps, seen = 0, []
+        for number, epoch in enumerate(gang.epochs(epochs)):
+            first = steps
+            for i, _ in enumerate(epoch.batches(5)):  # noqa: B007
+                if stops and steps == 14:
+                    return None
+                steps += 1
+            seen.append((number, first, i + 1))
+        return seen
+
+    assert first_then_resumed(fit, "returned") == [(0, 0, 10), (2, 14, 10), (3, 24, 10)]
+
+
+@pytest.mark.parametrize("with_bar", [False, True])
+def test_code_below_a_loop_over_held_epochs_does_not_reach_a_resume(with_bar):
+    tqdm = pytest.importorskip("tqdm").tqdm
+
+    def fit(gang, epochs, stops):
+        total, weight = 0, 1
+        held = tqdm(gang.epochs(epochs), disable=True) if with_bar else gang.epochs(epochs)
+        for epoch in held:
+            for _ in epoch.batches(5):
+                total += weight
+            if stops:
+                break
+        weight = 0
+        return total
+
+    assert first_then_resumed(fit, f"held {with_bar}") == 40
+
+
+def test_an_end_that_could_not_be_noticed_is_not_resumed():
+    def fit(gang, epochs, stops):
+        total, weight, pairs = 0, 1, enumerate(gang.epochs(epochs))
+        for _, epoch in pairs:
+            for _ in epoch.batches(5):
+                total += weight
+            if stops:
+                break
+        weight = 0
+
+    with pytest.raises(dl.ResumeError, match="a variable held the iterator"):
+        first_then_resumed(fit, "unnoticed")
+
+
+def test_a_second_for_loop_takes_up_the_epochs():
+    def fit(gang):
+        epochs, seen = gang.epochs(3), []
+        for _ in range(2):
+            for epoch in epochs:
+                seen.append((epoch.index, len(list(epoch.batches(5)))))
+                if not epoch.index:
+                    break
+        return seen, list(epochs)
+
+    assert train(fit).values[0] == ([(0, 10), (1, 10), (2, 10)], [])
+
+
+def test_no_batch_is_in_hand_after_break_and_the_batches_can_still_be_counted():
+    def fit(gang):
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(5):
+                break
+            found = gang.batch_rows, len(epoch.batches(5))
+        return found
+
+    assert train(fit).values[0] == (None, 10)
+
+
+def test_a_report_after_break_survives_a_restart():
+    def fit(gang):
+        for epoch in gang.epochs(2):
+            for i, _ in zip(range(9), epoch.batches(5), strict=False):
+                crash_once_saved(gang, "reported", 3, at=4)
+                if i == 3:
+                    break
+            gang.report(number=epoch.index)
+
+    result = train(fit, "reported", checkpoint_every=2)
+    assert result.generations == 2 and result.metrics["number"].to_list() == [0, 1]
+
+
+def test_a_half_read_validation_pass_does_not_weigh_later_gradients():
+    torch = pytest.importorskip("torch")
+
+    def fit(gang):
+        from drumline.torch import average_gradients
+
+        next(held := gang.validation(3))
+        model, means = torch.nn.Linear(1, 1), []
+        for epoch in gang.epochs(1):
+            for i, batch in enumerate(epoch.batches(4)):
+                model.weight.grad = torch.tensor([[float(gang.rank)]])
+                means.append(len(batch["id"]))
+                if i == 1:
+                    average_gradients(gang, model)
+        return model.weight.grad.item(), np.sum(means), held is not None
+
+    (mean, first, _), (_, second, _) = dl.train(fit, dl.range(13), validation=dl.range(20), workers=2).values
+    assert first != second and mean == pytest.approx(second / 13)

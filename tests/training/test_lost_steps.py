@@ -1,0 +1,75 @@
+"""The check of repeated steps covers all that was lost, and not only its first steps."""
+
+import asyncio
+import os
+import sys
+import time
+
+import numpy as np
+import polars as pl
+import pytest
+
+import drumline as dl
+from drumline.protocol.control_messages import YieldWanted
+from drumline.training.driver.yielding import Yielding
+from tests.training.programs import crash_once_saved
+
+
+def train(name, in_step, tracks=dict):
+    """It is saved at step 20, and lost in step 37."""
+
+    def fit(gang):
+        weights, more = np.zeros(1), tracks()
+        gang.track(weights=weights, **more)
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(1):
+                crash_once_saved(gang, name, 20, at=37)
+                weights += gang.all_reduce(np.ones(1))
+                in_step(gang, weights, **more)
+        return weights.item()
+
+    return dl.train(fit, dl.range(80), workers=2, name=name, checkpoint_every=20)
+
+
+def test_hidden_state_that_matters_only_in_a_late_step_stops_the_run(connected):
+    def in_step(gang, weights):
+        if gang.step % 10 == 9:
+            sys.hidden = getattr(sys, "hidden", 0) + 1
+            weights += sys.hidden
+
+    with pytest.raises(dl.GangFailedError, match="ran again after a restart, and tracked 'weights'"):
+        train("late", in_step)
+    assert dl.load_checkpoint("late").step == 20
+
+
+def test_a_file_that_lost_steps_wrote_in_native_code_stops_the_run(connected, tmp_path):
+    def in_step(gang, weights):
+        if gang.step % 10 == 5 and not gang.rank:
+            if os.path.exists(path := tmp_path / "weights"):
+                weights += pl.read_parquet(path).item()
+            pl.DataFrame({"w": weights}).write_parquet(path)
+
+    with pytest.raises(dl.GangFailedError, match="tracked 'weights' came out differently"):
+        train("native", in_step)
+
+
+def test_a_timing_that_is_taken_in_a_late_step_is_passed_over(connected):
+    def in_step(gang, _, times):
+        if gang.step == 29:
+            times[0] = time.time()
+
+    assert train("timing", in_step, lambda: {"times": np.zeros(1)}).values == [80, 80]
+
+
+def test_a_gang_gives_way_only_once_a_step_after_its_checkpoint_is_recorded():
+    async def give_way():
+        ended, records = [], []
+        yielding = Yielding(ended.append, lambda: bool(records))
+        yielding.on_wanted(YieldWanted("r1", 0, "j2"))
+        yielding.on_saved()
+        assert not ended
+        records.append("step 5")
+        yielding.end_if_ready()
+        assert ended
+
+    asyncio.run(give_way())
