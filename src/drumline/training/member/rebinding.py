@@ -14,7 +14,7 @@ from drumline.training.member.carried.digests import ArrayDigests, numbers_in
 from drumline.training.member.carried.frames import calls_below, read_variables
 from drumline.training.member.carried.kinds import Globals, contents, kind_of
 from drumline.training.member.carried.marks import marks_below
-from drumline.training.member.in_place import has_state_dict, is_array, state_of
+from drumline.training.member.in_place import has_state_dict, is_array
 
 MOST_ENTRIES = 4096  # In a container that is searched for a tracked object.
 MOST_DEPTH = 4
@@ -48,13 +48,15 @@ class Holders:
             )
         return rivals[0][1] if rivals else last
 
-    def state_of(self, obj: Any) -> Any:
-        """What to save for the object that `current` gave. An array is saved as the kind that was tracked."""
+    def as_tracked(self, obj: Any) -> Any:
+        """An array is saved as the kind that was tracked."""
+        if type(obj) is type(self.first):
+            return obj
         if isinstance(self.first, np.ndarray) and not isinstance(obj, np.ndarray):
             return obj.numpy(force=True) if is_array(obj) else np.asarray(obj)
         if is_array(self.first) and not isinstance(self.first, np.ndarray):
             return sys.modules["torch"].as_tensor(obj)
-        return state_of(obj)
+        return obj
 
     def _is_alike(self, value: Any) -> bool:
         """Arithmetic makes a scalar of an array with no dimensions, and a tensor of a parameter."""

@@ -319,7 +319,8 @@ class Tracker:
         for name, holders in self._holders.items():
             self.objects[name] = holders.current(self.objects[name], tracked)
         self.carrier.late = {name: self.objects[name] for name in self.carrier.late}
-        return {name: self._holders[name].state_of(obj) for name, obj in self.objects.items()}
+        states = {name: in_place.state_of(obj) for name, obj in self.objects.items()}
+        return states | {name: each.as_tracked(states[name]) for name, each in self._holders.items()}
 
     def first_states(self) -> dict[str, Any]:
         """Of the objects that were given to `track`."""
