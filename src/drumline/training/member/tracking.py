@@ -211,7 +211,7 @@ class Tracker:
         if with_generators:
             restore_generators(states := unpack(saved.generators, self._pieces))
             if self._settings and "settings" in states:
-                self._settings.restore(states["settings"])
+                self._settings.restore(states["settings"], self._tracked_wins)
             self.files.restore(states.get("files", {}))
             self.gradient_weights.restore(states.get("gradient weights"))
             if self.table_use:
