@@ -109,6 +109,6 @@ def test_the_operands_of_a_frame_are_read_and_replaced():
                 try:
                     raise KeyError
                 except KeyError:
-                    yield dict(first=old, second=inner(), closed=lambda: old)["first"], old, inner()
+                    yield dict(first=old, second=inner(), closed=lambda: old)["first"], old, inner()  # noqa: C408
 
     assert next(outer()) == ("new", "new", ["new", "old"])
