@@ -64,7 +64,7 @@ def test_lightgbm_adds_to_the_saved_trees_after_an_edit():
 
 def test_lightgbm_refuses_a_resume_whose_saved_trees_grow_otherwise():
     with_lightgbm("objective", 10, {"extra_trees": True}, resume=False)
-    with pytest.raises(dl.ResumeError, match="other trees.*init_from"):
+    with pytest.raises(dl.ResumeError, match=r"other trees.*init_from"):
         with_lightgbm("objective", 15, {"extra_trees": True}, weight=2)
 
 
