@@ -14,12 +14,14 @@ from drumline.data.logical.optimizer import rebuild
 from drumline.data.logical.pinning import Pinned
 from drumline.data.logical.plan import Plan, walk
 from drumline.data.logical.properties import Properties
+from drumline.data.logical.regrouping import Grouping, pending_groupings
 from drumline.data.operators import codec
 from drumline.data.operators.blocks import WriteBlocks, count_rows
 from drumline.data.planner.flow import StoredBlocks, schema_of
 from drumline.data.planner.planner import plan_last_stage
 from drumline.data.planner.query import Query, run_query, version_of
 from drumline.data.planner.record import QueryRecord
+from drumline.data.planner.schemas import learn_schema
 from drumline.data.reruns.queries import settled
 from drumline.data.results import Results
 from drumline.protocol.store_messages import Keep
@@ -68,7 +70,13 @@ def head(plan: Plan, n: int) -> pl.DataFrame:
 
 
 def schema(plan: Plan) -> pl.Schema:
-    return head(plan, 0).schema
+    """The first rows show it, unless a column has only nulls there."""
+
+    async def read_on(query: Query) -> pl.Schema | None:
+        return await learn_schema(query, "last", await plan_last_stage(query))
+
+    first = head(plan, 0).schema
+    return first if codec.is_exact(first) else _run(plan, read_on) or first
 
 
 def iter_batches(plan: Plan) -> Generator[pl.DataFrame, None, None]:
@@ -92,6 +100,7 @@ class _StoredResult:
     query: Query
     stored: StoredBlocks
     properties: Properties
+    groupings: tuple[Grouping, ...]
 
 
 class _Hold:
@@ -103,14 +112,14 @@ def materialize(plan: Plan, pins: Sequence[bytes] | None = None) -> Plan:
 
 
 def materialize_pinned(session: Session, pinned: Pinned, saved: QueryRecord | None = None) -> Plan:
-    query = _open(session, pinned, saved)
+    query, groupings = _open(session, pinned, saved), pending_groupings(pinned.plan)
 
     async def work() -> _StoredResult:
-        flow = await plan_last_stage(query, is_kept=True)
+        flow = (await plan_last_stage(query, is_kept=True)).noting_blocks()
         stage = await query.run("last", flow, WriteBlocks(Keep.VALUE, flow.keep_frames), "materialize")
         query.warn_of_bad_records()
         stored = StoredBlocks(stage, schema_of(stage) or pinned.plan.schema, flow.keep_frames)
-        return _StoredResult(query, stored, flow.properties)
+        return _StoredResult(query, stored, flow.properties, groupings)
 
     try:
         result = session.run(work())

@@ -4,6 +4,7 @@ import math
 import os
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from datetime import timedelta
+from functools import partial
 from itertools import accumulate, pairwise
 from typing import TYPE_CHECKING, Any, Concatenate, Literal, ParamSpec, TypeVar, get_args
 
@@ -20,18 +21,18 @@ from polars._typing import (
 from drumline.data import actions as engine
 from drumline.data import advice, summary
 from drumline.data.logical import plan as nodes
-from drumline.data.logical import subsets, windows
+from drumline.data.logical import regrouping, subsets, windows
 from drumline.data.logical.expressions import parse_expressions, plan_errors
 from drumline.data.logical.fills import columns_to_fill
 from drumline.data.logical.keys import (
     Keys,
     asof_keys,
     resolve_keys,
+    without_added_places,
     without_computed,
     without_shadowed,
 )
 from drumline.data.logical.plan import JoinKind, Keep, Plan
-from drumline.data.logical.properties import with_keys_together
 from drumline.data.logical.subsets import Validation
 from drumline.data.logical.window_nodes import AsofStrategy, JoinAsof
 from drumline.data.operators.steps import Constructor
@@ -175,7 +176,7 @@ class Dataset:
                 )
             fn = Constructor(fn, *fn_constructor_args, **(fn_constructor_kwargs or {}))
         declared = None if schema is None else pl.Schema(schema)
-        return Dataset(nodes.MapBatches((with_keys_together(self.plan),), fn, declared))
+        return Dataset(regrouping.map_batches(self.plan, partial(nodes.MapBatches, fn=fn, declared=declared)))
 
     # Across blocks
 
@@ -345,7 +346,8 @@ class Dataset:
             columns = tuple(dict.fromkeys(keys.columns))
             sides = (subsets.KeySplit((keys.plan,), columns, low, high, int(seed)) for low, high in bounds)
             return [Dataset(without_computed(side, keys)) for side in sides]
-        return [Dataset(nodes.RandomSplit((self.plan,), low, high, seed)) for low, high in bounds]
+        seen = nodes.SplitInputs(self.plan)
+        return [Dataset(nodes.RandomSplit((self.plan,), low, high, seed, seen)) for low, high in bounds]
 
     # Results
 
@@ -427,6 +429,7 @@ class GroupBy:
     def agg(self, *aggs: Expressions, **named_aggs: IntoExpr) -> Dataset:
         """One row for each group: its keys, then any Polars aggregates of its rows."""
         keys, aggregates = self._keys, parse_expressions(*aggs, **named_aggs)
+        aggregates = tuple(without_added_places(each, len(keys.computed)) for each in aggregates)
         plan: Plan = nodes.Aggregate((without_shadowed(keys, aggregates),), keys.columns, aggregates)
         return Dataset(nodes.Reshape((plan,), "rename", (keys.computed,), {}) if keys.computed else plan)
 

@@ -238,6 +238,6 @@ def _numbers(operator: str, name: str, dtype: pl.DataType) -> pl.Expr:
 
 
 def _labels(operator: str, name: str, dtype: pl.DataType) -> pl.Expr:
-    if not (dtype.is_integer() or dtype in (pl.String, pl.Categorical, pl.Enum, pl.Null)):
+    if not (dtype.is_integer() or dtype.base_type() in (pl.String, pl.Categorical, pl.Enum, pl.Null)):
         raise PlanError(f"{operator}: {name!r} is {dtype}. Cast it to an integer or String first.")
     return pl.col(name) if dtype.is_integer() else pl.col(name).cast(pl.String)

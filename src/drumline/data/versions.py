@@ -14,6 +14,7 @@ class Version(IntEnum):
     V0_2 = 2
     V0_3 = 3
     V0_4 = 4
+    V0_5 = 5
 
     @property
     def is_old(self) -> bool:
@@ -44,6 +45,31 @@ class Version(IntEnum):
     def hashes_wide_keys(self) -> bool:
         """Whether all bits of a 128-bit integer count in its hash. Earlier, only the low 64 did."""
         return self >= Version.V0_4
+
+    @property
+    def has_one_value(self) -> bool:
+        """Whether a node's rows are the same whatever else the query uses: see `logical/fences.py`."""
+        return self >= Version.V0_5
+
+    @property
+    def feeds_functions_whole(self) -> bool:
+        """Whether a function gets whole blocks of any size, and whole keys also past a `materialize`."""
+        return self >= Version.V0_5
+
+    @property
+    def learns_schemas(self) -> bool:
+        """Whether the frames of a function without a schema are given one set of types before later steps."""
+        return self >= Version.V0_5
+
+    @property
+    def draws_by_values(self) -> bool:
+        """Whether a split after a function goes by the rows' values within each frame, not by their order."""
+        return self >= Version.V0_5
+
+    @property
+    def checks_arithmetic(self) -> bool:
+        """Whether integer arithmetic, products and rolling sums fail rather than wrap round."""
+        return self >= Version.V0_5
 
 
 CURRENT = max(Version)

@@ -109,4 +109,4 @@ def _without_categories(dtype: Any) -> Any:
         return pl.List(_without_categories(dtype.inner))
     if isinstance(dtype, pl.Struct):
         return pl.Struct({field.name: _without_categories(field.dtype) for field in dtype.fields})
-    return pl.String if dtype == pl.Categorical else dtype
+    return pl.String if dtype.base_type() == pl.Categorical else dtype

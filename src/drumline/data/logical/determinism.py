@@ -156,4 +156,4 @@ def _holds_categories(dtype: Any, only_in_lists: bool = False) -> bool:
         return _holds_categories(dtype.inner)
     if isinstance(dtype, pl.Struct):
         return any(_holds_categories(field.dtype, only_in_lists) for field in dtype.fields)
-    return dtype == pl.Categorical and not only_in_lists
+    return dtype.base_type() == pl.Categorical and not only_in_lists

@@ -1,7 +1,7 @@
 """An optimised plan, as text."""
 
 from drumline.data.logical import plan as nodes
-from drumline.data.logical.lowered import Project, Read, function_label
+from drumline.data.logical.lowered import Fence, Project, Read, function_label
 from drumline.data.logical.optimizer import optimize
 from drumline.data.logical.plan import Plan, consumers, walk
 from drumline.data.logical.window_nodes import AcrossRows, JoinAsof, Window
@@ -12,16 +12,25 @@ def explain(plan: Plan) -> str:
     """Each numbered paragraph is a run of steps that are fused into one task for each partition."""
     plan = optimize(plan)
     uses = consumers(plan)
+    fenced = {node.inputs[0] for node in walk(plan) if isinstance(node, Fence)}
+
+    def is_alone(node: Plan) -> bool:
+        return uses[node] == 1 and (not isinstance(node, Fence) or uses[node.inputs[0]] == 1)
+
     paragraphs: list[list[str]] = []
     paragraph_of: dict[Plan, int] = {}
     for node in walk(plan):
+        if isinstance(node, Fence):
+            paragraph_of[node] = at = paragraph_of[node.inputs[0]]
+            paragraphs[at] += [f"store once, for {uses[node]} uses"] * (uses[node] > 1)
+            continue
         sources = [paragraph_of[child] for child in node.inputs]
-        is_fused = not isinstance(node, _EXCHANGES) and len(sources) == 1 and uses[node.inputs[0]] == 1
+        is_fused = not isinstance(node, _EXCHANGES) and len(sources) == 1 and is_alone(node.inputs[0])
         if not is_fused:
             paragraphs.append([f"from {' and '.join(f'#{at + 1}' for at in sources)}"] if sources else [])
         paragraph_of[node] = at = sources[0] if is_fused else len(paragraphs) - 1
         paragraphs[at].append(_describe(node))
-        if uses[node] > 1:
+        if uses[node] > 1 and node not in fenced:
             paragraphs[at].append(f"store once, for {uses[node]} uses")
     return "\n".join(f"#{at + 1:<3}" + "\n    ".join(lines) for at, lines in enumerate(paragraphs))
 

@@ -1,15 +1,20 @@
 """Turns keys that are expressions into columns, so that the plan's nodes deal in names alone."""
 
 import json
+import re
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
 import polars as pl
 
-from drumline.data.logical.expressions import check_row_wise, parse_expressions, plan_errors
+from drumline.data.logical.determinism import check_rewritable
+from drumline.data.logical.expressions import check_row_wise, parse_expressions, plan_errors, refusals
 from drumline.data.logical.plan import Plan, Reshape, WithColumns
+from drumline.data.logical.trees import Tree, from_tree, rewrite
 from drumline.errors import PlanError
+
+_FROM_THE_END = re.compile(r'"indices":\[[\d,]*-')
 
 
 @dataclass(frozen=True)
@@ -26,6 +31,10 @@ def resolve_keys(operator: str, plan: Plan, *keys: Any, prefix: str = "__key") -
     if not expressions:
         raise PlanError(f"{operator}: needs at least one key.")
     check_row_wise(operator, expressions, plan.schema)
+    while any(
+        name.startswith(f"{prefix}_") and name[len(prefix) + 1 :].isdigit() for name in plan.schema or ()
+    ):
+        prefix += "_"  # The user has a column of that name.
     columns, computed, additions = [], {}, []
     for position, expression in enumerate(expressions):
         with plan_errors(operator):
@@ -53,6 +62,22 @@ def asof_keys(on: str | pl.Expr | None, by: str | Sequence[str] | None) -> tuple
 def without_computed(plan: Plan, *keys: Keys) -> Plan:
     added = tuple(column for key in keys for column in key.computed)
     return Reshape((plan,), "drop", added, {}) if added else plan
+
+
+def without_added_places(aggregate: pl.Expr, added: int) -> pl.Expr:
+    """Has `pl.nth(-1)` and its like count from the input's last column, and not from the added keys."""
+
+    def shifted(node: Tree) -> Tree:
+        match node:
+            case {"ByIndex": {"indices": places} as selector}:
+                return {"ByIndex": selector | {"indices": [at - added * (at < 0) for at in places]}}
+        return node
+
+    if not added or not _FROM_THE_END.search(text := aggregate.meta.serialize(format="json")):
+        return aggregate
+    with refusals("group_by", aggregate):
+        check_rewritable(text)
+        return from_tree(rewrite(json.loads(text), shifted))
 
 
 def without_shadowed(keys: Keys, aggregates: Sequence[pl.Expr]) -> Plan:

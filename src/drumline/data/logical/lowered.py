@@ -47,11 +47,19 @@ class Draw(Plan):
 
     seed: int
     origin: Plan  # The input as the user built it, which is the same object in every query.
+    by_values: bool = False  # A function comes before it, and may order a frame's rows in any way.
 
     operator = "random_split"
 
     def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
         return frames[0].with_columns(pl.lit(0.0).alias(DRAW))
+
+
+class Fence(Plan):
+    """Its input's rows. No filter, choice of columns or other use changes how that input is planned."""
+
+    def output_schema(self, *schemas: pl.Schema) -> pl.Schema:
+        return schemas[0]
 
 
 class Materialized(Plan):

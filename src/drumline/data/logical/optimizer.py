@@ -13,8 +13,10 @@ from typing import Any
 import polars as pl
 
 from drumline.data.logical import plan as nodes
+from drumline.data.logical.arithmetic import with_checks
 from drumline.data.logical.determinism import made_deterministic
 from drumline.data.logical.expressions import column_names, conjuncts
+from drumline.data.logical.fences import with_fences
 from drumline.data.logical.lowered import DRAW, Draw, Project, Read
 from drumline.data.logical.nested_splits import with_own_draws
 from drumline.data.logical.overflow import with_wide_windows
@@ -36,7 +38,9 @@ def optimize(plan: Plan, wanted: Wanted = None, version: Version = CURRENT) -> P
     """A rewrite that alters blocks must depend on the `version` of the query's record."""
     plan, splits_filters = _lower(plan, version), not version.is_old
     plan = with_wide_windows(plan) if version.checks_overflow else plan
-    return _prune(_push_filters(_scan_apart(plan) if splits_filters else plan, splits_filters), wanted)
+    plan = rebuild(plan, _with_checked_arithmetic) if version.checks_arithmetic else plan
+    plan = with_fences(plan) if version.has_one_value else plan
+    return _prune(_push_filters(_scan_apart(plan) if splits_filters else plan, version), wanted)
 
 
 def node_keys(optimised: Plan) -> dict[Plan, str]:
@@ -88,7 +92,9 @@ def _lower(plan: Plan, version: Version) -> Plan:
     draws: dict[tuple[Plan, int], Plan] = {}
 
     def set_apart(node: Plan) -> Plan:
-        """A copy that nothing else uses, so that its rows' places do not depend on the rest of the query."""
+        """Before there were fences: one copy, for all nodes that go by its rows' places."""
+        if version.has_one_value:
+            return node
         if node not in apart:
             apart[node] = rebuild(node, lambda old, new: replace(new) if new is old else new)
         return apart[node]
@@ -99,7 +105,10 @@ def _lower(plan: Plan, version: Version) -> Plan:
                 return Read((), node.source)
             case nodes.RandomSplit(inputs=(child,)):
                 if (child, node.seed) not in draws:
-                    draws[child, node.seed] = Draw((set_apart(child),), node.seed, old.inputs[0])
+                    by_values = version.draws_by_values and any(
+                        isinstance(each, nodes.MapBatches) for each in walk(child)
+                    )
+                    draws[child, node.seed] = Draw((set_apart(child),), node.seed, old.inputs[0], by_values)
                 side = nodes.Filter(
                     (draws[child, node.seed],), pl.col(DRAW).is_between(node.low, node.high, "left")
                 )
@@ -108,6 +117,8 @@ def _lower(plan: Plan, version: Version) -> Plan:
                 return replace(node, version=version)
             case nodes.WithRowIndex() | ByPlace() if order_depends_on_sizes(node):
                 return node.with_inputs(set_apart(node.inputs[0]))
+            case nodes.MapBatches(regroups=(partitions, by)) if version.feeds_functions_whole:
+                return node.with_inputs(nodes.Repartition(node.inputs, partitions, by))
             case nodes.Reshape():
                 return _as_select(node)
         return node
@@ -120,6 +131,13 @@ def _lower(plan: Plan, version: Version) -> Plan:
 
     positions = itertools.count()
     return rebuild(plan, lower_and_number)
+
+
+def _with_checked_arithmetic(old: Plan, node: Plan) -> Plan:
+    """Before filters move, since a check can fail. The planner adds those that need to learn types."""
+    if isinstance(node, nodes.Computation) and (schema := node.inputs[0].schema) is not None:
+        return with_checks(node, schema)
+    return node
 
 
 def _as_select(node: nodes.Reshape) -> Plan:
@@ -150,8 +168,8 @@ def _scan_apart(plan: Plan) -> Plan:
 # Filters.
 
 
-def _push_filters(plan: Plan, splits_filters: bool) -> Plan:
-    uses = consumers(plan)
+def _push_filters(plan: Plan, version: Version) -> Plan:
+    uses, splits_filters = consumers(plan), not version.is_old
     shared: set[Plan] = set()
 
     def push(predicate: pl.Expr, node: Plan, depth: int = 0) -> Plan:
@@ -182,12 +200,12 @@ def _push_filters(plan: Plan, splits_filters: bool) -> Plan:
                 node = replace(child, predicate=predicate)
             elif splits_filters:
                 parts = all_of(predicate, child.schema)
-                is_safe = list(map(cannot_fail, parts))
+                is_safe = [cannot_fail(part, child.schema, version) for part in parts]
                 for part in itertools.compress(parts, is_safe):
                     child = push(part, child)
                 # Parts that can fail stay here, so they never see a row that an earlier step removes.
                 node = child if all(is_safe) else node.with_inputs(child)
-            elif cannot_fail(predicate, knows_functions=False):
+            elif cannot_fail(predicate, child.schema, version):
                 for part in conjuncts(predicate):
                     child = push(part, child)
                 node = child

@@ -62,7 +62,7 @@ def needs_types(expression: pl.Expr) -> bool:
 def checked(expression: pl.Expr, schema: pl.Schema) -> pl.Expr:
     """An aggregate or window of the same name and type, which fails if its result does not fit."""
     text = expression.meta.serialize(format="json")
-    if not _TOTALS.search(text) or '{"Selector":' in text:
+    if not _TOTALS.search(text) or '{"Selector":' in text or '{"SelectFields":' in text:
         return expression
     with deep_recursion():
         if NOT_FINITE.search(text):  # Its tree cannot be read back, so its sums are checked beside it.
@@ -162,7 +162,7 @@ class _Widener:
             return node, body in self.wide_columns
         if kind in _ARITHMETIC:
             return self._arithmetic(node)
-        tree = _with_children(node, self.exact)
+        tree = with_children(node, self.exact)
         if self.widens_totals and _is_count(node):
             return _as_int64(tree), True
         if self.widens_totals and (operand := _summed(node)) is not None:
@@ -225,7 +225,7 @@ class _Widener:
         return rows.select(expression).collect_schema().dtypes()[0]
 
 
-def _with_children(node: Tree, change: Callable[[Tree], Tree]) -> Tree:
+def with_children(node: Tree, change: Callable[[Tree], Tree]) -> Tree:
     """Leaves out what is evaluated within one row's list or struct."""
     kind, body = tagged(node)
     if kind in ("Sort", "Gather", "Slice", "Explode"):

@@ -186,6 +186,8 @@ class MapBatches(Plan):
 
     fn: Callable[..., Any]
     declared: pl.Schema | None = None  # If given, every frame that `fn` makes must have it.
+    # The `partitions` and `by` of a repartition that the optimiser puts before it. They follow from the plan.
+    regroups: tuple[int | None, tuple[str, ...]] | None = None
 
     operator = "map_batches"
 
@@ -242,6 +244,18 @@ class Join(Plan):
             maintain_order="right_left" if self.how == "right" else "left_right",
         )
 
+    def output_name(self, side: int, name: str, left: pl.Schema | None) -> str | None:
+        """Where a column of the left (0) or right input ends up. None if nowhere, or if `left` must say."""
+        if self.how in ("semi", "anti"):
+            return None if side else name
+        merges = self.how != "full" if self.coalesce is None else self.coalesce
+        keys, merged = (self.left_on, self.right_on), int(self.how != "right")  # The side whose keys go.
+        if merges and side == merged and name in keys[side]:
+            return self.output_name(1 - side, keys[1 - side][keys[side].index(name)], left)
+        if not side or (merges and not merged and name in self.left_on):
+            return name
+        return None if left is None else name + self.suffix * (name in left)
+
 
 class Unique(Plan):
     """Which row is first or last goes by the input's row order."""
@@ -284,6 +298,19 @@ class Concat(Plan):
         return pl.concat(frames)
 
 
+class SplitInputs:
+    """The files that a split's first side to be used was made from. A late one would move the rows."""
+
+    def __init__(self, plan: Plan) -> None:
+        self._sources = sources_of(plan)
+        self.pins: list[bytes] | None = None
+
+    def __getstate__(self) -> dict[str, Any]:
+        """A side that goes to a task must agree with those that stay here."""
+        self.pins = self.pins or [source.pin() for source in self._sources]
+        return vars(self)
+
+
 class RandomSplit(Plan):
     """One side of a split: the rows whose draw in [0, 1) is at least `low` and below `high`.
 
@@ -294,6 +321,7 @@ class RandomSplit(Plan):
     low: float
     high: float
     seed: int
+    inputs_seen: "SplitInputs"  # One object for all sides.
 
     operator = "random_split"
 
@@ -310,6 +338,10 @@ def walk(plan: Plan) -> Iterator[Plan]:
         else:
             seen.add(child)
             stack.append((child, iter(child.inputs)))
+
+
+def sources_of(plan: Plan) -> list[Source]:
+    return list(dict.fromkeys(node.source for node in walk(plan) if isinstance(node, Scan)))
 
 
 def consumers(plan: Plan) -> Counter[Plan]:

@@ -10,10 +10,9 @@ import polars as pl
 
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.expressions import column_names
-from drumline.data.logical.lowered import Draw, Materialized, Project, Read
+from drumline.data.logical.lowered import Draw, Fence, Materialized, Project, Read
 from drumline.data.logical.plan import Plan, consumers, walk
-from drumline.data.logical.window_nodes import AcrossRows, Totals
-from drumline.errors import PlanError
+from drumline.data.logical.window_nodes import AcrossRows
 
 
 @dataclass(frozen=True)
@@ -63,8 +62,9 @@ def _seen_through(node: Plan, later: _Later) -> _Later:
         case nodes.WithRowIndex():
             return later | _Later.INDEX
         case Draw():
-            return later | _Later.DRAW
-    return later if isinstance(node, nodes.ByRow | nodes.Concat) else _Later.NOTHING
+            # Draws by values go by frames, which must then be the same whatever follows.
+            return later | _Later.DRAW | (_Later.FUNCTION if node.by_values else _Later.NOTHING)
+    return later if isinstance(node, nodes.ByRow | nodes.Concat | Fence) else _Later.NOTHING
 
 
 def _after(node: Plan, before: list[Properties]) -> Properties:
@@ -74,6 +74,8 @@ def _after(node: Plan, before: list[Properties]) -> Properties:
         case Materialized():  # Its rows have an order that the user has seen, so no cut may move them.
             kept: Properties = node.result.properties
             return replace(kept, whole_keys=() if kept.whole_keys == () else None)
+        case Fence():
+            return before[0]
         case nodes.Repartition():
             return Properties(True, node.by, () if node.by else before[0].sorted_by)
         case nodes.Sort():
@@ -101,35 +103,12 @@ def _passes_on(node: Plan, names: tuple[str, ...]) -> bool:
 
 def order_depends_on_sizes(plan: Plan) -> bool:
     """Rows come out of a hash shuffle by bucket, and the buckets depend on the columns and rows read."""
-    return any(
-        isinstance(node, nodes.Aggregate | nodes.Join | nodes.Unique)
-        or (isinstance(node, nodes.Repartition) and node.by)
-        for node in walk(plan)
-    )
+    return any(map(shuffles_by_hash, walk(plan)))
 
 
-def with_keys_together(plan: Plan) -> Plan:
-    """The input of a `map_batches`. If a step since `repartition(by=)` cut the frames anew, repeats it."""
-    pending, seen = [(plan, False)], set()
-    while pending:
-        node, is_recut = pending.pop()
-        if isinstance(node, nodes.Repartition) and node.by and is_recut:
-            if plan.schema is not None and not plan.schema.keys() >= set(node.by):
-                raise PlanError(
-                    "map_batches: a sort, join, window, unique or concat has moved the rows since "
-                    "repartition(by=), and its keys are no longer columns. "
-                    "Put repartition(by=) just before map_batches."
-                )
-            return node.with_inputs(plan)
-        if (
-            not isinstance(node, nodes.Repartition | nodes.MapBatches | nodes.Aggregate | Totals)
-            and node not in seen
-        ):
-            seen.add(node)
-            is_recut |= isinstance(node, nodes.Sort | nodes.Join | nodes.Unique | nodes.Concat | AcrossRows)
-            inputs = node.inputs[:1] if isinstance(node, nodes.Join | AcrossRows) else node.inputs
-            pending += [(child, is_recut) for child in reversed(inputs)]
-    return plan
+def shuffles_by_hash(node: Plan) -> bool:
+    is_keyed = isinstance(node, nodes.Repartition) and bool(node.by)
+    return is_keyed or isinstance(node, nodes.Aggregate | nodes.Join | nodes.Unique)
 
 
 def leaves_alone(node: nodes.ComputedColumns, names: Iterable[str]) -> bool:

@@ -1,18 +1,23 @@
 """Writes an expression out for each column that it makes, so that added columns cannot change it."""
 
 import json
-from collections.abc import Callable
+import re
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 
 import polars as pl
 
 from drumline.data.logical.determinism import RefusedError, check_rewritable
 from drumline.data.logical.expressions import with_operands
 from drumline.data.logical.plan import without_rows
-from drumline.data.logical.trees import Tree, from_tree, rewrite, tagged
+from drumline.data.logical.trees import Tree, from_tree, rewrite, tagged, to_tree
+
+_SEVERAL = re.compile(r'\{"(?:Selector|SelectFields)":')
+_PREFIX = "__drumline_output_"
 
 
-def by_output(expression: pl.Expr, schema: pl.Schema | None) -> list[Tree]:
-    """Trees with no selector and no `name.keep()`. Raises `RefusedError`."""
+def by_output(expression: pl.Expr, schema: pl.Schema | None, keys: Sequence[str] = ()) -> list[Tree]:
+    """Trees with no selector and no `name.keep()`, also for a `group_by(keys)`. Raises `RefusedError`."""
     check_rewritable(text := expression.meta.serialize(format="json"))
     trees = [tree := json.loads(text)]
     try:
@@ -21,15 +26,23 @@ def by_output(expression: pl.Expr, schema: pl.Schema | None) -> list[Tree]:
         raise RefusedError(
             "it is nested too deeply for Polars to rewrite. Compute it in two steps."
         ) from None
-    if _has_selector(tree):
+    if '{"Selector":' in text or (schema is not None and has_several(tree)):
         if schema is None:
             raise RefusedError(
                 "beside a window or aggregate, the columns that it stands for must be known before "
                 "map_batches has run. Name each one, or pass schema= to map_batches."
             )
-        named = zip(_expanded(tree, schema), _names(tree, schema), strict=True)
+        named = zip(expanded(tree, schema, keys), output_names(tree, schema, keys), strict=True)
         trees = [{"Alias": [each, name]} for each, name in named]
     return [rewrite(each, _with_kept_name) for each in trees]
+
+
+def columns_of(expression: pl.Expr, schema: pl.Schema, keys: Sequence[str] = ()) -> list[pl.Expr]:
+    """An expression for each column that it makes, where that can be worked out, and otherwise itself."""
+    if _SEVERAL.search(expression.meta.serialize(format="json")):
+        with suppress(RefusedError, RecursionError, pl.exceptions.PolarsError, ValueError):
+            return list(map(from_tree, by_output(expression, schema, keys)))
+    return [expression]
 
 
 def with_inputs(node: Tree, change: Callable[[Tree], Tree]) -> Tree:
@@ -53,15 +66,23 @@ def with_inputs(node: Tree, change: Callable[[Tree], Tree]) -> Tree:
     return with_operands(node, change)
 
 
-def _expanded(node: Tree, schema: pl.Schema) -> list[Tree]:
-    if not _has_selector(node):
+def expanded(node: Tree, schema: pl.Schema, keys: Sequence[str] = ()) -> list[Tree]:
+    """A tree for each of the node's outputs. Raises `RefusedError`."""
+    if not has_several(node):
         return [node]
-    (kind, body), names = tagged(node), _names(node, schema)
-    if kind == "Selector":
-        return [{"Column": name} for name in names]
+    (kind, body), names = tagged(node), output_names(node, schema, keys)
+    match node:
+        case {"Selector": _}:
+            return [{"Column": name} for name in names]
+        case {"Function": {"input": [records], "function": {"StructExpr": {"SelectFields": _}}}}:
+            return [
+                to_tree(from_tree(each).struct.field(name))
+                for each in expanded(records, schema, keys)
+                for name in output_names({kind: body | {"input": [each]}}, schema, keys)
+            ]
     inputs: list[Tree] = []
     with_inputs(node, inputs.append)
-    choices = [_expanded(each, schema) for each in inputs]
+    choices = [expanded(each, schema, keys) for each in inputs]
 
     def output(at: int) -> Tree:
         chosen = (each[at % len(each)] for each in choices)
@@ -72,17 +93,23 @@ def _expanded(node: Tree, schema: pl.Schema) -> list[Tree]:
     else:
         is_paired = all(len(each) in (1, len(names)) for each in choices)
         trees = list(map(output, range(len(names)))) if is_paired else [node]
-    if _has_selector(trees):
+    if has_several(trees):
         raise RefusedError("it is not clear which columns go together. Write one expression for each.")
     return trees
 
 
-def _has_selector(node: Tree) -> bool:
-    return '{"Selector":' in json.dumps(node)
+def has_several(node: Tree) -> bool:
+    """Whether a selector, or a choice of a struct's fields, may have it stand for several columns."""
+    return bool(_SEVERAL.search(json.dumps(node)))
 
 
-def _names(node: Tree, schema: pl.Schema) -> list[str]:
-    return without_rows(schema).select(from_tree(node)).collect_schema().names()
+def output_names(node: Tree, schema: pl.Schema, keys: Sequence[str] = ()) -> list[str]:
+    rows, expression = without_rows(schema), from_tree(node)
+    if not keys:
+        return rows.select(expression).collect_schema().names()
+    # Within `agg`, most selectors leave the keys out. The prefix lets one name a key.
+    names = rows.group_by(keys).agg(expression.name.prefix(_PREFIX)).collect_schema().names()
+    return [name.removeprefix(_PREFIX) for name in names[len(keys) :]]
 
 
 def _with_kept_name(node: Tree) -> Tree:

@@ -306,6 +306,22 @@ def _is_scalar(node: Tree) -> bool:
     return bool(operands) and all(map(_is_scalar, operands))
 
 
+def ignores_order(aggregate: pl.Expr) -> bool:
+    """Whether it is known to give one value for its rows in any order, apart from rounding."""
+
+    def treats_rows_alike(node: Tree) -> bool:
+        operands: list[Tree] = []
+        if tagged(node)[0] in ("Column", "Selector", "Len", "Literal"):
+            return True
+        is_unordered = _aggregate_name(node) in _IN_ANY_ORDER or tagged(node)[0] == "Filter"
+        (with_inputs if is_unordered else with_operands)(node, operands.append)
+        return bool(operands) and all(map(treats_rows_alike, operands))
+
+    with deep_recursion():
+        tree = finite_tree(aggregate.meta.serialize(format="json"))
+        return _is_scalar(tree) and treats_rows_alike(tree)
+
+
 def _is_row_wise(expression: pl.Expr) -> bool:
     try:
         check_row_wise("", [expression], None)

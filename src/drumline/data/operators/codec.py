@@ -35,7 +35,7 @@ def _portable(dtype: DataType) -> DataType:
     if dtype == pl.Object:
         raise PlanError("a column of type Object cannot leave its task. Store it as Binary or String.")
     # Category codes depend on the process, and Arrow has no 128-bit integers.
-    return pl.String if dtype in (pl.Categorical, pl.Enum, pl.Int128, pl.UInt128) else dtype
+    return pl.String if dtype.base_type() in (pl.Categorical, pl.Enum, pl.Int128, pl.UInt128) else dtype
 
 
 def _cast(frame: pl.DataFrame, dtypes: dict[str, DataType]) -> pl.DataFrame:
@@ -179,6 +179,19 @@ def common_schema(schemas: Iterable[pl.Schema], operator: str) -> pl.Schema:
                     "another. Cast it to one type."
                 )
     return pl.Schema(common)
+
+
+def is_exact(schema: pl.Schema) -> bool:
+    """Whether no later block can refine it, since no column is of the type Null, at any depth."""
+    leaves: list[DataType] = []
+
+    def note(leaf: DataType) -> DataType:
+        leaves.append(leaf)
+        return leaf
+
+    for dtype in schema.values():
+        map_leaves(dtype, note)
+    return pl.Null not in leaves
 
 
 def _can_stand_for(vague: DataType, exact: DataType) -> bool:

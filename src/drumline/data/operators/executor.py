@@ -12,7 +12,7 @@ import polars as pl
 
 from drumline import linux
 from drumline.data.io.local import checking_copies
-from drumline.data.logical import overflow
+from drumline.data.logical import arithmetic, overflow
 from drumline.data.operators import allocators, codec
 from drumline.data.operators.batching import flat_map, handed_over
 from drumline.data.operators.blocks import ReadSplit
@@ -68,7 +68,8 @@ class Executor:
         except Error:
             raise
         except (Exception, pl.exceptions.PanicException) as error:
-            raise overflow.refusal(error) or task_error(error, f"the stage {loaded.name}") from None
+            refusal = overflow.refusal(error) or arithmetic.refusal(error)
+            raise refusal or task_error(error, f"the stage {loaded.name}") from None
         return Output(tuple(context.parts), context.tally.bad_records)
 
 

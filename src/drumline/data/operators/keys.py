@@ -19,7 +19,7 @@ _NULL = np.uint64(0x6A09E667F3BCC908)  # Unlike the hash of 0, so that two commo
 def _widest(dtype: DataType) -> DataType:
     if dtype.is_float():
         return pl.Float64
-    return pl.String if dtype in (pl.Categorical, pl.Enum) else dtype
+    return pl.String if dtype.base_type() in (pl.Categorical, pl.Enum) else dtype
 
 
 def _hash_wide_integers(column: pl.Series) -> Hashes:

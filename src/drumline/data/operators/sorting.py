@@ -70,11 +70,13 @@ class SortOrder:
 
 def _searchable(column: pl.Series) -> pl.Series:
     """The same order, in a type that Polars can search."""
-    return column.cast(pl.String) if column.dtype == pl.Categorical else column.to_physical()
+    return column.cast(pl.String) if isinstance(column.dtype, pl.Categorical) else column.to_physical()
 
 
 def _is_searchable(dtype: pl.DataType) -> bool:
-    return dtype.is_numeric() or dtype.is_temporal() or dtype in (pl.String, pl.Categorical, pl.Enum)
+    return (
+        dtype.is_numeric() or dtype.is_temporal() or dtype.base_type() in (pl.String, pl.Categorical, pl.Enum)
+    )
 
 
 def _codes(bounds: pl.Series, values: pl.Series, descending: bool, nulls_last: bool) -> NDArray[np.int64]:

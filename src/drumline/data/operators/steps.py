@@ -8,22 +8,20 @@ from typing import Any
 
 import numpy as np
 import polars as pl
-import xxhash
 
 from drumline.data.logical.expressions import plan_errors
 from drumline.data.operators import codec
 from drumline.data.operators.batching import flat_map, handed_over, transform
 from drumline.data.operators.context import Context, Frames
-from drumline.data.operators.keys import hash_keys, scramble
-from drumline.data.operators.work import Part
 from drumline.data.planner import sizes
-from drumline.errors import PlanError, TaskError
+from drumline.errors import OutOfSpaceError, PlanError, TaskError
 from drumline.runtime.failures import task_error
 
 # A function's first frame is this small, in case it returns a thousand times as much.
 TRIAL_BYTES = 8 * 2**10
 TRIAL_STEP = 64  # Each further frame is at most this much larger, since a small one may show too little.
 ALL_ROWS = "__drumline_all"  # A key that is true in every row.
+WHOLE_BLOCKS, CUT_BLOCK = b"whole blocks:", b"cut block:"  # They begin the notes of `note_blocks`.
 
 
 def collect(query: pl.LazyFrame) -> pl.DataFrame:
@@ -147,6 +145,66 @@ class CallFunction:
             raise task_error(error, self.label) from None
 
 
+def rows_that_show_types(context: Context, frames: Frames) -> Frames:
+    """A row of each frame that says more of the types than those before it, until nothing is left to say."""
+    known = None
+    for frame in frames:
+        row = frame.head(1).select(~pl.selectors.object())
+        if row.height and row.schema != known:
+            yield row
+            known = codec.common_schema([known or row.schema, row.schema], "map_batches")
+            if codec.is_exact(known):
+                return
+
+
+@dataclass(frozen=True)
+class HoldTo:
+    """Gives a function's frames the types that were learned from its first ones."""
+
+    label: str
+    schema: pl.Schema  # Without columns of Python objects, which cannot be stored.
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        return transform(self._held, frames)
+
+    def _held(self, frame: pl.DataFrame) -> pl.DataFrame:
+        if frame.is_empty():
+            return frame
+        own = frame.schema
+        schema = pl.Schema(own | self.schema) if pl.Object in own.values() else self.schema
+        return codec.conform(frame, codec.common_schema([schema, own], self.label))
+
+
+def whole_block(label: str, context: Context, frames: Frames) -> Frames:
+    """The partition as one frame."""
+    held, size = list[pl.DataFrame](), 0
+    for frame in frames:
+        if (size := size + codec.size_of(frame)) > sizes.KEY_BYTES and held:
+            raise OutOfSpaceError(
+                f"{label}: after repartition(n) or range(blocks=) a function gets each block whole, and one "
+                f"has over {sizes.KEY_BYTES // sizes.MIB} MiB. Ask for more blocks, or leave the number out."
+            )
+        held.append(frame)
+        del frame
+    if held:
+        held = [codec.merge([frame for frame in held if frame.height] or held[:1])]
+        yield held.pop()
+
+
+def note_blocks(is_one_block: bool, context: Context, frames: Frames) -> Frames:
+    """Notes the rows of each of the user's blocks in the partition, and whether one came in pieces."""
+    heights: list[int] = []
+
+    def noted(frame: pl.DataFrame) -> pl.DataFrame:
+        heights.extend([frame.height] * (frame.height > 0))
+        return frame
+
+    yield from transform(noted, frames)
+    is_cut = is_one_block and len(heights) > 1
+    label, heights = (CUT_BLOCK, [sum(heights)]) if is_cut else (WHOLE_BLOCKS, heights)
+    context.note(layout=label + b" ".join(b"%d" % rows for rows in heights))
+
+
 @dataclass(frozen=True)
 class DropNullKeys:
     keys: tuple[str, ...]
@@ -204,27 +262,3 @@ class AddRowIndex:
             index = pl.Series(self.name, np.arange(start, start + frame.height, dtype=numbers), self.dtype)
             yield index.to_frame().hstack(frame)
             start += frame.height
-
-
-def note_order(label: bytes, context: Context, frames: Frames) -> Frames:
-    """Records a part without rows, whose digest changes with the order of the partition's rows."""
-    state = xxhash.xxh3_64()
-    for frame in frames:
-        # Floats may differ by rounding or added noise, which moves no row.
-        exact = [name for name, dtype in frame.schema.items() if not (dtype.is_float() or dtype.is_nested())]
-        if frame.height:
-            state.update(hash_keys(frame, exact or None, context.version).data)
-        yield frame
-    context.parts.append(Part(0, 0, state.hexdigest(), b"", layout=label + b"%d" % context.position))
-
-
-def add_draw(name: str, seed: int, branch: int, context: Context, frames: Frames) -> Frames:
-    """A number in [0, 1) for each row, from the seed and the row's place alone."""
-    stream = np.zeros(1, np.uint64)
-    for salt in (seed, branch, context.position):
-        stream = scramble(stream, salt)
-    start = 0
-    for frame in frames:
-        places = np.arange(start, start := start + frame.height, dtype=np.uint64)
-        draws = (scramble(scramble(places) ^ stream) >> np.uint64(11)) * 2.0**-53
-        yield frame.hstack([pl.Series(name, draws)])

@@ -1,15 +1,17 @@
 """Splits aggregates into a partial step before the shuffle and a merge after it, where that is exact."""
 
 import contextlib
+import json
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import polars as pl
 
-from drumline.data.logical import overflow
+from drumline.data.logical import overflow, selectors
+from drumline.data.logical.determinism import RefusedError
 from drumline.data.logical.expressions import check_row_wise, narrowed
-from drumline.data.logical.trees import Tree, from_tree, tagged, to_tree
+from drumline.data.logical.trees import Tree, from_tree, rewrite, tagged, to_tree
 from drumline.errors import PlanError
 
 # Their results are merged by the same aggregate.
@@ -115,35 +117,24 @@ def checked(
     return tuple(results)
 
 
-def _substitute(node: Tree, kind: str, replacement: Tree, found: list[Tree]) -> Tree:
-    if isinstance(node, list):
-        return [_substitute(item, kind, replacement, found) for item in node]
-    if not isinstance(node, dict):
-        return node
-    if node.keys() == {kind}:
-        found.append(node)
-        return replacement
-    return {key: _substitute(value, kind, replacement, found) for key, value in node.items()}
-
-
 def _expand(aggregate: pl.Expr, keys: Sequence[str], schema: pl.Schema | None) -> list[pl.Expr]:
     """One named expression for each output column."""
-    tree, selectors = to_tree(aggregate), list[Tree]()
+    tree, chosen = to_tree(aggregate), list[Tree]()
     if not from_tree(tree).meta.eq(aggregate):  # JSON has no NaN or infinity.
         raise _IndivisibleError
-    _substitute(tree, "Selector", None, selectors)
+    rewrite(tree, lambda node: chosen.append(node) if node.keys() == {"Selector"} else node)
     if schema is None:
-        if selectors:
+        if selectors.has_several(tree):
             raise _IndivisibleError
         return [aggregate.alias(aggregate.meta.output_name())]
-    groups = pl.LazyFrame(schema=narrowed(schema, aggregate, keys)).group_by(keys)
-    names = groups.agg(aggregate).collect_schema().names()[len(keys) :]
-    trees = [tree]
-    if selectors:
-        columns = groups.agg(from_tree(selectors[0])).collect_schema().names()[len(keys) :]
-        trees = [_substitute(tree, "Selector", {"Column": name}, []) for name in columns]
-    if len(trees) != len(names) or any(selector != selectors[0] for selector in selectors):
+    names = selectors.output_names(tree, narrowed(schema, aggregate, keys) or schema, keys)
+    # New queries have these written out already. Earlier releases did not split them, nor may their runs.
+    if any(selector != chosen[0] for selector in chosen) or '{"SelectFields":' in json.dumps(tree):
         raise _IndivisibleError
+    try:
+        trees = selectors.expanded(tree, schema, keys)
+    except RefusedError:
+        raise _IndivisibleError from None
     return [from_tree(one).alias(name) for one, name in zip(trees, names, strict=True)]
 
 

@@ -4,12 +4,13 @@ import bisect
 import itertools
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field, replace
+from functools import partial
 from typing import Any, NamedTuple, Self
 
 import polars as pl
 
 from drumline.data.logical.properties import Properties
-from drumline.data.operators import codec
+from drumline.data.operators import codec, steps
 from drumline.data.operators.blocks import BlockRef, ReadBlocks
 from drumline.data.operators.context import Reader, Step
 from drumline.data.operators.steps import Fused, Operation
@@ -37,6 +38,7 @@ class Branch:
     is_raw: bool = False  # Its inputs are a source's splits.
     # Columns that still hold a columnar scan's values, after steps that treat each row alone.
     scanned: frozenset[str] = frozenset()
+    is_blocks: bool = False  # Each partition is one of the user's blocks, maybe in several frames.
 
     @property
     def broadcast_sizes(self) -> list[int]:
@@ -44,11 +46,11 @@ class Branch:
         return [made.size for side in self.whole if side.is_broadcast for made in side.outputs if made]
 
     def then(self, step: Step, needs: Stage | None = None, unchanged: Collection[str] = ()) -> Self:
-        steps = (*self.steps, step)
+        chain = (*self.steps, step)
         if isinstance(step, Fused) and self.steps and isinstance(last := self.steps[-1], Fused):
-            steps = (*self.steps[:-1], Fused(last.operations + step.operations))
+            chain = (*self.steps[:-1], Fused(last.operations + step.operations))
         whole = self.whole if needs is None else (*self.whole, needs)
-        return replace(self, steps=steps, whole=whole, scanned=self.scanned.intersection(unchanged))
+        return replace(self, steps=chain, whole=whole, scanned=self.scanned.intersection(unchanged))
 
 
 @dataclass(frozen=True)
@@ -85,6 +87,22 @@ class Flow:
         labels = (*self.labels, label) if label and (label,) != self.labels[-1:] else self.labels
         return replace(self, branches=branches, labels=labels, stored=None, estimated_rows=None, **changes)
 
+    def as_blocks(self, is_blocks: bool) -> Self:
+        return replace(self, branches=tuple(replace(each, is_blocks=is_blocks) for each in self.branches))
+
+    def with_whole_blocks(self, label: str) -> Self:
+        """For a function, after which the frames are its own."""
+        merge = partial(steps.whole_block, label)
+        branches = tuple(each.then(merge) if each.is_blocks else each for each in self.branches)
+        return replace(self, branches=branches).as_blocks(False)
+
+    def noting_blocks(self) -> Self:
+        """For storing, so that `StoredBlocks.flow` can put the pieces of a large block together again."""
+        if self.stored or not any(each.is_blocks for each in self.branches):
+            return self
+        noting = (each.then(partial(steps.note_blocks, each.is_blocks)) for each in self.branches)
+        return replace(self, branches=tuple(noting))
+
     def fuse(self, label: str | None, operation: Operation, **changes: Any) -> Self:
         return self.then(label, Fused((operation,)), **changes)
 
@@ -106,6 +124,16 @@ class StoredBlocks:
         self.rows = sum(ref.part.rows for ref in self.refs)
 
     def flow(self, partition_bytes: int) -> Flow:
+        labels = steps.WHOLE_BLOCKS, steps.CUT_BLOCK
+        notes = (
+            [part.layout for part in self.stage.parts if part.layout.startswith(labels)]
+            if self.keep_frames
+            else []
+        )
+        if any(note.startswith(steps.CUT_BLOCK) for note in notes):
+            heights = (int(rows) for note in notes for rows in note.partition(b":")[2].split())
+            bounds = list(itertools.pairwise(itertools.accumulate(heights, initial=0)))
+            return replace(self.between(bounds).as_blocks(True), stored=self)
         runs = sizes.runs([ref.part.size for ref in self.refs], 1 if self.keep_frames else partition_bytes)
         flow = self._flow([self.refs[run.start : run.stop] for run in runs], self.keep_frames)
         return replace(flow, stored=self)

@@ -123,8 +123,10 @@ class JoinPlanner:
             passing = await self._cut_by_pairs(passing, step, needs)
             # Keys of the wrong type would all have been dropped, and never reach the join.
             self.planner.check(*(stored.schema if at == side else passing.schema for at in joins.SIDES))
-        # Where both sides have a name, it stays with the left one's column.
-        unchanged = set(passing.schema or ()).difference(stored.schema or () if side == LEFT else ())
+        left = stored.schema if side == LEFT else passing.schema
+        # A key that is merged into the other side's may leave its name to another column.
+        unchanged = {name for name in passing.schema or () if node.output_name(1 - side, name, left) == name}
+        unchanged.difference_update(left or () if side == LEFT else ())
         return passing.then(node.operator, step, needs, unchanged, may_grow=True)
 
     async def _cut_by_pairs(self, passing: Flow, join: joins.BroadcastJoin, needs: Stage | None) -> Flow:

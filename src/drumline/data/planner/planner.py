@@ -12,13 +12,23 @@ import polars as pl
 
 from drumline.data.io.files import FileSource
 from drumline.data.io.parquet import decoded_share
-from drumline.data.logical import overflow
+from drumline.data.logical import arithmetic, overflow
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.expressions import depends_on_types
-from drumline.data.logical.lowered import Draw, Materialized, Project, Read, function_label, operation
+from drumline.data.logical.lowered import (
+    Draw,
+    Fence,
+    Materialized,
+    Project,
+    Read,
+    cut_loose,
+    function_label,
+    operation,
+)
 from drumline.data.logical.optimizer import Wanted, node_keys, optimize
 from drumline.data.logical.plan import Plan, consumers, walk
 from drumline.data.logical.properties import may_widen, order_depends_on_sizes, properties
+from drumline.data.logical.selectors import columns_of
 from drumline.data.logical.subsets import ByPlace, Limit, Sample, Validated
 from drumline.data.logical.window_nodes import AcrossRows
 from drumline.data.old_records import OldJoinPlanner, old_node_keys
@@ -31,6 +41,7 @@ from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks
 from drumline.data.planner.joins import JoinPlanner
 from drumline.data.planner.node import NodePlanner
 from drumline.data.planner.query import Query, together
+from drumline.data.planner.schemas import learn_schema
 from drumline.data.planner.windows import WindowPlanner
 from drumline.errors import PlanError
 
@@ -64,17 +75,26 @@ async def plan_last_stage(
     for node in reversed(list(walk(plan))):
         if isinstance(node, Limit | nodes.ComputedColumns | Project) and uses[node.inputs[0]] == 1:
             limits[node.inputs[0]] = node.rows if isinstance(node, Limit) else limits.get(node)
-    is_coarse = not query.version.is_old and not any(map(_needs_fine_cuts, walk(plan)))
+    coarse = set() if query.version.is_old else _cut_coarsely(plan)
+    fenced = {node.inputs[0] for node in walk(plan) if isinstance(node, Fence)}
+    needs_types = _feeding_steps(plan) if query.version.learns_schemas else set()
 
     async def build(node: Plan) -> Flow:
-        planner = _Operators(query, keys[node], node, limits.get(node), is_coarse)
+        planner = _Operators(query, keys[node], node, limits.get(node), node in coarse)
         if isinstance(node, nodes.Join):
             await planner.joining(node).broadcast_early(await flows[node.inputs[RIGHT]])
         inputs = [await flows[child] for child in node.inputs]
         schema = node.schema or planner.check(*(flow.schema for flow in inputs))
         flow = replace(await planner.build(inputs, schema), schema=schema, properties=known[node])
-        if uses[node] > 1:
-            flow = planner.reread(await planner.store("shared", flow), "shared")
+        flow = flow if flow.keep_frames else flow.as_blocks(False)
+        is_unknown = isinstance(node, nodes.MapBatches) and schema is None and node in needs_types
+        if is_unknown and (learned := await learn_schema(query, keys[node], flow)):
+            flow = flow.then(None, steps.HoldTo(flow.labels[-1], learned))
+        if uses[node] > 1 and node in fenced:  # Storing it for one part of the query would recut the others.
+            partitions = (each for branch in flow.branches for each in branch.inputs)
+            query.read_once -= {stage for each in partitions for stage, _ in each.tasks}
+        elif uses[node] > 1:
+            flow = planner.reread(await planner.store("shared", flow.noting_blocks()), "shared")
         return replace(flow, properties=known[node])
 
     for node in walk(plan):
@@ -87,6 +107,28 @@ async def sorted_by(query: Query, flow: Flow, keys: tuple[str, ...]) -> Flow:
     """The last stage's rows, sorted for a sink that needs them so."""
     node = nodes.Sort((query.pinned.plan,), keys, (False,) * len(keys), (False,) * len(keys))
     return await _Operators(query, "sink", node, None, is_coarse=True).build([flow], flow.schema)
+
+
+def _cut_coarsely(plan: Plan) -> set[Plan]:
+    """The nodes with large partitions. For one behind a fence, only what lies behind that fence counts."""
+    order, fine, coarse = list(walk(plan)), set[Plan](), set[Plan]()
+    for node in order:
+        if not fine.isdisjoint(node.inputs) or _needs_fine_cuts(node):
+            fine.add(node)
+    coarse.update({plan} - fine)
+    for node in reversed(order):
+        if isinstance(node, Fence) or node in coarse:
+            coarse.update(set(node.inputs) - fine)
+    return coarse
+
+
+def _feeding_steps(plan: Plan) -> set[Plan]:
+    """The nodes whose frames may reach a step before they are stored, which would unify their types."""
+    uses, feeding = consumers(plan), set[Plan]()
+    for node in reversed(list(walk(plan))):
+        if node in feeding or not isinstance(node, Fence | Project | nodes.Repartition):
+            feeding.update(child for child in node.inputs if uses[child] == 1 or isinstance(node, Fence))
+    return feeding
 
 
 def _needs_fine_cuts(node: Plan) -> bool:
@@ -114,13 +156,15 @@ class _Operators(NodePlanner):
                         "this dataset was materialized in a session that has ended, or in another"
                     )
                 return self.reread(stored)
+            case Fence():
+                return inputs[0]
             case nodes.ByRow():
                 return _by_row(node, inputs[0], schema, self._row_wise_step(inputs[0], schema))
             case nodes.MapBatches():
                 [flow] = inputs
                 label = function_label(node)
                 step = steps.CallFunction(label, node.fn, node.declared, flow.keep_frames)
-                return flow.then(label, step, may_grow=True)
+                return flow.with_whole_blocks(label).then(label, step, may_grow=True)
             case nodes.Concat():
                 return Flow(
                     tuple(branch for flow in inputs for branch in flow.branches),
@@ -182,20 +226,29 @@ class _Operators(NodePlanner):
             blocks.ReadSplit(source, node.columns, node.predicate), inputs, is_raw=True, scanned=scanned
         )
         estimate //= 1 if node.predicate is None else FILTER_GUESS
-        return Flow((branch,), (node.operator,), estimate)
+        is_blocks = source.fixed_blocks and self.query.version.feeds_functions_whole
+        return Flow((branch,), (node.operator,), estimate).as_blocks(is_blocks)
 
     def _row_wise_step(self, flow: Flow, after: pl.Schema | None) -> Step:
         node, before = self.node, flow.schema
+        applied = operation(node)
+        awaits_types = self.query.version.checks_arithmetic and node.inputs[0].schema is None
+        if (
+            awaits_types
+            and isinstance(node, nodes.Computation)
+            and any(map(arithmetic.may_wrap, node.computed))
+        ):
+            applied = steps.Operation(node.operator, arithmetic.CheckedOnArrival(cut_loose(node)))
         keys = flow.properties.whole_keys if flow.keep_frames else ()
         if keys is not None and (self.query.version.cuts_large_frames or not flow.keep_frames):
             if node.operator == "explode":
-                return expansion.Expand(operation(node), expansion.by_list_lengths, keys)
+                return expansion.Expand(applied, expansion.by_list_lengths, keys)
             if not self.query.version.is_old and may_widen(node):
-                return expansion.Expand(operation(node), expansion.by_any_sample, keys)
+                return expansion.Expand(applied, expansion.by_any_sample, keys)
             may_add_lists = self.query.version.cuts_large_frames and isinstance(node, nodes.ComputedColumns)
             if expansion.adds_lists(before, after) if before and after else may_add_lists:
-                return expansion.Expand(operation(node), expansion.by_sample, keys)
-        return steps.Fused((operation(node),))
+                return expansion.Expand(applied, expansion.by_sample, keys)
+        return steps.Fused((applied,))
 
     async def _counted(self, flow: Flow) -> tuple[Flow, list[int]]:
         """The same rows, and how many each partition has."""
@@ -204,7 +257,7 @@ class _Operators(NodePlanner):
             stage = await self.run("count", counting, blocks.count_rows, "count")
             rows = [part.rows for output in stage.outputs if output for part in output.parts[:-1]]
         else:
-            stored = await self.store_input(0, flow)
+            stored = await self.store_input(0, flow.noting_blocks())
             self.check(stored.schema)
             rows = _rows_by_partition(flow := self.reread(stored))
         return flow, rows
@@ -235,7 +288,7 @@ class _Operators(NodePlanner):
             size = stored.size
             flow = stored.evenly(
                 node.partitions or sizes.ceil_div(size, self.partition_bytes("input 0", size))
-            )
+            ).as_blocks(self.query.version.feeds_functions_whole)
         elif node.partitions is None:
             flow = await self._by_key(flow, node.by, read_keys)
         else:
@@ -265,6 +318,11 @@ class _Operators(NodePlanner):
 
         def split(schema: pl.Schema | None) -> tuple[tuple[pl.Expr, ...], aggregates.Halves | None]:
             whole = node.aggregates
+            if version.checks_arithmetic and schema is not None:
+                whole = tuple(one for each in whole for one in columns_of(each, schema, node.keys))
+                whole = arithmetic.checked(whole, schema, node.keys)
+            elif version.checks_arithmetic and any(map(arithmetic.may_wrap, whole)):
+                return whole, None
             if checks and schema is None and any(map(overflow.needs_types, whole)):
                 return whole, None
             whole = aggregates.checked(whole, node.keys, schema) if checks else whole
@@ -328,6 +386,8 @@ class _Operators(NodePlanner):
 def _by_row(node: Plan, flow: Flow, after: pl.Schema | None, step: Step) -> Flow:
     before = flow.schema
     estimate = flow.estimated_bytes * len(after) // len(before) if before and after else flow.estimated_bytes
+    if node.operator == "explode" or (before and after and expansion.adds_lists(before, after)):
+        flow = flow.as_blocks(False)  # They may grow without bound, so they are cut.
     return flow.then(
         None if isinstance(node, Project) else node.operator,
         step,
@@ -344,4 +404,7 @@ def _by_group(
 
 
 def _rows_by_partition(stored: Flow) -> list[int]:
-    return [sum(ref.part.rows for ref in each.value) for each in stored.branches[0].inputs]
+    return [
+        sum(ref.rows[1] if ref.rows else ref.part.rows for ref in each.value)
+        for each in stored.branches[0].inputs
+    ]

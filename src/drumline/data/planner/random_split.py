@@ -1,7 +1,7 @@
 """Keeps the sides of a `random_split` disjoint when each is made by a query of its own.
 
-A row's side goes by its place, so a function that orders its rows differently in each query would put some
-on both sides. Tasks therefore note the order that they saw, and the driver compares the queries' notes.
+A row's side goes by its place, so a function that gives other rows in each query would put some on both
+sides. Tasks therefore note the rows that they saw, and the driver compares the queries' notes.
 """
 
 from dataclasses import replace
@@ -12,7 +12,7 @@ import xxhash
 
 from drumline.data.logical.lowered import DRAW, Draw, Read
 from drumline.data.logical.plan import MapBatches, Plan, walk
-from drumline.data.operators.steps import add_draw, note_order
+from drumline.data.operators.draws import add_draw, add_draw_by_values, note_order
 from drumline.data.planner.flow import Flow
 from drumline.data.planner.query import Query
 from drumline.data.scheduler.stage import Stage
@@ -32,6 +32,11 @@ def with_draws(query: Query, draw: Draw, key: str, flow: Flow) -> Flow:
     """Adds each row's random number."""
     prefix, branches = _watch_order(query, draw, key), []
     for at, branch in enumerate(flow.branches):
+        if prefix and draw.by_values:
+            branches.append(
+                branch.then(partial(add_draw_by_values, DRAW, draw.seed, at, prefix + b"%d." % at))
+            )
+            continue
         noted = branch.then(partial(note_order, prefix + b"%d." % at)) if prefix else branch
         branches.append(noted.then(partial(add_draw, DRAW, draw.seed, at)))
     return replace(flow, branches=tuple(branches), labels=(*flow.labels, draw.operator), stored=None)
@@ -45,7 +50,7 @@ def _watch_order(query: Query, draw: Draw, key: str) -> bytes | None:
     pins = b"".join(query.pinned.pins[node.source] for node in nodes if isinstance(node, Read))
     prefix = f"order at {key}:".encode()
     seen = _orders.setdefault(draw.origin, {})
-    version = xxhash.xxh3_64_intdigest(pins)
+    version = xxhash.xxh3_64_intdigest(pins, seed=query.version)
 
     def compare(stage: Stage, tasks: list[int]) -> None:
         parts = (part for task in tasks if (output := stage.outputs[task]) for part in output.parts)

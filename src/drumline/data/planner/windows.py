@@ -10,12 +10,13 @@ from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import partial, reduce
+from operator import methodcaller
 
 import msgspec
 import numpy as np
 import polars as pl
 
-from drumline.data.logical import overflow
+from drumline.data.logical import arithmetic, overflow
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.expressions import column_names
 from drumline.data.logical.lowered import Materialized, cut_loose, operation
@@ -78,6 +79,23 @@ class WindowPlanner:
         node, flow = self.node, inputs[0]
         if isinstance(node, Window) and not node.outputs:
             return flow
+        if not (self.planner.query.version.checks_arithmetic and isinstance(node, Window | Totals)):
+            return await self._build(inputs)
+        keys = (*node.keys, *node.order_by) if isinstance(node, Window) else ()
+        if not any(map(arithmetic.may_wrap, (*keys, *node.expressions))):
+            return await self._build(inputs)
+        if (schema := flow.schema) is None:
+            stored = await self.planner.store("input 0", flow)
+            node.output_schema(schema := _schema(stored))
+            flow = self.planner.reread(stored)
+        if isinstance(node, Totals):
+            return await replace(self, node=arithmetic.with_checks(node, schema))._build([flow])
+        window, results = arithmetic.window_with_checks(node, schema)
+        flow = await replace(self, node=window)._build([flow])
+        return flow.fuse(None, steps.Operation(node.operator, methodcaller("select", results)))
+
+    async def _build(self, inputs: list[Flow]) -> Flow:
+        node, flow = self.node, inputs[0]
         if isinstance(node, Totals) and flow.schema is not None:
             return await self._totals(node, flow)
         if isinstance(node, GroupWindow) and flow.schema is not None:

@@ -1,0 +1,294 @@
+"""Keeps integer arithmetic from wrapping round, as it does in Polars. See journal/overflow.md.
+
+A run of `+`, `-` and `*` is computed in 128 bits. A comparison, division or cast takes that result as it is.
+Anything else gets it in Polars' type, by a cast that fails if it does not fit. Hashing code is left alone:
+what is computed from `hash()`, and what lies within a `cast(dtype, wrap_numerical=True)`.
+"""
+
+import copy
+import json
+import re
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, replace
+from typing import TypeVar
+
+import polars as pl
+
+from drumline.data.logical import plan as nodes
+from drumline.data.logical.expressions import is_constant, narrowed, with_operands
+from drumline.data.logical.overflow import with_children
+from drumline.data.logical.plan import Plan, without_rows
+from drumline.data.logical.selectors import columns_of, has_several
+from drumline.data.logical.trees import NOT_FINITE, Tree, deep_recursion, from_tree, tagged, to_tree
+from drumline.data.logical.window_nodes import Totals, Window, name_of
+from drumline.errors import PlanError
+
+Node = TypeVar("Node", bound=Plan)
+
+_MAY_WRAP = re.compile(
+    r'"op": ?"(?:Plus|Minus|Multiply)"|"(?:Product|CumProd|Pow|SumHorizontal|SumBy|Diff)"|"function": ?"Sum"'
+    r'|"ListExpr": ?"Sum"'
+)
+_FAILED_CAST = re.compile(r"(?s)conversion from `i128` to `([iu])(\d+)` failed.*?values: \[(-?\d+)")
+_FAILED_PRODUCT = re.compile(r"(?s)conversion from `i16` to `i8` failed.*?values: \[31415\b")
+_WRAPPING = "Plus", "Minus", "Multiply"
+_TAKE_WIDE = (
+    "Eq",
+    "EqValidity",
+    "NotEq",
+    "NotEqValidity",
+    "Lt",
+    "LtEq",
+    "Gt",
+    "GtEq",
+    "TrueDivide",
+    *_WRAPPING,
+)
+_WIDEST = pl.Int128, pl.UInt128
+_ADVICE = (
+    "Cast an operand to a wider type first, as in pl.col(x).cast(pl.Int64) * y, or to pl.Float64. If it is "
+    "meant to wrap round, as in hashing, write (x * y).cast(dtype, wrap_numerical=True)."
+)
+
+
+def refusal(error: BaseException) -> PlanError | None:
+    """In the user's terms, if the error is that of a check."""
+    if _FAILED_PRODUCT.search(str(error)):
+        return PlanError(f"a product or power does not fit in its type. {_ADVICE}")
+    if found := _FAILED_CAST.search(str(error)):
+        dtype = f"{'U' * (found[1] == 'u')}Int{found[2]}"
+        return PlanError(f"a result is {found[3]}, which does not fit in {dtype}. {_ADVICE}")
+    return None
+
+
+def may_wrap(expression: pl.Expr) -> bool:
+    """Whether `checked` may change it, given a schema."""
+    return bool(_MAY_WRAP.search(expression.meta.serialize(format="json")))
+
+
+def checked(
+    expressions: Sequence[pl.Expr], schema: pl.Schema, keys: Sequence[str] = ()
+) -> tuple[pl.Expr, ...]:
+    """The same columns with the same types. With `keys`, they are the aggregates of a `group_by`."""
+    results: list[pl.Expr] = []
+    with deep_recursion():
+        for expression in expressions:
+            outputs = columns_of(expression, schema, keys) if may_wrap(expression) else []
+            changed = [_checked(each, _Checker(schema)) for each in outputs]
+            results += [expression] if all(a is b for a, b in zip(changed, outputs, strict=True)) else changed
+    return tuple(results)
+
+
+def _checked(expression: pl.Expr, checker: "_Checker", is_window: bool = False) -> pl.Expr:
+    text = expression.meta.serialize(format="json")
+    if not _MAY_WRAP.search(text) or NOT_FINITE.search(text) or has_several(given := json.loads(text)):
+        return expression
+    tree = with_operands(given, checker.window_call) if is_window else checker.exact(given)
+    return expression if tree == given else from_tree(tree).alias(name_of(expression))
+
+
+def with_checks(node: Node, schema: pl.Schema) -> Node:
+    """A row-wise node or one of totals, for an input of this schema. Its own schema stays."""
+    match node:
+        case nodes.Filter(predicate=predicate):
+            field, given = "predicate", (predicate,)
+        case nodes.ComputedColumns(expressions=given) | Totals(expressions=given):
+            field = "expressions"
+        case _:
+            return node
+    made = checked(given, schema)
+    if len(made) == len(given) and all(a is b for a, b in zip(made, given, strict=True)):
+        return node
+    object.__setattr__(other := copy.copy(node), field, made[0] if field == "predicate" else made)
+    return other
+
+
+@dataclass
+class CheckedOnArrival:
+    """Applies a node that follows a function, whose types only its frames show."""
+
+    node: nodes.Computation
+    _last: tuple[pl.Schema, nodes.Computation] | None = None
+
+    def __call__(self, rows: pl.LazyFrame) -> pl.LazyFrame:
+        if (schema := rows.collect_schema()) != (self._last and self._last[0]):
+            self.node.apply(rows).collect_schema()  # So that Polars' own complaints come first.
+            self._last = schema, with_checks(self.node, schema)
+        assert self._last is not None
+        return self._last[1].apply(rows)
+
+
+def window_with_checks(node: Window, schema: pl.Schema) -> tuple[Window, list[pl.Expr]]:
+    """The window with wide or further results, and the selection that checks them and gives its own."""
+    calls, outputs, rows = list[pl.Expr](), list(node.outputs), without_rows(schema)
+    results: list[pl.Expr] = [pl.selectors.by_name(schema).as_expr()]
+    with deep_recursion():
+        for call in node.expressions:
+            checker, result = _Checker(rows.collect_schema()), pl.col(name := name_of(call))
+            dtype = rows.with_columns(call).collect_schema()[name]
+            rows = rows.with_columns(call := _checked(call, checker, is_window=True))
+            calls.append(call)
+            match tree := to_tree(call.meta.undo_aliases()):
+                case {"Function": {"function": {"CumProd": _}}} if dtype.is_integer():
+                    calls.append(_of_floats(tree).alias(floats := f"{name}_in_floats"))
+                    outputs.append(floats)
+                    result = _unless(_differs(result, pl.col(floats)), result)
+            results += [result.cast(dtype)] * (name in node.outputs)
+    keys, order_by = checked(node.keys, schema), checked(node.order_by, schema)
+    return replace(
+        node, keys=keys, order_by=order_by, expressions=tuple(calls), outputs=tuple(outputs)
+    ), results
+
+
+@dataclass(frozen=True)
+class _Checker:
+    """Rewrites trees. A *wide* one is an Int128 that stands for a narrower integer."""
+
+    schema: pl.Schema
+    # The rows whose values are used. Polars computes both branches of a `when` for every row.
+    guard: pl.Expr | None = None
+
+    def exact(self, node: Tree) -> Tree:
+        """With the node's own type."""
+        if not _MAY_WRAP.search(json.dumps(node)):
+            return node
+        if (wide := self._wide(node)) is not None:
+            return to_tree(self._guarded(from_tree(wide)).cast(self._type(node)))
+        match node:
+            case {"Cast": {"options": "Overflowing"}}:
+                return node
+            case {"Cast": cast} if self._type(node).is_numeric() and (wide := self._wide(cast["expr"])):
+                return {"Cast": cast | {"expr": to_tree(self._guarded(from_tree(wide)))}}
+            case {"BinaryExpr": {"op": op}} if op in _TAKE_WIDE and self._takes_wide(node):
+                return with_operands(node, lambda each: self._wide(each) or self.exact(each))
+            case {"Ternary": choice}:
+                return self._choice(choice, _Checker.exact)
+            case {"Function": {"function": "Product" | {"CumProd": _} | {"Pow": "Generic"}}}:
+                return self._product(node)
+        row_wise: list[Tree] = []
+        with_operands(node, row_wise.append)
+        return with_children(node, (self if row_wise else _Checker(self.schema)).exact)
+
+    def window_call(self, call: Tree) -> Tree:
+        """It must stay one call, so its result may be wide."""
+        match call:
+            case {"Function": {"function": {"CumProd": _}}}:
+                return with_children(call, self.exact)
+            case {"Function": {"function": {"RollingExpr": _} | {"RollingExprBy": _} | {"Diff": _}}}:
+                return self._wide(call) or self.exact(call)
+        return self.exact(call)
+
+    def _wide(self, node: Tree) -> Tree | None:
+        """None unless its top is arithmetic on integers that could wrap."""
+        if not (_is_link(node) and self._is_integer(node)):
+            return None
+        text = json.dumps(node)
+        if not _wraps_on_top(node) or '{"Hash":' in text or is_constant(node):
+            return None
+        dtype = self._type(node)
+        return self._widened(node) if dtype.is_integer() and dtype not in _WIDEST else None
+
+    def _widened(self, node: Tree) -> Tree:
+        if not _wraps_on_top(node):
+            return _as_wide(self.exact(node))
+        match node:
+            case {"Ternary": choice}:
+                return self._choice(choice, _Checker._widened)
+            case {"Function": {"function": {"SumHorizontal": _}}} | {"BinaryExpr": _}:
+                return with_children(node, self._widened)
+            case {"Function": {"function": {"ListExpr": _}, "input": [lists]}}:
+                items = from_tree(self.exact(lists)).cast(pl.List(pl.Int128))
+                return to_tree(items.list.sum())
+        call = node["Function"]
+        values, *others = call["input"]
+        return {"Function": call | {"input": [_Checker(self.schema)._widened(values), *others]}}
+
+    def _choice(self, choice: Tree, change: Callable[["_Checker", Tree], Tree]) -> Tree:
+        chosen = from_tree(choice["predicate"]).fill_null(False)
+        truthy, falsy = (
+            replace(self, guard=each if self.guard is None else self.guard & each)
+            for each in (chosen, ~chosen)
+        )
+        branches = {"truthy": change(truthy, choice["truthy"]), "falsy": change(falsy, choice["falsy"])}
+        return {"Ternary": {"predicate": self.exact(choice["predicate"]), **branches}}
+
+    def _product(self, node: Tree) -> Tree:
+        """A product can pass 128 bits, so it is compared with the same product of floats."""
+        is_power = node["Function"]["function"] == {"Pow": "Generic"}
+        tree = with_children(node, (self if is_power else _Checker(self.schema)).exact)
+        if '{"Hash":' in json.dumps(node) or not self._is_integer(node["Function"]["input"][0]):
+            return tree
+        if not self._type(node).is_integer():
+            return tree
+        wraps = _differs(from_tree(tree), _of_floats(tree))
+        return to_tree(_unless(self._guarded(wraps) if is_power else wraps, from_tree(tree)))
+
+    def _guarded(self, values: pl.Expr) -> pl.Expr:
+        return values if self.guard is None else pl.when(self.guard).then(values)
+
+    def _takes_wide(self, node: Tree) -> bool:
+        operands = node["BinaryExpr"]["left"], node["BinaryExpr"]["right"]
+        return any(_is_link(each) and self._is_integer(each) for each in operands) and (
+            self._type(node) in (pl.Boolean, pl.Float64)
+            and all(self._type(each).is_integer() or self._type(each) == pl.Float64 for each in operands)
+        )
+
+    def _is_integer(self, node: Tree) -> bool:
+        """Asks Polars only about the leaves, since `sum(columns)` has as many levels as columns."""
+        match node:
+            case {"BinaryExpr": {"left": left, "right": right}} if _is_link(node):
+                return self._is_integer(right) and self._is_integer(left)
+            case {"Column": name} if name in self.schema:
+                dtype = self.schema[name]
+            case _:
+                dtype = self._type(node)
+        return dtype.is_integer() or dtype == pl.Boolean
+
+    def _type(self, node: Tree) -> pl.DataType:
+        expression = from_tree(node)
+        rows = without_rows(narrowed(self.schema, expression) or pl.Schema())
+        return rows.select(expression).collect_schema().dtypes()[0]
+
+
+def _is_link(node: Tree) -> bool:
+    """Whether it gives a wide result from wide operands."""
+    match node:
+        case {"BinaryExpr": {"op": op}}:
+            return op in _WRAPPING or op == "FloorDivide"
+        case {"Function": {"function": {"RollingExpr": {"function": "Sum", "options": {"weights": None}}}}}:
+            return True
+        case {"Function": {"function": {"RollingExprBy": {"function_by": "SumBy"}}}}:
+            return True
+        case {"Function": {"function": {"SumHorizontal": _} | {"Diff": _} | {"ListExpr": "Sum"}}}:
+            return True
+    return tagged(node)[0] == "Ternary"
+
+
+def _wraps_on_top(node: Tree) -> bool:
+    """Whether the run of links that begins here has one that could wrap."""
+    match node:
+        case {"Ternary": {"truthy": one, "falsy": other}}:
+            return _wraps_on_top(one) or _wraps_on_top(other)
+        case {"BinaryExpr": {"op": "FloorDivide", "left": one, "right": other}}:
+            return _wraps_on_top(one) or _wraps_on_top(other)
+    return _is_link(node)
+
+
+def _of_floats(call: Tree) -> pl.Expr:
+    return from_tree(with_children(call, lambda each: to_tree(from_tree(each).cast(pl.Float64))))
+
+
+def _differs(product: pl.Expr, floats: pl.Expr) -> pl.Expr:
+    """Rounding is far smaller than any wrap. A NaN comes of an infinity times 0, which is 0."""
+    error = (floats - product.cast(pl.Float64)).abs()
+    return ((error > floats.abs() * 1e-3 + 0.5) | floats.is_infinite()) & floats.is_not_nan()
+
+
+def _unless(wraps: pl.Expr, values: pl.Expr) -> pl.Expr:
+    """The values, or the failed cast that `_FAILED_PRODUCT` knows."""
+    mark, none = (pl.lit(each).cast(pl.Int16) for each in (31415, 0))
+    return pl.when(pl.when(wraps).then(mark).otherwise(none).cast(pl.Int8) == 0).then(values)
+
+
+def _as_wide(node: Tree) -> Tree:
+    return to_tree(from_tree(node).cast(pl.Int128, strict=False))

@@ -1,0 +1,104 @@
+"""Follows the keys of a `repartition(by=)` to the next `map_batches`, which must see each key whole."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, replace
+from functools import partial
+
+from drumline.data.logical import plan as nodes
+from drumline.data.logical.lowered import Materialized
+from drumline.data.logical.plan import Plan
+from drumline.data.logical.properties import expressions_by_output
+from drumline.data.logical.window_nodes import AcrossRows, Totals
+from drumline.errors import PlanError
+
+_ADVICE = "Put repartition(by=) just before map_batches."
+
+
+@dataclass(frozen=True)
+class Grouping:
+    """A `repartition(by=)` that no function has used yet."""
+
+    partitions: int | None
+    by: tuple[str, ...] | None  # Under their present names. None once one is no longer a column.
+    is_recut: bool = False  # A step has moved the rows since.
+    # Release 0.4.0 repeated such a repartition in the plan itself, where saved runs' fingerprints have it.
+    is_in_plan: bool = True
+
+
+def map_batches(plan: Plan, node: Callable[..., nodes.MapBatches]) -> Plan:
+    """Builds the function's node. If a step since `repartition(by=)` cut the frames anew, it is repeated."""
+    if not (moved := [each for each in pending_groupings(plan) if each.is_recut]):
+        return node((plan,))
+    first = moved[0]
+    if first.by is None:
+        raise PlanError(
+            "map_batches: a sort, join, window, unique or concat has moved the rows since "
+            f"repartition(by=), and its keys are no longer columns. {_ADVICE}"
+        )
+    for other in moved:
+        if other.by is not None and not set(other.by) >= set(first.by):
+            raise PlanError(
+                f"map_batches: its input combines rows that were repartitioned by {list(first.by)} and by "
+                f"{list(other.by)}, and its frames cannot hold both whole. {_ADVICE}"
+            )
+    if first.is_in_plan:
+        return node((nodes.Repartition((plan,), first.partitions, first.by),))
+    return node((plan,), regroups=(first.partitions, first.by))
+
+
+def pending_groupings(plan: Plan) -> tuple[Grouping, ...]:
+    found: dict[Plan, tuple[Grouping, ...]] = {}
+    pending = [plan]
+    while pending:
+        if missing := [child for child in _carriers(pending[-1]) if child not in found]:
+            pending += missing
+        else:
+            node = pending.pop()
+            found[node] = tuple(dict.fromkeys(_after(node, [found[child] for child in _carriers(node)])))
+    return found[plan]
+
+
+def _carriers(node: Plan) -> tuple[Plan, ...]:
+    """The inputs whose rows the node passes on."""
+    match node:
+        case nodes.Repartition() | nodes.MapBatches() | nodes.Aggregate() | Totals():
+            return ()
+        case nodes.Join(how="semi" | "anti") | AcrossRows():
+            return node.inputs[:1]
+    return node.inputs
+
+
+def _after(node: Plan, before: Sequence[tuple[Grouping, ...]]) -> list[Grouping]:
+    if isinstance(node, nodes.Repartition) and node.by:
+        return [Grouping(node.partitions, node.by)]
+    if isinstance(node, Materialized):
+        return [replace(each, is_in_plan=False) for each in node.result.groupings]
+    recuts = isinstance(node, nodes.Sort | nodes.Join | nodes.Unique | nodes.Concat | AcrossRows)
+    after = []
+    for side, groupings in enumerate(before):
+        for each in groupings:
+            names = list(map(partial(_name_after, node, side), each.by or ()))
+            by = tuple(name for name in names if name is not None) if all(names) else ()
+            is_in_plan = each.is_in_plan and not (side and isinstance(node, nodes.Join))
+            after.append(Grouping(each.partitions, by or None, each.is_recut or recuts, is_in_plan))
+    return after
+
+
+def _name_after(node: Plan, side: int, name: str) -> str | None:
+    """The output column that has the values of an input's column, or has taken its place."""
+    before, after = node.inputs[side].schema, node.schema
+    match node:
+        case nodes.Join():
+            return node.output_name(side, name, node.inputs[0].schema)
+        case nodes.Reshape(method="rename", arguments=[mapping]):
+            return str(mapping(name) if callable(mapping) else mapping.get(name, name))
+        case nodes.ComputedColumns() if before is not None and (made := expressions_by_output(node)):
+            copies = [
+                output
+                for output, each in made.items()
+                if (plain := each.meta.undo_aliases()).meta.is_column() and plain.meta.output_name() == name
+            ]
+            is_kept = name in copies or (isinstance(node, nodes.WithColumns) and name not in made)
+            if copies and not is_kept:
+                return copies[0]
+    return name if after is None or name in after else None

@@ -1,0 +1,76 @@
+"""The random number by which `random_split` puts a row on a side."""
+
+import numpy as np
+import polars as pl
+import xxhash
+from numpy.typing import NDArray
+
+from drumline.data.operators.context import Context, Frames
+from drumline.data.operators.keys import Hashes, hash_keys, scramble
+from drumline.data.operators.work import Part
+from drumline.data.versions import Version
+
+
+def note_order(label: bytes, context: Context, frames: Frames) -> Frames:
+    """Records a part without rows, whose digest changes with the order of the partition's rows."""
+    state = xxhash.xxh3_64()
+    for frame in frames:
+        # Floats may differ by rounding or added noise, which moves no row.
+        exact = [name for name, dtype in frame.schema.items() if not (dtype.is_float() or dtype.is_nested())]
+        if frame.height:
+            state.update(hash_keys(frame, exact or None, context.version).data)
+        yield frame
+    context.parts.append(Part(0, 0, state.hexdigest(), b"", layout=label + b"%d" % context.position))
+
+
+def add_draw(name: str, seed: int, branch: int, context: Context, frames: Frames) -> Frames:
+    """A number in [0, 1) for each row, from the seed and the row's place alone."""
+    start = 0
+    for frame in frames:
+        places = np.arange(start, start := start + frame.height, dtype=np.uint64)
+        yield frame.hstack([pl.Series(name, _draws(places, seed, branch, context.position))])
+
+
+def add_draw_by_values(
+    name: str, seed: int, branch: int, label: bytes, context: Context, frames: Frames
+) -> Frames:
+    """As `add_draw`, but by each row's place in an order of its frame that the values alone decide.
+
+    It records a part without rows, whose digest changes with any value that decided that order.
+    """
+    state, start = xxhash.xxh3_64(), 0
+    for frame in frames:
+        places = np.empty(frame.height, np.uint64)
+        if frame.height:
+            order, deciding = _order_of_values(frame, context.version)
+            places[order] = np.arange(start, start := start + frame.height, dtype=np.uint64)
+            state.update(deciding.data)
+        yield frame.hstack([pl.Series(name, _draws(places, seed, branch, context.position))])
+    context.parts.append(Part(0, 0, state.hexdigest(), b"", layout=label + b"%d" % context.position))
+
+
+def _order_of_values(frame: pl.DataFrame, version: Version) -> tuple[NDArray[np.intp], Hashes]:
+    """Floats and nested values only break ties, since they may differ by rounding, noise or inner order."""
+    floats = [name for name, dtype in frame.schema.items() if dtype.is_float()]
+    nested = [name for name, dtype in frame.schema.items() if dtype.is_nested()]
+    exact = [
+        name for name, dtype in frame.schema.items() if name not in floats + nested and dtype != pl.Object
+    ]
+    hashes = hash_keys(frame, exact, version) if exact else np.zeros(frame.height, np.uint64)
+    hashes = hashes[order := np.argsort(hashes, kind="stable")]
+    repeats = hashes[1:] == hashes[:-1]
+    if (floats or nested) and len(tied := np.flatnonzero(np.append(repeats, 0) | np.append(0, repeats))):
+        rows = frame[floats + nested][order[tied]]
+        rest = hash_keys(rows, rows.columns, version)
+        keys = [pl.Series(hashes[tied]), *rows[floats], pl.Series(rest)]
+        within = pl.select(pl.arg_sort_by(map(pl.lit, keys), maintain_order=True)).to_series().to_numpy()
+        order[tied] = order[tied][within]
+        hashes[tied] += rest[within]
+    return order, hashes
+
+
+def _draws(places: Hashes, *salts: int) -> NDArray[np.float64]:
+    stream = np.zeros(1, np.uint64)
+    for salt in salts:
+        stream = scramble(stream, salt)
+    return (scramble(scramble(places) ^ stream) >> np.uint64(11)) * 2.0**-53

@@ -1,0 +1,22 @@
+"""Learns the types of a function's rows, so that the steps after it treat every frame alike."""
+
+import polars as pl
+
+from drumline.data.operators import codec, steps
+from drumline.data.operators.blocks import WriteBlocks
+from drumline.data.planner.flow import Flow, schema_of
+from drumline.data.planner.query import Query
+from drumline.data.planner.subsets import GROWTH, first_partitions
+from drumline.protocol.store_messages import Keep
+
+
+async def learn_schema(query: Query, key: str, flow: Flow) -> pl.Schema | None:
+    """Reads the flow from its start until each column has shown a type. None if it has no rows."""
+    flow, count = flow.then(None, steps.rows_that_show_types), 1
+    while True:
+        sink = WriteBlocks(Keep.INTERMEDIATE, keep_frames=True)
+        stage = await query.run(f"{key}.types {count}", first_partitions(flow, count), sink, "find types")
+        schema = schema_of(stage) if stage.rows else None
+        if count >= flow.partitions or (schema is not None and codec.is_exact(schema)):
+            return schema
+        count *= GROWTH
