@@ -122,13 +122,13 @@ def test_a_split_is_whole_disjoint_and_unmoved_by_later_steps():
 
 def test_sides_that_a_function_would_make_overlap_are_refused():
     shuffled = dl.range(900, 3).map_batches(lambda frame: frame[np.random.default_rng().permutation(300)])
-    one, other = shuffled.random_split([0.5, 0.5])
+    one, other = shuffled.with_row_index().random_split([0.5, 0.5])  # Each query numbers them anew.
     one.collect()
     for result in (other.collect, other.count):
         with pytest.raises(dl.DataLostError, match=r"random_split.*maintain_order"):
             result()
     noisy = dl.range(900, 3).map_batches(lambda frame: frame.with_columns(x=np.random.default_rng().random()))
-    for rows in (shuffled.materialize(), noisy):
+    for rows in (shuffled, shuffled.with_row_index().materialize(), noisy):
         sides = [side.collect()["id"] for side in rows.random_split([0.5, 0.5])]
         assert pl.concat(sides).sort().to_list() == list(range(900))
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
-from typing import Any, get_args
+from typing import Any, Literal, get_args
 
 import polars as pl
 from polars._typing import PolarsDataType, SchemaDict
@@ -15,6 +15,7 @@ from drumline.data.io.csv_syntax import CsvSyntax
 from drumline.data.io.csv_values import CsvColumnRules
 from drumline.data.io.drift import ColumnRules, ExtraColumns, MissingColumns, folded, spelled_as
 from drumline.data.io.files import FileSource, SchemaOptions
+from drumline.data.io.folders import Leftovers
 from drumline.data.io.listing import Listing, Paths
 from drumline.data.io.memory import FrameSource, RangeSource
 from drumline.data.io.ndjson import NdjsonFormat
@@ -59,6 +60,8 @@ def read_csv(
     null_values: str | Sequence[str] | Mapping[str, str] | None = None,
     empty_string_is_null: bool = True,
     empty_rows: EmptyRows = "auto",
+    total_rows: Literal["auto", "keep"] = "auto",
+    last_line_end: Literal["auto", "optional"] = "auto",
     truncate_ragged_lines: bool = False,
     ignore_errors: bool = False,
     missing_columns: MissingColumns = "raise",
@@ -69,6 +72,7 @@ def read_csv(
     row_index_name: str | None = None,
     row_index_offset: int = 0,
     glob: bool = True,
+    leftovers: Leftovers = "auto",
     storage_options: Mapping[str, Any] | None = None,
     **unsupported: Any,
 ) -> Dataset:
@@ -82,8 +86,9 @@ def read_csv(
         check_count("read_csv", option, count, least=0)
     if infer_schema_length not in (None, "auto"):
         check_count("read_csv", "infer_schema_length", infer_schema_length, least=0)
-    if empty_rows not in get_args(EmptyRows):
-        raise PlanError(f"read_csv: empty_rows must be one of {get_args(EmptyRows)}, not {empty_rows!r}.")
+    _check_choice("read_csv", "empty_rows", empty_rows, get_args(EmptyRows))
+    _check_choice("read_csv", "total_rows", total_rows, ("auto", "keep"))
+    _check_choice("read_csv", "last_line_end", last_line_end, ("auto", "optional"))
     choices = {"has_header": has_header, "separator": separator, "decimal_comma": decimal_comma}
     stated = [option for option, value in choices.items() if value is not None]
     chosen = pl.Schema(schema_overrides if isinstance(schema_overrides, Mapping) else schema or {})
@@ -121,8 +126,10 @@ def read_csv(
         sampled_rows=infer_schema_length if infer_schema else 0,
         stated=tuple(stated),
         dated=tuple(folded(name) for name in chosen if chosen[name] in (pl.Date, pl.Datetime)),
+        keeps_totals=total_rows == "keep",
+        needs_line_end=None if last_line_end == "auto" else False,
     )
-    listing = Listing(source, glob, storage_options)
+    listing = Listing(source, glob, storage_options, leftovers)
     if new_columns is not None or with_column_names is not None:
         names = format.first_header(listing)
         new = with_column_names(list(names)) if with_column_names else list(new_columns or ())
@@ -132,7 +139,12 @@ def read_csv(
     options = SchemaOptions(
         schema, schema_overrides, infer_schema_files, hive_partitioning, hive_schema, include_file_paths
     )
-    return _dataset(FileSource(listing, format, options), columns, row_index_name, row_index_offset)
+    files = FileSource(listing, format, options)
+    if isinstance(null_values, Mapping) and extra_columns == "raise":  # Else the files may have more.
+        stored = [name for name in files.schema if name not in files.hive]
+        if unknown := [name for name in format.nulls_by_column(stored) if name not in stored]:
+            raise PlanError(f"read_csv: null_values names {unknown[0]!r}, which is not among {stored}.")
+    return _dataset(files, columns, row_index_name, row_index_offset)
 
 
 def read_parquet(
@@ -150,6 +162,7 @@ def read_parquet(
     row_index_name: str | None = None,
     row_index_offset: int = 0,
     glob: bool = True,
+    leftovers: Leftovers = "auto",
     storage_options: Mapping[str, Any] | None = None,
     **unsupported: Any,
 ) -> Dataset:
@@ -159,7 +172,7 @@ def read_parquet(
     options = SchemaOptions(
         schema, schema_overrides, infer_schema_files, hive_partitioning, hive_schema, include_file_paths
     )
-    files = FileSource(Listing(source, glob, storage_options), format, options)
+    files = FileSource(Listing(source, glob, storage_options, leftovers), format, options)
     return _dataset(files, columns, row_index_name, row_index_offset)
 
 
@@ -178,6 +191,7 @@ def read_ndjson(
     row_index_name: str | None = None,
     row_index_offset: int = 0,
     glob: bool = True,
+    leftovers: Leftovers = "auto",
     storage_options: Mapping[str, Any] | None = None,
     **unsupported: Any,
 ) -> Dataset:
@@ -185,11 +199,12 @@ def read_ndjson(
     _refuse("read_ndjson", unsupported)
     if infer_schema_length not in (None, "auto"):
         check_count("read_ndjson", "infer_schema_length", infer_schema_length, least=1)
-    format = NdjsonFormat(Decoder(encoding), ignore_errors, infer_schema_length, is_guessed=schema is None)
+    chosen = dict(pl.Schema(schema_overrides if isinstance(schema_overrides, Mapping) else schema or {}))
+    format = NdjsonFormat(Decoder(encoding), ignore_errors, infer_schema_length, schema is None, chosen)
     options = SchemaOptions(
         schema, schema_overrides, infer_schema_files, hive_partitioning, hive_schema, include_file_paths
     )
-    files = FileSource(Listing(source, glob, storage_options), format, options)
+    files = FileSource(Listing(source, glob, storage_options, leftovers), format, options)
     return _dataset(files, None, row_index_name, row_index_offset)
 
 
@@ -244,6 +259,11 @@ def _dataset(
         named = {c: pl.col(c) if own == c else pl.col(own).alias(c) for c, own in spellings.items()}
         dataset = dataset.select(pl.nth(c) if isinstance(c, int) else named[c] for c in columns)
     return dataset if index_name is None else dataset.with_row_index(index_name, index_offset)
+
+
+def _check_choice(operator: str, option: str, value: str, choices: Sequence[str]) -> None:
+    if value not in choices:
+        raise PlanError(f"{operator}: {option} must be one of {choices}, not {value!r}.")
 
 
 def _byte(option: str, value: str) -> bytes:

@@ -14,11 +14,15 @@ P = ParamSpec("P")
 _LEFT_OUT = {
     "source",
     "glob",
+    "leftovers",
     "columns",
     "row_index_name",
     "row_index_offset",
     "with_column_names",
     "storage_options",
+    # These only lift a refusal, so a run that began before there was one resumes with them.
+    "last_line_end",
+    "total_rows",
 }
 
 

@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, replace
-from functools import cache, partial
+from functools import cache, lru_cache, partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -13,17 +13,18 @@ import polars as pl
 import polars.selectors as cs
 
 from drumline.data.io import csv_advice as advice
-from drumline.data.io import csv_empty_rows, csv_repeats
+from drumline.data.io import csv_empty_rows, csv_repeats, times
 from drumline.data.io import csv_values as values
 from drumline.data.io.csv_empty_rows import EmptyRows
 from drumline.data.io.csv_header import HeaderOptions
 from drumline.data.io.csv_layout import Layout, Names, cells, is_unnamed
-from drumline.data.io.csv_notation import DatasetNotation, Evidence
+from drumline.data.io.csv_notation import DatasetNotation, Evidence, Notation
 from drumline.data.io.csv_skipping import LineSkipper
 from drumline.data.io.csv_syntax import SEARCHED_BYTES
 from drumline.data.io.csv_values import CsvColumnRules, Example, Kind
-from drumline.data.io.drift import folded
+from drumline.data.io.drift import folded, spelled_as
 from drumline.data.io.files import SAMPLING_THREADS, ReadRequest
+from drumline.data.io.hive import folder_of
 from drumline.data.io.listing import Listing, Piece
 from drumline.data.io.numbers import is_text, may_be_rounded
 from drumline.data.io.source import Tally
@@ -48,6 +49,14 @@ log = logging.getLogger(__name__)
 
 # Polars takes bytes that begin like this for a compressed file, or drops them as a byte-order mark.
 _MAGIC = (b"x^", b"x\x01", b"x\x9c", b"x\xda", b"\x1f\x8b", b"\x28\xb5", b"\xef\xbb\xbf")
+
+
+class _Origin(NamedTuple):
+    """What the chunks that are parsed together share."""
+
+    layout: Layout
+    folder: str  # Only if there are `keys`.
+    keys: Names  # The columns that the folder gives, since the file lacks them.
 
 
 class _Rows(NamedTuple):
@@ -79,6 +88,8 @@ class CsvFormat:
     sampled_rows: SampledRows
     stated: Names  # The options that the user set, and that are therefore not questioned.
     dated: Names  # The columns that the user made dates, which does not say whether the day comes first.
+    keeps_totals: bool
+    needs_line_end: bool | None  # None until the sampled files have shown whether they end with one.
 
     operator = "read_csv"
     is_columnar = False
@@ -101,12 +112,37 @@ class CsvFormat:
             # A bad header is reported when the file is sampled or read.
             with self.decoder.open(storage, file) as text, suppress(RecordError):
                 if (layout := self._layout(text, declared)[1]).names:
-                    return self.header.evidence(text, layout)
+                    found = self.header.evidence(text, layout)
+                    ends.append(_ends_a_line(text, file))
+                    return found
             return None
 
+        ends: list[bool | None] = []
         with ThreadPoolExecutor(SAMPLING_THREADS) as pool:
             notation = DatasetNotation.of([each for each in pool.map(evidence, files) if each])
-        return replace(self, header=replace(self.header, notation=notation))
+            is_usual = ends.count(True) > max(ends.count(False), 1)
+            needs = is_usual if self.needs_line_end is None else self.needs_line_end
+            suited = replace(self, header=replace(self.header, notation=notation), needs_line_end=needs)
+            if declared and not self.keeps_totals:
+                list(pool.map(partial(suited._check_totals, storage, declared), files))
+        return suited
+
+    def _check_totals(self, storage: Storage, declared: Collection[str], file: File) -> None:
+        """A schema says nothing of a row of totals, so the end of a small file is looked at all the same."""
+        if file.size > SMALL_FILE_BYTES:
+            return
+        with self.decoder.open(storage, file) as text:
+            try:
+                layout = self._layout(text, declared)[1]
+                data = text.ahead(layout.syntax, SMALL_FILE_BYTES)
+                if not (layout.names and advice.may_end_with_total(data, layout.syntax)):
+                    return
+                rows = self._sample_rows(data, layout)
+                texts = self._texts(rows, layout, layout.names) if rows.data else None
+            except RecordError:  # The read reports it.
+                return
+            if texts is not None and (doubt := advice.on_last_row(texts, layout.notation, ())):
+                raise RecordError(text.offset + int(rows.starts[-1]), doubt)
 
     def sample(self, storage: Storage, file: File, declared: Mapping[str, Any] | None) -> dict[str, Any]:
         """For each column the kinds of its texts, from which the rules choose a type."""
@@ -161,10 +197,14 @@ class CsvFormat:
         if not rows.data:
             return {}
         texts = self._texts(rows, layout, layout.names)
+        texts = texts.with_columns(
+            self._without_padded_nulls(column, layout) for column in texts if self.null_values
+        )
         found = values.survey(texts, layout.notation)
         if self.sampled_rows != 0 and is_first and texts.height > 2:
             self._check_first_row(texts, found, layout, int(rows.starts[0]))
-        if self.sampled_rows != 0 and (doubt := advice.on_last_row(texts, layout.notation, self.stated)):
+        seeks_totals = self.sampled_rows != 0 and not self.keeps_totals
+        if seeks_totals and (doubt := advice.on_last_row(texts, layout.notation, self.stated)):
             raise RecordError(int(rows.starts[-1]), doubt)
         for name in self._with_doubtful_points(found, layout):
             if point := advice.on_points(texts[name], needs_zero=layout.syntax.separator != b";"):
@@ -216,11 +256,13 @@ class CsvFormat:
                     return self._parse(fewer, layout, request, notes)
             return self._parse(data, layout, request, notes)
 
-        def parse(data: bytes, layout: Layout) -> pl.DataFrame:
+        def parse(data: bytes, origin: _Origin) -> pl.DataFrame:
+            layout = origin.layout
             rows = parse_wanted(layout.syntax.tidy(data), layout).lazy()
             present = set(layout.names)
             if absent := [name for name in request.needed if name not in present]:
                 rows = rows.with_columns(pl.lit(None, request.schema[name]).alias(name) for name in absent)
+            rows = request.with_keys(rows, origin.folder, origin.keys) if origin.keys else rows
             return request.finish(rows).collect(engine="in-memory")
 
         chunks = (chunk for piece in pieces for chunk in self._chunks(piece, request))
@@ -229,7 +271,7 @@ class CsvFormat:
         for note in sorted(notes):
             log.warning("read_csv: in %s%s, %s", pieces[0].file.path, more, note)
 
-    def _chunks(self, piece: Piece, request: ReadRequest) -> Iterator[Chunk[Layout]]:
+    def _chunks(self, piece: Piece, request: ReadRequest) -> Iterator[Chunk[_Origin]]:
         with self.decoder.open(request.storage, piece.file) as text:
             offset, layout = self._layout(text, request.schema)
             syntax, width = layout.syntax, len(layout.names)
@@ -237,14 +279,18 @@ class CsvFormat:
                 return
             padding = _padding(layout, request.schema)
             names = [name for name in layout.names if name not in padding]
-            if complaint := self.rules.complaint(names, request.schema):
+            keys = tuple(request.keys_in_folder(piece.file, names))
+            origin = _Origin(layout, folder_of(piece.file.path) if keys else "", keys)
+            if complaint := self.rules.complaint([*names, *keys], request.schema):
                 raise RecordError(offset, advice.on_other_columns(names, request.schema, syntax) or complaint)
             boundary = partial(syntax.boundary, text, text.offset, width=width)
             stop = text.enter(piece, None if syntax.comment else boundary)
             for start, data in text.chunks(syntax, stop):
                 if (end := syntax.last_end(data)) < len(data):
                     raise RecordError(start + end, syntax.unending())
-                yield Chunk(piece.file, start, data, layout)
+                if self.needs_line_end and text.lacks_line_end and text.is_plain:
+                    raise RecordError(start + len(data) - 1, advice.NO_LINE_END)
+                yield Chunk(piece.file, start, data, origin)
 
     def _parse(self, data: bytes, layout: Layout, request: ReadRequest, notes: set[str]) -> pl.DataFrame:
         names, syntax = layout.names, layout.syntax
@@ -262,7 +308,9 @@ class CsvFormat:
         def quickly(rows: bytes, columns: Sequence[str]) -> pl.DataFrame | None:
             with suppress(pl.exceptions.PolarsError):
                 frame = self._polars(rows, layout, types, columns)
-                if not any(may_be_rounded(frame[name]) for name in guessed):
+                is_suspect = any(may_be_rounded(frame[name]) for name in guessed)
+                is_suspect = is_suspect or any(self._holds_null_value(each, layout) for each in frame)
+                if not (is_suspect or self._has_changed_times(rows, frame[needed], layout, unstated)):
                     return frame
             return None
 
@@ -287,6 +335,44 @@ class CsvFormat:
             frame = self._converted(rows, layout, {name: types[name] for name in needed}, guessed, request)
         return frame
 
+    def _nulls_in(self, name: str, layout: Layout) -> Names:
+        if not isinstance(self.null_values, Mapping):
+            return self.null_values
+        return (text,) if (text := self.nulls_by_column(layout.names).get(name)) is not None else ()
+
+    def nulls_by_column(self, names: Collection[str]) -> dict[str, str]:
+        """A mapping's names may have another letter case, or be those from before `new_columns`."""
+        assert isinstance(self.null_values, Mapping)
+        renames = {folded(old): new for old, new in self.renames}
+        own = spelled_as(self.null_values, names)
+        own = tuple(name if name in names else renames.get(folded(name), name) for name in own)
+        return dict(zip(own, self.null_values.values(), strict=True))
+
+    def _without_padded_nulls(self, texts: pl.Series, layout: Layout) -> pl.Series:
+        """For a column that is no text, in which spaces around a value mean nothing."""
+        if not (nulls := self._nulls_in(texts.name, layout)):
+            return texts
+        return texts.set(texts.str.strip_chars().is_in(nulls).fill_null(False), None)
+
+    def _holds_null_value(self, column: pl.Series, layout: Layout) -> bool:
+        """Polars compares a field with the `null_values` before it strips the spaces around it."""
+        if is_text(column.dtype) or not (nulls := self._nulls_in(column.name, layout)):
+            return False
+        marks = _parsed_marks(nulls, column.dtype, layout.notation)
+        return bool(len(marks) and column.is_in(marks.implode()).any())
+
+    def _has_changed_times(
+        self, rows: bytes, frame: pl.DataFrame, layout: Layout, guessed: Collection[str]
+    ) -> bool:
+        names = [each.name for each in frame if times.may_be_changed(each)]
+        coarse = [each.name for each in frame if each.dtype == pl.Datetime and each.name in guessed]
+        if coarse and may_contain(rows, times.NANOSECONDS):
+            names = list(dict.fromkeys(names + coarse))
+        texts = self._polars(rows, layout, dict.fromkeys(layout.names, pl.String), names) if names else None
+        return texts is not None and any(
+            next(times.changes(texts[name], frame[name].dtype, name in guessed), None) for name in names
+        )
+
     def _fits(self, layout: Layout, schema: Mapping[str, Any], line: bytes) -> bool:
         """Whether each field is a value of its column's type, whichever columns the query needs."""
         typed = [name for name in layout.names if not is_text(schema.get(name, pl.String()))]
@@ -304,6 +390,7 @@ class CsvFormat:
         columns, is_bad, problems = [], [], []
         for texts in self._texts(rows, layout, list(types)):
             name, dtype = texts.name, types[texts.name]
+            texts = texts if is_text(dtype) else self._without_padded_nulls(texts, layout)
             column, is_lost = values.parse(texts, dtype, layout.notation)
             if name in padding:
                 is_lost = (texts.str.strip_chars() != "").fill_null(False)
@@ -314,6 +401,13 @@ class CsvFormat:
                 text = texts[row := is_lost.arg_true()[0]]
                 cause = advice.on_value(text, name, dtype, name in request.guessed, layout.notation)
                 problems.append((row, advice.on_unnamed_value(text) if name in padding else cause))
+            for which, cause in (
+                times.changes(texts, dtype, name in request.guessed) if times.is_dated(dtype) else ()
+            ):
+                if not self.ignore_errors:
+                    row = which.arg_true()[0]
+                    problems.append((row, f"{texts[row]!r} in the column {name!r} {cause}"))
+                column, is_lost = column.zip_with(~which, column.clear(len(column))), is_lost | which
             columns.append(column)
             is_bad.append(is_lost)
         for row, cause in sorted(problems)[:1]:
@@ -373,11 +467,10 @@ class CsvFormat:
         if not layout.syntax.is_spaced:
             return texts
         nulls = [""] if self.empty_string_is_null else []
-        stated = self.null_values
         return pl.DataFrame(
             {
                 column.name: column.str.strip_chars_start(" ").replace(
-                    nulls + ([stated.get(column.name)] if isinstance(stated, Mapping) else [*stated]), None
+                    [*nulls, *self._nulls_in(column.name, layout)], None
                 )
                 for column in texts
             }
@@ -398,7 +491,7 @@ class CsvFormat:
             separator=syntax.separator.decode(),
             quote_char=syntax.quote.decode() if syntax.quote and syntax.quote in data else None,
             eol_char=syntax.eol.decode(),
-            null_values={n: nulls[n] for n in nulls if n in types}
+            null_values={n: text for n, text in self.nulls_by_column(types).items() if n in types}
             if isinstance(nulls, Mapping)
             else nulls or None,
             empty_string_is_null=self.empty_string_is_null,
@@ -411,6 +504,16 @@ class CsvFormat:
         if layout.quotes_nulls and self.empty_string_is_null:
             rows = rows.with_columns(cs.string().replace("", None))
         return rows.collect(engine="in-memory")
+
+
+@lru_cache(maxsize=256)
+def _parsed_marks(texts: Names, dtype: Any, notation: Notation) -> pl.Series:
+    return values.parse(pl.Series(texts, dtype=pl.String), dtype, notation)[0].drop_nulls()
+
+
+def _ends_a_line(text: Text, file: File) -> bool | None:
+    """None for a file whose end cannot be looked at by itself."""
+    return text.read_at(file.size - 1, 1) == text.eol if text.is_plain else None
 
 
 def _check_dates(texts: pl.Series, rows: _Rows) -> None:

@@ -20,6 +20,10 @@ from drumline.data.io.text import another_type
 
 _TITLE = "If there is a title above the header, pass skip_rows= with the number of lines to skip."
 _TOTAL = re.compile(r"(?i)(grand )?(totals?|sum):?")
+NO_LINE_END = (
+    "the file has no line end after this line, though the files beside it have one, so it may have been cut "
+    "short. If it is whole, pass last_line_end='optional'."
+)
 _AS_TEXT = "To keep the column as text, say so in schema_overrides=."
 _FENCE = "It is the fence of a block of code. Delete it, or pass comment_prefix='```'."
 _ONE_NOTATION = "If all files have a decimal comma, pass decimal_comma=True. Otherwise read them apart."
@@ -174,6 +178,14 @@ def on_first_row(
     )
 
 
+def may_end_with_total(data: bytes, syntax: CsvSyntax) -> bool:
+    return bool(
+        _TOTAL.search(
+            data.rstrip(b"\r\n " + syntax.separator).rpartition(syntax.eol)[2].decode(errors="replace")
+        )
+    )
+
+
 def on_last_row(texts: pl.DataFrame, notation: Notation, stated: Collection[str]) -> str | None:
     """A row that is labelled as a total and holds the sum of a column. A firm called Total does not."""
     label = texts.item(-1, 0) or ""
@@ -184,8 +196,7 @@ def on_last_row(texts: pl.DataFrame, notation: Notation, stated: Collection[str]
         if numbers[-1] and math.isclose(numbers[:-1].sum(), numbers[-1], rel_tol=1e-3):
             return (
                 f"{label!r} begins a row that holds the sum of {column.name!r}. Leave it out with "
-                f"comment_prefix={label!r}. To keep it, give {texts.columns[0]!r} the type pl.String in "
-                "schema_overrides=."
+                f"comment_prefix={label!r}. To keep it, pass total_rows='keep'."
             )
     return None
 

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 
 import polars as pl
 
+from drumline.data.io import times
 from drumline.data.io.csv_notation import Notation
 from drumline.data.io.drift import ColumnRules, widen
 from drumline.data.io.numbers import MISSING, is_rounded, is_text, zero_padded
@@ -115,8 +116,8 @@ def time_types(texts: pl.DataFrame) -> dict[str, Any]:
     """The columns in which Polars finds only dates or times, with its type for each."""
     rows = b"-\n" + _present(texts).write_csv().encode()
     guessed = pl.scan_csv(rows, skip_lines=1, try_parse_dates=True, infer_schema_length=None)
-    types = zip(texts.columns, guessed.collect_schema().dtypes(), strict=True)
-    return {name: dtype for name, dtype in types if dtype.is_temporal()}
+    types = map(times.guessed_type, texts, guessed.collect_schema().dtypes())
+    return {name: dtype for name, dtype in zip(texts.columns, types, strict=True) if dtype.is_temporal()}
 
 
 def type_of(name: str, evidence: Collection[Any]) -> Any:

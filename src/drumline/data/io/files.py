@@ -13,7 +13,7 @@ import polars as pl
 import polars.selectors as cs
 
 from drumline.data.io.drift import ColumnRules, OnlyNulls, says_nothing, spelled_as
-from drumline.data.io.hive import check_dates, partition_schema, partition_values
+from drumline.data.io.hive import check_dates, folder_of, partition_of, partition_schema, partition_values
 from drumline.data.io.listing import Listing, Piece, cut
 from drumline.data.io.ranges import WHOLE_BYTES
 from drumline.data.io.s3_client import REQUESTS_AT_ONCE
@@ -39,6 +39,17 @@ class ReadRequest:
     tally: Tally
     guessed: Collection[str] = ()  # The columns whose types the user did not choose.
     options: ScanOptions = PLAIN_SCAN
+    folder_keys: Collection[str] = ()  # The columns that some files hold, and that folders name too.
+
+    def keys_in_folder(self, file: File, held: Collection[str] = ()) -> dict[str, str | None]:
+        """What the file's folder says of those columns, apart from the ones that the file holds."""
+        named = partition_of(folder_of(file.path)) if self.folder_keys else {}
+        return {key: text for key, text in named.items() if key in self.folder_keys and key not in held}
+
+    def with_keys(self, rows: pl.LazyFrame, folder: str, keys: Sequence[str]) -> pl.LazyFrame:
+        """Fills the nulls of these columns with the folder's values."""
+        values = partition_values(folder, {key: self.schema[key] for key in keys if key in self.needed})
+        return rows.with_columns(cs.by_name(each.name).fill_null(pl.lit(each).first()) for each in values)
 
     def finish(self, rows: pl.LazyFrame) -> pl.LazyFrame:
         """From the needed columns to the result."""
@@ -104,10 +115,18 @@ class FileSource:
             raise PlanError(f"{format.operator}: infer_schema_files must be at least 1.")
         declared = None if options.schema is None else dict(pl.Schema(options.schema))
         self.sampled_files: list[File] = []
-        sampled, found = self._find_columns(files, declared, hive, options)
+        named = {key for folder in folders for key in partition_of(folder)}
+        sampled, found = self._find_columns(files, declared, hive, named, options)
         self._stored = {name: dtype for name, dtype in found.items() if dtype is not None}
         chosen = {**(options.overrides if isinstance(options.overrides, Mapping) else {}), **(declared or {})}
         chosen |= options.hive_schema or {}
+        self._folder_keys = named & self._stored.keys()
+        retyped = {
+            key: dtype
+            for key, dtype in pl.Schema(options.hive_schema or {}).items()
+            if key in self._folder_keys
+        }
+        sampled, found, self._stored = sampled | retyped, found | retyped, self._stored | retyped
         check_dates(
             folders, {key: hive[key] for key in hive if key not in chosen and key not in self._stored}
         )
@@ -140,6 +159,7 @@ class FileSource:
         files: list[File],
         declared: dict[str, Any] | None,
         hive: Mapping[str, Any],
+        named: Collection[str],  # The keys of all folders, also above the input.
         options: SchemaOptions,
     ) -> tuple[dict[str, Any], dict[str, Any]]:
         """The files' columns, by the samples and after any search for the types that those lack.
@@ -171,7 +191,7 @@ class FileSource:
             for path, own in samples.items()
         }
         samples = {path: {name: chosen.get(name, own[name]) for name in own} for path, own in samples.items()}
-        merged = self.format.rules.merge(samples)
+        merged = self.format.rules.merge(_with_folder_keys(samples, named))
         searched = {}
         for name in merged if self.is_columnar else ():
             by_path = {path: own[name] for path, own in samples.items() if name in own}
@@ -325,12 +345,27 @@ class FileSource:
                 tally,
                 self.guessed,
                 options,
+                self._folder_keys,
             )
             yield from self.format.read(list(run), request)
 
 
 def _folder(file: File) -> str:
-    return file.path.rpartition("/")[0]
+    return folder_of(file.path)
+
+
+def _with_folder_keys(
+    samples: dict[str, dict[str, Any]], named: Collection[str]
+) -> dict[str, dict[str, Any]]:
+    """A file does not lack a column that other files hold, if its folder names it."""
+    held = {key: columns[key] for columns in samples.values() for key in named if key in columns}
+    if not held:
+        return samples
+    return {
+        path: columns
+        | {key: held[key] for key in partition_of(folder_of(path)) if key in held and key not in columns}
+        for path, columns in samples.items()
+    }
 
 
 def _spread(files: list[File], count: int) -> Iterator[File]:

@@ -4,11 +4,14 @@ import contextlib
 import re
 from collections.abc import Collection, Iterable
 from fnmatch import translate
-from posixpath import basename
+from posixpath import basename, splitext
+from typing import Literal
 
 from drumline.data.io.storage import Contents, DeniedError, File, Storage
 from drumline.data.io.written_names import marked_by
 from drumline.errors import InputError
+
+Leftovers = Literal["auto", "skip", "read"]  # What to do with data files under doubtful names.
 
 WILDCARD = re.compile(r"[*?\[]")
 _LEFTOVER = re.compile(
@@ -19,6 +22,15 @@ _LEFTOVER = re.compile(
     | _\$folder\$$                                     # EMR's marker of a folder.
     | ^~\$ | ~$ | ^(Thumbs\.db | desktop\.ini)$        # Office's locks, editors' backups, and Windows.
     """,
+    re.VERBOSE | re.IGNORECASE,
+)
+# The names with an underscore that writers are known to use. Any other may be a user's own.
+_WRITERS_OWN = re.compile(
+    r"""_(
+      SUCCESS.* | temporary | (temp|tmp|staging|scratch|started|committed)([-_.].*|[0-9.].*)? | task_tmp.*
+    | (common_|spark_)?metadata(\..*)? | manifest.* | symlink_format_manifest | delta_log | change_data | logs
+    | impala_insert_staging | copy_temp | _MACOSX | _pycache__ | _magic.*
+    )""",
     re.VERBOSE | re.IGNORECASE,
 )
 _NUMBER_OR_DATE = re.compile("[0-9-]+|__HIVE_DEFAULT_PARTITION__")
@@ -34,6 +46,13 @@ _TABLES = {
 def is_leftover(name: str) -> bool:
     """What writers keep beside their data, such as `_SUCCESS`, and what they have not finished."""
     return _LEFTOVER.search(name) is not None
+
+
+def _is_doubtful(name: str, is_folder: bool) -> bool:
+    """Whether a leftover's name may as well be one that a user chose, as `_2027.csv` or `sales.tmp/` may."""
+    if name.startswith((".", "~$")) or _WRITERS_OWN.fullmatch(name):
+        return False
+    return not is_partition(name) if is_folder else not is_leftover(name.lstrip("_"))
 
 
 def _is_left_out(folder: str, siblings: Collection[str]) -> bool:
@@ -68,13 +87,44 @@ class FolderSearch:
         self._storage = storage
         self._listed: dict[str, Contents] = {}
         self.markers: list[str] = []  # Of unfinished writes, in the folders that `refuse_tables` has seen.
+        self._takes_doubtful = self._met_doubtful = False
+
+    def find(self, folder: str, pattern: list[str], leftovers: Leftovers) -> list[File]:
+        """The files below the folder that match. One that looks like them is not left out on a guess."""
+        self._takes_doubtful = self._met_doubtful = False
+        found = set(self.matching(folder, pattern))
+        if leftovers == "skip" or not self._met_doubtful:
+            return list(found)
+        self._takes_doubtful, endings = True, {splitext(file.path)[1] for file in found}
+        others = [file for file in set(self.matching(folder, pattern)) - found if file.size]
+        others = [file for file in others if not found or splitext(file.path)[1] in endings]
+        if others and leftovers == "auto":
+            raise InputError(
+                f"{min(others).path} may be data, or by its name what a writer has left behind or not yet "
+                "finished. Pass leftovers='read' to read such files, or leftovers='skip' to leave them out."
+            )
+        return [*found, *others]
+
+    def is_folder(self, path: str) -> bool:
+        """Some tools mark an S3 folder with an empty object of the same name."""
+        return any(self._list_if_allowed(path))
+
+    def _takes(self, path: str, siblings: Collection[str] | None = None) -> bool:
+        """Whether the search takes this file, or with `siblings` this folder."""
+        if not (is_leftover(basename(path)) if siblings is None else _is_left_out(path, siblings)):
+            return True
+        is_doubtful = _is_doubtful(basename(path), is_folder=siblings is not None)
+        self._met_doubtful |= is_doubtful
+        if is_doubtful and self._takes_doubtful:
+            return siblings is None or self.is_folder(path)  # One that may not be listed stays out.
+        return False
 
     def below(self, folder: str) -> list[File]:
         files, pending = [], [folder]
         while pending:
             found = self._list(pending.pop(), is_tree_wanted=True)
-            files += [file for file in found.files if not is_leftover(basename(file.path))]
-            pending += [path for path in found.folders if not _is_left_out(path, found.folders)]
+            files += [file for file in found.files if self._takes(file.path)]
+            pending += [path for path in found.folders if self._takes(path, found.folders)]
         return files
 
     def matching(self, folder: str, pattern: list[str]) -> list[File]:
@@ -86,16 +136,16 @@ class FolderSearch:
             return self.matching(f"{folder}/{part}", rest)
         fits, wants_leftovers = re.compile(translate(part)).match, is_leftover(part)
 
-        def matches(name: str) -> bool:
-            return fits(name) is not None and (wants_leftovers or not is_leftover(name))
+        def matches(path: str) -> bool:
+            return fits(basename(path)) is not None and (wants_leftovers or self._takes(path))
 
         files, folders = self._list(folder, is_tree_wanted=part == "**")
         if part == "**":
             found, rest = self.matching(folder, rest), pattern
         else:
-            found = [] if rest else [file for file in files if matches(basename(file.path))]
+            found = [] if rest else [file for file in files if matches(file.path)]
         for below in folders:
-            if fits(basename(below)) and (wants_leftovers or not _is_left_out(below, folders)):
+            if fits(basename(below)) and (wants_leftovers or self._takes(below, folders)):
                 found += self.matching(below, rest)
         return found
 

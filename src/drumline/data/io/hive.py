@@ -7,6 +7,7 @@ from urllib.parse import unquote
 
 import polars as pl
 
+from drumline.data.io import times
 from drumline.data.io.numbers import DAY_OR_MONTH, may_be_rounded, zero_padded
 from drumline.errors import InputError
 
@@ -17,6 +18,10 @@ _NULLS = ("", NULL_FOLDER)
 def partition_of(folder: str) -> dict[str, str | None]:
     pairs = (part.split("=", 1) for part in folder.split("/") if "=" in part[1:])
     return {unquote(key): None if value in _NULLS else unquote(value) for key, value in pairs}
+
+
+def folder_of(path: str) -> str:
+    return path.rpartition("/")[0]
 
 
 def partition_schema(folders: Collection[str], roots: Collection[str] | None) -> dict[str, Any]:
@@ -56,6 +61,9 @@ def partition_values(folder: str, schema: Mapping[str, Any]) -> list[pl.Series]:
                 f"{folder}: its files are in no {key}=... folder, as the others are. "
                 "Move them, or pass hive_partitioning=False."
             )
+        text = pl.Series([partition[key]], dtype=pl.String)
+        for _, cause in times.changes(text, dtype, is_guessed=False) if times.is_dated(dtype) else ():
+            raise InputError(f"{folder}: {partition[key]!r}, the value of {key!r} for hive_schema=, {cause}")
         try:
             values.append(_parse({partition[key]}, schema={"value": dtype}).alias(key))
         except pl.exceptions.PolarsError:
@@ -75,7 +83,9 @@ def _type_of(key: str, values: set[str | None]) -> Any:
     except pl.exceptions.PolarsError:
         return pl.String()
     is_lossy = parsed.dtype.is_float() and (parsed.n_unique() < len(names) or may_be_rounded(parsed))
-    return pl.String() if is_lossy else parsed.dtype
+    return (
+        pl.String() if is_lossy else times.guessed_type(pl.Series(list(names), dtype=pl.String), parsed.dtype)
+    )
 
 
 def _parse(values: set[str | None], **options: Any) -> pl.Series:

@@ -2,12 +2,12 @@
 
 import os
 from collections.abc import Mapping, Sequence
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, get_args
 
 import msgspec
 
 from drumline.data.io.destination import Destination
-from drumline.data.io.folders import WILDCARD, FolderSearch
+from drumline.data.io.folders import WILDCARD, FolderSearch, Leftovers
 from drumline.data.io.local import LocalStorage
 from drumline.data.io.s3 import S3Storage
 from drumline.data.io.s3_client import SCHEME
@@ -35,7 +35,15 @@ class Piece(NamedTuple):
 
 
 class Listing:
-    def __init__(self, paths: Paths, glob: bool, storage_options: Mapping[str, Any] | None) -> None:
+    def __init__(
+        self,
+        paths: Paths,
+        glob: bool,
+        storage_options: Mapping[str, Any] | None,
+        leftovers: Leftovers = "auto",
+    ) -> None:
+        if leftovers not in get_args(Leftovers):
+            raise PlanError(f"leftovers must be one of {get_args(Leftovers)}, not {leftovers!r}.")
         listed = [paths] if isinstance(paths, str | os.PathLike) else paths
         if not isinstance(listed, list | tuple) or not all(isinstance(p, str | os.PathLike) for p in listed):
             raise PlanError(
@@ -50,7 +58,7 @@ class Listing:
             raise PlanError("Read local and s3:// paths apart, and combine them with dl.concat.")
         is_remote = self.named[0].startswith(SCHEME)
         self.storage: Storage = S3Storage(storage_options or {}) if is_remote else LocalStorage()
-        self._glob = glob
+        self._glob, self._leftovers = glob, leftovers
         self._latest: tuple[bytes, bytes] | None = None  # The last pin, and its files' versions.
 
     def __getstate__(self) -> dict[str, Any]:
@@ -86,15 +94,16 @@ class Listing:
         files, roots = [], set()
         for path in self.named:
             is_pattern = self._glob and WILDCARD.search(path) is not None
-            if (self.storage.is_local or not is_pattern) and (file := self.storage.find(path)):
+            file = self.storage.find(path) if self.storage.is_local or not is_pattern else None
+            if file and (file.size or self.storage.is_local or not search.is_folder(path)):
                 files.append(file)
                 continue
             root, found = path, []
             if self.storage.is_local or not is_pattern:
-                found = search.below(path)
+                found = search.find(path, [], self._leftovers)
             if not found and is_pattern:
                 root = WILDCARD.split(path)[0].rpartition("/")[0]
-                found = list(set(search.matching(root, path[len(root) + 1 :].split("/"))))
+                found = search.find(root, path[len(root) + 1 :].split("/"), self._leftovers)
             if not found:
                 raise InputError(f"{path}: no file matches." if is_pattern else f"{path}: no such file.")
             search.refuse_tables(found, root)

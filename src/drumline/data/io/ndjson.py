@@ -5,19 +5,23 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from itertools import accumulate
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
 import msgspec
 import polars as pl
 
+from drumline.data.io import times
+from drumline.data.io.csv_advice import on_dates
 from drumline.data.io.drift import ColumnRules, spelled_as
 from drumline.data.io.files import ReadRequest
+from drumline.data.io.hive import folder_of
 from drumline.data.io.json_values import Guess, mended, rounded
 from drumline.data.io.listing import Piece
 from drumline.data.io.numbers import may_be_rounded
 from drumline.data.io.source import FRAME_BYTES, Tally
 from drumline.data.io.storage import File, Storage
 from drumline.data.io.text import (
+    SMALL_FILE_BYTES,
     TRUSTED_ROWS,
     Chunk,
     Decoder,
@@ -31,10 +35,19 @@ from drumline.data.io.text import (
     on_changed_value,
     sample,
 )
+from drumline.data.operators.codec import map_leaves
 
 Spellings = tuple[tuple[str, str], ...]  # Keys, each with the column that it names in another letter case.
 _OBJECT = msgspec.json.Decoder(dict[str, msgspec.Raw])
 _TEXT_OR_NAN = re.compile(rb'("(?:[^"\\\n]++|\\.)*+")|NaN')
+
+
+class _Origin(NamedTuple):
+    """What the chunks that are parsed together share."""
+
+    spellings: Spellings
+    folder: str  # Only if there are `keys`.
+    keys: tuple[str, ...]  # The columns that the folder gives, since the file's first record lacks them.
 
 
 @dataclass(frozen=True)
@@ -45,6 +58,7 @@ class NdjsonFormat:
     ignore_errors: bool
     sampled_rows: SampledRows
     is_guessed: bool  # Then a key that the sample lacked is an error, and is not left out silently.
+    chosen: Mapping[str, Any]  # The types that the user gave.
 
     operator = "read_ndjson"
     is_columnar = False
@@ -52,6 +66,14 @@ class NdjsonFormat:
     unknown_type = pl.Null()
 
     def suited_to(self, storage: Storage, files: Sequence[File], declared: Collection[str]) -> Self:
+        """Refuses dates of which a file's first lines do not show whether the day comes first."""
+        dated = {name: dtype for name, dtype in self.chosen.items() if _dates_as_text(dtype) != dtype}
+        for file in files if dated else ():
+            with self.decoder.open(storage, file) as text, suppress(pl.exceptions.PolarsError):
+                data = text.ahead(Lines(text.eol), SMALL_FILE_BYTES).replace(text.eol, b"\n")
+                for texts, _ in _date_texts(data, dated) if data else ():
+                    if doubt := on_dates(texts):
+                        raise RecordError(_offset_of(texts[doubt[0]], data), doubt[1])
         return self
 
     def sample(self, storage: Storage, file: File, declared: Mapping[str, Any] | None) -> dict[str, Any]:
@@ -88,24 +110,27 @@ class NdjsonFormat:
                 ) from None
 
     def read(self, pieces: Sequence[Piece], request: ReadRequest) -> Iterator[pl.DataFrame]:
-        def parse(data: bytes, spellings: Spellings) -> pl.DataFrame:
-            rows = self._parse(data, request, dict(spellings))
-            return request.finish(rows.lazy()).collect(engine="in-memory")
+        def parse(data: bytes, origin: _Origin) -> pl.DataFrame:
+            rows = self._parse(data, request, dict(origin.spellings)).lazy()
+            rows = request.with_keys(rows, origin.folder, origin.keys) if origin.keys else rows
+            return request.finish(rows).collect(engine="in-memory")
 
         chunks = (chunk for piece in pieces for chunk in self._chunks(piece, request))
         return self.decoder.parse(request.storage, chunks, parse)
 
-    def _chunks(self, piece: Piece, request: ReadRequest) -> Iterator[Chunk[Spellings]]:
+    def _chunks(self, piece: Piece, request: ReadRequest) -> Iterator[Chunk[_Origin]]:
         with self.decoder.open(request.storage, piece.file) as text:
             lines = Lines(text.eol)
             first = text.record(lines)
             text.unread(first)
             spellings = tuple(_spellings([first], request.schema).items())
+            keys = tuple(key for key in request.keys_in_folder(piece.file) if not _has_value(first, key))
+            origin = _Origin(spellings, folder_of(piece.file.path) if keys else "", keys)
             stop = text.enter(piece, lambda offset: text.next_line(offset - 1, lines.eol))
             # Parsing JSON takes several times its size in memory.
             for start, data in text.chunks(lines, stop, FRAME_BYTES // 2):
                 data = data if lines.eol == b"\n" else data.replace(lines.eol, b"\n")
-                yield Chunk(piece.file, start, data, spellings)
+                yield Chunk(piece.file, start, data, origin)
 
     def _parse(self, data: bytes, request: ReadRequest, spellings: dict[str, str]) -> pl.DataFrame:
         schema = {
@@ -125,6 +150,15 @@ class NdjsonFormat:
             if others := _spellings(_lines(data), request.schema).items() - spellings.items():
                 return self._parse(original, request, spellings | dict(sorted(others)))
             _refuse_new_keys(data, pl.Struct(schema))
+        elif not self.is_guessed and _may_be_respelled(frame, data):
+            found = _spellings(_lines(data), request.schema).items() - spellings.items()
+            if others := {(key, name) for key, name in found if name in schema}:
+                return self._parse(original, request, spellings | dict(sorted(others)))
+        suspects = {each.name: each.dtype for each in frame if any(map(times.may_be_changed, _leaves(each)))}
+        for texts, dtype in _date_texts(data, suspects) if suspects else ():
+            for which, cause in times.changes(texts, dtype, is_guessed=False):
+                text = texts.filter(which)[0]
+                raise RecordError(_offset_of(text, data), f"{text!r} in the column {texts.name!r} {cause}")
         request.tally.bad_records += tally.bad_records
         for key in schema:
             name = spellings.get(key, key)
@@ -214,7 +248,14 @@ def _polars(data: bytes, schema: Mapping[str, Any], lenient: bool = False) -> pl
         return pl.DataFrame(schema=schema)
     # A leading blank keeps Polars from taking a bad line for the start of a compressed file.
     data = data if data.startswith(b"{") else b" " + data
-    frame = pl.scan_ndjson(data, schema=schema, ignore_errors=lenient).collect(engine="in-memory")
+    # Polars would not check the length of each row's array, and would move items from row to row.
+    loose = {name: _arrays_as_lists(dtype) for name, dtype in schema.items()}
+    frame = pl.scan_ndjson(data, schema=loose, ignore_errors=lenient).collect(engine="in-memory")
+    for name in (name for name, dtype in schema.items() if dtype != loose[name]):
+        lists, dtype = frame[name], schema[name]
+        if lenient and isinstance(dtype, pl.Array):
+            lists = lists.zip_with((lists.list.len() == dtype.size).fill_null(False), lists.clear(len(lists)))
+        frame = frame.with_columns(lists.cast(dtype))
     # Polars reads the items of a List(Null), which is the guess for empty lists, as nulls whatever they are.
     as_text = {name: text for name, dtype in schema.items() if (text := _items_as_text(dtype)) != dtype}
     if as_text and not lenient:
@@ -222,6 +263,51 @@ def _polars(data: bytes, schema: Mapping[str, Any], lenient: bool = False) -> pl
             if _count_values(column, with_items=True) != _count_values(frame[column.name], with_items=True):
                 raise pl.exceptions.ComputeError("a list has items, and the sampled lists had none")
     return frame
+
+
+def _arrays_as_lists(dtype: Any) -> Any:
+    if isinstance(dtype, pl.Struct):
+        return pl.Struct({field.name: _arrays_as_lists(field.dtype) for field in dtype.fields})
+    return pl.List(_arrays_as_lists(dtype.inner)) if isinstance(dtype, pl.List | pl.Array) else dtype
+
+
+def _dates_as_text(dtype: Any) -> Any:
+    return map_leaves(dtype, lambda leaf: pl.String if times.is_dated(leaf) else leaf)
+
+
+def _leaves(column: pl.Series) -> Iterator[pl.Series]:
+    if isinstance(column.dtype, pl.Struct):
+        return (leaf for field in column.struct.unnest() for leaf in _leaves(field))
+    is_list = isinstance(column.dtype, pl.List | pl.Array)
+    return _leaves(column.explode(empty_as_null=False)) if is_list else iter([column])
+
+
+def _date_texts(data: bytes, schema: Mapping[str, Any]) -> Iterator[tuple[pl.Series, Any]]:
+    """The texts of each date or time in these columns, at any depth, with its type."""
+    as_text = {name: _arrays_as_lists(_dates_as_text(dtype)) for name, dtype in schema.items()}
+    for column in _polars(data, as_text, lenient=True):
+        typed = _leaves(pl.Series(dtype=schema[column.name]))
+        for texts, empty in zip(_leaves(column), typed, strict=True):
+            if times.is_dated(empty.dtype):
+                yield texts.alias(column.name), empty.dtype
+
+
+def _offset_of(text: str, data: bytes) -> int:
+    return max(data.find(msgspec.json.encode(text)), 0)
+
+
+def _has_value(line: bytes, key: str) -> bool:
+    with suppress(msgspec.DecodeError, UnicodeDecodeError):
+        return bytes(_OBJECT.decode(line).get(key, b"null")) != b"null"
+    return False
+
+
+def _may_be_respelled(frame: pl.DataFrame, data: bytes) -> bool:
+    """Whether the text has the name of a column with nulls in another letter case, or between spaces."""
+    if not (names := "|".join(pl.escape_regex(each.name) for each in frame if each.has_nulls())):
+        return False
+    count = pl.Series([data]).cast(pl.String, strict=False).str.count_matches
+    return bool(count(rf'(?i)" *(?:{names}) *"').item() != count(rf'"(?:{names})"').item())
 
 
 def _items_as_text(dtype: Any) -> Any:

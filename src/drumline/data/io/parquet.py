@@ -3,7 +3,9 @@
 Polars decodes what it can, since it is the faster. Arrow decodes the rest, to the same types and values.
 """
 
+import copy
 import io
+import re
 from bisect import bisect_right
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
@@ -19,6 +21,7 @@ import pyarrow as pa
 from drumline.data.io import parquet_arrow
 from drumline.data.io.drift import ColumnRules, FarTimes, OnlyNulls, convert, in_microseconds, spelled_as
 from drumline.data.io.files import ReadRequest
+from drumline.data.io.hive import folder_of, partition_values
 from drumline.data.io.listing import Piece
 from drumline.data.io.parquet_footer import POLARS_ERRORS, Columns, Footer, byte_range
 from drumline.data.io.parquet_groups import RowGroup, row_groups, runs
@@ -36,6 +39,7 @@ from drumline.errors import DataLostError, InputError
 SMALL_FILE_BYTES = 256 << 10  # Read whole, and together with its neighbours.
 GROUP_BYTES = 4 * FRAME_BYTES  # Polars decodes a row group at once, so Arrow streams the larger ones.
 
+_PARQUET_NAME = re.compile(r"(?i)\.(parquet|parq|pq|pqt)(\.\w+)?$")
 _BUFFER_BYTES = 1 << 20  # For the stored bytes of each column that Arrow decodes.
 _REMOTE_BUFFER_BYTES, _REMOTE_BUFFERS_BYTES = 4 << 20, 8 << 20  # The most for one column, and for few.
 
@@ -62,12 +66,23 @@ class ParquetFormat:
 
     def read(self, pieces: Sequence[Piece], request: ReadRequest) -> Iterator[pl.DataFrame]:
         reader = _Reader(self.rules, request)
-        for is_small, run in groupby((piece for piece in pieces if piece.file.size), _is_small):
+        for is_small, run in groupby(
+            (piece for piece in pieces if _has_bytes(piece.file, request)), _is_small
+        ):
             if is_small:
                 yield from reader.read_small(piece.file for piece in run)
             else:
                 for piece in run:
                     yield from reader.read_piece(piece)
+
+
+def _has_bytes(file: File, request: ReadRequest) -> bool:
+    """Hive leaves empty files without an extension, and some tools mark an S3 folder with an empty object."""
+    if file.size or not _PARQUET_NAME.search(file.path):
+        return file.size > 0
+    if request.storage.is_local or not any(request.storage.list(file.path, False)[file.path]):
+        raise InputError(f"{file.path}: it has no bytes, so it is truncated. Write it again, or delete it.")
+    return False
 
 
 def one_group_of(split: Split, storage: Storage) -> Split:
@@ -121,6 +136,22 @@ class _Reader:
 
     def __init__(self, rules: ColumnRules, request: ReadRequest) -> None:
         self._rules, self._request = rules, request
+        self._keyed: dict[tuple[Columns, str], Columns] = {}
+
+    def _with_folder_keys(self, footer: Footer) -> Footer:
+        """A folder gives the keys that the file lacks, and overrules a note from before it was renamed."""
+        request, columns, folder = self._request, footer.columns, folder_of(footer.file.path)
+        if not (named := request.keys_in_folder(footer.file, spelled_as(columns.schema, request.schema))):
+            return footer
+        if (columns, folder) not in self._keyed:
+            noted = {name: key.cast(pl.String).item() for name, key in columns.keys.items()}
+            # A note is more exact than the name that was made from it, which cannot show an empty text.
+            kept = {name for name, text in noted.items() if (text or None) == named.get(name)}
+            news = {name: request.schema[name] for name in named if name not in kept}
+            self._keyed = {(columns, folder): columns.with_values(partition_values(folder, news))}
+        footer = copy.copy(footer)
+        footer.columns = self._keyed[columns, folder]
+        return footer
 
     def read_small(self, files: Iterable[File]) -> Iterator[pl.DataFrame]:
         """Those of one schema together, since each call into Polars costs as much as twenty tiny files."""
@@ -139,7 +170,7 @@ class _Reader:
         columns, leaves, is_wanted = None, [], True
         for file in files:
             with blamed(file), self._request.storage.open(file) as stream:
-                footer = Footer(file, held := io.BytesIO(data := stream.read()))
+                footer = self._with_folder_keys(Footer(file, held := io.BytesIO(data := stream.read())))
                 if footer.columns is not columns:
                     columns, leaves = (
                         footer.columns,
@@ -171,7 +202,7 @@ class _Reader:
                 done = min(total, done + step)
         for small in files:  # What Polars has not done.
             if done < small.rows:
-                footer = Footer(small.file, stream := io.BytesIO(small.data))
+                footer = self._with_folder_keys(Footer(small.file, stream := io.BytesIO(small.data)))
                 groups = row_groups(footer, Piece(small.file, 0, small.file.size), names)
                 yield from self._by_arrow(footer, stream, groups, names, skipped_rows=done)
             done = max(0, done - small.rows)
@@ -181,7 +212,7 @@ class _Reader:
         read = self._read_local if request.storage.is_local else self._read_remote
         with request.storage.open(piece.file) as stream:
             with blamed(piece.file):
-                footer = _footer(piece.file, stream)
+                footer = self._with_folder_keys(_footer(piece.file, stream))
                 columns = self._present(piece.file, footer.columns)
                 groups = list(row_groups(footer, piece, columns)) if self._keys_pass(footer.columns) else []
                 numbers = [group.number for group in groups]

@@ -50,6 +50,15 @@ class Columns:
             if leaf.logical_type.type == "TIME"
         }
 
+    def with_values(self, keys: Sequence[pl.Series]) -> "Columns":
+        """With these constant columns too, or in place of the noted ones."""
+        if not keys:
+            return self
+        other = copy.copy(self)
+        other.keys = self.keys | {key.name: key for key in keys}
+        other.with_keys = {**self.with_keys, **{key.name: key.dtype for key in keys}}
+        return other
+
     def leaves(self, names: Iterable[str]) -> list[int]:
         """The positions, within a row group, of the chunks that hold these columns."""
         prefixes = tuple(f"{name}." for name in names)

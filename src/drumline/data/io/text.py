@@ -12,6 +12,7 @@ from bisect import bisect_left
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
+from functools import partial
 from itertools import groupby, islice
 from typing import Any, Generic, Literal, NamedTuple, TypeVar
 
@@ -20,6 +21,7 @@ import polars as pl
 from drumline.data.io.listing import Piece
 from drumline.data.io.source import FRAME_BYTES
 from drumline.data.io.storage import BUFFER_BYTES, File, Storage, is_hidden
+from drumline.data.io.streams import Streams
 from drumline.errors import InputError, PlanError
 
 MAX_RECORD_BYTES = 32 << 20
@@ -91,6 +93,7 @@ class Text:
     def __init__(self, stream: Any, is_plain: bool, eol: bytes, path: str) -> None:
         self.path = path
         self.is_plain = is_plain  # Offsets are those of the file, so that it can be read from the middle.
+        self.lacks_line_end = False  # Set when `chunks` has had to add one to the last record.
         self._stream = stream
         self._buffer: bytes = stream.read(BUFFER_BYTES)
         self.offset = self._used = 3 if self._buffer.startswith(codecs.BOM_UTF8) else 0
@@ -194,7 +197,8 @@ class Text:
                 raise RecordError(offset, syntax.unending())
             offset += end
         if data := data if stop is None else data[: max(0, stop - offset)]:
-            yield offset, data if data.endswith(syntax.eol) else data + syntax.eol
+            self.lacks_line_end = not data.endswith(syntax.eol)
+            yield offset, data + syntax.eol if self.lacks_line_end else data
 
 
 class Chunk(NamedTuple, Generic[L]):
@@ -349,15 +353,16 @@ def _decompressed(raw: io.BufferedReader, file: File, stack: ExitStack) -> Any:
 
         return stack.enter_context(pyarrow.CompressedInputStream(raw, "gzip" if is_zlib else "zstd"))
     if _BZIP2.match(head):
-        return stack.enter_context(bz2.open(raw))
+        return io.BufferedReader(Streams(raw, bz2.BZ2Decompressor))
     if head.startswith(b"\xfd7zXZ\x00"):
-        return stack.enter_context(lzma.open(raw))
+        return io.BufferedReader(Streams(raw, partial(lzma.LZMADecompressor, lzma.FORMAT_XZ), padding=b"\0"))
     if head.startswith(b"PK\x03\x04"):
         archive = stack.enter_context(zipfile.ZipFile(raw))
+        paths = (name.split("/") for name in archive.namelist() if name[-1] != "/")
         names = [
-            name
-            for name in archive.namelist()
-            if not any(map(is_hidden, name.split("/"))) and name[-1] != "/"
+            "/".join(path)
+            for path in paths
+            if not (is_hidden(path[-1]) or any(part.startswith((".", "__MACOSX")) for part in path))
         ]
         if len(names) != 1:
             raise InputError(

@@ -84,7 +84,9 @@ def _checked(expression: pl.Expr, checker: "_Checker", is_window: bool = False) 
     if not _MAY_WRAP.search(text) or NOT_FINITE.search(text) or has_several(given := json.loads(text)):
         return expression
     tree = with_operands(given, checker.window_call) if is_window else checker.exact(given)
-    return expression if tree == given else from_tree(tree).alias(name_of(expression))
+    if tree == given:
+        return expression
+    return from_tree(tree) if tagged(tree)[0] == "Alias" else from_tree(tree).alias(name_of(expression))
 
 
 def with_checks(node: Node, schema: pl.Schema) -> Node:
@@ -121,11 +123,11 @@ class CheckedOnArrival:
 def window_with_checks(node: Window, schema: pl.Schema) -> tuple[Window, list[pl.Expr]]:
     """The window with wide or further results, and the selection that checks them and gives its own."""
     calls, outputs, rows = list[pl.Expr](), list(node.outputs), without_rows(schema)
-    results: list[pl.Expr] = [pl.selectors.by_name(schema).as_expr()]
+    results, plain = [pl.selectors.by_name(schema).as_expr()], rows
     with deep_recursion():
         for call in node.expressions:
             checker, result = _Checker(rows.collect_schema()), pl.col(name := name_of(call))
-            dtype = rows.with_columns(call).collect_schema()[name]
+            dtype = (plain := plain.with_columns(call)).collect_schema()[name]
             rows = rows.with_columns(call := _checked(call, checker, is_window=True))
             calls.append(call)
             match tree := to_tree(call.meta.undo_aliases()):

@@ -62,8 +62,9 @@ def _order_of_values(frame: pl.DataFrame, version: Version) -> tuple[NDArray[np.
     if (floats or nested) and len(tied := np.flatnonzero(np.append(repeats, 0) | np.append(0, repeats))):
         rows = frame[floats + nested][order[tied]]
         rest = hash_keys(rows, rows.columns, version)
-        keys = [pl.Series(hashes[tied]), *rows[floats], pl.Series(rest)]
-        within = pl.select(pl.arg_sort_by(map(pl.lit, keys), maintain_order=True)).to_series().to_numpy()
+        keys = [pl.Series(hashes[tied]), *map(rows.get_column, floats), pl.Series(rest)]
+        named = pl.DataFrame({str(at): key for at, key in enumerate(keys)})
+        within = named.select(pl.arg_sort_by(named.columns, maintain_order=True)).to_series().to_numpy()
         order[tied] = order[tied][within]
         hashes[tied] += rest[within]
     return order, hashes

@@ -126,7 +126,7 @@ def _feeding_steps(plan: Plan) -> set[Plan]:
     """The nodes whose frames may reach a step before they are stored, which would unify their types."""
     uses, feeding = consumers(plan), set[Plan]()
     for node in reversed(list(walk(plan))):
-        if node in feeding or not isinstance(node, Fence | Project | nodes.Repartition):
+        if node in feeding if isinstance(node, Fence | Project) else not isinstance(node, nodes.Repartition):
             feeding.update(child for child in node.inputs if uses[child] == 1 or isinstance(node, Fence))
     return feeding
 

@@ -1,0 +1,92 @@
+"""Integer arithmetic gives the right number in Polars' type, or is refused. Only hashing code wraps round."""
+
+import polars as pl
+import polars.selectors as cs
+import pytest
+from polars.testing import assert_frame_equal
+
+import drumline as dl
+
+pytestmark = pytest.mark.usefixtures("connected")
+c = pl.col
+sold, unsold, cents, big = c("sold"), c("unsold"), c("cents"), c("big")
+ROWS = pl.DataFrame(
+    {"key": 0, "sold": [400, 700, None], "unsold": [600, 300, 1], "cents": 1_500_000_000, "big": 10**18},
+    {"key": pl.Int64, "sold": pl.UInt32, "unsold": pl.UInt32, "cents": pl.Int32, "big": pl.Int64},
+)
+
+
+@pytest.fixture(params=["known types", "after a function"])
+def rows(request):
+    rows = dl.from_polars(ROWS)
+    return rows if request.param == "known types" else rows.map_batches(lambda frame: frame)
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        sold - unsold,
+        cents * cents,
+        (big * 10) % 7,
+        cs.by_name("big", "key") * 10,
+        cents**2,
+        pl.sum_horizontal(cents, cents),
+        pl.concat_list(cents, cents).list.sum(),
+        cents.rolling_sum(2).max(),
+        cents.rolling_sum(2).over("key"),
+        big.cum_prod(),
+        big.product(),
+        big.sum() * 100,
+        (cents + cents).max().over("key"),
+        (sold - unsold).shift(),
+    ],
+    ids=str,
+)
+def test_a_result_that_does_not_fit_is_refused(rows, expression):
+    with pytest.raises(dl.PlanError, match="does not fit"):
+        rows.select(expression).collect()
+    with pytest.raises(dl.PlanError, match="does not fit"):
+        rows.group_by(one=c("key") * 0).agg(expression).collect()
+
+
+@pytest.mark.parametrize(
+    ("expression", "expected"),
+    [
+        ((sold - unsold).cast(pl.Int64), [-200, 400, None]),
+        (sold - unsold < 0, [True, False, None]),
+        ((sold - unsold) / 2, [-100, 200, None]),
+        (cents * 2 // 3, [10**9] * 3),
+    ],
+    ids=str,
+)
+def test_only_the_result_must_fit(rows, expression, expected):
+    assert rows.select(expression).collect().to_series().to_list() == expected
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        sold - unsold + 1000,
+        pl.when(sold > unsold).then(sold - unsold).otherwise(unsold - sold),
+        pl.when(sold > unsold).then((sold - unsold).sqrt()),
+        (sold * 2).name.suffix("_twice"),
+        2 * sold + 0.5,
+        sold.rolling_sum(2),
+        sold.diff(),
+        unsold.cum_prod(),
+        unsold.product(),
+        sold**2,
+        big.hash(1) * 31 + 7,
+        (big * 6364136223846793005 + 1).cast(pl.Int64, wrap_numerical=True) % 10,
+    ],
+    ids=str,
+)
+def test_what_fits_or_is_meant_to_wrap_is_as_in_polars(rows, expression):
+    assert_frame_equal(rows.select(expression).collect(), ROWS.select(expression))
+    assert_frame_equal(rows.group_by("key").agg(expression).collect(), ROWS.group_by("key").agg(expression))
+
+
+def test_a_check_sees_no_row_that_an_earlier_step_removes(rows):
+    is_even = (sold - unsold) % 2 == 0
+    assert rows.filter(sold > unsold).filter(is_even).count() == 1
+    assert rows.join(dl.from_polars(ROWS[1:2, ["sold"]]), on="sold").filter(is_even).count() == 1

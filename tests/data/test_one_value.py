@@ -1,0 +1,258 @@
+"""A dataset has the same rows whatever else its query uses, and a function gets the frames it is promised."""
+
+import pickle
+import random
+
+import numpy as np
+import polars as pl
+import polars.selectors as cs
+import pytest
+from polars.testing import assert_frame_equal
+
+import drumline as dl
+from drumline.data.planner import sizes
+
+pytestmark = pytest.mark.usefixtures("connected")
+c = pl.col
+
+
+def events(rows=600_000):
+    number = c("id")
+    return dl.range(rows).with_columns(
+        user=number.hash(1) % 20_000, item=number.hash(2) % 50, note=pl.format("some text {}", number)
+    )
+
+
+def same(one, other):
+    assert_frame_equal(one, other, check_row_order=False)
+
+
+SHUFFLES = {
+    "unique": lambda rows: rows.unique("id"),
+    "group_by": lambda rows: rows.group_by("id").agg(c("user", "item", "note").max()),
+    "join": lambda rows: rows.join(dl.range(600_000), on="id", how="full", coalesce=True),
+}
+BY_ORDER = {
+    "unique": lambda rows: rows.unique("user"),
+    "first": lambda rows: rows.group_by("user").agg(c("id", "item", "note").first()),
+    "window": lambda rows: rows.filter(c("id").cum_count().over("user") == 1),
+    "ties": lambda rows: rows.sort("item").limit(20_000),
+    "sample": lambda rows: rows.sample(20_000),
+    "split": lambda rows: rows.random_split([0.05, 0.95])[0],
+    "function": lambda rows: rows.repartition(by="user").map_batches(
+        lambda frame: frame.unique("user", keep="first", maintain_order=True), schema=rows.schema
+    ),
+}
+
+
+@pytest.mark.parametrize("choice", BY_ORDER)
+def test_rows_that_go_by_a_shuffles_order_are_the_same_in_every_query(choice):
+    shuffled = SHUFFLES[random.Random(choice).choice(list(SHUFFLES))](events())
+    rows = BY_ORDER[choice](shuffled)
+    alone = rows.collect()
+    same(rows.select("id").collect(), alone.select("id"))
+    same(rows.filter(c("user") < 500).collect(), alone.filter(c("user") < 500))
+    same(rows.materialize().collect(), alone)
+    assert rows.join(rows.sample(2000), on="id", how="anti").count() == alone.height - 2000
+    for other in (shuffled.sample(10), shuffled.random_split([0.001, 0.999], seed=2)[0]):
+        both = dl.concat([rows.select("id", own=True), other.select("id", own=False)]).collect()
+        same(both.filter("own").select("id"), alone.select("id"))
+
+
+def test_a_second_split_moves_no_row_across_the_first(tmp_path):
+    table = pl.select(id=pl.int_range(1_000_000)).with_columns(km=c("id") % 50, fare=c("id") / 7)
+    table.write_parquet(tmp_path / "trips.parquet", row_group_size=50_000)
+    trips = dl.read_parquet(tmp_path).with_columns(rate=c("fare") / (c("km") + 1))
+    train, held_out = trips.random_split([0.8, 0.2], seed=1)
+    used = train.join(trips.random_split([0.1, 0.9], seed=2)[0], on="id", how="anti").collect()
+    assert used.join(held_out.collect(), on="id").is_empty()
+
+
+def test_limits_in_a_loop_do_not_double_the_work(tmp_path):
+    def counted(rows):
+        with (tmp_path / "calls").open("a") as file:
+            file.write("x")
+        return rows
+
+    rows = dl.range(1000).map_batches(counted, schema={"id": pl.Int64})
+    for _ in range(8):
+        rows = rows.join(rows.sort("id").limit(3), on="id", how="anti")
+    assert rows.count() == 976
+    assert len((tmp_path / "calls").read_text()) <= 20
+
+
+@pytest.mark.parametrize("first_use", [dl.Dataset.count, pickle.dumps])
+def test_the_sides_of_a_split_see_the_same_files(tmp_path, first_use):
+    def arrive(day):
+        pl.select(trip=pl.int_range(day * 500, day * 500 + 500)).write_parquet(tmp_path / f"{day}.parquet")
+
+    arrive(1)
+    days = dl.read_parquet(tmp_path)
+    train, held_out = days.random_split([0.8, 0.2])
+    first_use(train)
+    arrive(0)
+    assert sorted([*train.collect()["trip"], *held_out.collect()["trip"]]) == list(range(500, 1000))
+    again = days.random_split([0.8, 0.2])
+    assert sum(side.count() for side in again) == days.count() == 1000
+    with pytest.raises(dl.InputError, match="changed between the uses of a random_split"):
+        dl.concat([train, again[1]]).count()
+
+
+@pytest.mark.parametrize("columns", [["id", "x"], ["label", "x"], ["x"]])
+def test_a_split_does_not_go_by_the_order_of_a_functions_frame(columns):
+    def side(at):  # Each is of a split of its own, as in two programs.
+        rows = dl.range(900, 3).with_columns(x=c("id") / 7, label=c("id") % 2).select(columns)
+        shuffled = rows.map_batches(lambda frame: frame[np.random.default_rng().permutation(300)])
+        return shuffled.random_split([0.5, 0.5])[at].collect()["x"]
+
+    one, other = side(0), side(1)
+    assert 350 < len(one) < 550
+    assert pl.concat([one, other]).n_unique() == len(one) + len(other) == 900
+
+
+def test_equal_rows_after_a_function_fall_on_both_sides():
+    rows = dl.range(9000).map_batches(lambda frame: frame.select(c("id") * 0))
+    assert 4200 < rows.random_split([0.5, 0.5])[0].count() < 4800
+
+
+def height(frame):
+    return frame.select(pl.len())
+
+
+@pytest.mark.parametrize(
+    "between",
+    [
+        lambda rows: rows,
+        lambda rows: rows.with_columns(text=(c("id") % 10).cast(pl.String)),
+        lambda rows: rows.materialize(),
+        lambda rows: rows.with_row_index(),
+    ],
+)
+def test_a_function_gets_large_blocks_whole(between):
+    for rows in (dl.range(9_000_000).repartition(2), dl.range(9_000_000, blocks=2)):
+        rows = between(rows.select(c("id").cast(pl.Int64)))
+        assert rows.map_batches(height).collect()["len"].to_list() == [4_500_000] * 2
+
+
+def test_shared_blocks_stay_whole_and_apart():
+    rows = dl.concat([dl.range(1_500_000, blocks=1), dl.range(20, blocks=2)])
+    heights = dl.concat([rows.map_batches(height), rows.map_batches(height)]).collect()
+    assert heights["len"].to_list() == [1_500_000, 10, 10] * 2
+
+
+def test_a_block_past_the_limit_is_refused():
+    with pytest.raises(dl.OutOfSpaceError, match="Ask for more blocks"):
+        dl.range(sizes.KEY_BYTES // 7, blocks=1).map_batches(height).collect()
+
+
+USERS = pl.DataFrame({"name": range(1000), "user": -1})
+DETOURS = {
+    "materialize, sort": (lambda rows: rows.materialize().sort("time"), "user"),
+    "sort, materialize": (lambda rows: rows.sort("time").materialize().materialize(), "user"),
+    "right side": (lambda rows: dl.from_polars(USERS).join(rows, left_on="name", right_on="user"), "name"),
+    "right join": (
+        lambda rows: dl.from_polars(USERS).join(rows, left_on="name", right_on="user", how="right"),
+        "user_right",
+    ),
+    "suffix": (
+        lambda rows: dl.from_polars(USERS).join(rows.with_columns(name=c("id") % 7), on="name"),
+        "user_right",
+    ),
+    "swap": (lambda rows: rows.rename({"user": "time", "time": "user"}).sort("id"), "time"),
+    "alias": (lambda rows: rows.select(who="user", user="time").sort("user"), "who"),
+}
+
+
+@pytest.mark.parametrize("detour", DETOURS)
+def test_a_function_gets_keys_whole(detour):
+    moved, key = DETOURS[detour]
+    rows = dl.range(500_000).with_columns(user=c("id") % 1000, time=c("id").hash(1)).repartition(by="user")
+    assert moved(rows).map_batches(lambda frame: frame.select(c(key).unique().sort())).count() == 1000
+
+
+def test_sides_that_were_repartitioned_by_other_keys_are_refused():
+    rows = events(10)
+    with pytest.raises(dl.PlanError, match="cannot hold both whole"):
+        rows.repartition(by="user").join(rows.repartition(by="item"), on="id").map_batches(height)
+
+
+def annotate(rows):
+    return rows.with_columns(note=pl.Series(["late" if n >= 15_000 and n % 2 else None for n in rows["id"]]))
+
+
+@pytest.mark.parametrize("blocks", [None, 40])
+def test_a_column_that_begins_with_nulls_has_its_type_in_every_frame(blocks):
+    noted = dl.range(20_000, blocks).map_batches(annotate)
+    assert noted.schema["note"] == pl.String
+    assert noted.drop_nulls(cs.string()).count() == 2500
+    assert noted.with_columns(cs.string().fill_null("none")).collect()["note"].null_count() == 0
+    assert noted.filter(c("note").str.contains("la")).count() == 2500
+    assert dl.Vocabulary.fit(noted, "note").transform(noted).collect()["note"].sum() == 2500
+
+
+def test_a_column_of_nulls_alone_is_no_error():
+    rows = dl.range(100, 20).map_batches(lambda frame: frame.with_columns(nothing=None))
+    assert rows.filter(c("id") > 49).collect().schema == rows.schema == {"id": pl.Int64, "nothing": pl.Null}
+
+
+def test_a_function_whose_types_change_is_refused_before_a_cast_can_hide_it():
+    rows = dl.range(4, 2).map_batches(lambda frame: frame / 2 if frame["id"][0] else frame)
+    with pytest.raises(dl.PlanError, match="is Int64 in one block and Float64 in another"):
+        dl.concat([rows, dl.range(1)], how="diagonal").collect()
+
+
+@pytest.mark.parametrize("swaps", [False, True])
+def test_a_scan_tests_the_column_that_a_later_join_means(tmp_path, swaps):
+    follows = pl.select(
+        id=pl.int_range(2_000_000).hash(1) % 50_000, id_right=pl.int_range(2_000_000).hash(2) % 50_000
+    )
+    follows.cast(pl.Int64).write_parquet(tmp_path / "follows.parquet")
+
+    def query(users, follows, minors):
+        pairs = users.filter(c("id") % 2 == 0).join(follows, left_on="id", right_on="id_right")
+        minors = minors.filter(c("id") < 5000)
+        if swaps:
+            return minors.join(pairs.rename({"id": "user"}), left_on="id", right_on="id_right")
+        return pairs.join(minors, left_on="id_right", right_on="id")
+
+    users = pl.select(id=pl.int_range(50_000))
+    got = query(dl.from_polars(users), dl.read_parquet(tmp_path), dl.from_polars(users))
+    same(got.collect(), query(users, follows.cast(pl.Int64), users))
+
+
+SPEND, FIELDS = c("food", "rent"), c("event").struct
+
+
+@pytest.mark.parametrize(
+    "aggregate",
+    [
+        (SPEND / pl.sum_horizontal(SPEND)).mean(),
+        SPEND.filter(pl.all_horizontal(SPEND > 10)).sum(),
+        SPEND.sum() / pl.sum_horizontal(SPEND.sum()),
+        (cs.integer() == pl.max_horizontal(cs.integer())).sum(),
+        (cs.integer() * c("^rent$")).sum(),
+        FIELDS.unnest().sum(),
+        FIELDS.field("clicked", "revenue").sum().name.suffix("_sum"),
+        pl.nth(-2).sum(),
+        pl.last().first(),
+    ],
+    ids=str,
+)
+@pytest.mark.parametrize("key", ["shop", (c("shop") // 2).alias("pair")], ids=str)
+def test_an_aggregate_of_several_columns_gives_polars_answer(aggregate, key):
+    rows = pl.select(shop=pl.int_range(40) % 4, food=pl.int_range(40), rent=pl.int_range(40) % 7 * 9 + 1)
+    rows = rows.with_columns(event=pl.struct(clicked=c("food") > 5, revenue=c("rent") / 4))
+    blocks = dl.concat(map(dl.from_polars, rows.iter_slices(10)))
+    same(blocks.group_by(key).agg(aggregate).collect(), rows.group_by(key).agg(aggregate))
+
+
+def test_a_computed_key_leaves_a_column_with_its_hidden_name_alone():
+    rows = pl.DataFrame({"__key_0": [1, 2, 3], "n": [3, 2, 1]})
+    assert_frame_equal(dl.from_polars(rows).sort(c("n") * 2).collect(), rows.reverse())
+
+
+def test_named_categories_are_categories():
+    rows = pl.DataFrame({"city": ["b", "a", "b"]}, {"city": pl.Categorical(pl.Categories("city"))})
+    assert dl.from_polars(rows).group_by("city").len().sort("city").collect().rows() == [("a", 1), ("b", 2)]
+    with pytest.raises(dl.PlanError, match="codes of a Categorical"):
+        dl.from_polars(rows).select(c("city").to_physical())

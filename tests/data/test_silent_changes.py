@@ -1,0 +1,216 @@
+"""No reader drops a row or changes a value without a word."""
+
+import bz2
+import datetime as dt
+import lzma
+import zipfile
+
+import polars as pl
+import pytest
+
+import drumline as dl
+from drumline.data.io.source import Tally
+from drumline.data.operators.parquet import encode
+from tests.data.reading import read, write
+
+TEXTS = [
+    b"id\n" * (not start) + b"".join(b"%d\n" % n for n in range(start, start + 30_000))
+    for start in (0, 30_000, 60_000)
+]
+
+
+@pytest.mark.parametrize(("compress", "padding"), [(bz2.compress, 0), (lzma.compress, 0), (lzma.compress, 4)])
+def test_every_stream_of_a_compressed_file_is_read(tmp_path, compress, padding):
+    path = write(tmp_path / "a.csv", b"".join(compress(text) + bytes(padding) for text in TEXTS))
+    assert read(dl.read_csv(path))["id"].to_list() == list(range(90_000))
+
+
+@pytest.mark.parametrize("compress", [bz2.compress, lzma.compress])
+@pytest.mark.parametrize("damage", ["cut", "flipped", "garbage"])
+def test_a_damaged_later_stream_is_refused(tmp_path, compress, damage):
+    first, second, third = map(compress, TEXTS)
+    flipped = second[:20] + bytes([second[20] ^ 1]) + second[21:]
+    second = {"cut": second[:40], "flipped": flipped, "garbage": b"garbage"}[damage]
+    with pytest.raises(dl.InputError, match="truncated or damaged"):
+        read(dl.read_csv(write(tmp_path / "a.csv", first + second + third)))
+
+
+def test_a_zips_second_file_is_not_passed_over(tmp_path):
+    for other in ("__MACOSX/._a.csv", "_more/b.csv"):
+        with zipfile.ZipFile(tmp_path / "a.zip", "a") as archive:
+            if not archive.namelist():
+                archive.writestr("a.csv", "n\n1\n")
+            archive.writestr(other, "n\n2\n")
+        if other.startswith("__"):
+            assert read(dl.read_csv(tmp_path / "a.zip")).rows() == [(1,)]
+    with pytest.raises(dl.InputError, match="of 2 files"):
+        dl.read_csv(tmp_path / "a.zip")
+
+
+def parquet(frame, *keys):
+    return bytes(encode(frame, keys))
+
+
+def test_a_parquet_file_of_no_bytes_is_refused(tmp_path):
+    write(tmp_path / "a.parquet", parquet(pl.DataFrame({"n": [1]})))
+    write(tmp_path / "000001_0", b"")
+    assert read(dl.read_parquet(tmp_path)).rows() == [(1,)]
+    write(tmp_path / "b.snappy.parquet", b"")
+    with pytest.raises(dl.InputError, match=r"b\.snappy\.parquet: it has no bytes"):
+        read(dl.read_parquet(tmp_path))
+
+
+@pytest.mark.parametrize("source", ["logs", "logs/*", "logs/feb.parquet", "logs/feb.parquet/"])
+def test_an_empty_object_with_a_folders_name_stands_for_the_folder(s3_store, source):
+    s3_store.objects["logs/feb.parquet"] = b""
+    s3_store.objects["logs/feb.parquet/a.parquet"] = parquet(pl.DataFrame({"n": [1]}))
+    assert read(dl.read_parquet(f"s3://bucket/{source}", storage_options=s3_store.options())).rows() == [(1,)]
+
+
+@pytest.mark.parametrize("sampled", [1, 10])
+@pytest.mark.parametrize("kind", ["noted", "parquet", "large", "csv", "ndjson"])
+def test_a_folder_gives_its_key_to_the_files_that_lack_it(tmp_path, kind, sampled):
+    count = 100_000 if kind == "large" else 1
+    for day in (1, 2, 3):
+        rows = pl.select(fare=pl.int_range(count).hash() // 2).with_columns(day=pl.lit(day, pl.Int64))
+        rows = rows if day == 1 else rows.drop("day")
+        keys = ["day"] * (kind == "noted" and day == 1)
+        is_text = kind in ("csv", "ndjson")
+        write(
+            tmp_path / f"day={day}/a", getattr(rows, f"write_{kind}")() if is_text else parquet(rows, *keys)
+        )
+    table = getattr(dl, f"read_{kind if is_text else 'parquet'}")(tmp_path, infer_schema_files=sampled)
+    assert read(table)["day"].gather_every(count).to_list() == [1, 2, 3]
+    assert read(table, columns=["fare"], predicate=pl.col("day") == 3).height == count
+
+
+def test_a_renamed_partition_has_its_new_key(tmp_path):
+    for noted, named in ((1, 1), (2, 3)):
+        rows = pl.DataFrame({"day": [noted], "fare": 10}, {"day": pl.Int8, "fare": pl.Int64})
+        write(tmp_path / f"day={named}/a.parquet", parquet(rows, "day"))
+    table = dl.read_parquet(tmp_path)
+    assert (read(table).rows(), table.schema["day"]) == ([(1, 10), (3, 10)], pl.Int8)
+    assert read(table, predicate=pl.col("day") == 3).height == 1
+    assert read(dl.read_parquet(tmp_path / "day=3"))["day"].to_list() == [3]
+    assert read(dl.read_parquet(tmp_path, hive_schema={"day": pl.String}))["day"].to_list() == ["1", "3"]
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"null_values": "-999"},
+        {"null_values": ["-999"], "schema": {"station": pl.String, "Temp": pl.Float64}},
+        {"null_values": {"temp": "-999"}},
+        {"null_values": {"Temp": "-999"}, "new_columns": ["station", "degrees"]},
+    ],
+)
+@pytest.mark.parametrize(
+    "text", ["A,    12\nB,  -999\nC,    14\n", "A,12\nB, -999\nC,14\n", "A,12\nB,-999\nC,14\n"]
+)
+def test_null_values_hold_for_padded_numbers_and_respelled_names(tmp_path, options, text):
+    path = write(tmp_path / "a.csv", "station,Temp\n" + text)
+    assert read(dl.read_csv(path, **options))[:, 1].to_list() == [12, None, 14]
+
+
+def test_null_values_of_an_unknown_column_are_refused(tmp_path):
+    with pytest.raises(dl.PlanError, match="null_values names 'tmep'"):
+        dl.read_csv(write(tmp_path / "a.csv", "station,temp\nA,-999\n"), null_values={"tmep": "-999"})
+
+
+def with_time(tmp_path, kind, text, dtype):
+    if kind == "csv":
+        return dl.read_csv(write(tmp_path / "a", f"t,n\n{text},1\n"), schema_overrides={"t": dtype})
+    if kind == "folder":
+        write(tmp_path / f"t={text.replace('/', '-')}/a", "n\n1\n")
+        return dl.read_csv(tmp_path, hive_schema={"t": dtype})
+    value, dtype = (
+        (f'[{{"at":"{text}"}}]', pl.List(pl.Struct({"at": dtype})))
+        if kind == "nested"
+        else (f'"{text}"', dtype)
+    )
+    return dl.read_ndjson(write(tmp_path / "a", f'{{"t":{value}}}\n'), schema={"t": dtype})
+
+
+@pytest.mark.parametrize("kind", ["csv", "json", "nested", "folder"])
+@pytest.mark.parametrize(
+    ("text", "dtype", "cause"),
+    [
+        ("13/04/27", pl.Date, "fewer than four digits"),
+        ("9999-12-31T00:00:00", pl.Datetime("ns"), "1677 to 2262"),
+    ],
+)
+def test_a_time_that_its_type_would_change_is_refused(tmp_path, kind, text, dtype, cause):
+    assert "2027-01-04" in read(with_time(tmp_path / "sound", kind, "2027-01-04", dtype)).write_json()
+    with pytest.raises(dl.InputError, match=cause):
+        read(with_time(tmp_path / "odd", kind, text, dtype))
+
+
+@pytest.mark.parametrize("kind", ["json", "nested"])
+def test_json_dates_that_may_have_the_month_first_are_refused(tmp_path, kind):
+    with pytest.raises(dl.InputError, match="day or the month first"):
+        with_time(tmp_path, kind, "03/04/2027", pl.Date)
+
+
+def test_guessed_types_keep_short_years_and_nanoseconds(tmp_path):
+    fine = "2027-01-04 10:00:00.123456789"
+    write(tmp_path / "c=27-01-05/a.csv", f"a,b\n01/04/27,{fine}\n")
+    rows = read(dl.read_csv(tmp_path, try_parse_dates=True))
+    assert rows.dtypes == [pl.String, pl.Datetime("ns"), pl.String]
+    assert rows.cast(pl.String).row(0) == ("01/04/27", fine, "27-01-05")
+
+
+def test_nanoseconds_after_the_sample_are_refused(tmp_path):
+    path = write(tmp_path / "a.csv", "t,n\n2027-01-04 10:00:00.5,1\n2027-01-04 10:00:00.123456789,2\n")
+    with pytest.raises(dl.InputError, match=r"line 3: .*has nanoseconds"):
+        read(dl.read_csv(path, try_parse_dates=True, infer_schema_length=1))
+
+
+def test_the_year_one_is_a_date(tmp_path):
+    assert read(with_time(tmp_path, "csv", "0001-01-01", pl.Date))["t"].item() == dt.date(1, 1, 1)
+
+
+@pytest.mark.parametrize("pattern", ["", "**/*.csv"])
+@pytest.mark.parametrize("name", ["_system/trips.csv", "_2027.csv", "sales.tmp/trips.csv"])
+def test_data_under_a_leftovers_name_is_not_passed_over(tmp_path, name, pattern):
+    for each in ("acme/trips.csv", name, "_temporary/0/trips.csv", "_notes.txt", "_2028.csv.tmp"):
+        write(tmp_path / each, "n\n1\n")
+    with pytest.raises(dl.InputError, match=f"{name} may be data.*leftovers='read'"):
+        dl.read_csv(tmp_path / pattern)
+    assert [read(dl.read_csv(tmp_path / pattern, leftovers=way)).height for way in ("skip", "read")] == [1, 2]
+
+
+def test_a_json_key_in_another_case_is_read_with_a_schema(tmp_path):
+    path = write(tmp_path / "a.json", '{"Trip": 2}\n{"Trip": 3, "Delay": 30}\n')
+    assert read(dl.read_ndjson(path, schema={"trip": pl.Int64, "delay": pl.Int64})).rows() == [
+        (2, None),
+        (3, 30),
+    ]
+
+
+def test_json_arrays_of_other_lengths_are_bad_values(tmp_path):
+    path = write(tmp_path / "a.json", '{"v": [2, 2]}\n{"v": [1]}\n{"v": null}\n{"v": [4, 4, 4]}\n')
+    schema, tally = {"v": pl.Array(pl.Int64, 2)}, Tally()
+    with pytest.raises(dl.InputError, match="line 2: in the column 'v'"):
+        read(dl.read_ndjson(path, schema=schema))
+    rows = read(dl.read_ndjson(path, schema=schema, ignore_errors=True), tally=tally)
+    assert (rows["v"].to_list(), tally.bad_records) == ([[2, 2], None, None, None], 2)
+
+
+@pytest.mark.parametrize("split_bytes", [100, 1 << 20])
+def test_the_one_csv_file_without_a_last_line_end_is_refused(tmp_path, split_bytes):
+    text = "trip,cents\n" + "1,125000\n" * 50
+    for day in range(3):
+        write(tmp_path / f"{day}.csv", text[:-5] if day == 1 else text)
+    with pytest.raises(dl.InputError, match=r"1\.csv, line 51: .*cut short"):
+        read(dl.read_csv(tmp_path), split_bytes)
+    assert read(dl.read_csv(tmp_path, last_line_end="optional"), split_bytes).height == 150
+    assert read(dl.read_csv(tmp_path / "1.csv"), split_bytes).height == 50
+
+
+def test_a_row_of_totals_is_refused_under_a_declared_schema(tmp_path):
+    path = write(tmp_path / "a.csv", "shop,cents\na,100\nb,200\nc,400\nTotal,700\n")
+    schema = {"shop": pl.String, "cents": pl.Int64}
+    with pytest.raises(dl.InputError, match="line 5: 'Total' begins a row"):
+        dl.read_csv(path, schema=schema)
+    assert read(dl.read_csv(path, schema=schema, comment_prefix="Total")).height == 3
+    assert read(dl.read_csv(path, schema=schema, total_rows="keep")).height == 4
