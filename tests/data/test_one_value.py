@@ -256,3 +256,38 @@ def test_named_categories_are_categories():
     assert dl.from_polars(rows).group_by("city").len().sort("city").collect().rows() == [("a", 1), ("b", 2)]
     with pytest.raises(dl.PlanError, match="codes of a Categorical"):
         dl.from_polars(rows).select(c("city").to_physical())
+
+
+@pytest.mark.parametrize(
+    "types", [[pl.Datetime(unit) for unit in ("ms", "us", "ns")], [pl.Int32, pl.Float64, pl.Float32]], ids=str
+)
+def test_a_key_is_on_one_side_whatever_its_unit(types):
+    days = pl.select(day=pl.int_range(366) * (86_400_000 if types[0].is_temporal() else 1)).cast(types[0])
+    sides = [dl.from_polars(days.cast(each)).random_split([0.8, 0.2], by="day")[1] for each in types]
+    assert len({tuple(side.collect()["day"].cast(types[0])) for side in sides}) == 1
+
+
+def test_distinct_texts_come_in_one_order():
+    tags = dl.range(1000).select(tag=pl.format("tag {}", c("id") % 50))
+    assert {tags.select(c("tag").unique().first()).collect().item() for _ in range(5)} == {"tag 0"}
+
+
+def test_a_division_of_decimals_stays_behind_its_guard():
+    sales = dl.range(2).with_columns(price=pl.lit(2).cast(pl.Decimal(10, 2)), units=c("id")).unique()
+    is_dear = c("price") / c("units") > 1
+    assert sales.filter(c("units") != 0).filter(is_dear).count() == 1
+    assert sales.join(dl.range(2).filter(c("id") > 0), on="id").filter(is_dear).count() == 1
+
+
+def test_a_relaxed_concat_adds_the_fields_that_a_struct_lacks():
+    frames = [pl.DataFrame({"e": [{"user": 1}, None]}), pl.DataFrame({"e": [{"os": "a", "user": 2}]})]
+    got = dl.concat(map(dl.from_polars, frames), how="diagonal_relaxed").collect()
+    assert_frame_equal(got, pl.concat(frames, how="diagonal_relaxed"))
+
+
+def test_an_asof_join_does_not_round_its_keys():
+    left = pl.DataFrame({"at": 1, "key": [1_000_000, 1_000_001]}).cast({"key": pl.Datetime("ns")})
+    right = pl.DataFrame({"at": 1, "key": [1], "n": 7}).cast({"key": pl.Datetime("ms")})
+    assert dl.from_polars(left).join_asof(dl.from_polars(right), on="at", by="key").collect()[
+        "n"
+    ].to_list() == [7, None]

@@ -35,6 +35,7 @@ from drumline.data.logical.keys import (
 from drumline.data.logical.plan import JoinKind, Keep, Plan
 from drumline.data.logical.subsets import Validation
 from drumline.data.logical.window_nodes import AsofStrategy, JoinAsof
+from drumline.data.operators.codec import map_leaves
 from drumline.data.operators.steps import Constructor
 from drumline.errors import PlanError
 
@@ -469,12 +470,20 @@ def concat(items: Iterable[Dataset], *, how: ConcatKind = "vertical") -> Dataset
             common = pl.concat(empties, how=how).collect().schema
         datasets = [
             dataset.select(
-                (pl.col(name) if name in schema else pl.lit(None)).cast(dtype).alias(name)
+                (_widened(name, schema[name], dtype) if name in schema else pl.lit(None).cast(dtype)).alias(
+                    name
+                )
                 for name, dtype in common.items()
             )
             for dataset, schema in zip(datasets, schemas, strict=True)
         ]
     return Dataset(nodes.Concat(tuple(dataset.plan for dataset in datasets)))
+
+
+def _widened(name: str, old: pl.DataType, new: pl.DataType) -> pl.Expr:
+    """Only a lenient cast adds the fields that a struct lacks."""
+    shape, new_shape = (map_leaves(each, lambda _: pl.Null) for each in (old, new))
+    return pl.col(name).cast(new, strict=shape == new_shape or "Struct" not in repr(old))
 
 
 def _frozen(columns: Any) -> Any:

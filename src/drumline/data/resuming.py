@@ -1,8 +1,9 @@
 """What a consumer of blocks needs to resume a saved run: to recognise its data, and get the same blocks."""
 
+import asyncio
 import copy
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import replace
 from functools import cache
 
@@ -11,19 +12,23 @@ from drumline.data.io.files import FileSource
 from drumline.data.io.folders import is_leftover, is_partition
 from drumline.data.io.listing import decode_pins
 from drumline.data.io.source import Source
-from drumline.data.logical import fingerprint
+from drumline.data.logical import fingerprint, overflow
 from drumline.data.logical.digests import Digester
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.optimizer import rebuild
 from drumline.data.logical.pinning import Pinned, pin
-from drumline.data.logical.plan import Plan, Scan, walk
+from drumline.data.logical.plan import Aggregate, Plan, Scan, walk
+from drumline.data.logical.window_nodes import Totals, Window
 from drumline.data.old_records import misreading, old_fingerprint
 from drumline.data.old_types import with_old_types
+from drumline.data.operators.blocks import count_rows
 from drumline.data.planner import record
+from drumline.data.planner.planner import plan_last_stage
 from drumline.data.planner.query import Query
 from drumline.data.versions import Version
 from drumline.errors import PlanError
 from drumline.protocol.control_messages import DATA_TERM, FILES_TERM, FINGERPRINT_TERM
+from drumline.runtime.session import Session
 
 _NO_DATA = {DATA_TERM: "none"}
 
@@ -64,6 +69,25 @@ def may_be_misread_by_0_3(plan: Plan, saved: bytes) -> bool:
     if record.version_of(saved) >= Version.V0_4:
         return False
     return any(s.operator == "read_csv" or s.schema != s.sampled_schema for s in _file_sources(plan))
+
+
+async def wrapped_sum(session: Session, plan: Plan, saved: bytes) -> str | None:
+    """Releases before 0.4.0 let counts and sums wrap round. Only a pass with the checks shows if one did."""
+    calls = (
+        each
+        for node in walk(plan)
+        if isinstance(node, Aggregate | Totals | Window)
+        for each in (node.aggregates if isinstance(node, Aggregate) else node.expressions)
+    )
+    if Version(record.version_of(saved)).checks_overflow or not any(map(overflow.has_totals, calls)):
+        return None
+    pinned = await asyncio.to_thread(lambda: pin(plan, record.decode(saved).pins))
+    with closing(Query(session, pinned, saved=record.QueryRecord(Version.V0_4))) as query:
+        try:
+            await query.run("last", await plan_last_stage(query), count_rows, "check sums")
+        except PlanError as error:
+            return str(error) if "does not fit" in str(error) else None
+    return None
 
 
 def skipped_partition(plan: Plan, saved: bytes | None) -> str | None:

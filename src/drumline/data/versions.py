@@ -67,6 +67,11 @@ class Version(IntEnum):
         return self >= Version.V0_5
 
     @property
+    def draws_by_meaning(self) -> bool:
+        """Whether a key is on one side of a split in any time unit, and as an integer or a whole float."""
+        return self >= Version.V0_5
+
+    @property
     def checks_arithmetic(self) -> bool:
         """Whether integer arithmetic, products and rolling sums fail rather than wrap round."""
         return self >= Version.V0_5

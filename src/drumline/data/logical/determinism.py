@@ -44,6 +44,7 @@ BY_TEXT = {space + name for space, names in _BY_TEXT_IN_NAMESPACE.items() for na
 
 _MAY_MAKE_CATEGORIES = re.compile('"(?:Categorical|AnonymousFunction|Q?Cut)"')
 _MAY_BE_LEFT_TO_CHANCE = re.compile('"(?:Strptime|Mode|ValueCounts)"')
+_UNORDERED, _ORDERED = '"function":{"Unique":false}', '"function":{"Unique":true}'
 _CAST_FIRST = "each process numbers categories in its own way. Cast to pl.String or a pl.Enum first."
 # The message of the parser's error shows the value, so it carries the advice.
 _NOT_YEAR_FIRST = r"^(\d{0,3}(?:\D.*)?)$", "$1 (pass format= for dates that do not begin with the year)"
@@ -81,6 +82,14 @@ def made_deterministic(expression: pl.Expr) -> pl.Expr:
             return expression
     check_rewritable(text)
     return from_tree(fixed)
+
+
+def with_ordered_uniques(expression: pl.Expr) -> pl.Expr:
+    """Outside `group_by`, Polars gives distinct texts in another order each time."""
+    text = expression.meta.serialize(format="json")
+    if _UNORDERED not in text or NOT_FINITE.search(text):
+        return expression
+    return pl.Expr.deserialize(text.replace(_UNORDERED, _ORDERED).encode(), format="json")
 
 
 def check_rewritable(serialized: str) -> None:

@@ -14,7 +14,7 @@ import polars as pl
 
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.arithmetic import with_checks
-from drumline.data.logical.determinism import made_deterministic
+from drumline.data.logical.determinism import made_deterministic, with_ordered_uniques
 from drumline.data.logical.expressions import column_names, conjuncts
 from drumline.data.logical.fences import with_fences
 from drumline.data.logical.lowered import DRAW, Draw, Project, Read
@@ -25,7 +25,7 @@ from drumline.data.logical.predicates import all_of, cannot_fail, implied
 from drumline.data.logical.properties import expressions_by_output, leaves_alone, order_depends_on_sizes
 from drumline.data.logical.recode import Recode
 from drumline.data.logical.subsets import ByPlace, KeySplit
-from drumline.data.logical.window_nodes import AcrossRows
+from drumline.data.logical.window_nodes import AcrossRows, GroupWindow, Totals
 from drumline.data.versions import CURRENT, Version
 
 # Column names that may be needed, and need not all exist. None is all columns, in their order.
@@ -119,6 +119,8 @@ def _lower(plan: Plan, version: Version) -> Plan:
                 return node.with_inputs(set_apart(node.inputs[0]))
             case nodes.MapBatches(regroups=(partitions, by)) if version.feeds_functions_whole:
                 return node.with_inputs(nodes.Repartition(node.inputs, partitions, by))
+            case Totals() | GroupWindow() if version.has_one_value:
+                return replace(node, expressions=tuple(map(with_ordered_uniques, node.expressions)))
             case nodes.Reshape():
                 return _as_select(node)
         return node

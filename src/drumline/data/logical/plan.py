@@ -304,6 +304,7 @@ class SplitInputs:
     def __init__(self, plan: Plan) -> None:
         self._sources = sources_of(plan)
         self.pins: list[bytes] | None = None
+        self.ways: set[tuple[float, bool]] = set()  # Each side that was made, and whether by values.
 
     def __getstate__(self) -> dict[str, Any]:
         """A side that goes to a task must agree with those that stay here."""

@@ -69,10 +69,6 @@ class KeySplit(ByRow):
 class CheckedKeySplit(KeySplit):
     """Refuses keys that an earlier split with its seed must have chosen, though the plan shows none."""
 
-    def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
-        # Or Polars would merge it with earlier filters, and show it the keys that those drop.
-        return super().apply(frames[0].map_batches(pl.DataFrame.clone, predicate_pushdown=False))
-
     def _draws(self, keys: pl.Series) -> pl.Series:
         if are_from_one_side(draws := super()._draws(keys)):
             raise PlanError(

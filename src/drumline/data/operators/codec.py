@@ -28,6 +28,8 @@ def map_leaves(dtype: DataType, change: Callable[[DataType], DataType]) -> DataT
         return pl.Array(map_leaves(dtype.inner, change), dtype.size)
     if isinstance(dtype, pl.Struct):
         return pl.Struct({field.name: map_leaves(field.dtype, change) for field in dtype.fields})
+    if isinstance(dtype, pl.Map):
+        return pl.Map(map_leaves(dtype.key, change), map_leaves(dtype.value, change))
     return change(dtype)
 
 

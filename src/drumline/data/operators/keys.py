@@ -54,19 +54,19 @@ def _hash_lists(column: pl.Series, version: Version) -> Hashes:
     items, ends = column.explode(empty_as_null=False, keep_nulls=False), np.cumsum(lengths)
     places = (np.arange(len(items)) - np.repeat(ends - lengths, lengths)).view(np.uint64)
     sums = np.zeros(len(items) + 1, np.uint64)
-    np.cumsum(scramble(_hash_column(items, version) + scramble(places)), out=sums[1:])
+    np.cumsum(scramble(hash_column(items, version) + scramble(places)), out=sums[1:])
     hashes: Hashes = sums.take(ends) - sums.take(ends - lengths)
     return hashes
 
 
-def _hash_column(column: pl.Series, version: Version) -> Hashes:
+def hash_column(column: pl.Series, version: Version) -> Hashes:
     """Nested values go part by part, since a part that is all null in one block has another type there."""
     if column.null_count() == len(column):
         return np.full(len(column), _NULL)
     if isinstance(column.dtype, pl.Struct):
         hashes = np.zeros(len(column), np.uint64)
         for field in column.struct.unnest():
-            hashes = scramble(hashes + _hash_column(field, version))
+            hashes = scramble(hashes + hash_column(field, version))
     elif isinstance(column.dtype, pl.List | pl.Array):
         hashes = _hash_lists(column.cast(pl.List(column.dtype.inner)), version)
     else:
@@ -84,17 +84,17 @@ def scramble(values: Hashes, salt: int = 0) -> Hashes:
 def hash_keys(frame: pl.DataFrame, keys: Sequence[str] | None, version: Version) -> Hashes:
     """No keys means all columns."""
     first, *others = sorted(frame.columns) if keys is None else keys
-    hashes = scramble(_hash_column(frame[first], version))
+    hashes = scramble(hash_column(frame[first], version))
     for name in others:
-        hashes = scramble(hashes + _hash_column(frame[name], version))
+        hashes = scramble(hashes + hash_column(frame[name], version))
     return hashes
 
 
 def key_codes(keys: Sequence[pl.Series], version: Version) -> Hashes:
     """Cheaper than `hash_keys`, but not spread evenly: an integer is its own code."""
-    codes = _hash_column(keys[0], version)
+    codes = hash_column(keys[0], version)
     for key in keys[1:]:
-        codes = codes * np.uint64(_GOLDEN) + _hash_column(key, version)
+        codes = codes * np.uint64(_GOLDEN) + hash_column(key, version)
     return np.ascontiguousarray(codes)
 
 

@@ -22,6 +22,7 @@ TRIAL_BYTES = 8 * 2**10
 TRIAL_STEP = 64  # Each further frame is at most this much larger, since a small one may show too little.
 ALL_ROWS = "__drumline_all"  # A key that is true in every row.
 WHOLE_BLOCKS, CUT_BLOCK = b"whole blocks:", b"cut block:"  # They begin the notes of `note_blocks`.
+_IN_ORDER = pl.QueryOptFlags(predicate_pushdown=False)
 
 
 def collect(query: pl.LazyFrame) -> pl.DataFrame:
@@ -67,7 +68,8 @@ class Fused:
         """One frame, or none for a function's empty frame that lacks the columns and types of its others."""
         try:
             query = reduce(lambda query, op: op.apply(query), self.operations, frame.rechunk().lazy())
-            return handed_over([collect(query)])
+            # Polars would merge two filters, and so show the second the rows that the first removes.
+            return handed_over([query.collect(engine="in-memory", optimizations=_IN_ORDER)])
         except pl.exceptions.PolarsError:
             if frame.height:
                 self._check(frame.lazy())

@@ -68,6 +68,7 @@ async def plan_last_stage(
     query: Query, wanted: Wanted = None, limit: int | None = None, is_kept: bool = False
 ) -> Flow:
     """Runs all that must come before the last stage. With `limit`, only that many first rows matter."""
+    random_split.check_ways(query)
     plan = await _in_thread(optimize, query.pinned.plan, wanted, query.version)
     keys = old_node_keys(plan) if query.version.is_old else node_keys(plan)
     uses, flows = consumers(plan), dict[Plan, asyncio.Task[Flow]]()

@@ -11,12 +11,13 @@ from weakref import WeakKeyDictionary
 import xxhash
 
 from drumline.data.logical.lowered import DRAW, Draw, Read
-from drumline.data.logical.plan import MapBatches, Plan, walk
+from drumline.data.logical.plan import MapBatches, Plan, RandomSplit, walk
 from drumline.data.operators.draws import add_draw, add_draw_by_values, note_order
 from drumline.data.planner.flow import Flow
 from drumline.data.planner.query import Query
 from drumline.data.scheduler.stage import Stage
-from drumline.errors import DataLostError
+from drumline.errors import DataLostError, ResumeError
+from drumline.protocol.control_messages import DATASET_VERSION_VARIABLE
 
 _OVERLAP = (
     "random_split: a map_batches before it gave other rows, or another order, than last time, so the sides "
@@ -40,6 +41,20 @@ def with_draws(query: Query, draw: Draw, key: str, flow: Flow) -> Flow:
         noted = branch.then(partial(note_order, prefix + b"%d." % at)) if prefix else branch
         branches.append(noted.then(partial(add_draw, DRAW, draw.seed, at)))
     return replace(flow, branches=tuple(branches), labels=(*flow.labels, draw.operator), stored=None)
+
+
+def check_ways(query: Query) -> None:
+    """A resumed run draws as its release did, so the other sides of its split must too."""
+    for node in walk(query.pinned.plan):
+        if isinstance(node, RandomSplit) and any(isinstance(each, MapBatches) for each in walk(node)):
+            by_values, ways = query.version.draws_by_values, node.inputs_seen.ways
+            if any(low != node.low and other != by_values for low, other in ways):
+                raise ResumeError(
+                    "random_split: one side is that of a run which an earlier release began, and that "
+                    "release drew otherwise after a map_batches, so the sides would overlap. Until the run has "
+                    f"ended, set {DATASET_VERSION_VARIABLE} to 4 if 0.4.0 began it, or to 3 for 0.3.0."
+                )
+            ways.add((node.low, by_values))
 
 
 def _watch_order(query: Query, draw: Draw, key: str) -> bytes | None:

@@ -346,6 +346,11 @@ class WindowPlanner:
         as_right = empty | {
             key: pl.col(name).cast(_schema(right)[key]).alias(key) for name, key in left_names.items()
         }
+        for name, key in zip(node.left_by, node.right_by, strict=True):
+            if (dtype := _schema(left)[name]) != _schema(right)[
+                key
+            ]:  # A key that the cast rounds has no match.
+                as_right[key] = pl.when(as_right[key].cast(dtype) == pl.col(name)).then(as_right[key])
         candidates = right.then(None, steps.DropNullKeys(keys))
         sides = [
             _select(rows.numbered, [PLACE, *as_right.values()]),

@@ -28,9 +28,13 @@ async def check_rows(
     session: Session, plan: Plan, name: str, rules: Rules, saved: bytes, has_old_terms: bool
 ) -> None:
     """Earlier releases misread some files. Rows that the run has consumed might never be read again."""
+    record = read_header(saved, rules)[1]
+    if record and (cause := await resuming.wrapped_sum(session, plan, record)):
+        raise ResumeError(
+            f"cannot resume the run: the release that began it let a sum wrap round, for {cause}"
+        )
     if not resuming.reads_files(plan):
         return
-    record = read_header(saved, rules)[1]
     if not has_old_terms and (cause := await asyncio.to_thread(resuming.skipped_partition, plan, record)):
         raise ResumeError(f"cannot resume the run: {cause}. {_ADVICE_FOR_0_3}")
     if not has_old_terms and not resuming.may_be_misread_by_0_3(plan, record):
