@@ -51,8 +51,8 @@ def check_ways(query: Query) -> None:
             if any(low != node.low and other != by_values for low, other in ways):
                 raise ResumeError(
                     "random_split: one side is that of a run which an earlier release began, and that "
-                    "release drew otherwise after a map_batches, so the sides would overlap. Until the run has "
-                    f"ended, set {DATASET_VERSION_VARIABLE} to 4 if 0.4.0 began it, or to 3 for 0.3.0."
+                    "release drew otherwise after a map_batches, so the sides would overlap. Until the "
+                    f"run has ended, set {DATASET_VERSION_VARIABLE} to 4 if 0.4.0 began it, or to 3 for 0.3.0."
                 )
             ways.add((node.low, by_values))
 
