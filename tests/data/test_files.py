@@ -225,7 +225,7 @@ def test_parquet_files_that_drift_safely_become_one_table(tmp_path):
     old = {"a": pl.Series([1], dtype=pl.Int32), "b": [None], "t": pl.Series([noon], dtype=pl.Datetime("ms"))}
     save(tmp_path / "1.parquet", old | {"s": [{"x": 1}]})
     save(tmp_path / "2.parquet", {"s": [{"y": "new", "x": 2}], "t": [noon], "b": ["x"], "a": [2**40]})
-    write(tmp_path / "3.parquet", b"")
+    write(tmp_path / "3_0", b"")
     expected = {
         "a": [1, 2**40],
         "b": [None, "x"],

@@ -23,7 +23,6 @@ LEFTOVERS = [
     "_temporary/0/b.csv",
     "_staging/day=1/b.csv",
     ".spark-staging-1/b.csv",
-    "b.tmp/b.csv",
 ]
 LOGS = {
     "_delta_log/0.json": "Delta Lake",

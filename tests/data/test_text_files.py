@@ -93,7 +93,7 @@ def test_a_clean_table_is_not_taken_for_another_layout(tmp_path, seed):
 def test_a_row_of_totals_below_texts_is_refused_unless_the_sum_is_wrong(tmp_path):
     rows = "name;km\nQuay;1,5\nMill;2,25\n"
     path = write(tmp_path / "a.csv", rows + "Total;3,75\n")
-    with pytest.raises(dl.InputError, match=r"line 4: .*comment_prefix='Total'.*schema_overrides"):
+    with pytest.raises(dl.InputError, match=r"line 4: .*comment_prefix='Total'.*total_rows"):
         dl.read_csv(path)
     assert read(dl.read_csv(path, comment_prefix="Total")).height == 2
     assert read(dl.read_csv(path, schema_overrides={"name": pl.String})).height == 3
