@@ -65,9 +65,21 @@ the expression, so the cast now adds and subtracts a constant by which the execu
 
 | Option | Verdict |
 |---|---|
-| Check every `+`, `-` and `*` | Hashing code such as `id * 2654435761` wraps on purpose, Polars has no wrapping operator to write instead, and such programs would end |
+| Leave it to Polars, and say so | What 0.4.0 did, since hashing code wraps on purpose. But the difference of two counts was 4,294,967,096 |
 | Widen the result | Types and bits would differ from Polars', and from those of saved runs |
-| **Leave it to Polars, and say so** | Chosen. A row's value does not depend on how many rows there are, so a trial in Polars shows what the cluster gives. That was not true of sums |
+| Compare each result with the same in floats | Each level of nesting would triple the expression. Used only for products and powers, which can pass 128 bits |
+| **Compute each run of `+`, `-` and `*` in 128 bits, and cast back** | Nothing changes for a result that fits. Hashing code has Polars' own `cast(wrap_numerical=True)` |
+
+`data/logical/arithmetic.py` does this from version 5 of the record. `%` does not take the wide value: a home-made hash would then silently give other
+buckets than in Polars, so it is refused. Polars computes both branches of a `when`, so the cast sees only the rows that chose its branch.
+
+Seconds for versions 4 and 5, alternately in one program on 2 nodes of 2 slots: the best, median and worst of five. Other work kept the host's load
+between 40 and 70 on 32 cores, so small differences mean nothing.
+
+| Query | Before | After |
+|---|---|---|
+| The nightly job's rows, from 1 GB of logs | 5.93, 7.21, 10.38 | 4.98, 8.31, 9.19 |
+| The greatest `a * b + c` of 20 million stored rows of Int64 | 0.33, 0.54, 0.81 | 0.66, 0.74, 1.19 |
 
 ## What was already right
 
@@ -81,5 +93,4 @@ epoch plan. `with_row_index` refuses as soon as it has counted the rows.
 Sums reach their limits with large values, on each physical path. One test scans 2³² real rows, which took 8 s. The epoch plan is tested
 with blocks that are only row counts.
 
-**Not covered.** Row-wise arithmetic, arithmetic on 64-bit results, products and rolling sums wrap as in Polars. So does an aggregate whose
-selectors cannot be expanded. A run that began before version 4 keeps its old arithmetic.
+**Not covered.** The manual lists the [arithmetic that is not checked](../docs/datasets.md#integer-arithmetic). A run keeps the arithmetic of the version that it began with.

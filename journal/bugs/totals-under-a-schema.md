@@ -1,0 +1,12 @@
+# A row of totals was read under a declared schema
+
+**Found by** a check of the limits that the manual and the journal listed (a model).
+
+**How it showed.** A column's sum was 1400 for 700.
+
+**Cause.** The check was part of guessing types.
+
+**Fix.** It also runs with `schema=`, on up to ten files of up to 4 MiB, which are read for that. `total_rows="keep"` keeps such a
+row.
+
+**Test.** `tests/data/test_silent_changes.py`: `test_a_row_of_totals_is_refused_under_a_declared_schema`.
