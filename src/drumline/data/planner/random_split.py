@@ -52,7 +52,7 @@ def check_ways(query: Query) -> None:
                 raise ResumeError(
                     "random_split: one side is that of a run which an earlier release began, and that "
                     "release drew otherwise after a map_batches, so the sides would overlap. Until the "
-                    f"run has ended, set {DATASET_VERSION_VARIABLE} to 4 if 0.4.0 began it, or to 3 for 0.3.0."
+                    f"run has ended, set {DATASET_VERSION_VARIABLE} to 4 for 0.4.0, or to 3 for 0.3.0."
                 )
             ways.add((node.low, by_values))
 
