@@ -16,6 +16,7 @@ from drumline.data.io.listing import Listing
 from drumline.data.io.local import LocalStorage
 from drumline.data.io.written_names import WriteId, tag_in
 from drumline.data.output_folder import Folder
+from tests.support.fake_s3 import CUT_SHORT
 
 STEPS = ["entries", "read", "write", "write_first", "move", "delete", "make_folder", "delete_folder"]
 DAYS = {"a0": (0, 1), "b0": (1, 2), "c0": (0, 2)}  # The partitions of each write, by its tag.
@@ -319,3 +320,16 @@ def test_a_listing_that_gets_404_is_never_taken_for_empty(s3_store, code):
     s3_store.refuse = lambda request: (404, code) if request[:2] == ("LIST", "t/") else None
     with pytest.raises(dl.Error, match="ListObjectsV2"):
         table.begin("b0")
+
+
+def test_a_reply_with_status_200_and_no_body_is_no_success(s3_store):
+    table, cut = Table("s3://bucket/t", s3_store.options()), set()
+
+    def cut_every_other(request):
+        is_chosen = request.action == "LIST" or (request.action == "PUT" and "part-" in request.key)
+        cut.symmetric_difference_update({request[:2]})
+        return CUT_SHORT if is_chosen and request[:2] in cut else None
+
+    s3_store.refuse = cut_every_other
+    assert table.write("a0") and table.write("b0")
+    assert table.read() == ["b0"] * 2

@@ -3,6 +3,7 @@
 from datetime import date, datetime, time, timedelta
 from decimal import Decimal
 
+import duckdb
 import numpy as np
 import pandas as pd
 import polars as pl
@@ -118,3 +119,23 @@ def test_a_changed_bit_is_noticed(tmp_path, count):
     data[len(data) // 2] ^= 1
     with pytest.raises(dl.InputError, match="checksum"):
         read(dl.read_parquet(write(tmp_path / "a.parquet", bytes(data))))
+
+
+def test_a_changed_bit_is_noticed_in_a_file_that_arrow_cannot_write(tmp_path):
+    number = pl.int_range(300_000)
+    rows = pl.select(
+        x=number.hash(1),
+        total=pl.when(number % 7 > 0).then(number.cast(pl.Int128) * 2**62),
+        word=(number % 5).cast(pl.String),
+        several=pl.concat_list(number, number).cast(pl.List(pl.UInt128)),
+    )
+    (path := tmp_path / "rows.parquet").write_bytes(encode(rows.clear()))
+    assert_frame_equal(pl.read_parquet(path), rows.clear())
+    path.write_bytes(data := bytearray(encode(rows)))
+    assert_frame_equal(pl.read_parquet(path), rows)
+    assert_frame_equal(read(dl.read_parquet(path)), rows)
+    assert duckdb.sql(f"select x, word from '{path}'").fetchall() == rows["x", "word"].rows()
+    data[data.index(rows["x"][5000].to_bytes(8, "little"))] ^= 1
+    path.write_bytes(data)
+    with pytest.raises(dl.InputError):
+        read(dl.read_parquet(path))

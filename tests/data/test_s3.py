@@ -9,6 +9,7 @@ import shutil
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import polars as pl
@@ -19,6 +20,8 @@ from botocore.session import Session
 from polars.testing import assert_frame_equal
 
 import drumline as dl
+from drumline.data.io.destination import Destination
+from drumline.data.io.s3_client import S3Client
 from drumline.data.io.source import Tally
 from drumline.launch.ports import choose_addresses
 from drumline.rpc.sockets import split_address
@@ -209,6 +212,14 @@ def test_rows_are_written_once_despite_failing_requests(s3, flaky, connected):
 def test_a_paused_driver_wakes_after_its_successor_has_finished(s3, connected, make_cluster, before):
     paused_writer.run(make_cluster(nodes=3, slots=1), f"s3://logs/paused-{before}", before, s3.options())
     assert written_ids(s3, f"logs/paused-{before}") == paused_writer.IDS
+
+
+def test_only_the_first_verdict_on_a_write_is_stored(s3):
+    store = Destination(S3Client(s3.options()))
+    with ThreadPoolExecutor(8) as threads:
+        for turn in range(20):
+            propose = partial(store.write_first, f"logs/verdicts/{turn}/plan.json")
+            assert len(set(threads.map(propose, [b"%d" % each for each in range(8)]))) == 1
 
 
 def test_the_drivers_variables_reach_executors(s3, connected, monkeypatch):

@@ -9,6 +9,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import NamedTuple
 from urllib.parse import parse_qsl, unquote, urlsplit
 
+CUT_SHORT = 200, ""  # A refusal that looks like success, but has no body.
 MODIFIED = "Fri, 01 Jan 2027 00:00:00 GMT"  # Of every object, as if all were written within one second.
 
 
@@ -53,7 +54,9 @@ class _Handler(BaseHTTPRequestHandler):
         key = fields.get("RoleArn") or fields.get("prefix") or _key(url.path)
         signer = re.search(r"Credential=([^/]+)", self.headers.get("Authorization", ""))
         self.s3.requests.append(request := Request(action, key, signer and signer[1], fields))
-        if refusal := self.s3.refuse(request):
+        if (refusal := self.s3.refuse(request)) == CUT_SHORT:
+            return self.reply(200)
+        if refusal:
             error = _xml(Error=_xml(Code=refusal[1], Message="Refused by the test"))
             return self.reply(refusal[0], _xml(ErrorResponse=error) if self.command == "POST" else error)
         getattr(self, f"on_{action.lower()}")(request)
@@ -88,7 +91,7 @@ class _Handler(BaseHTTPRequestHandler):
                     Key=key, Size=len(data), ETag=_etag(data), LastModified="2027-01-01T00:00:00.000Z"
                 )
                 entries[key] = _xml(Contents=facts)
-        self.reply(200, _xml(ListBucketResult="".join(entries.values())))
+        self.reply(200, _xml(ListBucketResult="".join(entries.values()) + _xml(IsTruncated="false")))
 
     def on_put(self, request):
         source = self.headers.get("x-amz-copy-source")
@@ -98,7 +101,7 @@ class _Handler(BaseHTTPRequestHandler):
             self.s3.objects[request.key] = data
         elif self.s3.objects.setdefault(request.key, data) is not data:
             return self.reply(412, _xml(Error=_xml(Code="PreconditionFailed")))
-        self.reply(200, _xml(CopyObjectResult="") if source else "")
+        self.reply(200, _xml(CopyObjectResult=_xml(ETag=_etag(data))) if source else "")
 
     def on_delete(self, request):
         self.s3.objects.pop(request.key, None)

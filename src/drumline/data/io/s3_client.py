@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
 from datetime import datetime
-from functools import cache, lru_cache
+from functools import cache, lru_cache, partial
 from typing import Any, TypeVar
 
 from drumline.data.io.s3_credentials import AccessKeys, current_keys, look_again
@@ -167,7 +167,15 @@ def _session() -> Any:
     # The settings have been read from the profile already, and this session would keep its first view of it.
     session = Session(session_vars={"profile": (None, None, None, None)})
     session.get_component("response_parser_factory").set_parser_defaults(timestamp_parser=parse_time)
+    for operation, root in ("ListObjectsV2", b"ListBucketResult"), ("CopyObject", b"CopyObjectResult"):
+        session.register(f"before-parse.s3.{operation}", partial(_require_result, root))
     return session
+
+
+def _require_result(root: bytes, response_dict: dict[str, Any], **_: Any) -> None:
+    """S3 may send status 200 before it knows the outcome, and botocore takes an empty body for success."""
+    if response_dict["status_code"] == 200 and root not in response_dict["body"]:
+        response_dict["status_code"] = 500
 
 
 def _place(path: str) -> dict[str, str]:

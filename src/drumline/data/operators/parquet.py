@@ -9,6 +9,7 @@ import polars as pl
 
 from drumline.data.io import parquet_keys
 from drumline.data.io.destination import Destination
+from drumline.data.io.parquet_checksums import with_checksums
 from drumline.data.operators import codec
 from drumline.data.operators.batching import rebatched
 from drumline.data.operators.context import Context, Frames
@@ -22,7 +23,7 @@ _SAMPLED_ROWS = 4096
 
 
 def encode(frame: pl.DataFrame, keys: Sequence[str] = ()) -> memoryview:
-    """Only Arrow writes page checksums. Polars writes what Arrow cannot, such as 128-bit integers."""
+    """With page checksums. Polars writes what Arrow cannot, such as 128-bit integers."""
     import pyarrow as pa
     import pyarrow.parquet as pq
 
@@ -41,6 +42,7 @@ def encode(frame: pl.DataFrame, keys: Sequence[str] = ()) -> memoryview:
                 writer.add_key_value_metadata(entries)
     except (pa.ArrowInvalid, pa.ArrowNotImplementedError):
         frame.write_parquet(data := io.BytesIO(), metadata=entries or None)
+        return memoryview(with_checksums(data.getvalue()))
     return data.getbuffer()
 
 
