@@ -32,6 +32,7 @@ class FakeNode:
         self.leases, self.drivers, self.copies = [], [], {}
         self.cluster, self.term, self.is_silent = None, 0, False
         self.is_full, self.is_slow, self.orders = False, False, []  # A slow one's wait for `Bench.catch_up`.
+        self.witness, self.term_id = None, ""
         self.versions, self.processor = {}, messages.Processor()
 
 
@@ -137,15 +138,16 @@ class Bench:
         peer = next(self.numbers)
         self._by_peer[peer] = node
         leader = self.send(messages.FindLeader(), peer).result()
-        node.cluster, node.term = node.cluster or leader.cluster, max(node.term, leader.term)
+        node.cluster = node.cluster or leader.cluster
         copies = [messages.Replica(*copy) for copy in node.copies.items()]
         drivers = [order.caller for order in node.drivers]
         report = messages.Register(
             node.info, 0, "", node.versions, node.cluster, node.term, node.leases, drivers, copies
         )
-        report.processor = node.processor
+        report.processor, report.witness, report.term_id = node.processor, node.witness, node.term_id
         if isinstance((answer := self.send(report, peer)).effect, Reply):
             node.info, node.peer = replace(node.info, incarnation=answer.result()), peer
+            node.term, node.term_id = leader.term, leader.term_id
         return answer
 
     def kill(self, id):
@@ -199,7 +201,7 @@ class Bench:
             self.revision,
             self.records,
             True,
-            f"{self.term}nonce",
+            f"{self.term}nonce{next(self.numbers)}",
             lambda: self.ticks * TICK_S,
             restarts,
         )

@@ -221,6 +221,34 @@ def test_an_unknown_format_is_refused(tmp_path):
         asyncio.run(open_records("c0", tmp_path, [], "127.0.0.1", "token"))
 
 
+@pytest.mark.parametrize("text", [b"the key", b"the value"])
+def test_one_changed_bit_in_a_lone_controllers_records_is_refused(tmp_path, text):
+    async def serve():
+        async with leading(tmp_path) as (_, term):
+            await term.load()
+            await term.write({"the key": b"the value"})
+
+    asyncio.run(serve())
+    path = tmp_path / "c0/records.sqlite"
+    path.write_bytes(path.read_bytes().replace(text, b"u" + text[1:]))
+    with pytest.raises(RecordsError, match="is damaged"):
+        asyncio.run(serve())
+
+
+def test_records_that_an_earlier_release_has_written_since_are_not_taken_for_damaged(tmp_path):
+    async def serve():
+        async with leading(tmp_path) as (_, term):
+            stored = await term.load()
+            await term.write({"a": b"1"})
+            return stored
+
+    asyncio.run(serve())
+    with contextlib.closing(sqlite3.connect(tmp_path / "c0/records.sqlite")) as database, database:
+        database.execute("REPLACE INTO records VALUES ('b', x'32')")
+        database.execute("UPDATE counters SET revision = revision + 1")
+    assert asyncio.run(serve()) == {"a": b"1", "b": b"2"}
+
+
 def test_a_garbled_file_is_refused(tmp_path):
     (tmp_path / "records.sqlite").write_bytes(b"not a database" * 100)
     with pytest.raises(RecordsError, match="cannot open the records"):

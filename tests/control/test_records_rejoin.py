@@ -9,6 +9,7 @@ from drumline.control.records.etcd.client import ListedMember
 from drumline.control.records.etcd.rejoin import (
     LONGEST_ABSENCE_S,
     Bootstrap,
+    History,
     Replace,
     Resume,
     Standing,
@@ -83,3 +84,20 @@ def test_an_empty_voter_seconds_the_longest_log_when_the_third_is_only_a_learner
     heard = {"c0": running(stopped("c0", (2, 9)), seats), "c1": Standing(), "c2": stopped("c2", (2, 8))}
     assert choose_action("c1", IDS, heard, 0) == StartEmpty("c0", 2)
     assert isinstance(choose_action("c2", IDS, heard, 0), StayDown)
+
+
+@pytest.mark.parametrize("theirs", [History("another"), History("ours", is_stale=True)])
+def test_a_log_is_neither_dropped_for_other_records_nor_mixed_with_them(theirs):
+    ours = {id: stopped(id, (2, 9), history=History("ours")) for id in IDS}
+    serving = Standing(running=True, serving=True, history=theirs)
+    assert isinstance(choose_action("c0", IDS, ours | {"c1": serving, "c2": serving}, 0), StayDown)
+    stranger = stopped("c2", (5, 99), history=theirs)
+    assert settle(ours | {"c2": running(stranger)}, IDS) == ["c2"]
+    assert settle(ours | {"c2": stranger}, IDS[::-1]) == ["c0", "c1"]
+
+
+@pytest.mark.parametrize("sealed", [False, True])
+def test_a_member_with_its_own_files_starts_if_the_other_two_elect_nobody(sealed):
+    heard = {id: running(stopped(id, (2, 9))) for id in IDS} | {"c2": stopped("c2", (2, 9), sealed=sealed)}
+    assert isinstance(choose_action("c2", IDS, heard, 0, LONGEST_ABSENCE_S - 1), StayDown)
+    assert (choose_action("c2", IDS, heard, 0, LONGEST_ABSENCE_S) == Resume()) == sealed

@@ -4,7 +4,7 @@ import sys
 import psutil
 import pytest
 
-from drumline.protocol.control_messages import Heartbeat
+from drumline.protocol.control_messages import Heartbeat, NotLeaderError
 from drumline.protocol.node_messages import Assign, HoldArtifact, PruneArtifacts, StartWorker
 from drumline.protocol.types import Caller
 from drumline.rpc.failure import RemoteError
@@ -84,8 +84,21 @@ async def test_a_controller_with_an_empty_or_old_disk_is_told_and_not_obeyed(rig
         await orders[0]
     await until(lambda: complaint in node.log.read_text())
     rig.cluster, rig.term, node.register = "cluster-a", 6, register
-    await until(lambda: node.registrations[-1].highest_term == 6)
+    await until(lambda: '"highest_term":6' in (node.dir / "node.json").read_text())
     assert [copy.artifact for copy in node.registrations[-1].copies] == [artifact]
+
+
+@with_rig
+async def test_the_term_of_a_leader_that_refuses_the_node_is_not_kept(rig):
+    def refuse(link, request):
+        refused.append(request.highest_term)
+        raise NotLeaderError("its disk is old")
+
+    node, refused = await rig.start(), []
+    rig.term, node.register = 7, refuse
+    node.link.abort()
+    await until(lambda: len(refused) > 1)
+    assert set(refused) == {1}
 
 
 @with_rig

@@ -77,11 +77,11 @@ def remove_node(node: Annotated[str, Argument(help="The node's id.")], dir: Dir 
 
 
 def confirm_records(dir: Dir = None) -> None:
-    """Go on from a lone controller's restored records, giving up any checkpoint that is newer than they are.
+    """Go on from records that were restored or are in doubt, giving up any newer checkpoint.
 
     Start every node first: one that knows of a newer checkpoint says so.
     """
     if ask(dir, ConfirmRecords()):
-        print("The controller goes on from its restored records.")
+        print("The controller goes on from its records.")
     else:
         print("The controller's records need no confirmation.")

@@ -1,8 +1,9 @@
 """The leading controller, for one term: inputs go in, effects come out, and there is no I/O."""
 
 from collections.abc import Callable, Mapping
+from functools import partial
 
-from drumline.control import effects, schema
+from drumline.control import effects, schema, staleness
 from drumline.control.backups import Backups
 from drumline.control.draining import Draining
 from drumline.control.effects import Effect, Input, NotYet, Received, Reply, RequestId
@@ -27,10 +28,6 @@ from drumline.rpc.frames import FencedError
 TICK_S = 0.1
 MAX_TICK_S = 0.2  # A longer gap means that this process was paused or overloaded, and does not count.
 NEWCOMERS_WAIT_S = 20.0
-CONFIRMATION = (
-    "`drumline confirm-records`, since its records were copied or restored from a backup, and nodes that "
-    "are away may hold newer checkpoints. Start every node first"
-)
 
 
 class Controller:
@@ -38,8 +35,8 @@ class Controller:
 
     Programs wait until every node has reported or been declared dead. The records may be old on a lone
     controller, and after three have lost their quorum. Then requests about runs wait until all nodes but one
-    have reported. Records from a backup also wait for `drumline confirm-records`, since nodes that they
-    never knew may hold newer checkpoints.
+    have reported. Records from a backup, and those that a node has put in doubt, also wait for
+    `drumline confirm-records`, since nodes that they never knew may hold newer checkpoints.
     """
 
     def __init__(
@@ -54,7 +51,7 @@ class Controller:
     ) -> None:
         self._cluster = cluster = next(iter(schema.load(stored, ClusterRecord)), ClusterRecord(nonce))
         self._outbox = outbox = Outbox(revision, cluster)
-        outbox.save(cluster)
+        self._is_lone = lone
         lost_quorum = not restarts <= cluster.checked_restarts
         self._state = state = ClusterState(term, outbox, stored, lone or lost_quorum, nonce, wall_clock)
         self._membership, self._allocator, self._restarts = state.membership, state.allocator, restarts
@@ -74,11 +71,10 @@ class Controller:
         self._is_announced = False
         self._rebuilt_at: float | None = None
         self._is_current = False  # The records are known to be the newest.
-        self._is_restored = RESTORED_KEY in stored  # Until an operator confirms them.
         self._waiting: list[Received] = []
-        state.events.add("leader elected", cluster.id, f"term {term}")
-        if self._is_restored:
-            state.events.add("records restored", cluster.id, f"the controller is waiting for {CONFIRMATION}")
+        state.events.add("leader elected", cluster.id, f"term {state.term}")
+        if RESTORED_KEY in stored:
+            staleness.doubt_records("they were copied or restored from a backup", state)
         outbox.when_durable(self._announce)
 
     @property
@@ -117,19 +113,22 @@ class Controller:
     def _announce(self) -> None:
         self._is_announced = True
 
+    def _leader(self) -> Leader:
+        return Leader(self._cluster.id, self._state.term, BUILD, self._state.term_id, self._is_lone)
+
     def _answer_quickly(self, call: RequestId, request: object) -> Reply | None:
         """Pings and heartbeats are most of the traffic, and lead to nothing else."""
         if isinstance(request, messages.Heartbeat) and (member := self._membership.by_peer.get(call.peer)):
             return Reply(call, self._membership.hear(member, request))
         if isinstance(request, messages.FindLeader) and self._is_announced:
-            return Reply(call, Leader(self._cluster.id, self._state.term, BUILD))
+            return Reply(call, self._leader())
         return None
 
     def _receive(self, event: Received) -> None:
         call, request = event.call, event.request
         try:
             if isinstance(request, messages.FindLeader):
-                self._outbox.reply(call, Leader(self._cluster.id, self._state.term, BUILD))
+                self._outbox.reply(call, self._leader())
             elif self.stale:  # Nodes go on trying, and leave their workers and copies alone.
                 is_program = type(request) in self._program_handlers
                 raise (ClusterUnavailableError if is_program else NotLeaderError)(self.stale)
@@ -161,7 +160,9 @@ class Controller:
             raise NotYet
         if not self._is_current and isinstance(request, NEEDS_CURRENT_RECORDS):
             is_newcomer = isinstance(request, messages.OpenJob | messages.Submit | messages.FindCheckpoint)
-            if is_newcomer and (self._is_restored or self._outbox.now - self._rebuilt_at > NEWCOMERS_WAIT_S):
+            if is_newcomer and (
+                self._cluster.doubt or self._outbox.now - self._rebuilt_at > NEWCOMERS_WAIT_S
+            ):
                 raise ClusterUnavailableError(
                     f"the controller has restarted, and is waiting for {self._awaited()}"
                 )
@@ -170,19 +171,25 @@ class Controller:
     def _awaited(self) -> str | None:
         if self._is_current:
             return None
-        if self._is_restored:
-            return CONFIRMATION
+        if doubt := self._cluster.doubt:
+            return (
+                f"`drumline confirm-records`. Its records may be old, since {doubt.reason}, and nodes that "
+                "are away may hold newer checkpoints. Start every node first"
+            )
         nodes = ", ".join(sorted(self._membership.awaited)[:10])
         return f"all but one of the nodes {nodes} to return or be removed: they may know of newer checkpoints"
 
     def _confirm_records(self, call: RequestId, _: object) -> None:
-        was_restored, self._is_restored = self._is_restored, False
-        if was_restored:
+        cluster = self._cluster
+        if doubt := cluster.doubt:
+            # The clock keeps it apart from any earlier confirmation of the same copy.
+            cluster.epoch = max(cluster.epoch + 1, doubt.epoch + 1, int(self._state.events.wall_clock()))
+            cluster.doubt = None
             self._outbox.store(RESTORED_KEY, None)
-            self._state.events.add(
-                "records confirmed", self._cluster.id, "an operator chose to go on from them"
-            )
-        self._outbox.reply(call, was_restored)
+            self._outbox.save(cluster)
+            self._outbox.when_durable(partial(setattr, self._membership, "epoch", cluster.epoch))
+            self._state.events.add("records confirmed", cluster.id, "an operator chose to go on from them")
+        self._outbox.reply(call, doubt is not None)
 
     def _retry_waiting(self) -> None:
         waiting, self._waiting = self._waiting, []
@@ -227,7 +234,10 @@ class Controller:
             self._retry_waiting()
         if self._rebuilt_at is None:
             return
-        if not (self._is_current or self._is_restored) and self._membership.complete:
+        if self._cluster.doubt:
+            self._is_current = False
+            self._state.copies.stop_pruning()
+        elif not self._is_current and self._membership.complete:
             self._is_current = True
             self._membership.stop_awaiting()
             if not self._restarts <= self._cluster.checked_restarts:

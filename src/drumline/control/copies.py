@@ -44,7 +44,7 @@ class Copies:
 
     def __init__(self, outbox: Outbox, membership: Membership, table: SlotTable, term: int) -> None:
         self._machines = table.machines
-        self._outbox, self._membership, self._term = outbox, membership, term
+        self._outbox, self._membership, self.term = outbox, membership, term
         self._replica_sets: dict[str, ReplicaSet] = {}
         self._owners_on: dict[str, dict[str, None]] = {}
         self._unfinished: dict[str, None] = {}  # Owners that lack a copy or an acknowledgement.
@@ -137,11 +137,11 @@ class Copies:
             self.drop_on(member, owner)
 
     def drop_on(self, member: MemberNode, owner: str) -> None:
-        self._outbox.at_once(Notify(member.peer, PruneArtifacts(self._term, owner, None)))
+        self._outbox.at_once(Notify(member.peer, PruneArtifacts(self.term, owner, None)))
 
     def drop_unsound(self, member: MemberNode, artifacts: list[Artifact]) -> None:
         if artifacts and self._may_prune:
-            self._outbox.at_once(Notify(member.peer, DropCopies(self._term, artifacts)))
+            self._outbox.at_once(Notify(member.peer, DropCopies(self.term, artifacts)))
 
     def doubted(self, member: MemberNode, artifacts: list[Artifact]) -> list[Artifact]:
         """A copy that has failed a check goes once two sound ones exist. Returns all but the newest saved."""
@@ -157,6 +157,9 @@ class Copies:
         self._may_prune = True
         for replicas in self._replica_sets.values():
             self._prune(replicas)
+
+    def stop_pruning(self) -> None:
+        self._may_prune = False
 
     def node_reported(self, member: MemberNode, copies: list[Replica]) -> list[Replica]:
         """These are all that the node has. Returns what `found` does."""
@@ -231,7 +234,7 @@ class Copies:
             if target := self._target(replicas):
                 self._copying[owner] = target, now + COPY_TIMEOUT_S
                 order = CopyArtifact(
-                    self._term, replicas.artifact, replicas.revision, self.holders(replicas.artifact)
+                    self.term, replicas.artifact, replicas.revision, self.holders(replicas.artifact)
                 )
                 self._outbox.at_once(Order(target.peer, order))
             elif not replicas.waiters:
@@ -290,7 +293,7 @@ class Copies:
             self._acknowledge(replicas)
         else:
             self._outbox.at_once(
-                Order(member.peer, NoteCommit(self._term, replicas.artifact, replicas.revision))
+                Order(member.peer, NoteCommit(self.term, replicas.artifact, replicas.revision))
             )
 
     def _acknowledge(self, replicas: ReplicaSet) -> None:
@@ -308,7 +311,7 @@ class Copies:
             for node in replicas.unpruned:
                 kept, ended = (replicas.base, False) if node == replicas.third else (keep, replicas.ended)
                 if kept and (member := self._membership.live.get(node)):
-                    order = PruneArtifacts(self._term, keep.owner, kept, ended, spared)
+                    order = PruneArtifacts(self.term, keep.owner, kept, ended, spared)
                     self._outbox.at_once(Notify(member.peer, order))
             replicas.unpruned = {node: None for node in replicas.unpruned if node == replicas.third}
 

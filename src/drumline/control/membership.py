@@ -60,7 +60,8 @@ class Membership:
         self._by_last_heard: OrderedDict[str, MemberNode] = OrderedDict()
         self._rotation: OrderedDict[str, MemberNode] = OrderedDict()
         self.saved_revision = 0  # At the newest commit that this leader has made.
-        self._first_revision = outbox.revision
+        self.first_revision = outbox.revision
+        self.epoch = outbox.cluster.epoch  # As far as it is durable.
         self._longest_gap_s = 0.0
         self._report_wait_s = REPORT_WAIT_S + SILENCE_PER_NEIGHBOUR_S * len(records)
         self._report_by = self._report_wait_s
@@ -127,7 +128,7 @@ class Membership:
     def last_told(self, record: NodeRecord) -> int:
         """The newest revision that a node can have heard of. It is fixed when the node dies."""
         if record.id in self.expected:
-            return self._first_revision
+            return self.first_revision
         return self._outbox.revision if record.last_told is None else record.last_told
 
     def rotate(self) -> Iterator[MemberNode]:
@@ -142,7 +143,7 @@ class Membership:
         """Record a new incarnation. Any earlier one must have been declared dead."""
         id = request.node.id
         previous = self.records[id].info.incarnation if id in self.records else 0
-        info = replace(request.node, incarnation=previous + 1)
+        info = replace(request.node, incarnation=max(previous, request.node.incarnation) + 1)
         if previous:
             self._note_reboot(self.records[id], info)
         drain = self.records[id].drain if previous and request.node.incarnation else None
@@ -180,7 +181,7 @@ class Membership:
         if beat.sample:
             self.measurements.note_sample(member.info, beat.sample)
         wanted = self.measurements.next_sample(member.info, self._outbox.now)
-        return Heard(member.rest_s, self.saved_revision, wanted)
+        return Heard(member.rest_s, self.saved_revision, wanted, self.epoch)
 
     def silent(self, elapsed_s: float) -> list[str]:
         """The nodes to declare dead. Late heartbeats from live nodes make the limit longer for a while."""

@@ -2,13 +2,13 @@
 
 from collections.abc import Callable
 from functools import partial
-from typing import Any
+from typing import Any, NoReturn
 
+from drumline.control import staleness
 from drumline.control.effects import HangUp, Notify, Order, RequestId
 from drumline.control.membership import MemberNode
 from drumline.control.runs import is_run_id
 from drumline.control.slots import HeldLease, Machine
-from drumline.control.staleness import newer_knowledge
 from drumline.control.state import ClusterState
 from drumline.errors import ClusterUnavailableError
 from drumline.protocol import control_messages as messages
@@ -21,8 +21,9 @@ NODES_TOLD_PER_TICK = 100
 class NodeService:
     """Owns the handlers for nodes' requests, and sends each node its leases and drivers when they change.
 
-    A node gets orders only once its incarnation is durable. One that knows more than the records do
-    marks them as stale, and is refused. `retry_waiting` is called when a held request may have an answer.
+    A node gets orders only once its incarnation is durable. One that knows of a commit that the records
+    lack marks them as stale, and is refused.
+    `retry_waiting` is called when a held request may have an answer.
     """
 
     def __init__(self, state: ClusterState, retry_waiting: Callable[[], None]) -> None:
@@ -110,15 +111,31 @@ class NodeService:
         del self._uninformed[-NODES_TOLD_PER_TICK:]
 
     def _check_records(self, report: Register) -> None:
+        state, id = self._state, report.node.id
+        is_given_up = staleness.is_given_up(report, state)
         is_in_use = self._cluster.jobs and self._membership.records  # Then only that node is refused.
-        if is_in_use and report.cluster not in (None, self._cluster.id):
-            raise ClusterUnavailableError(f"the folder of node {report.node.id} belongs to another cluster")
-        if not (proof := newer_knowledge(report, self._state)):
-            return
+        if (is_in_use or is_given_up) and report.cluster not in (None, self._cluster.id):
+            raise ClusterUnavailableError(f"the folder of node {id} belongs to another cluster")
+        if not is_given_up and (proof := staleness.newer_commit(report, state)):
+            self._condemn(report, proof)
+        if held := staleness.newer_copy(report, state) or staleness.foreign_copy(report, state):
+            if not is_given_up:
+                staleness.doubt_records(f"node {id} knows more than they do, as {held}", state)
+            raise ClusterUnavailableError(
+                f"node {id} is kept out, as {held}, which the controller's records lack. Take what you need "
+                "from its folder with `drumline checkpoints salvage`, and start it with an empty one"
+            )
+        is_ahead = report.highest_term > state.term
+        staleness.catch_up(report, state)
+        if is_ahead:
+            raise NotLeaderError("the controller has moved on to a higher term")
+
+    def _condemn(self, report: Register, proof: str) -> NoReturn:
         # If this leader has merely been replaced, the write below fails and the refusal is never sent.
         self._cluster.stale = (
             f"the controller's disk is old or was emptied: node {report.node.id} knows more, as {proof}. "
-            "It serves nothing, lest it go back on a saved checkpoint. Put its newest folder back, "
+            "It serves nothing, lest it go back on a saved checkpoint. Put its newest folder back "
+            "(with three controllers, each one's), "
             "or take models out of the nodes' folders with `drumline checkpoints salvage`, and start a new "
             "cluster in another folder"
         )

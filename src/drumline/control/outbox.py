@@ -28,7 +28,8 @@ class Outbox:
     """
 
     def __init__(self, revision: int, cluster: ClusterRecord) -> None:
-        self.revision, self.cluster = revision, cluster
+        self._skipped = cluster.revisions_skipped  # As far as that is durable.
+        self.revision, self.cluster = revision + self._skipped, cluster
         self.now = 0.0  # Seconds for which this leader has been running, not counting its own pauses.
         self._effects: list[Effect] = []
         self._batches: deque[_Batch] = deque()
@@ -47,6 +48,18 @@ class Outbox:
     def confirm_term(self) -> None:
         """Make the next answers wait for a write. Only a write proves that this controller still leads."""
         self.save(self.cluster)
+
+    def skip_to(self, revision: int) -> None:
+        """Make later revisions higher than this one."""
+
+        def skip() -> None:
+            self.revision, self._skipped = self.revision + skipped - self._skipped, skipped
+
+        if revision > self.revision:
+            skipped = max(self.cluster.revisions_skipped, self._skipped + revision - self.revision)
+            self.cluster.revisions_skipped = skipped
+            self.save(self.cluster)
+            self.when_durable(skip)
 
     def store(self, key: str, value: bytes | None) -> None:
         size = len(key) + len(value or b"")
@@ -81,7 +94,7 @@ class Outbox:
         self._after_writes(Notify(peer, request))
 
     def written(self, revision: int) -> None:
-        self.revision = revision
+        self.revision = revision + self._skipped
         # The batch stays queued meanwhile, so that what its followers add goes behind them.
         for action in self._batches[0].followers:
             action()

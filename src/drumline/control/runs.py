@@ -61,7 +61,7 @@ class Runs:
 
     def is_unissued(self, owner: str) -> bool:
         """Whether this is a run's id that these records have not given out yet."""
-        return is_run_id(owner) and number_of(owner) > self._cluster.runs
+        return is_run_id(owner) and number_of(owner) > (self._cluster.doubt or self._cluster).runs
 
     def is_deleted(self, run: str) -> bool:
         """Whether the records say so. That they lack a run does not."""

@@ -20,12 +20,28 @@ class Record(Struct):
     id: str
 
 
+class Doubt(Struct):
+    """The records may lack a part of the cluster's history. It lasts until an operator confirms them."""
+
+    reason: str
+    # How far they reached when the doubt arose.
+    revision: int
+    runs: int
+    epoch: int = 0  # The highest that a node has reported.
+
+
 class ClusterRecord(Record):
     folder = "cluster"
     jobs: int = 0  # How many there have been, which numbers the next.
     runs: int = 0
-    stale: str | None = None  # The proof that these records are out of date, once a node has given one.
+    stale: str | None = None  # The proof that these records lack a commit, once a node has given one.
     checked_restarts: frozenset[str] = frozenset()  # Since each of these, the nodes have vouched for them.
+    doubt: Doubt | None = None
+    epoch: int = 0  # Rises with each confirmation, which gives up what nodes that are away know.
+    # Added to the store's numbers, so that they are past any that nodes have seen in a lost history.
+    terms_skipped: int = 0
+    revisions_skipped: int = 0
+    term_ids: dict[int, str] = {}  # Of the newest terms.
 
 
 class NodeRecord(Record):

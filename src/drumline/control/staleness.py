@@ -1,54 +1,136 @@
-"""Finds out from a node's report that the controller's records are older than the cluster."""
+"""What a node's report shows about the age of the controller's records.
 
-from drumline.control.membership import Membership
-from drumline.control.schema import number_of
+Nodes are told only what is durable. So a commit that the records lack proves that they are old. Anything
+else that they lack, such as a restart, only puts them in doubt.
+"""
+
+from collections.abc import Iterator
+
+from drumline.control.runs import is_run_id
+from drumline.control.schema import Doubt, number_of
 from drumline.control.state import ClusterState
 from drumline.protocol.control_messages import Register
 
 
-def newer_knowledge(report: Register, state: ClusterState) -> str | None:
-    """What the node knows that the records lack. Nodes are told only what is durable, so this is proof.
-
-    Terms and revisions alone would not do: an old disk overtakes them by being restarted or written to.
-    """
-    cluster, membership, jobs, runs = state.cluster, state.membership, state.jobs, state.runs
-    if report.cluster not in (None, cluster.id):
-        return "it belongs to a cluster of which there is no record"
-    record = membership.records.get(report.node.id)
-    if report.node.incarnation > (record.info.incarnation if record else 0):
-        return f"it has reached incarnation {report.node.incarnation}"
-    for caller in [*report.drivers, *(lease.caller for lease in report.leases)]:
-        job = jobs.all.get(caller.job)
-        if number_of(caller.job) > cluster.jobs or (job and caller.attempt > job.record.attempt):
-            return f"it runs attempt {caller.attempt} of job {caller.job}"
-    for lease in report.leases:
-        gang = runs.all.get(lease.pool)
-        if lease.kind == "gang" and (
-            lease.generation >= gang.record.generations if gang else runs.is_unissued(lease.pool)
-        ):
-            return f"it runs generation {lease.generation} of run {lease.pool}"
-    for copy in report.copies:
-        artifact, gang = copy.artifact, runs.all.get(copy.artifact.owner)
-        if copy.revision is None:
-            continue
+def newer_copy(report: Register, state: ClusterState) -> str | None:
+    """A saved checkpoint on the node that the records lack."""
+    for artifact in (copy.artifact for copy in report.copies if copy.revision is not None):
+        gang = state.runs.all.get(artifact.owner)
         if gang and gang.record.saved and gang.owns_checkpoint:
             # A run that went on from these records has a later generation, but steps never go back.
             is_newer = artifact.order > gang.record.saved.order or artifact.step > gang.record.saved.step
         else:  # Even for a run that has ended: this leader may have ended it, on old records.
-            is_newer = not gang.record.deleted if gang else runs.is_unissued(artifact.owner)
-        if is_newer or copy.revision > state.outbox.revision:
+            is_newer = not gang.record.deleted if gang else state.runs.is_unissued(artifact.owner)
+        if is_newer:
             return f"it holds the saved step {artifact.step} of {artifact.owner}"
-    if _heard_of_unrecorded_commit(report, membership):
-        return "it has heard of a saved checkpoint that the records lack"
-    return f"it has seen term {report.highest_term}" if report.highest_term > state.term else None
+    return None
 
 
-def _heard_of_unrecorded_commit(report: Register, membership: Membership) -> bool:
+def newer_commit(report: Register, state: ClusterState) -> str | None:
     """Every node remembers the newest commit, so this works even while all of its holders are away."""
-    if (witness := report.witness) is None:
-        return False
-    heard = [witness.revision]
-    if witness.node == report.node.id:  # A folder may have passed to another id.
-        heard += [copy.revision or 0 for copy in report.copies]
-    record = membership.records.get(witness.node)
-    return max(heard) > (membership.last_told(record) if record else 0)
+    if report.cluster not in (None, state.cluster.id):
+        return "it belongs to a cluster of which there is no record"
+    if proof := newer_copy(report, state):
+        return proof
+    # A commit up to here may be one that the records have, of which the node heard in a lost history.
+    known = state.cluster.doubt.revision if state.cluster.doubt else state.membership.first_revision
+    if report.witness and report.witness.revision > max(known, _last_told(report.witness.node, state)):
+        return "it has heard of a saved checkpoint that the records lack"
+    return None
+
+
+def foreign_copy(report: Register, state: ClusterState) -> str | None:
+    """A checkpoint that was saved in a lost history. Its run's id may have been given to another since."""
+    limit = _latest_known(report, state)
+    for copy in (copy for copy in report.copies if copy.revision and copy.revision > limit):
+        if is_run_id(owner := copy.artifact.owner) and copy.artifact != state.copies.recorded(owner):
+            return f"it holds the saved step {copy.artifact.step} of {owner}"
+    return None
+
+
+def is_given_up(report: Register, state: ClusterState) -> bool:
+    """Whether an operator has confirmed the records while this node was away."""
+    return (report.witness.epoch if report.witness else 0) < state.cluster.epoch
+
+
+def doubt_records(reason: str, state: ClusterState) -> Doubt:
+    cluster = state.cluster
+    if not cluster.doubt:
+        cluster.doubt = Doubt(reason, state.membership.first_revision, cluster.runs)
+        state.outbox.save(cluster)
+        state.events.add("records in doubt", cluster.id, f"{reason}. See `drumline confirm-records`")
+    return cluster.doubt
+
+
+def catch_up(report: Register, state: ClusterState) -> None:
+    """Move past the numbers that the node has seen in a history that the records lack, if it has."""
+    if not (sign := next(_signs_of_lost_history(report, state), None)):
+        return
+    cluster = state.cluster
+    if not is_given_up(report, state):
+        doubt = doubt_records(f"node {report.node.id} knows more than they do, as {sign}", state)
+        doubt.epoch = max(doubt.epoch, report.witness.epoch if report.witness else 0)
+    if report.highest_term > state.term or _is_other_term(report, state):
+        state.skip_term(report.highest_term)
+    state.outbox.skip_to(_highest_revision(report))
+    cluster.runs = max([cluster.runs, *map(number_of, _runs_of(report))])
+    reason = "the controller's records have lost a part of its history"
+    for caller in [*report.drivers, *(lease.caller for lease in report.leases)]:
+        cluster.jobs = max(cluster.jobs, number_of(caller.job))
+        if (job := state.jobs.running.get(caller.job)) and caller.attempt > job.record.attempt:
+            state.jobs.end(job, "failed", reason)
+    for lease in report.leases:
+        gang = state.runs.all.get(lease.pool) if lease.kind == "gang" else None
+        if gang and lease.generation >= gang.record.generations:
+            state.generations.abort(gang, gang.record.current, reason)
+            gang.record.generations = lease.generation + 1
+            state.outbox.save(gang.record)
+    state.outbox.save(cluster)
+
+
+def _signs_of_lost_history(report: Register, state: ClusterState) -> Iterator[str]:
+    """Terms and revisions alone would not do: an old disk overtakes them by being restarted or written to."""
+    cluster, record = state.cluster, state.membership.records.get(report.node.id)
+    if report.node.incarnation > (record.info.incarnation if record else 0):
+        yield f"it has reached incarnation {report.node.incarnation}"
+    for caller in [*report.drivers, *(lease.caller for lease in report.leases)]:
+        job = state.jobs.all.get(caller.job)
+        if number_of(caller.job) > cluster.jobs or (job and caller.attempt > job.record.attempt):
+            yield f"it runs attempt {caller.attempt} of job {caller.job}"
+    for lease in report.leases:
+        gang = state.runs.all.get(lease.pool) if lease.kind == "gang" else None
+        if gang and lease.generation >= gang.record.generations:
+            yield f"it runs generation {lease.generation} of run {lease.pool}"
+    yield from (f"it knows of a run {run}" for run in _runs_of(report) if number_of(run) > cluster.runs)
+    if report.highest_term > state.term or _is_other_term(report, state):
+        yield f"it has followed another leader in term {report.highest_term}"
+    witness, is_late = report.witness, _highest_revision(report) > _latest_known(report, state)
+    if is_late or (witness and witness.revision > _last_told(witness.node, state)):
+        yield "it has been in the cluster at a time of which there is no record"
+    if witness and witness.epoch > cluster.epoch:
+        yield "it has heard of a later confirmation"
+
+
+def _is_other_term(report: Register, state: ClusterState) -> bool:
+    recorded = state.cluster.term_ids.get(report.highest_term)
+    return bool(report.term_id and recorded) and recorded != report.term_id
+
+
+def _runs_of(report: Register) -> list[str]:
+    pools = (lease.pool for lease in report.leases if lease.kind == "gang")
+    return list(filter(is_run_id, [*pools, *(copy.artifact.owner for copy in report.copies)]))
+
+
+def _highest_revision(report: Register) -> int:
+    return max([report.witness.revision if report.witness else 0, *(c.revision or 0 for c in report.copies)])
+
+
+def _latest_known(report: Register, state: ClusterState) -> int:
+    """The highest revision that the node's copies can have, by the records."""
+    is_same_node = report.witness and report.witness.node == report.node.id  # A folder may change its id.
+    return _last_told(report.node.id, state) if is_same_node else state.outbox.revision
+
+
+def _last_told(node: str, state: ClusterState) -> int:
+    record = state.membership.records.get(node)
+    return state.membership.last_told(record) if record else 0

@@ -14,6 +14,8 @@ from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
 from drumline.control.runs import Runs
 
+TERM_IDS_KEPT = 32
+
 
 class ClusterState:
     """Builds each part from its stored records. `in_doubt` says that those may not be the newest."""
@@ -27,7 +29,9 @@ class ClusterState:
         nonce: str,
         wall_clock: Callable[[], float],
     ) -> None:
-        self.term, self.outbox, self.cluster = term, outbox, outbox.cluster
+        self.outbox, self.cluster = outbox, outbox.cluster
+        self._store_term, self.term_id = term, nonce
+        self.term = term = self._record_term()
         self.events = events = EventLog(outbox, schema.load(stored, schema.EventRecord), wall_clock)
         self.membership = nodes = Membership(outbox, events, schema.load(stored, schema.NodeRecord), in_doubt)
         self.allocator = Allocator(outbox, nodes, lease_prefix=f"{term}.{nonce[:6]}")
@@ -42,6 +46,22 @@ class ClusterState:
         jobs.on_attempt_over, jobs.on_forgotten = self._attempt_over, self._forget_job
         self.allocator.pools.priority_of = jobs.priority_of
         jobs.on_retry = lambda job: self.runs.reopen(job, self.calls.indices(job))
+
+    def skip_term(self, seen: int) -> None:
+        """Go on under a higher number than this one, once that is durable."""
+
+        def rise() -> None:
+            self.term = self.copies.term = term
+
+        self.cluster.terms_skipped = max(self.cluster.terms_skipped, seen + 1 - self._store_term)
+        term = self._record_term()
+        self.outbox.when_durable(rise)
+
+    def _record_term(self) -> int:
+        term, cluster = self._store_term + self.cluster.terms_skipped, self.cluster
+        cluster.term_ids = dict(sorted((cluster.term_ids | {term: self.term_id}).items())[-TERM_IDS_KEPT:])
+        self.outbox.save(cluster)
+        return term
 
     def _attempt_over(self, job: schema.JobRecord, reason: str) -> None:
         self.allocator.pools.close_job(job.id)

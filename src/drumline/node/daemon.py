@@ -166,6 +166,7 @@ class NodeDaemon:
             witness=self._folder.allegiance.witness,
             processor=Processor(linux.processor_kind(), linux.has_hyperthreads()),
             was_stopped=self._folder.was_stopped,
+            term_id=self._folder.allegiance.term_id,
         )
 
     def on_registered(self, request: Register, incarnation: int) -> None:

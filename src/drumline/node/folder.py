@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from drumline.durable import make_folder, replace_file
 from drumline.errors import Error
 from drumline.node import disk
-from drumline.protocol.control_messages import Heard, Witness
+from drumline.protocol.control_messages import Heard, Leader, Witness
 from drumline.storage.artifact_files import CHECKPOINT_FOLDER
 
 log = logging.getLogger(__name__)
@@ -35,6 +35,7 @@ class Allegiance(_Formatted):
     cluster: str | None = None
     highest_term: int = 0
     witness: Witness | None = None
+    term_id: str = ""
 
 
 class NodeFolder:
@@ -79,15 +80,21 @@ class NodeFolder:
             path = self._scratch_of.pop(job)
             self._being_removed[path] = disk.off_loop(shutil.rmtree, path, True)
 
-    async def follow(self, cluster: str, term: int) -> None:
-        if (allegiance := replace(self.allegiance, cluster=cluster, highest_term=term)) != self.allegiance:
-            self.allegiance = allegiance
+    async def join(self, cluster: str) -> None:
+        if self.allegiance.cluster != cluster:
+            self.allegiance = replace(self.allegiance, cluster=cluster)
             await self.write_allegiance()
+
+    def follow(self, leader: Leader) -> bool:
+        """Note the term of a leader that has accepted the node. Returns whether a write of it is due."""
+        before = self.allegiance
+        self.allegiance = replace(before, highest_term=leader.term, term_id=leader.term_id)
+        return self.allegiance != before
 
     def witness(self, node: str, heard: Heard) -> bool:
         """Note the newest commit that a heartbeat told of. Returns whether a write of it is due."""
-        before = self.allegiance.witness
-        witness = Witness(node, max(heard.saved_revision, before.revision if before else 0))
+        before = self.allegiance.witness or Witness(node, 0)
+        witness = Witness(node, max(heard.saved_revision, before.revision), max(heard.epoch, before.epoch))
         self.allegiance = replace(self.allegiance, witness=witness)
         if is_due := witness != self._written.witness and time.monotonic() >= self._next_witness_write:
             gap_s = WITNESS_WRITE_GAP_S + WITNESS_WRITE_GAP_RESTS * heard.rest_s

@@ -13,6 +13,7 @@ from drumline.node.folder import NodeFolder
 from drumline.protocol.control_messages import Heard, Heartbeat, Leader, NotLeaderError, Register
 from drumline.protocol.drain_messages import Drain
 from drumline.protocol.leader_link import LeaderLink
+from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection, Routes
 from drumline.rpc.frames import ConnectionLostError, FencedError, Request
 from drumline.rpc.retry import attempts_async
@@ -59,7 +60,7 @@ class LeaderSession:
         self._link: LeaderLink | None = None
         self._has_joined = False
         self._last_refusal = ""
-        self._joins = Joins()
+        self._joins, self._tasks = Joins(), BackgroundTasks()
 
     def obey(self, order_type: type[Request[Any]], handler: Callable[[Any], object]) -> None:
         """Handle an order if it comes from the leader that the node follows, in its highest term."""
@@ -124,7 +125,7 @@ class LeaderSession:
             objection = f"the controller is in term {leader.term}, but term {known.highest_term} has begun"
         else:
             self._leader = None
-            await self._folder.follow(leader.cluster, leader.term)
+            await self._folder.join(leader.cluster)
             self._leader = connection
         # Sent despite an objection: it is how a controller with an old or empty disk finds that out.
         request = self._node.registration()
@@ -138,6 +139,9 @@ class LeaderSession:
             connection.abort()
             await self._wait_out(objection)
             raise NotLeaderError(objection)
+        # Only now: a leader on old records takes a new term at each start, and must leave no trace of it.
+        if self._folder.follow(leader):
+            self._tasks.spawn(self._folder.write_allegiance())
         log.info("joined as incarnation %d, in term %d", incarnation, leader.term)
         self._has_joined, self._last_refusal = True, ""
         self._joins.note(leader.term, time.monotonic())

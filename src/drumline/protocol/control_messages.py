@@ -21,6 +21,8 @@ class Leader(Struct, frozen=True):
     cluster: str  # Made with the first record, so it tells an empty disk from a new cluster.
     term: int
     build: str = FIRST_BUILD
+    term_id: str = ""  # Random, since old records give out a term's number again.
+    is_lone: bool = False
 
 
 class FindLeader(Request[Leader], id=2046540883):  # As every release has it.
@@ -47,6 +49,7 @@ class Witness(Struct, frozen=True):
 
     node: str  # Its id at the time.
     revision: int  # Of the records, at the newest commit.
+    epoch: int = 0  # Of the records. It rises when an operator confirms them.
 
 
 class Processor(Struct, frozen=True):
@@ -73,6 +76,7 @@ class Register(Request[int], id=101):
     witness: Witness | None = None
     processor: Processor = Processor()
     was_stopped: bool = False  # The node's last process was told to end, and did not crash.
+    term_id: str = ""  # Of `highest_term`.
 
 
 # What a producer waits for: a disk that takes its object, or spills that are making room in the store.
@@ -92,6 +96,7 @@ class Heard(Struct, array_like=True):
     rest_s: float  # To add to the usual wait before the next heartbeat.
     saved_revision: int  # For the node's `Witness`. It is 0 until this leader has made a commit.
     wanted: TakeSpeedSample | None = None  # To come with a later heartbeat.
+    epoch: int = 0  # For the `Witness` too.
 
 
 class Heartbeat(Request[Heard], id=102):
@@ -420,7 +425,7 @@ class RemoveNode(Request[None], id=127):
 
 
 class ConfirmRecords(Request[bool], id=128):
-    """An operator confirms going on from restored records. Returns whether they had been restored."""
+    """An operator confirms going on from records that are in doubt. Returns whether they were."""
 
 
 class ListNodes(Request[list[NodeInfo]], id=129):

@@ -174,6 +174,8 @@ class LeaderLink:
                 leader = await connection.call(FindLeader(BUILD))
             if leader.build != BUILD:
                 raise ClusterUnavailableError(build_mismatch(leader.build, BUILD))
+            if leader.is_lone and len(set(self._addresses)) > 2:
+                raise ConnectionLostError(f"the controller at {address} was started without --peers")
             is_better = leader.term > above_term
             if echo and leader.term == above_term:
                 is_better = not (await asyncio.wait([echo], timeout=PING_TIMEOUT_S))[0]

@@ -89,6 +89,7 @@ def test_holders_that_return_after_their_runs_id_was_used_again_keep_their_copie
     for _ in range(3):  # Until the old records have overtaken the lost ones in every count.
         hosts.run(TRAIN, 20)
     hosts.restart(*LATE)
-    wait_for_verdict(hosts)
+    wait_for(lambda: all("is kept out" in hosts.log(node) for node in LATE), "the holders to be refused")
     time.sleep(2)
+    assert hosts.run(LOAD).stdout == "20\n"
     check_salvage(hosts)

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
+from drumline.control.records.digests import DamagedError, Digests
 from drumline.control.records.interface import Records, RecordsError, TermLostError, check_size
 from drumline.control.records.restores import flag_if_restored, note_revision
 from drumline.durable import make_folder
@@ -40,6 +41,8 @@ def _connect(path: Path) -> sqlite3.Connection:
         database.execute("PRAGMA synchronous = FULL")  # Anything less can lose a commit with the power.
         if version == 0:
             database.executescript(SCHEMA)
+        # It holds only at its revision, since releases that do not know it may have written since.
+        database.execute("CREATE TABLE IF NOT EXISTS digest (revision INTEGER NOT NULL, total TEXT NOT NULL)")
         flag_if_restored(database, path.parent)
     except sqlite3.Error as error:
         raise RecordsError(f"cannot open the records in {path}: {error}") from None
@@ -75,10 +78,23 @@ class SqliteRecords(Records):
             note_revision(self._dir, self._database.execute("SELECT revision FROM counters").fetchone()[0])
             return result
 
-        return asyncio.shield(asyncio.wrap_future(self._thread.submit(run)))
+        def run_unless_damaged() -> T:
+            try:
+                return run()
+            except sqlite3.OperationalError:
+                raise
+            except (DamagedError, sqlite3.DatabaseError) as error:
+                raise DamagedError(
+                    f"{self._dir / 'records.sqlite'} is damaged: {error}. Put back a copy of this folder, "
+                    "start a new cluster from the backup, or take models out of the nodes' folders with "
+                    "`drumline checkpoints salvage`"
+                ) from None
+
+        return asyncio.shield(asyncio.wrap_future(self._thread.submit(run_unless_damaged)))
 
 
 def _begin_term(database: sqlite3.Connection) -> tuple[int, int]:
+    database.execute("UPDATE digest SET revision = revision + 1")
     database.execute("UPDATE counters SET term = term + 1, revision = revision + 1")
     number, revision = database.execute("SELECT term, revision FROM counters").fetchone()
     return number, revision
@@ -92,9 +108,17 @@ class SqliteTerm:
         self.lost = asyncio.Event()
         self._records = records
         self._failed = False  # Known on the records' thread, so that no queued write passes a failed one.
+        self._digests: Digests | None = None
 
     async def load(self) -> dict[str, bytes]:
-        return await self._guarded(lambda database: dict(database.execute("SELECT key, value FROM records")))
+        return await self._guarded(self._read)
+
+    def _read(self, database: sqlite3.Connection) -> dict[str, bytes]:
+        rows = database.execute("SELECT CAST(key AS BLOB), CAST(value AS BLOB) FROM records")
+        records = {(key or b"").decode(errors="replace"): value or b"" for key, value in rows}
+        totals = database.execute("SELECT CAST(total AS BLOB) FROM digest JOIN counters USING (revision)")
+        self._digests = Digests(records, next((total.decode(errors="replace") for (total,) in totals), None))
+        return records
 
     async def write(self, changes: Mapping[str, bytes | None]) -> int:
         check_size(changes)
@@ -102,9 +126,15 @@ class SqliteTerm:
         deletes = [(key,) for key, value in changes.items() if value is None]
 
         def apply(database: sqlite3.Connection) -> int:
+            if not self._digests:
+                self._read(database)
+            assert self._digests
+            self._digests.apply(changes)
             database.executemany("REPLACE INTO records VALUES (?, ?)", puts)
             database.executemany("DELETE FROM records WHERE key = ?", deletes)
             database.execute("UPDATE counters SET revision = revision + 1")
+            database.execute("DELETE FROM digest")
+            database.execute("INSERT INTO digest SELECT revision, ? FROM counters", (self._digests.total,))
             return int(database.execute("SELECT revision FROM counters").fetchone()[0])
 
         revision = await self._guarded(apply)

@@ -73,11 +73,12 @@ class EtcdClient:
         return _entry(await self._post("kv/range", {"key": _text(key)}))
 
     async def scan(self, prefix: str) -> dict[str, bytes]:
-        """Read in pages, which need not be of one revision."""
-        start, end, limit = prefix, prefix[:-1] + chr(ord(prefix[-1]) + 1), MOST_KEYS_PER_PAGE
+        """Read in pages, all of one revision."""
+        start, end, limit = prefix.encode(), prefix[:-1] + chr(ord(prefix[-1]) + 1), MOST_KEYS_PER_PAGE
         found: dict[str, bytes] = {}
+        revision = 0  # The newest.
         while True:
-            query = {"key": _text(start), "range_end": _text(end), "limit": limit}
+            query = {"key": _text(start), "range_end": _text(end), "limit": limit, "revision": revision}
             try:
                 page = await self._post("kv/range", query, RECORDS_TIMEOUT_S)
             except EtcdError as error:
@@ -86,9 +87,11 @@ class EtcdClient:
                     raise
                 limit //= 4
                 continue
+            revision = revision or int(page["header"]["revision"])
             for kv in page.get("kvs", []):
-                key = b64decode(kv["key"]).decode()
-                found[key.removeprefix(prefix)], start = b64decode(kv.get("value", "")), key + "\0"
+                key = b64decode(kv.get("key", ""))
+                found[key.decode(errors="replace").removeprefix(prefix)] = b64decode(kv.get("value", ""))
+                start = key + b"\0"
             if not page.get("more"):
                 return found
 
@@ -111,6 +114,13 @@ class EtcdClient:
         transaction = {"compare": [compare], "success": [*writes, read], "failure": [read]}
         reply = await self._post("kv/txn", transaction, timeout_s)
         return _entry(reply["responses"][-1]["response_range"])
+
+    async def append_nothing(self) -> None:
+        """Add an entry to Raft's log that changes no key. Members write how far it is committed only then."""
+        await self._post("kv/deleterange", {"key": _text("nothing")})
+
+    async def pass_lead(self, member_id: int) -> None:
+        await self._post("maintenance/transfer-leadership", {"targetID": str(member_id)})
 
     async def state(self) -> MemberState:
         reply = await self._post("maintenance/status", {})

@@ -1,18 +1,21 @@
 """Keeps this controller's etcd member running, by the actions that `rejoin` allows."""
 
 import asyncio
+import contextlib
 import logging
 import secrets
 import time
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
+from drumline.control.records.digests import DamagedError
 from drumline.control.records.etcd.client import EtcdClient, EtcdError, KeyValue, ListedMember, peer_url
 from drumline.control.records.etcd.peer_status import ANSWER_TIMEOUT_S, INTERVAL_S, Contact
 from drumline.control.records.etcd.process import EtcdProcess
 from drumline.control.records.etcd.rejoin import (
     Action,
     Bootstrap,
+    History,
     Replace,
     Resume,
     Standing,
@@ -20,9 +23,9 @@ from drumline.control.records.etcd.rejoin import (
     StayDown,
     choose_action,
 )
-from drumline.control.records.etcd.term import HEAD_KEY
+from drumline.control.records.etcd.term import HEAD_KEY, Head, check_records
 from drumline.control.records.etcd.wal import read_log_end
-from drumline.control.records.interface import ControllerPeer
+from drumline.control.records.interface import ControllerPeer, RecordsError
 from drumline.rpc.certificates import Credentials
 from drumline.rpc.retry import every
 
@@ -31,6 +34,7 @@ log = logging.getLogger(__name__)
 # Reports lag, and a member that has just started shows old member lists as it replays its log.
 STEADY_ROUNDS = 5
 FAILED_STARTS_FOR_DAMAGE = 3
+CHECK_INTERVAL_S, URGENT_CHECK_INTERVAL_S = 300.0, 5.0
 CALM_INTERVAL_S = 1.0  # A round is two HTTPS calls: ten a second take a sixth of a core.
 
 
@@ -52,6 +56,7 @@ class EtcdMember:
         self.has_served = False
         self.votes = False  # The running process has caught up, whether or not it has a quorum now.
         self._is_set_aside = False
+        self._is_damaged = False  # Its database is. Its log has checksums, so its vote is still good.
         self.restarts: set[str] = set()  # Its own, and those that it has heard of.
         self._me, self._peers = me, {peer.id: peer for peer in peers}
         self._clients = {peer.id: EtcdClient(peer, credentials) for peer in peers}
@@ -85,17 +90,38 @@ class EtcdMember:
             self.votes = self.has_served = False
             self._process.kill()
 
+    def note_damage(self, error: DamagedError) -> None:
+        if not self._is_damaged:
+            log.error("this etcd member is damaged: %s. It is replaced once both others vote", error)
+        self._is_damaged, self.head, self.leads_raft, self.has_served = True, None, False, False
+
+    async def keep_checking(self, contacts: Mapping[str, Contact]) -> None:
+        """Damage spreads with snapshots, so check often while another member has some."""
+        checked_at = time.monotonic()
+        async for _ in every(URGENT_CHECK_INTERVAL_S):
+            is_urgent = any(standing.damaged for standing in current_standings(contacts).values())
+            if self.head and (is_urgent or time.monotonic() - checked_at > CHECK_INTERVAL_S):
+                checked_at = time.monotonic()
+                try:
+                    await check_records(self.client)
+                except EtcdError as error:
+                    log.debug("could not check the records: %s", error)
+                except DamagedError as error:
+                    self.note_damage(error)
+
     async def _await_action(self, contacts: Mapping[str, Contact]) -> Action:
         self.head, self.leads_raft, self.votes = None, False, False
         self.standing = mine = await self._inspect()
         last: Action | None = None
-        rounds = 0
+        rounds, leaderless_s = 0, 0.0
         async for _ in every(INTERVAL_S):
             if self._is_set_aside:
                 continue
             heard = {self._me.id: mine} | current_standings(contacts)
             absent_s = min((c.silent_s for id, c in contacts.items() if id not in heard), default=0)
-            action = choose_action(self._me.id, list(self._peers), heard, absent_s)
+            idle = sum(standing.running and not standing.serving for standing in heard.values())
+            leaderless_s = leaderless_s + INTERVAL_S if idle == len(contacts) else 0
+            action = choose_action(self._me.id, list(self._peers), heard, absent_s, leaderless_s)
             rounds, last = rounds + 1 if action == last else 1, action
             if not isinstance(action, StayDown):
                 if rounds >= STEADY_ROUNDS or isinstance(action, Bootstrap | Replace):
@@ -122,10 +148,20 @@ class EtcdMember:
                 log.info("no quorum is running, so starting from this disk")
         if isinstance(action, Resume | StartEmpty):
             self.restarts.add(secrets.token_hex(8))
+        self._is_damaged = False  # Until it has been checked again.
         self._process.start(members, founding=action == Bootstrap())
 
     async def _replace_seat(self, sponsor: EtcdClient) -> list[ControllerPeer]:
         await sponsor.get(HEAD_KEY)  # Brings the sponsor's member list up to date.
+        known = set(map(peer_url, self._peers.values()))
+        unknown = {url: seat for url, seat in (await sponsor.seats()).items() if url not in known}
+        if voters := [url for url, seat in unknown.items() if seat.votes]:
+            raise RecordsError(
+                f"the cluster has a controller whose etcd is at {voters[0]}, which --peers lacks. "
+                "Start a replacement at the address of the controller that it replaces"
+            )
+        for learner in unknown.values():  # Left by a start at a wrong address. etcd allows only one.
+            await sponsor.remove_member(learner.member_id)
         seats = await self._seats(sponsor)
         if seat := seats.pop(self._me.id, None):
             await sponsor.remove_member(seat.member_id)
@@ -136,28 +172,64 @@ class EtcdMember:
 
     async def _watch(self, contacts: Mapping[str, Contact], is_calm: Callable[[], bool]) -> bool:
         """Follow the member until it ends, and say whether it ever served."""
-        served = False
+        served, noted = False, None
         while self._process.running:
             began = time.monotonic()
             try:
                 state = await self.client.state()
-                self.leads_raft = state.raft_leader_id == state.member_id
+                leads_raft = state.raft_leader_id == state.member_id
+                self.leads_raft = leads_raft and not self._is_damaged
                 if state.is_learner:  # A learner answers only once it has caught up.
                     await self._seek_promotion(state.member_id, contacts)
-                self.head, self.answered_at = await self.client.get(HEAD_KEY), time.monotonic()
+                entry = await self.client.get(HEAD_KEY)
+                history = await self._checked_history(entry, is_first=not served)
             except EtcdError:
                 self.head, self.leads_raft = None, False
                 self.standing = await self._inspect()
             else:
-                self.standing = Standing(running=True, serving=True)
-                if not served:
-                    await asyncio.to_thread(self._process.seal)
-                    log.info("etcd has caught up, and votes")
-                served = self.has_served = self.votes = True
+                if history:
+                    self.head, self.answered_at = entry, time.monotonic()
+                    self.standing = Standing(running=True, serving=True, history=history)
+                    if history != noted:
+                        await asyncio.to_thread(self._process.note_history, noted := history)
+                    if not served:
+                        await asyncio.to_thread(self._process.seal)
+                        log.info("etcd has caught up, and votes")
+                    served = self.has_served = self.votes = True
+                else:
+                    self.votes, self.standing = True, await self._inspect()
+                    await self._make_way(leads_raft, contacts)
             await asyncio.sleep(max(0, began + INTERVAL_S - time.monotonic()))
             while self._process.running and is_calm() and time.monotonic() < began + CALM_INTERVAL_S:
                 await asyncio.sleep(INTERVAL_S)
         return served
+
+    async def _checked_history(self, head: KeyValue, is_first: bool) -> History | None:
+        """None if the member is damaged."""
+        try:
+            history = Head.read(head).history
+            if is_first and not self._is_damaged:
+                await check_records(self.client)
+                await self.client.append_nothing()  # Or a power cut could undo its promotion.
+        except DamagedError as error:
+            self.note_damage(error)
+        return None if self._is_damaged else history
+
+    async def _make_way(self, leads_raft: bool, contacts: Mapping[str, Contact]) -> None:
+        """A damaged member sends no snapshots, and leaves once the others have a quorum without it."""
+        standings = current_standings(contacts)
+        if not (sound := [id for id, standing in standings.items() if standing.serving]):
+            return
+        if leads_raft:
+            with contextlib.suppress(EtcdError, KeyError):
+                await self.client.pass_lead((await self._seats(self.client))[sound[0]].member_id)
+            return
+        voting = [
+            id for id, each in contacts.items() if id in standings and each.report and each.report.is_sound
+        ]
+        goes_second = any(standing.damaged and id < self._me.id for id, standing in standings.items())
+        if len(voting) == len(contacts) and not goes_second:
+            self._process.kill()
 
     async def _seek_promotion(self, member_id: int, contacts: Mapping[str, Contact]) -> None:
         if sponsors := [id for id, standing in current_standings(contacts).items() if standing.serving]:
@@ -172,8 +244,9 @@ class EtcdMember:
                 log.debug("no member list yet: %s", error)
         end = await asyncio.to_thread(read_log_end, self._process.data_dir)
         unreadable = end is None and self._process.has_log and not running
-        damaged = unreadable or self._failed_starts >= FAILED_STARTS_FOR_DAMAGE
-        return Standing(running, False, end, damaged, self._process.sealed, seats)
+        damaged = unreadable or self._failed_starts >= FAILED_STARTS_FOR_DAMAGE or self._is_damaged
+        history = await asyncio.to_thread(self._process.read_history) if end else None
+        return Standing(running, False, end, damaged, self._process.sealed, seats, history)
 
     async def _seats(self, client: EtcdClient) -> dict[str, ListedMember]:
         seats = await client.seats()

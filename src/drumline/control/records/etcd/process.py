@@ -10,7 +10,10 @@ import subprocess
 from collections.abc import Sequence
 from pathlib import Path
 
+import msgspec
+
 from drumline.control.records.etcd.client import peer_url
+from drumline.control.records.etcd.rejoin import History
 from drumline.control.records.interface import ControllerPeer, RecordsError, find_etcd
 from drumline.control.records.marker import marker_identity, place_marker
 from drumline.durable import make_folder, replace_file
@@ -121,6 +124,15 @@ class EtcdProcess:
             return (self.data_dir / "seal").read_bytes() == marker_identity(self.data_dir)
         except OSError:
             return False
+
+    def note_history(self, history: History) -> None:
+        replace_file(self.data_dir / "history", msgspec.json.encode(history))
+
+    def read_history(self) -> History:
+        try:
+            return msgspec.json.decode((self.data_dir / "history").read_bytes(), type=History)
+        except (OSError, msgspec.DecodeError, UnicodeDecodeError):
+            return History()
 
     def _listen_url(self, address: str) -> str:
         port = split_address(address)[1]

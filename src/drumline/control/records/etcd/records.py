@@ -35,6 +35,7 @@ class EtcdRecords(Records):
         self._tasks = BackgroundTasks()
         keeping = self._member.keep_running(self._peer_status.contacts, self._is_calm)
         self._keeper = self._tasks.spawn(keeping, is_awaited=True)
+        self._tasks.spawn(self._member.keep_checking(self._peer_status.contacts))
         self._tasks.spawn(self._disk.run())
         self._tasks.spawn(self._give_way_while_disk_hangs())
 
@@ -46,10 +47,11 @@ class EtcdRecords(Records):
             if self._keeper.done():
                 self._keeper.result()
             seen = self._member.head
-            vacant = seen is not None and self._should_take_over(Head.of(seen))
+            vacant = seen is not None and self._should_take_over(Head.read(seen))
             vacant_rounds, last = vacant_rounds + 1 if vacant and seen == last else 0, seen
             if seen and vacant_rounds >= VACANT_ROUNDS:
-                if term := await begin_term(self._member.client, self._me.id, seen, self._restarts()):
+                client, on_damage = self._member.client, self._member.note_damage
+                if term := await begin_term(client, self._me.id, seen, self._restarts(), on_damage):
                     self._term = term
                     self._tasks.spawn(self._guard(term))
                     return term
@@ -72,7 +74,7 @@ class EtcdRecords(Records):
         contacts, seen = self._peer_status.contacts, self._member.head
         serving = sum(standing.serving for standing in current_standings(contacts).values())
         terms = {report.term for report in [self._report(), *self._reports().values()]} - {None}
-        return seen is not None and serving == len(contacts) and terms == {Head.of(seen).term}
+        return seen is not None and serving == len(contacts) and terms == {Head.read(seen).term}
 
     def _should_take_over(self, head: Head) -> bool:
         reports = self._reports()

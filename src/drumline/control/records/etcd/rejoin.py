@@ -16,15 +16,26 @@ LONGEST_ABSENCE_S = 10.0
 FOUNDING_TERM = 1  # The first leader's is higher.
 
 
+class History(Struct, frozen=True):
+    """Whose records a log holds. Raft cannot tell: any three founders at these addresses get the same ids."""
+
+    cluster: str | None = None  # None if it is not known.
+    is_stale: bool = False  # A node has shown that they lack a commit.
+
+    def differs_from(self, other: "History") -> bool:
+        return self.is_stale != other.is_stale or len({self.cluster, other.cluster} - {None}) > 1
+
+
 class Standing(Struct, frozen=True):
     """What a controller says of its member."""
 
     running: bool = False
-    serving: bool = False  # It has just made a read that took a quorum. The fields below are then left out.
+    serving: bool = False  # It has just made a read that took a quorum. Below, only `history` is then set.
     log: LogEnd | None = None
-    damaged: bool = False  # It has files, and etcd cannot start from them.
+    damaged: bool = False  # It has files, and etcd cannot start from them or reads them wrongly.
     sealed: bool = False  # It has once caught up, and its files have not been replaced since.
     seats: dict[str, ListedMember] = {}  # The member list as it sees it while it runs, by controller.
+    history: History | None = None  # None if it has no log.
 
     @property
     def rank(self) -> tuple[bool, int, int]:
@@ -60,8 +71,27 @@ class StartEmpty(Struct, frozen=True):
 Action = StayDown | Bootstrap | Replace | Resume | StartEmpty
 
 
-def choose_action(me: str, everyone: Sequence[str], heard: Mapping[str, Standing], absent_s: float) -> Action:
-    """`heard` has those that answer, `me` included. `absent_s` is how long any of the others has not."""
+def choose_action(
+    me: str, everyone: Sequence[str], heard: Mapping[str, Standing], absent_s: float, leaderless_s: float = 0
+) -> Action:
+    """`heard` has those that answer, `me` included. `absent_s` is how long any of the others has not.
+
+    `leaderless_s` is how long all of the others have run without serving.
+    """
+    own, histories = heard[me].history, {id: each.history for id, each in heard.items() if each.history}
+    if own and (strangers := [id for id, history in histories.items() if history.differs_from(own)]):
+        # Joining them would drop this log, or mix it with theirs.
+        if (
+            any(heard[id].running for id in strangers)
+            or len(histories) - len(strangers) <= len(everyone) // 2
+        ):
+            return StayDown(
+                f"the records of {' and '.join(strangers)} are another cluster's, or one side's were found "
+                "to be old. Stop each controller that has the wrong ones, and start it with its newest "
+                "folder or an empty one"
+            )
+        heard = {**heard, **dict.fromkeys(strangers, Standing())}
+
     if sponsors := [id for id in everyone if id != me and id in heard and heard[id].serving]:
         return Replace(sponsors[0])
 
@@ -83,8 +113,11 @@ def choose_action(me: str, everyone: Sequence[str], heard: Mapping[str, Standing
 
     present = [id for id in ranked if id in voters]
     stopped = [id for id in present if not heard[id].running]
+    has_seat = (log := heard[me].log) is not None and log.member_id == voters.get(me)
     if len(present) - len(stopped) > len(voters) // 2 or stopped[:1] != [me]:
-        return StayDown("waiting for the others to elect a leader")
-    if (log := heard[me].log) and log.member_id == voters[me]:
+        # Two that run may not reach each other, or one's disk may hang. Then either is as good as absent.
+        is_needed = leaderless_s >= LONGEST_ABSENCE_S and has_seat and heard[me].sealed
+        return Resume() if is_needed else StayDown("waiting for the others to elect a leader")
+    if has_seat:
         return Resume()
     return StayDown(f"waiting for {' and '.join(absent)}") if absent else StartEmpty(ranked[0], voters[me])

@@ -3,19 +3,25 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable, Mapping
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
+import xxhash
 from msgspec import Struct
+from msgspec.structs import replace
 
+from drumline.control import schema
+from drumline.control.records.digests import DamagedError, Digests
 from drumline.control.records.etcd.client import CALL_TIMEOUT_S, EtcdClient, EtcdError, KeyValue
+from drumline.control.records.etcd.rejoin import History
 from drumline.control.records.interface import RecordsError, TermLostError, check_size
 from drumline.rpc.background import BackgroundTasks
 
 T = TypeVar("T")
 
 FORMAT_VERSION = 1
-HEAD_KEY, RECORD_PREFIX = "drumline/head", "drumline/records/"
+PREFIX = "drumline/"
+HEAD_KEY, RECORD_PREFIX = f"{PREFIX}head", f"{PREFIX}records/"
 QUORUM_TIMEOUT_S = 5.0  # Without a quorum, before a leader steps down. Outlasts an election in etcd.
 RETRY_INTERVAL_S = 0.1
 
@@ -25,34 +31,75 @@ class Head(Struct, frozen=True):
     leader: str | None = None
     term: int = 0
     writes: int = 0  # In this term, so that a write can be recognised after its answer was lost.
+    digest: str | None = None  # Of all records. 0.4.0 wrote none.
+    history: History = History()
 
     @staticmethod
-    def of(entry: KeyValue) -> "Head":
-        if not entry.revision:
-            return Head()
-        if (version := msgspec.json.decode(entry.value)["version"]) != FORMAT_VERSION:
-            raise RecordsError(f"the records have format {version}, and this Drumline reads {FORMAT_VERSION}")
-        return msgspec.json.decode(entry.value, type=Head)
+    def of(value: bytes | None) -> "Head":
+        """Raises `DamagedError`. None stands for a key that is absent."""
+        if value is None:
+            return Head(digest=Digests({}).total)
+        try:
+            fields = msgspec.json.decode(value, type=dict[str, Any])
+            if fields.pop("check", None) not in (None, _check_of(fields)):
+                raise DamagedError("the records' head does not match its digest")
+            if (version := fields["version"]) != FORMAT_VERSION:
+                raise RecordsError(
+                    f"the records have format {version}, and this Drumline reads {FORMAT_VERSION}"
+                )
+            return msgspec.convert(fields, Head)
+        except (msgspec.DecodeError, UnicodeDecodeError, KeyError) as error:
+            raise DamagedError(f"the records' head is garbled: {error}") from None
+
+    @staticmethod
+    def read(entry: KeyValue) -> "Head":
+        return Head.of(entry.value if entry.revision else None)
+
+    def encode(self) -> bytes:
+        fields = msgspec.to_builtins(self)
+        return msgspec.json.encode(fields | {"check": _check_of(fields)})
+
+
+def _check_of(fields: dict[str, Any]) -> str:
+    return xxhash.xxh3_64_hexdigest(msgspec.json.encode(fields, order="sorted"))
+
+
+async def check_records(client: EtcdClient) -> None:
+    """Raises `DamagedError` if this member's records are not those that its head describes."""
+    found = {PREFIX + key: value for key, value in (await client.scan(PREFIX)).items()}
+    records = {key.removeprefix(RECORD_PREFIX): found[key] for key in found if key.startswith(RECORD_PREFIX)}
+    Digests(records, Head.of(found.get(HEAD_KEY)).digest)
 
 
 async def begin_term(
-    client: EtcdClient, leader: str, seen: KeyValue, restarts: frozenset[str]
+    client: EtcdClient,
+    leader: str,
+    seen: KeyValue,
+    restarts: frozenset[str],
+    on_damage: Callable[[DamagedError], None],
 ) -> "EtcdTerm | None":
     """Take over, unless the records have changed since `seen`."""
-    head = Head(leader=leader, term=Head.of(seen).term + 1)
-    changes = {HEAD_KEY: msgspec.json.encode(head)}
+    head = replace(last := Head.read(seen), leader=leader, term=last.term + 1, writes=0)
     try:
-        now = await client.change_if(HEAD_KEY, seen.revision, changes, CALL_TIMEOUT_S)
+        now = await client.change_if(HEAD_KEY, seen.revision, {HEAD_KEY: head.encode()}, CALL_TIMEOUT_S)
     except EtcdError:
         return None
-    return EtcdTerm(client, head, now.revision, restarts) if Head.of(now) == head else None
+    return EtcdTerm(client, head, now.revision, restarts, on_damage) if now.value == head.encode() else None
 
 
 class EtcdTerm:
-    def __init__(self, client: EtcdClient, head: Head, revision: int, restarts: frozenset[str]) -> None:
+    def __init__(
+        self,
+        client: EtcdClient,
+        head: Head,
+        revision: int,
+        restarts: frozenset[str],
+        on_damage: Callable[[DamagedError], None],
+    ) -> None:
         self.number, self.revision, self.restarts = head.term, revision, restarts
         self.lost = asyncio.Event()
-        self._client, self._head = client, head
+        self._client, self._head, self._on_damage = client, head, on_damage
+        self._digests: Digests | None = None
         self._turn = asyncio.Lock()
         self._writes = BackgroundTasks()  # Each outlives a caller that gives up, and ends with the term.
 
@@ -60,23 +107,39 @@ class EtcdTerm:
         return seen.revision > self.revision and msgspec.json.decode(seen.value).get("term") != self.number
 
     async def load(self) -> dict[str, bytes]:
+        async with self._turn:
+            return (await self._load())[0]
+
+    async def _load(self) -> tuple[dict[str, bytes], Digests]:
         async def read() -> dict[str, bytes] | None:
             records = await self._client.scan(RECORD_PREFIX)
             # Every write moves the head, so if it has not moved these are this term's records.
             return records if (await self._client.get(HEAD_KEY)).revision == self.revision else None
 
-        async with self._turn:
-            return await self._until_answered(read)
+        records = await self._until_answered(read)
+        try:
+            self._digests = Digests(records, self._head.digest)
+        except DamagedError as error:
+            self.lost.set()
+            self._on_damage(error)
+            raise TermLostError(f"term {self.number} is over: {error}") from None
+        return records, self._digests
 
     async def write(self, changes: Mapping[str, bytes | None]) -> int:
         check_size(changes)
-        writing = self._write({RECORD_PREFIX + key: value for key, value in changes.items()})
+        writing = self._write(dict(changes))
         return await asyncio.shield(self._writes.spawn(writing, is_awaited=True))
 
-    async def _write(self, changes: dict[str, bytes | None]) -> int:
+    async def _write(self, records: dict[str, bytes | None]) -> int:
         async with self._turn:
-            head = msgspec.structs.replace(self._head, writes=self._head.writes + 1)
-            changes[HEAD_KEY] = msgspec.json.encode(head)
+            digests = self._digests or (await self._load())[1]
+            digests.apply(records)
+            head = replace(self._head, writes=self._head.writes + 1, digest=digests.total)
+            for cluster in schema.load({k: v for k, v in records.items() if v}, schema.ClusterRecord):
+                head = replace(head, history=History(cluster.id, cluster.stale is not None))
+            changes = {RECORD_PREFIX + key: value for key, value in records.items()} | {
+                HEAD_KEY: head.encode()
+            }
 
             # Safe to repeat: only one attempt can find the old head, and the others find its result.
             async def attempt() -> int | None:

@@ -1,0 +1,125 @@
+"""Only a commit that the records lack condemns them. Other signs of a lost history wait for an operator."""
+
+import pytest
+
+from drumline.control.records.interface import RESTORED_KEY
+from drumline.errors import ClusterUnavailableError
+from drumline.protocol import control_messages as messages
+from drumline.protocol.control_messages import Witness
+from tests.control.harness import Bench
+from tests.control.test_runs import start
+
+
+def train(bench, step):
+    program, run = start(bench)
+    program.commit(run, step, final=True).result()
+    program.call(messages.CloseJob(program.caller, "finished"))
+    bench.wait(0.2)
+    listen(bench)
+
+
+def listen(bench):
+    for id, node in bench.nodes.items():
+        if node.peer:
+            heard = bench.send(messages.Heartbeat(0, 0), node.peer).result()
+            before = node.witness.revision if node.witness else 0
+            node.witness = Witness(id, max(before, heard.saved_revision), heard.epoch)
+
+
+def snapshot(bench):
+    return dict(bench.records), bench.term, bench.revision
+
+
+def roll_back(bench, disk, reporting, **more):
+    records, bench.term, bench.revision = disk
+    bench.restart_controller(records | more, reporting=[])
+    for id in reporting:
+        join(bench, id)
+    bench.wait(4)
+
+
+def join(bench, id):
+    """A node that has seen a higher term is turned away once."""
+    answer = bench.register(id)
+    return answer if bench.nodes[id].peer else bench.register(id)
+
+
+def step(bench):
+    return bench.send(messages.FindCheckpoint("nightly")).result().artifact.step
+
+
+def restart_a_node(bench):
+    bench.kill("n1")
+    bench.register("n1")
+
+
+def restart_the_controller(bench):
+    bench.restart_controller()
+
+
+def restart_the_controller_twice(bench):
+    bench.restart_controller()
+    bench.restart_controller()
+
+
+def begin_a_run(bench):
+    start(bench, "other")
+
+
+@pytest.mark.parametrize(
+    "lost", [restart_a_node, restart_the_controller, restart_the_controller_twice, begin_a_run]
+)
+def test_records_that_know_every_checkpoint_serve_once_they_are_confirmed(lost):
+    train(bench := Bench(), 1)
+    disk = snapshot(bench)
+    lost(bench)
+    roll_back(bench, disk, bench.nodes)
+    with pytest.raises(ClusterUnavailableError, match="confirm-records"):
+        step(bench)
+    assert bench.send(messages.ConfirmRecords()).result()
+    assert step(bench) == 1
+    train(bench, 2)
+    assert bench.status().gangs[-1].run == ("r3" if lost is begin_a_run else "r2")
+    bench.restart_controller()
+    assert step(bench) == 2
+
+
+def test_old_records_that_were_tried_leave_the_newest_usable():
+    train(bench := Bench(), 1)
+    old = snapshot(bench)
+    train(bench, 2)
+    newest = snapshot(bench)
+    roll_back(bench, old, bench.nodes)
+    for _ in range(3):
+        bench.restart_controller()
+    assert bench.machine.stale
+    roll_back(bench, newest, bench.nodes)
+    assert step(bench) == 2
+
+
+@pytest.mark.parametrize("is_confirmed", [False, True])
+def test_a_node_that_only_joined_after_the_copy_joins_again(is_confirmed):
+    train(bench := Bench(nodes=3), 1)
+    disk = snapshot(bench)
+    del disk[0]["node/n2"]
+    roll_back(bench, disk, ["n0", "n1"], **{RESTORED_KEY: b""})
+    if is_confirmed:
+        bench.send(messages.ConfirmRecords())
+    join(bench, "n2").result()
+    assert bench.send(messages.ConfirmRecords()).result() != is_confirmed
+    assert step(bench) == 1
+
+
+def test_a_node_whose_checkpoint_was_given_up_is_kept_out_with_its_copy():
+    train(bench := Bench(nodes=4), 1)
+    bench.kill("n2"), bench.kill("n3")
+    disk = snapshot(bench)
+    bench.kill("n0"), bench.kill("n1")
+    bench.register("n2"), bench.register("n3")
+    train(bench, 2)
+    roll_back(bench, disk, ["n0", "n1"], **{RESTORED_KEY: b""})
+    bench.send(messages.ConfirmRecords())
+    train(bench, 3)
+    with pytest.raises(ClusterUnavailableError, match=r"n2 is kept out.*step 2 of r2"):
+        join(bench, "n2").result()
+    assert step(bench) == 3 and 2 in [artifact.step for artifact in bench.nodes["n2"].copies]
