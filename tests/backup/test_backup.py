@@ -1,7 +1,9 @@
 """Real clusters, lost with all of their disks."""
 
+import json
 import os
 import re
+import shutil
 import signal
 from pathlib import Path
 
@@ -144,7 +146,26 @@ def test_a_lost_description_is_refused_by_name_until_its_run_is_given_up(make_cl
     assert named in new.cli("up", "--nodes=3", "--slots=2", f"--backup={backup}", check=False).stderr
     assert named in new.run(LOAD, "monday", check=False).stderr
     (backup / "completed" / description.parent.name).unlink()
+    shutil.rmtree(description.parent)
     wait_for(lambda: new.run(LOAD, "monday", check=False).stdout == "r1 finished\n", "the run before")
+
+
+def test_the_backup_outlasts_a_missing_mount_and_a_lost_setting(make_cluster, tmp_path):
+    cluster = make_cluster(backup=(backup := tmp_path / "backup"))
+    cluster.down()
+    settings = json.loads((file := cluster.dir / "cluster.json").read_text())
+    file.write_text(json.dumps(settings | {"backup": None}))  # As 0.3.0 rewrites it.
+    volume = backup.rename(tmp_path / "volume")
+    backup.mkdir()
+    assert "Mount it again" in cluster.cli("up", check=False).stderr
+    program = train(cluster, "monday")
+    cluster.wait_for_status(lambda status: [run["state"] for run in status["gangs"]] == ["finished"])
+    assert program.returncode is None
+    volume.replace(backup)  # This fails unless the mount point is still empty.
+    program.wait()
+    cluster.down()
+    assert "backup" not in cluster.cli("up", "--backup=").stdout.replace(str(cluster.dir), "")
+    assert make_cluster(backup=backup).run(LOAD, "monday").stdout == "r1 finished\n"
 
 
 def test_the_next_leader_goes_on_copying_and_an_agent_ends_with_its_controller(make_cluster, tmp_path):

@@ -19,13 +19,16 @@ from tests.control.harness import Bench
 class Backup:
     def __init__(self):
         self.claims, self.copies, self.runs, self._numbers = [], {}, {}, itertools.count()
+        self.damaged = set()
 
     def listing(self):
         return BackupListing(sorted(self.claims), list(self.copies.values()))
 
     def write(self, order, is_whole=True):
         folder, number = f"folder{next(self._numbers)}", int(order.run.id[1:])
-        self.copies[folder] = RunCopy(folder, number, order.version, order.claim[0], is_whole, is_whole)
+        self.copies[folder] = RunCopy(
+            folder, number, order.version, order.claim[0], is_whole, is_whole, not is_whole
+        )
         self.runs[folder] = order.run
 
     def steps(self):
@@ -33,15 +36,17 @@ class Backup:
 
 
 class Cluster(Bench):
-    def __init__(self, backup, is_read=True):
-        super().__init__(nodes=4, slots=40)
+    option = "/backup"
+
+    def __init__(self, backup, is_read=True, nodes=4):
+        super().__init__(nodes=nodes, slots=40)
         self.backup = backup
         if is_read:
             self.work()
 
     def _start(self, *restarts):
         super()._start(*restarts)
-        self.machine.backups.is_on = True
+        self.machine.backups.use(self.option)
 
     def next_order(self):
         return self.send(messages.NextBackupOrder(self.backup.listing())).result()
@@ -60,14 +65,19 @@ class Cluster(Bench):
                 case messages.DeleteCopies(folders):
                     for folder in folders:
                         del self.backup.copies[folder]
+                case messages.CheckCopy(folder) if folder in self.backup.damaged:
+                    self.send(BackupProgress("it is damaged", is_damage=True))
                 case messages.RestoreCopy(folder):
                     run = self.backup.runs[folder]
-                    self.send(messages.CopyRestored(run.id, ["n0", "n1"], RunHistory(MetricHistory(), b"")))
+                    self.send(
+                        messages.CopyRestored(run.artifact, ["n0", "n1"], RunHistory(MetricHistory(), b""))
+                    )
         raise AssertionError("the orders never end")
 
     def answer(self, answer):
-        self.work()
-        self.wait(0.1)
+        for _ in "claim", "restore":
+            self.work()
+            self.wait(0.1)
         return answer.result()
 
     def begin(self, name="model", resume=False):
@@ -121,7 +131,7 @@ def test_a_name_means_on_a_new_cluster_what_it_would_on_the_old(cluster, seed):
             if action in ("begin", "resume"):
                 running.append(cluster.begin(rng.choice("ab"), resume=action == "resume"))
             elif action == "delete" and (ids := list(cluster.machine._state.runs.all)):
-                cluster.send(DeleteCheckpoint(rng.choice(ids))).result()
+                cluster.answer(cluster.send(DeleteCheckpoint(rng.choice(ids))))
             elif action == "work" or (action == "rebuild" and not running):
                 cluster.work()
                 cluster = Cluster(cluster.backup) if action == "rebuild" else cluster
@@ -212,9 +222,10 @@ def test_a_replaced_cluster_is_refused_and_its_late_copy_is_not_taken_for_the_ne
     assert new.train(5).id == run.id
     cluster.backup.write(late)
     new.answer(new.await_backup(run))
-    assert cluster.backup.steps() == [(1, 5)]
+    assert cluster.backup.steps() == [(1, 5), (1, 99)]
     with pytest.raises(ClusterUnavailableError, match="a newer cluster has taken over"):
         cluster.answer(cluster.await_backup(run))
+    assert Cluster(cluster.backup).meaning("model")[0].step == 5
 
 
 def test_records_that_are_older_than_the_backup_delete_nothing(cluster):
@@ -282,12 +293,12 @@ def test_a_damaged_copy_is_an_error_and_never_an_older_run(cluster):
     new = Cluster(cluster.backup)
     found = new.send(FindCheckpoint("model"))
     assert isinstance(new.next_order(), messages.RestoreCopy)
-    new.send(BackupProgress("it is damaged"))
+    new.send(BackupProgress("it is damaged", is_damage=True))
     new.wait(0.1)
     with pytest.raises(DataLostError, match=r"run r2 .* is damaged"):
         found.result()
     new.wait(RETRY_S)
-    new.send(DeleteCheckpoint("r2"))
+    new.answer(new.send(DeleteCheckpoint("r2")))
     assert new.meaning("model")[0].step == 1
 
 

@@ -63,6 +63,7 @@ def test_a_copy_that_lacks_a_file_or_some_bytes_is_not_whole(folder):
 def test_a_lost_folder_is_noticed_and_an_unfinished_one_is_not_damage(folder):
     backup = Backup(Folder(str(folder)))
     shutil.rmtree(lost := next(folder.glob("runs/r1.*")))
+    backup.begin(next(folder.glob("runs/r2.*")).name)
     for last in next(folder.glob("completed/r2.*")), next(folder.glob("runs/r2.*/run-*")):
         last.unlink()
     assert sorted((copy.run, copy.was_completed) for copy in backup.listing().copies) == [
@@ -71,6 +72,19 @@ def test_a_lost_folder_is_noticed_and_an_unfinished_one_is_not_damage(folder):
     ]
     with pytest.raises(DataLostError, match=f"{lost.name} is damaged"):
         backup.description(lost.name)
+
+
+def test_an_ended_copy_that_has_lost_its_description_and_its_receipt_is_noticed(folder):
+    for last in next(folder.glob("completed/r1.*")), next(folder.glob("runs/r1.*/run-*")):
+        last.unlink()
+    assert all(copy.was_completed for copy in Backup(Folder(str(folder))).listing().copies)
+
+
+def test_other_files_in_a_runs_folder_outlast_it(folder):
+    (notes := next(folder.glob("runs/r1.*")) / "notes.txt").write_text("Not Drumline's.")
+    (backup := Backup(Folder(str(folder)))).delete(notes.parent.name)
+    assert list(notes.parent.iterdir()) == [notes]
+    assert [copy.run for copy in backup.listing().copies] == [2]
 
 
 def test_a_changed_description_is_noticed(folder):

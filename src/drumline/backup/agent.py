@@ -10,7 +10,7 @@ from typing import IO, TypeVar, TypeVarTuple
 
 import msgspec
 
-from drumline.backup.layout import PACK_BYTES, VERSION, Backup, StoredRun, new_folder
+from drumline.backup.layout import PACK_BYTES, VERSION, Backup, DamagedCopyError, StoredRun, new_folder
 from drumline.backup.places import place_at
 from drumline.control.config import ControllerConfig
 from drumline.errors import DataLostError, Error
@@ -36,7 +36,7 @@ class Agent:
     """Talks only to its own controller, so it works only while that one leads."""
 
     def __init__(self, config: ControllerConfig, key: bytes) -> None:
-        self._config, self._key = config, key
+        self._config, self._key, self._place = config, key, ""
         self._leader, self._pool = LeaderLink([config.address], key), ConnectionPool(key)
 
     async def run(self) -> None:
@@ -44,13 +44,13 @@ class Agent:
             # One connection, since a listing must be newer than the term of the leader that gets it.
             leader = await self._leader.wait(timeout_s=None)
             try:
-                await self._serve(
-                    leader, Backup(await asyncio.to_thread(place_at, self._config.backup or ""))
-                )
+                if place := await leader.call(messages.GetBackupPlace()):
+                    self._place = place
+                    await self._serve(leader, Backup(await asyncio.to_thread(place_at, place)))
             except (Error, OSError) as error:
                 log.warning("%s", error)
-                leader.notify(BackupProgress(str(error) or repr(error)))
-                await asyncio.sleep(RETRY_S)
+                leader.notify(BackupProgress(str(error) or repr(error), isinstance(error, DamagedCopyError)))
+            await asyncio.sleep(RETRY_S)
 
     async def _serve(self, leader: Connection, backup: Backup) -> None:
         while True:
@@ -70,6 +70,8 @@ class Agent:
                 await self._write(backup, order)
             case messages.RestoreCopy():
                 await leader.call(await self._restore(backup, order))
+            case messages.CheckCopy(folder):
+                await self._read(backup, folder, lambda _: None)
             case messages.DeleteCopies(folders):
                 for folder in folders:
                     await self._do(backup.delete, folder)
@@ -78,7 +80,7 @@ class Agent:
         try:
             result = await asyncio.to_thread(action, *arguments)
         except OSError as error:
-            raise error if isinstance(error, Error) else Error(f"{self._config.backup}: {error}") from None
+            raise error if isinstance(error, Error) else Error(f"{self._place}: {error}") from None
         self._leader.notify(BackupProgress())
         return result
 
@@ -96,6 +98,7 @@ class Agent:
                 del pending[:PACK_BYTES]
                 packs += 1
 
+        await self._do(backup.begin, folder)
         if artifact := order.run.artifact:
             for part in await self._parts_of(artifact, order.holders):
                 pending += await read_part(self._pool, order.holders, artifact, part.digest)
@@ -113,20 +116,25 @@ class Agent:
                 return await self._pool.ask(holder.address, ListParts(artifact), READ_SILENCE_S)
         raise DataLostError(f"no holder of {artifact.owner} at step {artifact.step} answers")
 
+    async def _read(self, backup: Backup, folder: str, take: Callable[[bytes], object]) -> StoredRun:
+        """Hands over the history and the parts, end to end. Raises `DamagedCopyError`."""
+        stored = await self._do(backup.description, folder)
+        pieces = backup.checked_pieces(folder, stored)
+        while (piece := await self._do(lambda: next(pieces, None))) is not None:
+            take(piece)
+        return stored
+
     async def _restore(self, backup: Backup, order: messages.RestoreCopy) -> messages.CopyRestored:
-        stored = await self._do(backup.description, order.folder)
         with tempfile.TemporaryFile(dir=self._config.dir) as file:
-            for number in range(-(-stored.size // PACK_BYTES)):
-                file.write(await self._do(backup.read_pack, order.folder, number))
-            file.seek(0)
-            extents = {}
+            stored = await self._read(backup, order.folder, file.write)
+            file.flush()
+            extents, end = {}, 0
             for digest, size in stored.history, *stored.parts:
-                extents[digest] = range(file.tell(), file.tell() + size)
-                if digest_of(await self._do(file.read, size)) != digest:
-                    raise backup.damage(order.folder, f"part {digest} does not match its digest")
+                extents[digest] = range(end, end := end + size)
             history = msgspec.msgpack.decode(os.pread(file.fileno(), stored.history[1], 0), type=RunHistory)
             holders = await self._hand_to_nodes(stored, file, extents, order.nodes)
-        return messages.CopyRestored(stored.run.id, holders, history)
+        assert stored.run.artifact
+        return messages.CopyRestored(stored.run.artifact, holders, history)
 
     async def _hand_to_nodes(
         self, stored: StoredRun, file: IO[bytes], extents: dict[str, range], nodes: list[NodeInfo]

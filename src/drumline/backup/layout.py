@@ -1,10 +1,13 @@
 """The backup's files, as docs/backup.md gives them. Every method blocks."""
 
+import contextlib
 import re
 import secrets
 from collections import defaultdict
+from collections.abc import Iterator
 
 import msgspec
+import xxhash
 from msgspec import Struct
 
 from drumline.backup.places import Place
@@ -19,6 +22,12 @@ _CLAIM = re.compile(r"(\d+)-(\w+)\.v(\d+)")
 _FOLDER = re.compile(r"r(\d+)\.cluster(\d+)\.generation(-?\d+)\.step(-?\d+)\.(running|ended)\.[0-9a-f]{8}")
 _DESCRIPTION = re.compile(r"run-(\d+)")
 _PACK = re.compile(r"pack-\d+")
+_UNFINISHED = "unfinished"
+_OWN_FILE = re.compile(rf"(pack-\d+|run-\d+|{_UNFINISHED})(\.new)?")
+
+
+class DamagedCopyError(DataLostError):
+    pass
 
 
 class StoredRun(Struct, frozen=True):
@@ -34,7 +43,7 @@ class StoredRun(Struct, frozen=True):
 
 
 class Backup:
-    """No file is written twice: each try at a copy has a folder of its own. Other files are left alone."""
+    """No data is written twice: each try at a copy has a folder of its own. Other files are left alone."""
 
     def __init__(self, place: Place) -> None:
         self._place = place
@@ -53,7 +62,8 @@ class Backup:
         folders: dict[str, dict[str, int]] = defaultdict(dict, {folder: {} for folder in receipts})
         for path, size in self._place.sizes("runs").items():
             folder, _, name = path.partition("/")
-            folders[folder][name] = size
+            if _OWN_FILE.fullmatch(name):
+                folders[folder][name] = size
         copies = []
         for folder, files in folders.items():
             if match := _FOLDER.fullmatch(folder):
@@ -61,17 +71,40 @@ class Backup:
                 stated = [int(each[1]) for name in files if (each := _DESCRIPTION.fullmatch(name))]
                 packed = sum(size for name, size in files.items() if _PACK.fullmatch(name))
                 version = RunVersion(generation, step, match[5] == "ended")
-                was_completed, is_whole = bool(stated) or folder in receipts, stated == [packed]
-                copies.append(
-                    RunCopy(folder, run, version, claim, was_completed, is_whole and folder in receipts)
+                has_receipt, is_marked = (
+                    folder in receipts,
+                    bool({_UNFINISHED, f"{_UNFINISHED}.new"} & set(files)),
                 )
+                was_completed = bool(
+                    stated or has_receipt or (packed and version.has_ended and not is_marked)
+                )
+                is_whole, is_abandoned = has_receipt and stated == [packed], is_marked and not was_completed
+                copies.append(RunCopy(folder, run, version, claim, was_completed, is_whole, is_abandoned))
         # Claims are read last, so that they include the writer of every listed copy.
         return BackupListing(self.claims(), copies)
+
+    def begin(self, folder: str) -> None:
+        """Marks the folder, so that what an interruption leaves is not taken for a copy that lost files."""
+        self._place.write(f"runs/{folder}/{_UNFINISHED}", b"")
 
     def write_pack(self, folder: str, number: int, data: bytes) -> None:
         self._place.write(f"runs/{folder}/pack-{number}", data)
 
-    def read_pack(self, folder: str, number: int) -> bytes:
+    def checked_pieces(self, folder: str, stored: StoredRun) -> Iterator[bytes]:
+        """The packs' bytes. Raises `DamagedCopyError` after the last piece of a part that is wrong."""
+        packs = (self._read_pack(folder, number) for number in range(-(-stored.size // PACK_BYTES)))
+        rest = memoryview(b"")
+        for digest, left in stored.history, *stored.parts:
+            hasher = xxhash.xxh3_128()
+            while left and (rest := rest or memoryview(next(packs, b""))):
+                piece, rest = bytes(rest[:left]), rest[left:]
+                left -= len(piece)
+                hasher.update(piece)
+                yield piece
+            if hasher.hexdigest() != digest:
+                raise self.damage(folder, f"part {digest} does not match its digest")
+
+    def _read_pack(self, folder: str, number: int) -> bytes:
         try:
             return self._place.read(f"runs/{folder}/pack-{number}")
         except FileNotFoundError:
@@ -82,10 +115,15 @@ class Backup:
         text = msgspec.json.format(msgspec.json.encode(stored)) + b"\n"
         self._place.write(f"runs/{folder}/run-{stored.size}", f"{digest_of(text)}\n".encode() + text)
         self._place.write(f"completed/{folder}", b"")
+        self._place.delete(f"runs/{folder}/{_UNFINISHED}")
 
     def description(self, folder: str) -> StoredRun:
         if not (name := next(filter(_DESCRIPTION.fullmatch, self._place.sizes(f"runs/{folder}")), None)):
-            raise self.damage(folder, f"its run-BYTES file is missing, though completed/{folder} exists")
+            raise self.damage(
+                folder,
+                "its run-BYTES file is missing. Put it back, or give up that run by removing "
+                f"the folder and any completed/{folder}",
+            )
         digest, _, text = self._place.read(f"runs/{folder}/{name}").partition(b"\n")
         if digest != digest_of(text).encode():
             raise self.damage(folder, f"{name} does not match its digest")
@@ -94,14 +132,15 @@ class Backup:
 
     def delete(self, folder: str) -> None:
         """In the reverse order of writing, so that what an interruption leaves is not taken for damage."""
+        with contextlib.suppress(OSError):  # A full disk must not keep it from making room.
+            self.begin(folder)
         self._place.delete(f"completed/{folder}")
-        for name in sorted(
-            self._place.sizes(f"runs/{folder}"), key=lambda name: not _DESCRIPTION.match(name)
-        ):
+        names = filter(_OWN_FILE.fullmatch, self._place.sizes(f"runs/{folder}"))
+        for name in sorted(names, key=lambda name: (not _DESCRIPTION.match(name), name)):
             self._place.delete(f"runs/{folder}/{name}")
 
-    def damage(self, folder: str, how: str) -> DataLostError:
-        return DataLostError(f"{self._place.url}/runs/{folder} is damaged: {how}")
+    def damage(self, folder: str, how: str) -> DamagedCopyError:
+        return DamagedCopyError(f"{self._place.url}/runs/{folder} is damaged: {how}")
 
     def _check_version(self, version: int) -> None:
         if version != VERSION:

@@ -8,12 +8,14 @@ from typing import Annotated
 
 from typer import Argument, Option
 
+from drumline.cli.cluster import BACKUP_TIMEOUT_S
 from drumline.cli.common import Dir, Json, ask, endpoint_of
 from drumline.cli.exports import WRITERS, State
 from drumline.cli.output import print_json, print_table, printable
 from drumline.cli.status import holders_of
 from drumline.durable import sync
 from drumline.errors import Error
+from drumline.protocol.backup_messages import AwaitRemoval
 from drumline.protocol.control_messages import DeleteCheckpoint
 from drumline.protocol.status_messages import GangStatus, GetStatus
 
@@ -43,12 +45,14 @@ def delete(
     names: Annotated[list[str], Argument(metavar="NAME...", help="Runs' names, or their ids.")],
     dir: Dir = None,
 ) -> None:
-    """Delete ended runs' checkpoints from every node."""
+    """Delete ended runs' checkpoints from every node, and from the backup."""
     saved = _saved_runs(dir)
-    runs = {_only_match(name, saved) for name in names}
+    runs = dict.fromkeys([_only_match(name, saved) for name in names])
     # Newest first, since a run that resumed another may still have that one's checkpoint.
     for run in sorted(runs, key=lambda run: (len(run), run), reverse=True):
-        ask(dir, DeleteCheckpoint(run))
+        ask(dir, DeleteCheckpoint(run), BACKUP_TIMEOUT_S)
+    for run in runs:
+        ask(dir, AwaitRemoval(run), BACKUP_TIMEOUT_S)
         print(f"Deleted the checkpoint of {run}.")
 
 

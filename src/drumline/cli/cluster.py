@@ -5,7 +5,7 @@ from typing import Annotated
 from typer import Argument, Option
 
 from drumline.cli.common import Dir, ask
-from drumline.cli.output import counted, size
+from drumline.cli.output import counted, printable, size
 from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder
 from drumline.launch.local import LocalCluster, Sizing
@@ -49,10 +49,10 @@ def up(
     if paused := [id for id, daemon in running.items() if daemon.paused]:
         print(f"Paused, and left alone: {', '.join(sorted(paused))}.")
     if shape.nodes == 1:
-        print("Training needs a second node, since a checkpoint is saved on two.")
-    if shape.backup:
-        runs = ask(dir, CheckBackup(), BACKUP_TIMEOUT_S)
-        print(f"Its backup in {shape.backup} holds {counted(runs, 'run')}.")
+        print("With one node, a checkpoint has only one copy.")
+    if (shape.backup or not paused) and (state := ask(cluster.folder.path, CheckBackup(), BACKUP_TIMEOUT_S)):
+        held = "has not been read" if state.runs is None else f"holds {counted(state.runs, 'run')}"
+        print(f"Its backup in {state.place} {held}.", *map(printable, state.notes), sep="\n")
 
 
 def down(dir: Dir = None) -> None:

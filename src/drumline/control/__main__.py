@@ -58,15 +58,15 @@ async def _control(config: ControllerConfig, token: str) -> None:
     try:
         server = ControllerServer(config, records)
         serve(Gate(token.encode(), config.host, port, advertise), server.routes)
-        await asyncio.gather(server.run(), _meet_leader(config, token), _keep_backup_agent(config))
+        await asyncio.gather(server.run(), _meet_leader(config, token), _keep_backup_agent(config, server))
     finally:
         await records.close()
 
 
-async def _keep_backup_agent(config: ControllerConfig) -> None:
+async def _keep_backup_agent(config: ControllerConfig, server: ControllerServer) -> None:
     """It is a process of its own, so that neither a large copy nor a hung mount can hold up the leader."""
     command = sys.executable, "-P", "-m", "drumline.backup", msgspec.json.encode(config)
-    while config.backup:
+    while config.backup or await server.has_backup.wait():
         with subprocess.Popen(command, stdin=subprocess.PIPE) as agent:  # It ends when the pipe closes.
             async for _ in every(AGENT_CHECK_S):
                 if agent.poll() is not None:

@@ -1,28 +1,31 @@
 """Decides what the backup holds, and when a run comes back from it. The backup agent does the copying."""
 
-from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from drumline.control import resuming
+from drumline.control import resuming, schema
+from drumline.control.backup_claim import ADVICE, Claim
+from drumline.control.backup_contents import Contents, by_name, version_of, wanted_of
 from drumline.control.effects import NotYet, RequestId
-from drumline.control.generations import GangRun
-from drumline.control.schema import Restored, RunRecord, number_of
+from drumline.control.schema import BackupRecord, Restored, RunRecord, number_of
 from drumline.control.state import ClusterState
 from drumline.errors import ClusterUnavailableError, DataLostError
 from drumline.protocol import backup_messages as messages
-from drumline.protocol.backup_messages import BackupListing, BackupOrder, RunCopy, RunDescription, RunVersion
-from drumline.protocol.control_messages import FindCheckpoint, GetRun, OpenRun, has_raised
+from drumline.protocol.backup_messages import BackupListing, BackupOrder, BackupState, RunDescription
+from drumline.protocol.control_messages import DeleteCheckpoint, FindCheckpoint, GetRun, OpenRun, has_raised
+from drumline.protocol.status_messages import GetMetrics
 
 COPY_INTERVAL_S = 300.0  # Of a running run, and of looking at an idle backup.
+CHECK_INTERVAL_S = 24 * 3600.0  # Of reading a copy back.
 PATIENCE_S = 300.0
 SILENCE_S = 60.0  # Longer than any one request of the agent to the backup should take.
 RETRY_S, LONGEST_RETRY_S = 2.0, 30.0
-FINISHED_RUNS_KEPT = 2  # The older one is there in case the newer is damaged, or is deleted as a bad model.
 NO_JOB = "-"
+OLD_COPIES = "old copies"
+_STRAY = "is of no run that this cluster knows, and is left alone"
 
 
 @dataclass(frozen=True)
@@ -30,25 +33,39 @@ class _Failure:
     problem: str
     first_at: float
     last_at: float
+    is_damage: bool = False
+
+
+class _View(NamedTuple):
+    """The last listing, and what it means."""
+
+    listing: BackupListing
+    claim: Claim
+    contents: Contents
 
 
 class Backups:
     """Compares the runs' records with the backup's last listing, and gives the agent one order at a time.
 
-    Copies are never overwritten. One is deleted only when a listing has shown its replacement whole, and an
-    order is sent only after a write has proved that this controller still leads.
+    Copies are never overwritten, and an order is sent only after a write has proved that this controller
+    still leads. A new cluster only reads another's backup until it begins or deletes a run. It then claims
+    the backup, and reads it once more. `awaited` says what the records are waiting for, if anything.
     """
 
-    def __init__(self, state: ClusterState) -> None:
-        self._state, self._outbox, self._runs = state, state.outbox, state.runs
-        self.is_on = False
-        self._listing: BackupListing | None = None
-        self._whole: dict[str, RunCopy] = {}  # The newest of each run.
-        self._has_adopted = state.cluster.runs > 0  # A cluster with runs of its own adopts none.
+    def __init__(
+        self, state: ClusterState, stored: Mapping[str, bytes], awaited: Callable[[], str | None]
+    ) -> None:
+        self._state, self._outbox, self._runs, self._awaited = state, state.outbox, state.runs, awaited
+        self._record = next(iter(schema.load(stored, BackupRecord)), None)
+        self._view: _View | None = None
         self._refusal: str | None = None  # Why this cluster must not use the backup.
+        self._wants_claim = False
         self._listed_at = self._heard_at = state.outbox.now
         self._checked = 0, 0
         self._copied_at: dict[str, float] = {}
+        self._verified_at: dict[str, float] = {}  # By folder.
+        self._damaged: set[str] = set()  # Folders.
+        self._named_strays: set[str] = set()
         self._requested: dict[str, None] = {}  # Runs to restore.
         self._order: BackupOrder | None = None
         self._subject = ""  # The run that the last order is about.
@@ -58,33 +75,76 @@ class Backups:
             return lambda call, request: state.outbox.reply(call, decide(request))
 
         self.handlers: dict[type, Callable[[RequestId, Any], None]] = {
+            messages.GetBackupPlace: answering(lambda _: self.place),
             messages.NextBackupOrder: answering(self._next_order),
             messages.AwaitBackupWork: answering(self._await_work),
             messages.AdoptRuns: answering(self._adopt),
             messages.CopyRestored: answering(self._restored),
             messages.BackupProgress: answering(self._progress),
             messages.AwaitBackup: answering(self._await_copy),
-            messages.CheckBackup: answering(self._count_runs),
+            messages.AwaitRemoval: answering(self._await_removal),
+            messages.CheckBackup: answering(self._describe),
         }
+
+    @property
+    def place(self) -> str | None:
+        return self._record.place if self._record else None
+
+    def use(self, place: str | None) -> None:
+        """The controller's option, at the start of its term. None keeps the place, and "" gives it up."""
+        cluster, before = self._state.cluster, self.place
+        if place is None or place == (before or ""):
+            return
+        if place:
+            has_runs = cluster.runs > 0
+            self._record = BackupRecord("place", place, cluster.epoch, was_read=has_runs, is_closed=has_runs)
+            self._outbox.save(self._record)
+        else:
+            self._record = None
+            self._outbox.delete(BackupRecord, "place")
+        if before:
+            self._state.events.add("backup changed", cluster.id, f"from {before} to {place or 'none'}")
+
+    def holds(self, record: RunRecord) -> bool:
+        """Whether a run's checkpoint could be restored, as far as is known."""
+        if self._view:
+            return self._view.contents.is_copied(record)
+        return bool(self._record and record.restored)
 
     def prepare_for(self, request: object) -> None:
         """Hold a request for a run until the backup's runs are known, and its checkpoint is on nodes."""
-        if not isinstance(request, OpenRun | FindCheckpoint | GetRun):
+        if not isinstance(request, OpenRun | FindCheckpoint | GetRun | GetMetrics | DeleteCheckpoint):
             return
-        if not isinstance(request, GetRun) and self.is_on:
-            self._check_usable(is_known=self._has_adopted)
-        runs, record = self._runs.all, None
-        if not isinstance(request, OpenRun):
-            gang = runs.get(request.run) if isinstance(request, GetRun) else resuming.find(runs, request)
-            record = gang.record if gang else None
-        elif request.resume and all(
-            gang.record.index != request.index for gang in self._runs.of_job(request.caller.job)
+        if self._record and isinstance(request, OpenRun | DeleteCheckpoint):
+            self._take_over(self._record, request)
+        if self._record and isinstance(request, OpenRun | FindCheckpoint):
+            self._check_usable(is_known=self._record.was_read and not self._to_adopt())
+        runs, gang, record = self._runs.all, None, None
+        if isinstance(request, GetRun | GetMetrics):
+            gang = runs.get(request.run)
+        elif isinstance(request, FindCheckpoint):
+            gang = resuming.find(runs, request)
+        elif (
+            isinstance(request, OpenRun)
+            and request.resume
+            and all(each.record.index != request.index for each in self._runs.of_job(request.caller.job))
         ):
             record = resuming.to_resume(runs, self._state.jobs, request)
-        if record and record.saved and (owner := runs[record.saved.owner].record).restored:
-            self._restore(owner)
+        if (record := gang.record if gang else record) and record.saved:
+            owner = runs[record.saved.owner].record
+            if not isinstance(request, GetMetrics) or (owner.restored and not owner.restored.was_fetched):
+                self._restore(owner)
 
     # For programs.
+
+    def _take_over(self, record: BackupRecord, request: OpenRun | DeleteCheckpoint) -> None:
+        if record.is_closed and record.epoch == self._state.cluster.epoch:
+            return
+        if self._state.membership.records:
+            self._wants_claim = True
+            self._check_usable(is_known=False)
+        if isinstance(request, DeleteCheckpoint):  # A gang is refused anyway.
+            raise ClusterUnavailableError("a new cluster changes its backup only once a node has joined it")
 
     def _check_usable(self, is_known: bool) -> None:
         if self._refusal:
@@ -94,42 +154,73 @@ class Backups:
                 raise ClusterUnavailableError(f"the backup cannot be read: {problem}")
             raise NotYet
 
-    def _count_runs(self, _: object) -> int:
-        self._check_usable(is_known=self._has_adopted and self._claim is not None)
-        return len(self._whole)
+    def _describe(self, _: object) -> BackupState | None:
+        if not (record := self._record):
+            return None
+        if (awaited := self._awaited()) and (self._state.cluster.doubt or self._outbox.now > LONGEST_RETRY_S):
+            return BackupState(record.place, None, [f"The controller is waiting for {awaited}."])
+        view = self._view
+        self._check_usable(bool(view and not view.claim.absence and not next(self._first_orders(view), None)))
+        assert view
+        notes = [
+            f"It lacks run {each.id} of {each.name!r}, which no live node holds." for each in self._lost()
+        ]
+        notes += [f"It also has {copy.folder}, which {_STRAY}." for copy in view.contents.strays]
+        return BackupState(record.place, len(view.contents.whole), notes)
 
     def _restore(self, record: RunRecord) -> None:
         if self._has_holders(record):
             return
-        problem = self._refusal or self._problem(record.id, SILENCE_S, within_s=RETRY_S)
-        if problem or not self.is_on:
-            self._requested.pop(record.id, None)
-            raise DataLostError(
-                f"run {record.id} of {record.name!r} could not be restored from the backup: "
-                f"{problem or 'the controller was started without --backup'}"
-            )
+        failure, now = self._failures.get(record.id), self._outbox.now
+        if not record.restored:  # Its nodes may return, so the request goes on without the backup's help.
+            if self._refusal or not self.holds(record) or self._problem(record.id, SILENCE_S, 0, SILENCE_S):
+                return
+        elif not self._record:
+            raise DataLostError(self._unrestored(record, "the cluster no longer has a backup"))
+        elif record in self._lost():
+            raise DataLostError(self._unrestored(record, f"{self.place} does not hold it"))
+        elif failure and failure.is_damage and now - failure.last_at < RETRY_S:
+            raise DataLostError(self._unrestored(record, failure.problem))
+        elif problem := self._refusal or self._problem(record.id, SILENCE_S, PATIENCE_S, RETRY_S):
+            raise ClusterUnavailableError(self._unrestored(record, problem))
         self._requested[record.id] = None
         raise NotYet
+
+    def _unrestored(self, record: RunRecord, problem: str) -> str:
+        self._requested.pop(record.id, None)
+        return f"run {record.id} of {record.name!r} could not be restored from the backup: {problem}"
 
     def _await_copy(self, request: messages.AwaitBackup) -> None:
         gang = next(
             (each for each in self._runs.of_job(request.job) if each.record.index == request.index), None
         )
-        if not (self.is_on and gang):
+        if not (self._record and gang):
             return
         if (record := self._runs.get(gang.checkpoint_owner).record).name is None or record.deleted:
             return
-        wanted = self._wanted(self._by_name()[record.name])
+        wanted = wanted_of(by_name(self._runs.all)[record.name])
         # Newer runs may have taken its place already.
         awaited = [record] if record in wanted else [each for each in wanted if each.state == "finished"]
         for each in awaited:
-            if self._refusal or not self._is_copied(each):
+            if self._refusal or not (self._view and self._view.contents.is_copied(each)):
                 if problem := self._refusal or self._problem(each.id, PATIENCE_S, for_s=PATIENCE_S):
                     raise ClusterUnavailableError(
                         f"run {record.name!r} has ended and is saved on the cluster, but is not in the "
                         f"backup: {problem}"
                     )
                 raise NotYet
+
+    def _await_removal(self, request: messages.AwaitRemoval) -> None:
+        view, run = self._view, request.run
+        is_gone = view and not view.claim.absence and run not in view.contents.known and self._subject != run
+        if not self._record or (is_gone and not self._refusal and not self._failures.get("")):
+            return
+        if problem := self._refusal or self._problem(OLD_COPIES, PATIENCE_S, LONGEST_RETRY_S, SILENCE_S):
+            raise ClusterUnavailableError(
+                f"the checkpoint of {run} is deleted from the nodes, but may still be in the backup, where a "
+                f"new cluster would find it. The controller goes on trying: {problem}"
+            )
+        raise NotYet
 
     def _problem(self, subject: str, silence_s: float, for_s: float = 0, within_s: float = 1e9) -> str | None:
         """A failure of the subject or of the whole backup, which has lasted `for_s` and is recent."""
@@ -142,203 +233,200 @@ class Backups:
     # For the agent.
 
     def _next_order(self, request: messages.NextBackupOrder) -> BackupOrder | None:
-        self._listing, self._listed_at = request.listing, self._outbox.now
-        self._heard_at = self._outbox.now
-        self._find_whole_copies(request.listing)
-        self._check_last_order()
+        if not (record := self._record):
+            return None
+        self._heard_at = self._listed_at = self._outbox.now
+        view = self._take_in(record, request.listing)
+        self._check_last_order(view)
         self._state.copies.spare(None)
-        if (refusal := self._find_refusal(request.listing)) and refusal != self._refusal:
+        ahead = view.contents.run_ahead()
+        refusal = view.claim.refusal or (
+            ahead and f"the backup knows more of run {ahead} than the controller's records do. {ADVICE}"
+        )
+        if refusal and refusal != self._refusal:
             self._state.events.add("backup refused", self._state.cluster.id, refusal)
         self._refusal = refusal
         self._subject, order = next(self._orders(), ("", None))
-        if self._subject or not order:
+        if view.claim.absence:
+            self._note_failure("", view.claim.absence)
+        elif self._subject or not order:
             self._failures.pop("", None)
         self._order = order
-        if isinstance(order, messages.WriteCopy):
+        if isinstance(order, messages.ClaimBackup):
+            record.claim, record.epoch = order.number, self._state.cluster.epoch
+            self._outbox.save(record)
+        elif isinstance(order, messages.WriteCopy):
             self._copied_at[self._subject] = self._outbox.now
             self._state.copies.spare(order.run.artifact)
-        self._forget_superseded()
+        if view.claim.is_held and record.is_closed and not refusal:
+            self._forget_superseded(view.contents)
+            self._name_strays(view.contents)
         self._outbox.confirm_term()
         return order
 
-    def _check_last_order(self) -> None:
-        copy, order = self._whole.get(self._subject), self._order
+    def _take_in(self, record: BackupRecord, listing: BackupListing) -> _View:
+        self._damaged &= (folders := {copy.folder for copy in listing.copies})
+        self._verified_at = {folder: at for folder, at in self._verified_at.items() if folder in folders}
+        copies = [
+            replace(each, is_whole=False) if each.folder in self._damaged else each for each in listing.copies
+        ]
+        claim = Claim(self._state, record, listing)
+        self._view = _View(listing, claim, Contents(self._state, record, copies, claim.numbers))
+        return self._view
+
+    def _check_last_order(self, view: _View) -> None:
+        copy, order = view.contents.whole.get(self._subject), self._order
         if isinstance(order, messages.WriteCopy) and not (copy and copy.version >= order.version):
             self._note_failure(self._subject, "its copy was written, but the backup does not list it whole")
         elif order:
             self._failures.pop(self._subject, None)
+            if isinstance(order, messages.CheckCopy | messages.RestoreCopy):
+                self._verified_at[order.folder] = self._outbox.now
+            elif copy:
+                self._verified_at[copy.folder] = self._outbox.now
 
     def _await_work(self, _: object) -> None:
         """It is asked again at every tick, so it goes through the runs only after a write or each second."""
         now = self._heard_at = self._outbox.now
         last, self._checked = self._checked, (self._outbox.revision, int(now))
-        is_unchanged = last == self._checked and not self._requested
-        if now - self._listed_at < COPY_INTERVAL_S and (is_unchanged or not next(self._orders(), None)):
+        is_unchanged = last == self._checked and not (self._requested or self._wants_claim)
+        interval_s = RETRY_S if self._view and self._view.claim.absence else COPY_INTERVAL_S
+        if now - self._listed_at < interval_s and (is_unchanged or not next(self._orders(), None)):
             raise NotYet
 
     def _progress(self, request: messages.BackupProgress) -> None:
         self._heard_at = self._outbox.now
         if request.problem:
-            self._note_failure(self._subject, request.problem)
+            if request.is_damage and isinstance(self._order, messages.CheckCopy):
+                self._damaged.add(self._order.folder)
+            self._note_failure(self._subject, request.problem, request.is_damage)
             self._subject, self._order = "", None
             self._state.copies.spare(None)
 
-    def _note_failure(self, subject: str, problem: str) -> None:
+    def _note_failure(self, subject: str, problem: str, is_damage: bool = False) -> None:
         now, last = self._outbox.now, self._failures.get(subject)
         self._copied_at.pop(subject, None)
-        self._failures[subject] = _Failure(problem, last.first_at if last else now, now)
+        self._failures[subject] = _Failure(problem, last.first_at if last else now, now, is_damage)
         if not last:
             self._state.events.add("backup failed", subject or self._state.cluster.id, problem)
 
     def _adopt(self, request: messages.AdoptRuns) -> None:
-        if self._has_adopted or not self._listing:
+        record, view, cluster = self._record, self._view, self._state.cluster
+        if not record or not view or record.is_closed:
             return
-        for folder, run in sorted(request.runs.items(), key=lambda item: number_of(item[1].id)):
-            if run.id not in self._runs.all:  # An earlier leader may have recorded some.
-                self._runs.adopt(_record_of(run, folder))
-        self._state.cluster.runs = max((copy.run for copy in self._listing.copies), default=0)
-        self._outbox.save(self._state.cluster)
-        self._has_adopted = True
-        self._find_whole_copies(self._listing)
-        self._state.events.add("backup read", self._state.cluster.id, f"it holds {len(request.runs)} run(s)")
+        for copy in sorted(view.contents.to_adopt(), key=lambda copy: copy.run):
+            self._runs.adopt(_record_of(request.runs[copy.folder], copy.folder))
+            record.adopted[copy.run] = copy.claim, copy.version
+        cluster.runs = max([cluster.runs, *(copy.run for copy in view.listing.copies)])
+        self._outbox.save(cluster)
+        if request.runs or not record.was_read:
+            self._state.events.add("backup read", cluster.id, f"it holds {len(record.adopted)} run(s)")
+        record.was_read, record.is_closed = True, view.claim.is_held
+        self._outbox.save(record)
+        self._take_in(record, view.listing)
 
     def _restored(self, request: messages.CopyRestored) -> None:
-        record, state = self._runs.get(request.run).record, self._state
+        record, state = self._runs.get(request.artifact.owner).record, self._state
         self._requested.pop(record.id, None)
-        if record.saved and record.restored:
+        if record.saved != request.artifact:
+            return self._progress(messages.BackupProgress("its copy is of another checkpoint", True))
+        if record.restored:
             record.restored.was_fetched = True
             self._outbox.save(record)
             state.archive.store_summaries(record.id, request.history.summaries)
             state.archive.note_metrics(record.id, request.history.metrics, has_ended=True)
-            state.copies.keep(record.saved, request.holders)
-            state.events.add("run restored", record.id, f"step {record.saved.step}, from the backup")
+        state.copies.keep(request.artifact, request.holders)
+        state.events.add("run restored", record.id, f"step {request.artifact.step}, from the backup")
 
     # The decisions.
 
-    @property
-    def _claim(self) -> tuple[int, str] | None:
-        claims = self._listing.claims if self._listing else []
-        return claims[-1] if claims and claims[-1][1] == self._state.cluster.id else None
+    def _to_adopt(self) -> list[str]:
+        if not self._view or not self._record or self._record.is_closed:
+            return []
+        return [copy.folder for copy in self._view.contents.to_adopt()]
 
-    def _find_whole_copies(self, listing: BackupListing) -> None:
-        """Pass over what an earlier cluster wrote too late: its run's number may have been given again."""
-        self._whole = {}
-        for copy in sorted(listing.copies, key=_rank):
-            gang, is_own = self._runs.all.get(f"r{copy.run}"), self._claim and copy.claim == self._claim[0]
-            if gang and copy.is_whole and (is_own or _is_original(copy, gang.record)):
-                self._whole[gang.record.id] = copy
-
-    def _find_refusal(self, listing: BackupListing) -> str | None:
-        advice = "Start this cluster with another --backup, or start a new cluster from this backup"
-        if not (claim := self._claim):
-            if any(cluster == self._state.cluster.id for _, cluster in listing.claims):
-                return f"a newer cluster has taken over this cluster's backup. {advice}"
-            if self._has_adopted and listing.copies:
-                return f"the backup holds another cluster's runs, and this one has runs of its own. {advice}"
-            return None
-        for copy in (copy for copy in listing.copies if copy.claim == claim[0]):
-            gang = self._runs.all.get(id := f"r{copy.run}")
-            saved = replace(copy.version, has_ended=False)
-            is_ahead = gang and not gang.record.deleted and saved > _version(gang)
-            if is_ahead or self._runs.is_unissued(id):
-                return f"the backup knows more of run {id} than the controller's records do. {advice}"
-        return None
+    def _first_orders(self, view: _View) -> Iterator[BackupOrder]:
+        """Those that come before any other."""
+        record, claim = self._record, view.claim
+        assert record
+        is_vouched_for = bool(self._state.membership.records)  # An emptied controller has met no node.
+        has_read = record.was_read and not self._to_adopt()
+        is_wanted = self._wants_claim or claim.is_uncontested or (record.is_closed and not record.was_claimed)
+        if not claim.is_held and is_vouched_for and is_wanted and (has_read or claim.is_uncontested):
+            yield claim.next()
+        if not record.is_closed and (claim.is_held or not has_read):
+            yield messages.DescribeRuns(self._to_adopt())
 
     def _orders(self) -> Iterator[tuple[str, BackupOrder]]:
         """What is to be done, each after its subject, the most urgent first."""
-        listing, state = self._listing, self._state
-        if not listing or self._refusal:
+        view, state = self._view, self._state
+        if not view or self._refusal or view.claim.absence:
             return
-        if not (claim := self._claim):
-            yield (
-                "",
-                messages.ClaimBackup(listing.claims[-1][0] + 1 if listing.claims else 1, state.cluster.id),
-            )
+        if first := next(self._first_orders(view), None):
+            yield "", first
             return
-        if not self._has_adopted:
-            # A copy that has lost files counts too, or its name would silently mean an older checkpoint.
-            newest = {
-                copy.run: copy.folder for copy in sorted(listing.copies, key=_rank) if copy.was_completed
-            }
-            yield "", messages.DescribeRuns(list(newest.values()))
-            return
+        self._wants_claim, contents = False, view.contents
         for id in filter(self._runs.all.__contains__, self._requested):
-            if (
-                (restored := self._runs.all[id].record.restored)
-                and state.membership.live
-                and self._may_try(id)
-            ):
-                folder = self._whole[id].folder if id in self._whole else restored.folder
-                yield id, messages.RestoreCopy(folder, state.membership.infos())
-        wanted = {name: self._wanted(runs) for name, runs in self._by_name().items()}
-        if (folders := self._surplus(listing, wanted)) and self._may_try("old copies"):
-            yield "old copies", messages.DeleteCopies(folders)
-        due = [record for records in wanted.values() for record in records if self._is_due(record)]
+            found = contents.whole.get(id) or self._runs.all[id].record.restored
+            if found and state.membership.live and self._may_try(id):
+                yield id, messages.RestoreCopy(found.folder, state.membership.infos())
+        for order in self._changes(view):
+            if view.claim.is_held:
+                yield order
+            elif self._record and self._record.is_closed:  # Its records have been confirmed.
+                yield "", view.claim.next()
+
+    def _changes(self, view: _View) -> Iterator[tuple[str, BackupOrder]]:
+        contents, now = view.contents, self._outbox.now
+        wanted = {name: wanted_of(runs) for name, runs in by_name(self._runs.all).items()}
+        if (folders := contents.surplus(wanted)) and self._may_try(OLD_COPIES):
+            yield OLD_COPIES, messages.DeleteCopies(folders)
+        records = [record for records in wanted.values() for record in records]
+        due = [record for record in records if self._is_due(record, contents)]
         for record in sorted(
             due, key=lambda record: (record.state == "open", self._copied_at.get(record.id, 0))
         ):
             if not record.saved or self._has_holders(record):
-                yield record.id, self._order_to_copy(record, claim)
-            elif self._outbox.is_idle and not record.restored:  # Holders count once a commit is durable.
+                yield record.id, self._order_to_copy(record, view.claim.own)
+            # Holders count once a commit is durable.
+            elif self._outbox.is_idle and not (record.restored and contents.is_listed(record.id)):
                 self._note_failure(record.id, "no live node holds its checkpoint")
+        # Only while it could be copied again.
+        for record in filter(self._has_holders, records if view.claim.is_held else ()):
+            copy = contents.whole.get(record.id)
+            is_due = copy and now - self._verified_at.get(copy.folder, -CHECK_INTERVAL_S) >= CHECK_INTERVAL_S
+            if copy and is_due and self._may_try(record.id):
+                yield record.id, messages.CheckCopy(copy.folder)
 
-    def _by_name(self) -> dict[str, dict[str, GangRun]]:
-        named: dict[str, dict[str, GangRun]] = defaultdict(dict)
-        for id, gang in self._runs.all.items():
-            if gang.record.name is not None:
-                named[gang.record.name][id] = gang
-        return named
+    def _lost(self) -> list[RunRecord]:
+        """Adopted runs that are neither on nodes nor in the backup, as after a change of its place."""
+        if not (view := self._view) or view.claim.absence:
+            return []
+        adopted = (gang.record for gang in self._runs.all.values() if gang.record.restored)
+        unlisted = (each for each in adopted if each.saved and each.id not in view.contents.known)
+        return [each for each in unlisted if not self._has_holders(each)]
 
-    def _wanted(self, runs: dict[str, GangRun]) -> list[RunRecord]:
-        """The runs that a name can mean, now or once its running ones have ended.
-
-        A run without a checkpoint is among them if it is the newest, since it makes `resume=True` refuse.
-        """
-        trained = [gang for gang in runs.values() if gang.record.generations and not gang.record.deleted]
-        saved = [gang for gang in trained if gang.owns_checkpoint]
-        finished = [gang for gang in saved if gang.record.state == "finished"]
-        running = [gang for gang in trained if gang.record.state == "open"]
-        chosen = [*(finished[-FINISHED_RUNS_KEPT:] or saved[-1:]), *running, *trained[-1:]]
-        return [
-            runs[id].record for id in dict.fromkeys(gang.checkpoint_owner for gang in chosen) if id in runs
-        ]
-
-    def _surplus(self, listing: BackupListing, wanted: dict[str, list[RunRecord]]) -> list[str]:
-        kept = set()
-        for copy in listing.copies:
-            if not (gang := self._runs.all.get(id := f"r{copy.run}")) or gang.record.deleted:
-                continue
-            record, others = gang.record, wanted.get(gang.record.name or "", [])
-            # A damaged copy stays if it is the only one, so that a later cluster notices the loss too.
-            is_best = copy == self._whole[id] if id in self._whole else _is_original(copy, record)
-            if is_best and (record in others or not all(map(self._can_stand_in, others))):
-                kept.add(copy.folder)
-        return [copy.folder for copy in listing.copies if copy.folder not in kept]
-
-    def _forget_superseded(self) -> None:
+    def _forget_superseded(self, contents: Contents) -> None:
         """Runs that were only ever in the backup, and have left it for newer ones."""
-        listed = {copy.run for copy in self._listing.copies} if self._listing else set()
-        for runs in self._by_name().values():
-            wanted = self._wanted(runs)
+        for runs in by_name(self._runs.all).values():
+            wanted = wanted_of(runs)
             for record in (gang.record for gang in runs.values() if gang.record not in wanted):
-                if record.restored and not record.restored.was_fetched and number_of(record.id) not in listed:
+                is_unused = record.restored and not record.restored.was_fetched
+                if is_unused and record.id not in contents.known and all(map(contents.can_stand_in, wanted)):
                     self._runs.delete_checkpoint(record.id, with_users=True)
 
-    def _is_copied(self, record: RunRecord) -> bool:
-        if not (copy := self._whole.get(record.id)):
-            return False
-        return _is_original(copy, record) or copy.version >= _version(self._runs.all[record.id])
+    def _name_strays(self, contents: Contents) -> None:
+        cluster = self._state.cluster
+        for copy in (each for each in contents.strays if each.folder not in self._named_strays):
+            self._named_strays.add(copy.folder)
+            cluster.runs = max(cluster.runs, copy.run)  # So that a later cluster can adopt it.
+            self._state.events.add("backup has more", cluster.id, f"{copy.folder} {_STRAY}")
 
-    def _can_stand_in(self, record: RunRecord) -> bool:
-        if record.state == "open" and (copy := self._whole.get(record.id)):
-            return copy.version.step >= 0 or not record.saved
-        return self._is_copied(record)
-
-    def _is_due(self, record: RunRecord) -> bool:
-        if self._is_copied(record) or not self._may_try(record.id):
+    def _is_due(self, record: RunRecord, contents: Contents) -> bool:
+        if contents.is_copied(record) or not self._may_try(record.id):
             return False
         waited_s = self._outbox.now - self._copied_at.get(record.id, -COPY_INTERVAL_S)
-        return waited_s >= COPY_INTERVAL_S or not self._can_stand_in(record)
+        return waited_s >= COPY_INTERVAL_S or not contents.can_stand_in(record)
 
     def _may_try(self, subject: str) -> bool:
         if not (failure := self._failures.get(subject)):
@@ -366,20 +454,7 @@ class Backups:
         )
         history = messages.RunHistory(archive.metrics(record.id), archive.summaries(record.id))
         holders = self._state.copies.holders(saved) if saved else []
-        return messages.WriteCopy(claim, _version(self._runs.all[record.id]), run, history, holders)
-
-
-def _version(gang: GangRun) -> RunVersion:
-    saved, has_ended = gang.record.saved, gang.record.state != "open"
-    return RunVersion(saved.generation, saved.step, has_ended) if saved else RunVersion(-1, -1, has_ended)
-
-
-def _is_original(copy: RunCopy, record: RunRecord) -> bool:
-    return record.restored is not None and copy.folder == record.restored.folder
-
-
-def _rank(copy: RunCopy) -> tuple[int, RunVersion, bool, str]:
-    return copy.claim, copy.version, copy.is_whole, copy.folder
+        return messages.WriteCopy(claim, version_of(self._runs.all[record.id]), run, history, holders)
 
 
 def _record_of(run: RunDescription, folder: str) -> RunRecord:

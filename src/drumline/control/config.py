@@ -13,4 +13,4 @@ class ControllerConfig(Struct):
     peers: list[ControllerPeer] = []  # Empty for a lone controller on SQLite.
     lifeline_fd: int | None = None
     log_file: str | None = None  # Where its standard error goes, if it is to keep that file short.
-    backup: str | None = None  # An absolute path, or an S3 URL.
+    backup: str | None = None  # An absolute path, or an S3 URL. None keeps the records' one, and "" drops it.

@@ -66,7 +66,8 @@ class Controller:
             Vacating: self._draining.report,
             messages.ConfirmRecords: self._confirm_records,
         }
-        self.backups = Backups(state)
+        self.backups = Backups(state, stored, self._awaited)
+        self.board.is_in_backup = self.backups.holds
         self._program_handlers |= self.backups.handlers
         self._is_announced = False
         self._rebuilt_at: float | None = None

@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Struct
 
 from drumline.control.records.interface import RecordsError
+from drumline.protocol.backup_messages import RunVersion
 from drumline.protocol.drain_messages import DrainMode
 from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.status_messages import GangProgress, StageProgress
@@ -147,6 +148,19 @@ class ForgottenRecord(Record):
         near = [each for each in self.ranges if each[0] - 1 <= number <= each[1] + 1]
         ends = [number, *(end for each in near for end in each)]
         self.ranges = sorted([*(each for each in self.ranges if each not in near), (min(ends), max(ends))])
+
+
+class BackupRecord(Record):
+    """It stands apart from the cluster's record, which an earlier release would rewrite without it."""
+
+    folder = "backup"
+    place: str
+    epoch: int  # Of the records, when the claim was made.
+    claim: int = 0  # Its number. It is recorded before it is written.
+    was_claimed: bool = False  # A listing has shown a claim of this cluster.
+    was_read: bool = False
+    is_closed: bool = False  # The cluster may have runs of its own, so it adopts no more.
+    adopted: dict[int, tuple[int, RunVersion]] = {}  # By run: the claim and version of its copy.
 
 
 class CallRecord(Record):

@@ -67,6 +67,7 @@ class ControllerServer:
         self._unfed: deque[Input] = deque()
         self._writes: asyncio.Queue[Write] = asyncio.Queue()
         self._broken: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self.has_backup = asyncio.Event()  # Set once it has led a cluster that has one.
         self.routes = Routes()
         self.routes.add_deferred(node_messages.UnnotedCopies, self._receive)
         for kind in (each for module in _MESSAGE_MODULES for each in vars(module).values()):
@@ -100,7 +101,9 @@ class ControllerServer:
         nonce = secrets.token_hex(8)
         machine = Controller(term.number, term.revision, stored, lone, nonce, time.time, term.restarts)
         machine.board.controllers = self._controllers
-        machine.backups.is_on = self._config.backup is not None
+        machine.backups.use(self._config.backup)
+        if machine.backups.place:
+            self.has_backup.set()
         self._machine, self._writes, self._unfed = machine, asyncio.Queue(), deque()
         duties = [self._tick(machine), self._write(term), term.lost.wait()]
         tasks = BackgroundTasks()

@@ -6,7 +6,7 @@ from statistics import median_high, median_low
 from drumline.control.generations import GangRun
 from drumline.control.history import summary_of
 from drumline.control.jobs import Job
-from drumline.control.schema import NodeRecord
+from drumline.control.schema import NodeRecord, RunRecord
 from drumline.control.state import ClusterState
 from drumline.control.step_model import Candidate
 from drumline.protocol.metric_history import MetricHistory
@@ -39,6 +39,7 @@ class StatusBoard:
         self._membership, self._allocator, self._copies = state.membership, state.allocator, state.copies
         self._jobs, self._runs, self._archive = state.jobs, state.runs, state.archive
         self.controllers: Callable[[], list[ControllerStatus]] = list
+        self.is_in_backup: Callable[[RunRecord], bool] = lambda _: False
 
     def report(self, request: ReportProgress) -> None:
         self._jobs.current(request.caller).waiting_for = request.progress.waiting_for
@@ -155,7 +156,7 @@ class StatusBoard:
             step=max(progress.step if is_fresh else 0, artifact.step if artifact else 0),
             saved_step=artifact.step if artifact else None,
             saved_on=[node.id for node in self._copies.holders(artifact)] if artifact else [],
-            is_from_backup=record.restored is not None,
+            is_from_backup=self.is_in_backup(record),
             slots_needed=ticket.slots if ticket else record.size * record.slots_per_worker,
             slots_held=queue.reserved_slots(ticket) if ticket else gang.slots,
             members=members,

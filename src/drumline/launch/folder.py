@@ -56,9 +56,9 @@ class ClusterFolder:
         return self.path / "run" / f"{id}.pid"
 
     def checked_backup(self, place: str | None) -> str | None:
-        """The value of `--backup`, as a controller takes it. An empty one means none."""
+        """The value of `--backup`, as a controller takes it. An empty one gives the backup up."""
         if not place:
-            return None
+            return place
         if "://" in place:
             if not re.fullmatch(r"s3://[\w.-]+(/[^/?]+)*/?", place):  # Not repeated, since it may hold keys.
                 raise LaunchError(

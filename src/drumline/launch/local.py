@@ -77,7 +77,7 @@ class LocalCluster:
                     f"{self.folder.path} is part of a cluster that spans hosts: use another --dir"
                 )
             shape = self._reshape(before, sizing, running) if before else _new_shape(sizing)
-            if backup is not None and (place := self.folder.checked_backup(backup)) != shape.backup:
+            if backup is not None and (place := self.folder.checked_backup(backup) or None) != shape.backup:
                 if running:
                     raise LaunchError(
                         "the cluster is running, and its backup changes only after `drumline down`"
@@ -90,7 +90,9 @@ class LocalCluster:
                 self.folder.write_shape(shape)
             self.folder.stopped_marker.unlink(missing_ok=True)
             try:
-                daemons = running | self._start_missing(shape, token, running)
+                # Only this start says "", so that a file that has lost the place never turns the backup off.
+                given = replace(shape, backup="") if backup == "" else shape
+                daemons = running | self._start_missing(given, token, running)
                 retired = before.node_ids[shape.nodes :] if before else []
                 wait_until_ready(self.folder, Endpoint(shape.controllers, token), daemons, retired)
             except BaseException:

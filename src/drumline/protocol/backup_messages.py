@@ -22,8 +22,9 @@ class RunCopy(Struct, frozen=True):
     run: int
     version: RunVersion
     claim: int  # Of the cluster that wrote it.
-    was_completed: bool  # It has its description or its receipt, which are written last.
+    was_completed: bool  # As far as the files that it has left show.
     is_whole: bool
+    is_abandoned: bool = False  # It is marked as being written or deleted, and was not completed.
 
 
 class BackupListing(Struct, frozen=True):
@@ -80,7 +81,11 @@ class DeleteCopies(Struct, tag=True):
     folders: list[str]
 
 
-BackupOrder = ClaimBackup | DescribeRuns | WriteCopy | RestoreCopy | DeleteCopies
+class CheckCopy(Struct, tag=True):
+    folder: str
+
+
+BackupOrder = ClaimBackup | DescribeRuns | WriteCopy | RestoreCopy | DeleteCopies | CheckCopy
 
 
 class NextBackupOrder(Request[BackupOrder | None], id=1501):
@@ -100,7 +105,7 @@ class AdoptRuns(Request[None], id=1503):
 
 
 class CopyRestored(Request[None], id=1504):
-    run: str
+    artifact: Artifact
     holders: list[str]
     history: RunHistory
 
@@ -109,6 +114,7 @@ class BackupProgress(Request[None], id=1505):
     """The last order is under way or, with a `problem`, it or the listing has failed."""
 
     problem: str | None = None
+    is_damage: bool = False  # The copy was reached, and lacks a file or has wrong bytes.
 
 
 class AwaitBackup(Request[None], id=1506):
@@ -121,5 +127,21 @@ class AwaitBackup(Request[None], id=1506):
     index: int
 
 
-class CheckBackup(Request[int], id=1507):
-    """Returns the number of runs in the backup. Raises `ClusterUnavailableError` if it cannot be used."""
+class BackupState(Struct, frozen=True):
+    place: str
+    runs: int | None  # None if it has not been read yet.
+    notes: list[str]  # For the operator.
+
+
+class CheckBackup(Request[BackupState | None], id=1507):
+    """None if the cluster has no backup. Raises `ClusterUnavailableError` if it cannot be used."""
+
+
+class GetBackupPlace(Request[str | None], id=1508):
+    """The records have it, so a controller that was started without --backup goes on using it."""
+
+
+class AwaitRemoval(Request[None], id=1509):
+    """Answers once a deleted run has left the backup. Raises `ClusterUnavailableError` if that fails."""
+
+    run: str

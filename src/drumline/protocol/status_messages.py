@@ -157,7 +157,7 @@ class GangStatus(Struct):
     slowest_rank: int | None = None  # If one has clearly kept the others waiting in recent steps.
     overall: StepTimes | None = None  # The mean rank's, over the run.
     nodes: list[NodeTimes] = []  # The slowest first.
-    is_from_backup: bool = False  # Then no node holds it until it is first used.
+    is_from_backup: bool = False  # The backup has it, so it needs no live node.
     # The rest are set only while it runs.
     stall: str | None = None  # The ranks that seem to hang.
     rows_per_s: float | None = None

@@ -1,0 +1,129 @@
+"""What a listing of the backup means, beside the runs' records: what is copied, and what may go."""
+
+from collections import defaultdict
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from drumline.control.generations import GangRun
+from drumline.control.schema import BackupRecord, RunRecord, number_of
+from drumline.control.state import ClusterState
+from drumline.protocol.backup_messages import RunCopy, RunVersion
+
+FINISHED_RUNS_KEPT = 2  # The older one is there in case the newer is damaged, or is deleted as a bad model.
+
+
+class Contents:
+    """A copy goes only if the records say that its run is deleted or superseded, or a whole one replaces it.
+
+    Runs' numbers are given again by each cluster, so a copy is a run's only if this cluster wrote it or
+    adopted the run from it. Any other is a stray, and is left alone.
+    """
+
+    def __init__(
+        self, state: ClusterState, record: BackupRecord, copies: list[RunCopy], claims: Collection[int]
+    ) -> None:
+        self._state, self._runs, self._record = state, state.runs, record
+        self.copies = sorted(copies, key=_rank)
+        self.own = [copy for copy in self.copies if copy.claim in claims]
+        self.known: dict[str, list[RunCopy]] = defaultdict(list)  # By run, the best last.
+        self.strays: list[RunCopy] = []
+        for copy in self.copies:
+            gang = self._runs.all.get(id := f"r{copy.run}")
+            if gang and _is_original(copy, gang.record) and copy.run not in record.adopted:
+                record.adopted[copy.run] = copy.claim, copy.version  # 0.4.0 adopted it, or it has moved.
+                state.outbox.save(record)
+        for copy in self.copies:
+            claim, version = record.adopted.get(copy.run, (None, copy.version))
+            is_ours = copy.claim in claims or (copy.claim == claim and copy.version <= version)
+            if is_ours and ((id := f"r{copy.run}") in self._runs.all or self._runs.is_deleted(id)):
+                self.known[id].append(copy)
+            elif not copy.is_abandoned:
+                self.strays.append(copy)
+        self.whole = {id: copy for id in self.known for copy in self.known[id] if copy.is_whole}
+
+    def to_adopt(self) -> list[RunCopy]:
+        """Even a copy that has lost files, or its name would silently mean an older checkpoint."""
+        newest = {copy.run: copy for copy in self.copies if copy.was_completed}
+        return [copy for copy in newest.values() if self._is_news(copy)]
+
+    def run_ahead(self) -> str | None:
+        """A run of which this cluster has copied more than its records know."""
+        for copy in self.own:
+            gang = self._runs.all.get(id := f"r{copy.run}")
+            saved = replace(copy.version, has_ended=False)
+            if self._runs.is_unissued(id) or (gang and not gang.record.deleted and saved > version_of(gang)):
+                return id
+        return None
+
+    def is_copied(self, record: RunRecord) -> bool:
+        if not (copy := self.whole.get(record.id)):
+            return False
+        return _is_original(copy, record) or copy.version >= version_of(self._runs.all[record.id])
+
+    def can_stand_in(self, record: RunRecord) -> bool:
+        if record.state == "open" and (copy := self.whole.get(record.id)):
+            return copy.version.step >= 0 or not record.saved
+        return self.is_copied(record)
+
+    def surplus(self, wanted: dict[str, list[RunRecord]]) -> list[str]:
+        surplus = [copy for copy in self.copies if copy.is_abandoned]
+        for id, copies in self.known.items():
+            if self._runs.is_deleted(id):
+                surplus += copies
+            elif gang := self._runs.all.get(id):
+                others = wanted.get(gang.record.name or "", [])
+                is_superseded = others and gang.record not in others and all(map(self.can_stand_in, others))
+                surplus += copies if is_superseded else self._replaced(gang.record, copies)
+        return list(dict.fromkeys(copy.folder for copy in surplus))
+
+    def _replaced(self, record: RunRecord, copies: list[RunCopy]) -> list[RunCopy]:
+        whole = self.whole.get(record.id)
+        kept = [each for each in copies if not each.is_whole and (not whole or each.version > whole.version)]
+        if record.saved and self._state.copies.holders(record.saved):
+            # It is about to be copied again. One damaged copy stays, so that a later cluster notices a loss.
+            kept = [each for each in kept if each.was_completed][-1:]
+        return [each for each in copies if each != whole and each not in kept]
+
+    def _is_news(self, copy: RunCopy) -> bool:
+        if not (gang := self._runs.all.get(id := f"r{copy.run}")):
+            return not self._runs.is_deleted(id)
+        known = self._record.adopted.get(copy.run, (copy.claim, copy.version))
+        return not _is_original(copy, gang.record) and (copy.claim, copy.version) >= known
+
+    def is_listed(self, run: str) -> bool:
+        return any(copy.run == number_of(run) for copy in self.copies)
+
+
+def by_name(runs: dict[str, GangRun]) -> dict[str, dict[str, GangRun]]:
+    named: dict[str, dict[str, GangRun]] = defaultdict(dict)
+    for gang in runs.values():
+        if gang.record.name is not None:
+            named[gang.record.name][gang.record.id] = gang
+    return named
+
+
+def wanted_of(runs: dict[str, GangRun]) -> list[RunRecord]:
+    """The runs that a name can mean, now or once its running ones have ended.
+
+    A run without a checkpoint is among them if it is the newest, since it makes `resume=True` refuse.
+    """
+    trained = [gang for gang in runs.values() if gang.record.generations and not gang.record.deleted]
+    saved = [gang for gang in trained if gang.owns_checkpoint]
+    finished = [gang for gang in saved if gang.record.state == "finished"]
+    running = [gang for gang in trained if gang.record.state == "open"]
+    chosen = [*(finished[-FINISHED_RUNS_KEPT:] or saved[-1:]), *running, *trained[-1:]]
+    return [runs[id].record for id in dict.fromkeys(gang.checkpoint_owner for gang in chosen) if id in runs]
+
+
+def version_of(gang: GangRun) -> RunVersion:
+    saved, has_ended = gang.record.saved, gang.record.state != "open"
+    return RunVersion(saved.generation, saved.step, has_ended) if saved else RunVersion(-1, -1, has_ended)
+
+
+def _is_original(copy: RunCopy, record: RunRecord) -> bool:
+    return record.restored is not None and copy.folder == record.restored.folder
+
+
+def _rank(copy: RunCopy) -> tuple[int, RunVersion, bool, str]:
+    return copy.claim, copy.version, copy.is_whole, copy.folder

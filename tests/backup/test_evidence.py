@@ -1,0 +1,190 @@
+"""The backup loses nothing, and is not taken over or given up, for what is merely missing."""
+
+import pytest
+from msgspec.structs import replace
+
+from drumline.control.backups import LONGEST_RETRY_S, RETRY_S
+from drumline.control.records.interface import RESTORED_KEY
+from drumline.errors import ClusterUnavailableError, DataLostError
+from drumline.protocol import backup_messages as messages
+from drumline.protocol.backup_messages import AwaitRemoval, BackupProgress, CheckBackup
+from drumline.protocol.control_messages import ConfirmRecords, DeleteCheckpoint, FindCheckpoint
+from drumline.protocol.status_messages import GetEvents, GetMetrics
+from tests.backup.test_decisions import Backup, Cluster, _distinct_cluster_ids  # noqa: F401
+
+
+@pytest.fixture
+def cluster():
+    """Its backup has the runs r1 and r2 of one name, at the steps 1 and 2."""
+    cluster = Cluster(Backup())
+    for step in 1, 2:
+        cluster.answer(cluster.await_backup(cluster.train(step)))
+    return cluster
+
+
+def folder_of(backup, run):
+    return next(folder for folder, copy in backup.copies.items() if copy.run == run)
+
+
+def step(cluster, name="model"):
+    return cluster.answer(cluster.send(FindCheckpoint(name))).artifact.step
+
+
+def empty_the_nodes(cluster):
+    for id, node in cluster.nodes.items():
+        cluster.kill(id)
+        node.copies.clear()
+        cluster.register(id)
+
+
+@pytest.mark.parametrize("has_trained", [False, True])
+def test_a_copy_that_arrives_late_is_adopted_or_named_but_never_deleted(cluster, has_trained):
+    backup = cluster.backup
+    late = backup.copies.pop(folder_of(backup, 2))
+    new = Cluster(backup)
+    if has_trained:
+        new.answer(new.await_backup(new.train(3, "other")))
+    backup.copies[late.folder] = late
+    new.work()
+    assert late.folder in backup.copies
+    if has_trained:
+        assert any(late.folder in event.text for event in new.send(GetEvents()).result())
+        assert late.folder in new.send(CheckBackup()).result().notes[0]
+    else:
+        assert step(new) == 2
+
+
+@pytest.mark.parametrize("was_completed", [False, True])
+def test_the_last_copy_stays_though_it_has_lost_files(cluster, was_completed):
+    empty_the_nodes(cluster)
+    copies, folder = cluster.backup.copies, folder_of(cluster.backup, 2)
+    copies[folder] = replace(copies[folder], is_whole=False, was_completed=was_completed)
+    cluster.work()
+    assert folder in copies
+
+
+def test_a_listing_that_lacks_the_receipts_deletes_nothing(cluster):
+    copies = [replace(copy, is_whole=False) for copy in cluster.backup.copies.values()]
+    order = cluster.send(messages.NextBackupOrder(replace(cluster.backup.listing(), copies=copies))).result()
+    assert isinstance(order, messages.WriteCopy)
+
+
+def test_a_backup_that_is_not_mounted_is_waited_for_and_not_made_anew(cluster):
+    mounted, cluster.backup = cluster.backup, Backup()
+    cluster.restart_controller()
+    cluster.work()
+    with pytest.raises(ClusterUnavailableError, match="no longer holds this cluster's backup"):
+        cluster.send(CheckBackup()).result()
+    awaited = cluster.await_backup(cluster.train(3))
+    cluster.work()
+    cluster.wait(RETRY_S)
+    assert not awaited.done and not cluster.backup.claims and not cluster.backup.copies
+    cluster.backup = mounted
+    cluster.answer(awaited)
+    assert step(Cluster(mounted)) == 3
+
+
+def test_a_backup_that_is_lost_for_good_is_made_anew_on_the_operators_word(cluster):
+    cluster.backup = Backup()
+    for cluster.option in "", "/backup":
+        cluster.restart_controller()
+        cluster.work()
+    assert step(Cluster(cluster.backup)) == 2
+
+
+def test_a_controller_without_the_option_goes_on_with_the_recorded_place(cluster):
+    cluster.option = None
+    cluster.restart_controller()
+    assert cluster.send(messages.GetBackupPlace()).result() == "/backup"
+    awaited = cluster.await_backup(cluster.train(3))
+    assert not awaited.done
+    cluster.answer(awaited)
+
+
+def test_a_lost_claim_is_written_again(cluster):
+    claims = [cluster.backup.claims.pop()]
+    cluster.answer(cluster.await_backup(cluster.train(3)))
+    assert cluster.backup.claims == claims
+
+
+@pytest.mark.parametrize("nodes", [0, 4], ids=["an emptied controller", "a cluster that only reads"])
+def test_a_cluster_that_changes_nothing_leaves_the_backup_to_its_owner(cluster, nodes):
+    other = Cluster(cluster.backup, nodes=nodes)
+    assert not nodes or step(other) == 2
+    cluster.answer(cluster.await_backup(cluster.train(3)))
+    assert len(cluster.backup.claims) == 1
+
+
+def test_a_reader_that_begins_a_run_first_adopts_what_the_owner_has_added(cluster):
+    other = Cluster(cluster.backup)
+    cluster.answer(cluster.await_backup(cluster.train(3)))
+    assert other.train(9, "other").id == "r4"
+    assert step(other) == 3
+
+
+def test_a_confirmed_copy_of_the_records_does_not_share_the_originals_claim(cluster):
+    clone = Cluster(cluster.backup, is_read=False)
+    for node in clone.nodes.values():
+        node.cluster, node.term, node.term_id = None, 0, ""
+    clone.restart_controller(cluster.records | {RESTORED_KEY: b""})
+    assert "confirm-records" in clone.send(CheckBackup()).result().notes[0]
+    clone.send(ConfirmRecords())
+    clone.answer(clone.await_backup(clone.train(3)))
+    with pytest.raises(ClusterUnavailableError, match="taken over"):
+        cluster.answer(cluster.await_backup(cluster.train(3)))
+
+
+def test_a_deletion_is_confirmed_only_once_the_backup_has_lost_the_run(cluster):
+    cluster.send(DeleteCheckpoint("r2")).result()
+    removal = cluster.send(AwaitRemoval("r2"))
+    assert isinstance(cluster.next_order(), messages.DeleteCopies)
+    cluster.send(BackupProgress("it is out of reach"))
+    cluster.wait(LONGEST_RETRY_S - 1)
+    assert not removal.done
+    cluster.wait(2)
+    with pytest.raises(ClusterUnavailableError, match="may still be in the backup"):
+        removal.result()
+    cluster.work()
+    cluster.send(AwaitRemoval("r2")).result()
+    assert cluster.backup.steps() == [(1, 1)]
+
+
+def test_a_copy_whose_bytes_have_changed_is_made_again(cluster):
+    cluster.backup.damaged.add(folder := folder_of(cluster.backup, 2))
+    cluster.restart_controller()
+    for _ in range(2):
+        cluster.work()
+        cluster.wait(RETRY_S + 1)
+    assert folder not in cluster.backup.copies and cluster.backup.steps() == [(1, 1), (2, 2)]
+
+
+def test_a_run_whose_nodes_are_all_lost_comes_back_from_the_backup(cluster):
+    empty_the_nodes(cluster)
+    assert cluster.answer(cluster.send(FindCheckpoint("model"))).holders
+
+
+def test_a_restore_waits_out_an_outage(cluster):
+    new = Cluster(cluster.backup)
+    found = new.send(FindCheckpoint("model"))
+    new.next_order()
+    new.send(BackupProgress("it is out of reach"))
+    new.wait(RETRY_S + 1)
+    assert new.answer(found).artifact.step == 2
+
+
+def test_a_rebuilt_cluster_fetches_a_runs_metrics_before_it_answers(cluster):
+    new = Cluster(cluster.backup)
+    metrics = new.send(GetMetrics("r2"))
+    assert not metrics.done
+    new.answer(metrics)
+
+
+def test_runs_that_only_the_former_place_holds_are_not_said_to_be_in_the_backup(cluster):
+    new = Cluster(cluster.backup)
+    new.option, new.backup = "/elsewhere", Backup()
+    new.restart_controller()
+    new.work()
+    assert not any(run.is_from_backup for run in new.status().gangs)
+    assert "lacks run r1" in new.send(CheckBackup()).result().notes[0]
+    with pytest.raises(DataLostError, match="/elsewhere does not hold it"):
+        step(new)
