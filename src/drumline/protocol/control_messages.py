@@ -17,7 +17,7 @@ class NotLeaderError(Error):
 FIRST_BUILD = "0.1.0"
 
 
-class Leader(Struct, frozen=True):
+class Leader(Struct, frozen=True, omit_defaults=True):
     cluster: str  # Made with the first record, so it tells an empty disk from a new cluster.
     term: int
     build: str = FIRST_BUILD
