@@ -36,6 +36,9 @@ dl.range(60, 3).select(pl.col("id") + 100).write_parquet(folder, **options)
 def run(cluster, folder, before, options=None):
     """Returns once the successor has finished, and the first attempt has woken and ended."""
     note = cluster.work / "paused"
-    cluster.cli("submit", cluster.write(PROGRAM), "--", note, folder, before, json.dumps(options))
-    os.kill(pid := int(note.read_text()), signal.SIGCONT)  # Alone, or its node would end it at once.
+    job = cluster.start_cli("submit", cluster.write(PROGRAM), "--", note, folder, before, json.dumps(options))
+    pid = int(wait_for(lambda: note.exists() and note.read_text(), "the first attempt to stop"))
+    cluster.freeze(next(id for id in ("n0", "n1", "n2") if cluster.pid(id) == os.getpgid(pid)))
+    job.wait()
+    os.kill(pid, signal.SIGCONT)  # Alone, or its node would end it at once.
     wait_for(lambda: not is_running(pid), "the first attempt to end")

@@ -1,5 +1,6 @@
 """A real cluster, driven only through the command line, signals and its folders, as a user could."""
 
+import contextlib
 import itertools
 import json
 import os
@@ -9,7 +10,7 @@ import sys
 import textwrap
 from pathlib import Path
 
-from tests.support.processes import Program, clean_environment, group_of, kill_group, stop_all
+from tests.support.processes import Program, clean_environment, group_of, hold_lifelines, kill_group, stop_all
 from tests.support.waiting import PATIENCE_S, wait_for
 
 
@@ -21,7 +22,7 @@ class Cluster:
         self.work = Path(root) / "work"  # Programs are written and run here.
         self.work.mkdir(parents=True)
         self.env = clean_environment(DRUMLINE_DIR=self.dir)
-        self._programs = []
+        self._programs, self._lifelines = [], contextlib.ExitStack()
         self._serials = itertools.count()
 
     # The command line.
@@ -93,6 +94,11 @@ class Cluster:
         for id in ids:
             os.killpg(self.pid(id), signal.SIGSTOP)
 
+    def freeze(self, id):
+        """Pause a node as a virtual machine whose clock stops too, so that all of its processes wake."""
+        self.pause(id)
+        self._lifelines.enter_context(hold_lifelines(self.pid(id)))
+
     def resume(self, *ids):
         for id in ids:
             os.killpg(self.pid(id), signal.SIGCONT)
@@ -134,6 +140,7 @@ class Cluster:
 
     def close(self):
         """Stop everything. The end of each log is printed, which pytest shows only for a failure."""
+        self._lifelines.close()
         for program in self._programs:
             program.kill()
         if self.dir.exists():

@@ -15,6 +15,7 @@ from drumline.linux import stat_of
 from tests.support.waiting import PATIENCE_S, wait_for
 
 SHOWN_CHARACTERS = 8000
+WARDEN = "drumline.node.warden"
 
 
 def is_running(pid):
@@ -65,6 +66,17 @@ def kill_group(pid):
     with contextlib.suppress(ProcessLookupError):
         os.killpg(pid, signal.SIGKILL)
     wait_for(lambda: not occupied_groups([pid]), f"process group {pid} to end")
+
+
+def hold_lifelines(node):
+    """Keep a node's warden from ending anything, as if the machine's clock stood still. Close the result."""
+    held = contextlib.ExitStack()
+    for child in psutil.Process(node).children():
+        with contextlib.suppress(psutil.NoSuchProcess, FileNotFoundError):
+            for end in Path(f"/proc/{child.pid}/fd").iterdir() if WARDEN in child.cmdline() else ():
+                if int(end.name) > 2 and end.is_fifo():
+                    held.callback(os.close, os.open(end, os.O_RDWR))
+    return held
 
 
 def clean_environment(**variables):

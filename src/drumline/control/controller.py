@@ -207,7 +207,7 @@ class Controller:
     def _tick(self, elapsed_s: float) -> None:
         self._outbox.now += elapsed_s
         for id in self._membership.silent(elapsed_s):
-            self._nodes.node_died(id, "it fell silent")
+            self._nodes.fell_silent(id)
         if self._rebuilt_at is None:
             return
         self._retry_waiting()

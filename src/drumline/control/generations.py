@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from drumline.control.allocator import Allocator
 from drumline.control.copies import Copies
-from drumline.control.effects import Reply, RequestId
+from drumline.control.effects import NotYet, Reply, RequestId
 from drumline.control.gang_queue import Ticket
 from drumline.control.history import EventLog
 from drumline.control.jobs import Jobs
@@ -28,6 +28,7 @@ class GangRun:
     # By copy and rank. A rank's oldest copy is its member, and any other is a spare.
     spares: dict[tuple[int, int], HeldLease] = field(default_factory=dict)
     relays: dict[int, HeldLease] = field(default_factory=dict)  # By rank, which is below 0.
+    starts_after: float = 0.0  # Until then, members on a silent node may still wake.
     abort_reason: str = "it was aborted while another controller led"
     resumed: str = field(init=False)  # The run whose checkpoint stands until its own first commit is durable.
 
@@ -84,6 +85,9 @@ class Generations:
         if record.live:
             return self.reply_placement(gang, [call], record.current, gang.members)
         if not (ticket := self._queue.tickets.get(record.id)):
+            if self._outbox.now < gang.starts_after:
+                self._queue.keep_place(record.id, self._jobs.priority_of(record.job))
+                raise NotYet
             sizes = request.sizes or (record.workers, record.workers)
             shape = *sizes, record.slots_per_worker, record.generations > 0 and not request.has_yielded
             ticket = Ticket(record.id, *shape, self._outbox.now, request, record.processor, gang.nodes)

@@ -33,6 +33,7 @@ EndState = Literal["finished", "failed", "cancelled"]
 class Job:
     record: JobRecord
     waiting_since: float  # For its driver to attach, or for a machine to run it on.
+    starts_after: float = 0.0  # Until then, its program on a silent node may still wake.
     driver: int | None = None
     peers: dict[int, None] = field(default_factory=dict)
     waiting_for: str | None = None  # As its driver says.
@@ -196,7 +197,7 @@ class Jobs:
     def place_drivers(self) -> None:
         for job in list(self.running.values()):
             record = job.record
-            if not record.program or record.node:
+            if not record.program or record.node or self._outbox.now < job.starts_after:
                 continue
             if self._copies.holders(record.program.artifact):
                 self._place(record)

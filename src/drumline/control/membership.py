@@ -11,8 +11,16 @@ from drumline.control.measurements import Measurements
 from drumline.control.outbox import Outbox
 from drumline.control.schema import NodeRecord
 from drumline.control.step_model import Candidate
-from drumline.protocol.control_messages import Heard, Heartbeat, Processor, Register, Shortage
+from drumline.protocol.control_messages import (
+    MIN_WARD_LEASE_S,
+    Heard,
+    Heartbeat,
+    Processor,
+    Register,
+    Shortage,
+)
 from drumline.protocol.drain_messages import DrainMode
+from drumline.protocol.leader_link import PING_INTERVAL_S
 from drumline.protocol.types import NodeInfo
 
 SILENCE_S = 2.0
@@ -21,6 +29,7 @@ SILENCE_PER_NEIGHBOUR_S = 0.01
 REST_PER_NEIGHBOUR_S = 0.001  # Its nodes also send fewer heartbeats, to spare the host and the leader.
 MAX_SILENCE_S = 30.0
 LATENESS_HALF_LIFE_S = 10.0
+LEASE_MARGIN_S = 0.25  # For the kernel to end a paused node's processes.
 REPORT_WAIT_S = 3.0
 COPIES_REQUIRED = 2
 NODES_NAMED = 10
@@ -35,6 +44,7 @@ class MemberNode:
     heard_at: float
     is_ready: bool = False  # Its `Register` has been answered, so it can take orders.
     rest_s: float = 0  # Added to the wait for its next heartbeat.
+    ward_leases_s: tuple[float, float] = (MIN_WARD_LEASE_S,) * 2  # The last two: one may not have arrived.
     store_bytes: int = 0
     spilled_bytes: int = 0
     shortages: dict[str, Shortage] = field(default_factory=dict)
@@ -181,18 +191,33 @@ class Membership:
         if beat.sample:
             self.measurements.note_sample(member.info, beat.sample)
         wanted = self.measurements.next_sample(member.info, self._outbox.now)
-        return Heard(member.rest_s, self.saved_revision, wanted, self.epoch)
+        # Longer than any silence that is put up with, so that it ends nothing on a node that counts as alive.
+        lease_s = MIN_WARD_LEASE_S - SILENCE_S + self._silence_limit_s + self._allowance_s(member)
+        member.ward_leases_s = member.ward_leases_s[1], lease_s
+        return Heard(member.rest_s, self.saved_revision, wanted, self.epoch, lease_s)
+
+    def quiet_at(self, id: str) -> float:
+        """By when a silent node's members and programs have ended, if the node is paused."""
+        if not (member := self.live.get(id)):  # It fell silent before this leader began.
+            return MIN_WARD_LEASE_S + LEASE_MARGIN_S
+        return member.heard_at + PING_INTERVAL_S + member.rest_s + max(member.ward_leases_s) + LEASE_MARGIN_S
+
+    @property
+    def _silence_limit_s(self) -> float:
+        return min(max(SILENCE_S, 2 * self._longest_gap_s), MAX_SILENCE_S)
+
+    def _allowance_s(self, member: MemberNode) -> float:
+        return max(member.rest_s, SILENCE_PER_NEIGHBOUR_S * (self.hosts[member.info.host] - 1))
 
     def silent(self, elapsed_s: float) -> list[str]:
         """The nodes to declare dead. Late heartbeats from live nodes make the limit longer for a while."""
         self._longest_gap_s *= 0.5 ** (elapsed_s / LATENESS_HALF_LIFE_S)
-        limit_s = min(max(SILENCE_S, 2 * self._longest_gap_s), MAX_SILENCE_S)
         overdue = list(self.expected) if self._outbox.now > self._report_by else []
         for id, member in self._by_last_heard.items():
-            excess_s = self._outbox.now - member.heard_at - limit_s
+            excess_s = self._outbox.now - member.heard_at - self._silence_limit_s
             if excess_s <= 0:
                 break
-            if excess_s > max(member.rest_s, SILENCE_PER_NEIGHBOUR_S * (self.hosts[member.info.host] - 1)):
+            if excess_s > self._allowance_s(member):
                 overdue.append(id)
         return overdue
 

@@ -61,6 +61,18 @@ class NodeService:
             self._jobs.tell_all(NodesChanged([info], []))
         self._outbox.when_durable(lambda: self._accept_report(member, request, is_continuing))
 
+    def fell_silent(self, id: str) -> None:
+        """It may only be paused, so what takes over from its processes waits until those have been ended."""
+        quiet_at = self._membership.quiet_at(id)
+        is_unknown = id not in self._membership.live  # It never told this leader what it runs.
+        for gang in self._runs.all.values():
+            if id in gang.nodes or (is_unknown and gang.record.live):
+                gang.starts_after = max(gang.starts_after, quiet_at)
+        for job in self._jobs.running.values():
+            if job.record.node == id:
+                job.starts_after = quiet_at
+        self.node_died(id, "it fell silent")
+
     def node_died(self, id: str, cause: str, was_stopped: bool = False) -> None:
         self._membership.declare_dead(id, cause, was_stopped)
         self.unwritten_deaths.append(id)

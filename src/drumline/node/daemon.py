@@ -18,6 +18,7 @@ from drumline.node.membership import LeaderSession
 from drumline.node.processes import Processes
 from drumline.node.sampler import Sampler
 from drumline.node.store.service import StoreService
+from drumline.node.wards import Wards
 from drumline.node.workers import Workers
 from drumline.protocol.control_messages import (
     CopyLost,
@@ -79,6 +80,7 @@ class NodeDaemon:
         self._last_assignment = (-1, -1)
         self._membership = membership = LeaderSession(self, folder, config.controllers, key)
         self._processes = Processes()
+        self._wards = Wards(self._processes)
         self._sampler = Sampler(self._tasks)
         self._forkers = Forkers(self._processes, stay_warm=config.store_capacity >= STAY_WARM_STORE_BYTES)
         self._forkers.plain.expect_work(False)
@@ -88,6 +90,7 @@ class NodeDaemon:
         self._workers = Workers(
             self._tasks,
             self._forkers,
+            self._wards,
             self._site_of,
             self._check_caller,
             lambda lease: membership.notify(LeaseEnded(lease)),
@@ -100,7 +103,9 @@ class NodeDaemon:
             lambda artifact: membership.notify(CopyLost(artifact)),
             lambda artifact: membership.notify(UnnotedCopies([artifact])),
         )
-        self._drivers = Drivers(self._tasks, config, folder, self._processes, pool, self._report_driver_end)
+        self._drivers = Drivers(
+            self._tasks, config, folder, self._processes, self._wards, pool, self._report_driver_end
+        )
 
         membership.obey(Assign, self._assign)
         membership.obey(
@@ -185,6 +190,7 @@ class NodeDaemon:
         )
 
     def on_heartbeat_answered(self, heard: Heard) -> None:
+        self._wards.lease_s = heard.ward_lease_s
         if self._folder.witness(self._config.id, heard):
             self._tasks.spawn(self._folder.write_allegiance())
         if heard.wanted:

@@ -18,6 +18,7 @@ from drumline.node.config import NodeConfig
 from drumline.node.environment import driver_environment
 from drumline.node.folder import NodeFolder
 from drumline.node.processes import Exit, Process, Processes
+from drumline.node.wards import Wards
 from drumline.protocol.control_messages import DriverEnded
 from drumline.protocol.node_messages import DriverOrder, LogChunk, ReadLog
 from drumline.protocol.types import Caller
@@ -66,11 +67,12 @@ class Drivers:
         config: NodeConfig,
         folder: NodeFolder,
         processes: Processes,
+        wards: Wards,
         pool: ConnectionPool,
         report: Callable[[DriverEnded], Awaitable[None]],
     ) -> None:
         self._tasks, self._config, self._folder = tasks, config, folder
-        self._processes, self._pool, self._report = processes, pool, report
+        self._processes, self._wards, self._pool, self._report = processes, wards, pool, report
         self._assigned: dict[Caller, _Driver] = {}  # An ended one stays, so that it is not started twice.
 
     @property
@@ -137,6 +139,7 @@ class Drivers:
                 stderr=output,
                 preexec_fn=linux.adopt_orphans,
             )
+        self._wards.guard(driver.process)
         outcome = await driver.process.ended
         # The log must be whole before the end is told.
         await asyncio.wait([recorded], timeout=LAST_OUTPUT_WAIT_S)

@@ -13,6 +13,7 @@ from drumline.node.forker import Forkers
 from drumline.node.leases import LeaseTable
 from drumline.node.output import OutputPipe
 from drumline.node.processes import Exit, Process
+from drumline.node.wards import Wards
 from drumline.protocol.node_messages import (
     SignalWorker,
     StartWorker,
@@ -68,11 +69,12 @@ class Workers:
         self,
         tasks: BackgroundTasks,
         forkers: Forkers,
+        wards: Wards,
         site_of: Callable[[Lease], WorkerSite],
         check_caller: Callable[[Caller], None],
         report_ended: Callable[[str], None],
     ) -> None:
-        self._tasks, self._forkers, self._site_of = tasks, forkers, site_of
+        self._tasks, self._forkers, self._wards, self._site_of = tasks, forkers, wards, site_of
         self._check_caller, self._report_ended = check_caller, report_ended
         self._table = LeaseTable()
         self._running: dict[str, _WorkerProcess] = {}
@@ -178,6 +180,8 @@ class Workers:
             finally:
                 for output in outputs:
                     os.close(output)
+            if worker.lease.kind == "gang":
+                self._wards.guard(worker.process)
             worker.started.set_result(info)
             if worker.lease.id not in self._table.held:
                 worker.process.kill()

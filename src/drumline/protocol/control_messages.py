@@ -92,11 +92,16 @@ class SpeedSample(Struct, array_like=True):
     round_trips: dict[str, float]  # In seconds, by landmark.
 
 
+# A node that stands still for its lease loses its gang members and submitted programs. See node/warden.py.
+MIN_WARD_LEASE_S, WARD_RENEWAL_S = 4.0, 0.25
+
+
 class Heard(Struct, array_like=True):
     rest_s: float  # To add to the usual wait before the next heartbeat.
     saved_revision: int  # For the node's `Witness`. It is 0 until this leader has made a commit.
     wanted: TakeSpeedSample | None = None  # To come with a later heartbeat.
     epoch: int = 0  # For the `Witness` too.
+    ward_lease_s: float = MIN_WARD_LEASE_S
 
 
 class Heartbeat(Request[Heard], id=102):

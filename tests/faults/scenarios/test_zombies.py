@@ -26,7 +26,7 @@ def test_a_member_wakes_with_a_snapshot_and_frames_to_send(make_cluster, gated_j
         [zombie] = trial.wait_for(lambda: gates.waiting(gate), gate)
         moves.holders(trial, 100, copies=3)
         node, old = moves.node_of(trial, zombie), moves.newest_generation(trial)
-        cluster.pause(node)  # With its node, which would otherwise kill it.
+        cluster.freeze(node)  # With its node, which would otherwise kill it.
         moves.wait_for_restart(trial, old)
 
         others = [other for other in moves.holders(trial, 100, copies=3) if other != node]
@@ -56,7 +56,7 @@ def test_a_submitted_driver_wakes_beside_its_successor(make_cluster, short_job, 
         cluster.pause("c0")  # So the zombie has a checkpoint in hand that nobody has committed.
         trial.release(199)
         trial.wait_for(lambda: moves.disks_with(trial, 200), "a copy of step 200")
-        cluster.pause(node)
+        cluster.freeze(node)
         cluster.resume("c0")
         moves.first(trial, Called, lambda called: called.pid != zombie, "a successor")
         moves.holders(trial, 300)
@@ -96,7 +96,7 @@ def test_a_replaced_driver_wakes_and_does_not_call_what_its_successor_recorded(m
     [zombie] = pids("began")
     nodes = [node["id"] for node in cluster.status()["nodes"]]
     [node] = [node for node in nodes if zombie in outside.descendants(cluster.pid(node))]
-    cluster.pause(node)
+    cluster.freeze(node)
     cluster.wait_for_status(lambda _: len(pids("began")) == 2, "a successor")
     (tmp_path / "go").touch()
     cluster.wait_for_status(lambda _: pids("returned"), "the successor's record")

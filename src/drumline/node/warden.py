@@ -1,0 +1,41 @@
+"""Has the kernel end a node's gang members and submitted programs if the node stands still for too long.
+
+They write the user's files, and a paused machine may wake after their successors have. The warden is a small
+process that holds a lifeline of each, and a timer that the node keeps putting off. See journal/wardens.md.
+"""
+
+import contextlib
+import os
+import select
+import socket
+import sys
+
+from drumline import linux
+
+MAX_MESSAGE_BYTES = 64
+
+
+def serve(node: socket.socket) -> None:
+    """Each message is a new moment of `boot_s` at which to end, and may come with a lifeline."""
+    timer, poller = linux.KillTimer(), select.poll()
+    node.setblocking(False)
+    poller.register(node, select.POLLIN)
+    while True:
+        for end, _ in poller.poll():
+            if end != node.fileno():  # Its process has ended.
+                poller.unregister(end)
+                os.close(end)
+        deadline = None  # Only the newest counts, since this process may have been slow to start.
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                deadline, lifelines, _, _ = socket.recv_fds(node, MAX_MESSAGE_BYTES, 1)
+                if not deadline:
+                    return
+                for end in lifelines:
+                    poller.register(end, 0)
+        if deadline:
+            timer.set(float(deadline))
+
+
+if __name__ == "__main__":
+    serve(socket.socket(fileno=int(sys.argv[1])))

@@ -1,0 +1,68 @@
+"""The node's side of its warden: which processes it guards, and until when."""
+
+import asyncio
+import contextlib
+import os
+import socket
+import sys
+from collections.abc import Sequence
+
+from drumline import linux
+from drumline.node.processes import Process, Processes
+from drumline.protocol.control_messages import MIN_WARD_LEASE_S, WARD_RENEWAL_S
+
+IDLE_WARDEN_S = 10.0
+
+
+class Wards:
+    """The lease is renewed while the node runs, leader or none, so only a node that stands still loses it."""
+
+    def __init__(self, processes: Processes) -> None:
+        self.lease_s = MIN_WARD_LEASE_S  # The leader makes it longer on a busy host.
+        self._processes, self._loop = processes, asyncio.get_running_loop()
+        self._warden: tuple[Process, socket.socket] | None = None
+        self._wards: set[Process] = set()
+        self._needed_at = 0.0
+
+    def guard(self, process: Process) -> None:
+        """Raises `OSError`, having killed the process, if it cannot."""
+        try:
+            ours, theirs = os.pipe()
+            process.ended.add_done_callback(lambda _: self._release(process, ours))
+            try:
+                with contextlib.suppress(ProcessLookupError):
+                    linux.kill_when_closed(ours, process.pid)
+                self._renew(self._running_warden(), [theirs])
+            finally:
+                os.close(theirs)
+        except OSError:
+            process.kill()
+            raise
+        self._wards.add(process)
+
+    def _release(self, process: Process, lifeline: int) -> None:
+        os.close(lifeline)
+        self._wards.discard(process)
+        self._needed_at = self._loop.time()
+
+    def _running_warden(self) -> socket.socket:
+        if not self._warden or self._warden[0].ended.done():
+            ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+            ours.setblocking(False)
+            with theirs:
+                command = [sys.executable, "-P", "-m", "drumline.node.warden", str(theirs.fileno())]
+                self._warden = self._processes.start(command, pass_fds=[theirs.fileno()]), ours
+            self._loop.call_later(WARD_RENEWAL_S, self._keep, *self._warden)
+        return self._warden[1]
+
+    def _keep(self, warden: Process, link: socket.socket) -> None:
+        if warden.ended.done() or (not self._wards and self._loop.time() > self._needed_at + IDLE_WARDEN_S):
+            if self._warden == (warden, link):
+                self._warden = None
+            return link.close()
+        with contextlib.suppress(OSError):  # It has just ended.
+            self._renew(link)
+        self._loop.call_later(WARD_RENEWAL_S, self._keep, warden, link)
+
+    def _renew(self, link: socket.socket, lifelines: Sequence[int] = ()) -> None:
+        socket.send_fds(link, [str(linux.boot_s() + self.lease_s).encode()], lifelines)
