@@ -157,7 +157,10 @@ class Driver(Client):
     def _train(self):
         workload = self.workload
         shape = workload.workers, workload.slots_per_worker
-        run = yield messages.OpenRun(self.caller, 0, workload.name, *shape, self._terms(), False)
+        fewest = workload.sizes[0] if workload.sizes else None
+        run = yield messages.OpenRun(
+            self.caller, 0, workload.name, *shape, self._terms(), False, min_workers=fewest
+        )
         self._newest, is_over = run.generations - 1, run.state == "finished"
         while not is_over:
             placement = yield self._admission(run.id)

@@ -1,0 +1,26 @@
+# Ending the processes of a paused machine
+
+Members and submitted programs write the user's files directly. One that is paused, replaced and then woken must not run again. No code of ours can be relied on to run first when a machine wakes,
+so the kernel has to do it, as it does for [a dropped copy](copies.md#a-dropped-leader-and-files).
+
+A node that has such processes starts a warden. The warden holds one end of a pipe for each, and a timer that kills the warden. The node puts the timer off four times a second. If it does not, the warden
+ends, the pipes close, and the kernel kills their owners. The controller tells each node the lease's length, and after a silence holds back the next generation or attempt until the lease is over.
+
+| Design | Why not |
+|---|---|
+| A timer in each process, put off by a thread | User code that holds the interpreter's lock would be killed |
+| The timer in the node itself | A node that was paused would never rejoin, unless something restarts it |
+| Renewing only while a leader answers | Every gang would end in an outage of the controllers |
+| Holding a process in a signal handler until its node has rejoined | It would spare a suspended host its restart, but native code and other threads write on meanwhile |
+| One pipe for all | Whether closing one reader signals the others depends on the kernel |
+| Guarding tasks and actors too | A suspended host would lose its actors' state, which cannot be made again |
+
+The lease is 2 s longer than the controller's present limit on silence. So it ends nothing on a node that counts as alive, unless the controller stood still as well.
+
+By the constants, a successor starts 4.75 s after the last heartbeat in place of 2 s. That covers the next heartbeat's 0.5 s, the lease, and 0.25 s for the kernel. A node that is killed closes its connection,
+and nothing waits. A destroyed machine looks like a paused one, so it costs the 2.75 s too. Each busy node has one more small Python process.
+
+A node that wakes between its death and its lease's end lets its old processes run until it has rejoined, which normally takes milliseconds. Their successors have not started by then.
+
+The tests in which a zombie must wake and be refused by number now hold the pipes open (`Cluster.freeze`), as on a virtual machine whose clock stops. Otherwise they would pass without a zombie.
+The simulator's programs did not tell `OpenRun` of their `min_workers`, as real ones do. With the wait, one seed opened its run after a node had been removed, and was rightly refused. They now tell it.
