@@ -102,3 +102,55 @@ def test_a_call_never_gets_the_run_of_another_name():
     program.open_run(1, name="first")
     with pytest.raises(Error, match="which has another name"):
         program.call(messages.OpenRun(program.caller, 0, "second", 1, 1, {}, False))
+
+
+def test_a_long_log_is_listed_in_pages():
+    program = Bench().submitted()
+    for index in range(30):
+        program.call(NoteCall(program.caller, index, bytes(768 << 10)))
+    first = program.call(ListCalls(program.caller))
+    rest = program.call(ListCalls(program.caller, len(first)))
+    assert rest and [call.index for call in first + rest] == list(range(30))
+
+
+def test_a_finished_run_whose_checkpoint_was_deleted_is_begun_anew():
+    program = (bench := Bench()).submitted(key="night")
+    program.admit(run := program.open_run(2, name="model")).result()
+    program.commit(run, 7, final=True).result()
+    program.call(messages.CancelJob(program.caller.job))
+    bench.send(messages.DeleteCheckpoint(run.id)).result()
+    assert bench.submitted(key="night").open_run(2, name="model").state == "open"
+
+
+def test_a_name_means_the_run_that_was_saved_last_whatever_its_id():
+    _, first = saved_and_cancelled(bench := Bench())
+    other = bench.program()
+    other.admit(later := other.open_run(2, name="model")).result()
+    other.commit(later, 9, final=True).result()
+    retry = bench.submitted(key="night")
+    retry.admit(retry.open_run(2, name="model"), after=0).result()
+    retry.commit(first, 8, generation=1, final=True).result()
+    bench.restart_controller()
+    assert bench.send(messages.FindCheckpoint("model")).result().artifact.owner == first.id
+
+
+def test_a_name_gives_the_finished_run_while_a_retry_replaces_it():
+    program = (bench := Bench()).submitted(key="night")
+    program.admit(run := program.open_run(2, name="model")).result()
+    program.commit(run, 60, final=True).result()
+    program.call(messages.CancelJob(program.caller.job))
+    retry = bench.submitted(key="night")
+    retry.admit(new := retry.call(messages.OpenRun(retry.caller, 1, "model", 2, 1, {}, False))).result()
+    for step, final, loaded in (5, False, 60), (50, True, 50):
+        retry.commit(new, step, final=final).result()
+        assert bench.send(messages.FindCheckpoint("model")).result().artifact.step == loaded
+
+
+def test_an_id_that_an_earlier_release_took_for_a_name_is_not_mixed_up():
+    program = (bench := Bench()).program()
+    for name in "r0", "r1":
+        program.admit(run := program.open_run(2, name=name)).result()
+        program.commit(run, 1, final=True).result()
+    assert bench.send(messages.FindCheckpoint("r1", is_id=True)).result().artifact.owner == "r1"
+    with pytest.raises(Error, match="is the id of one run"):
+        bench.send(messages.FindCheckpoint("r1")).result()

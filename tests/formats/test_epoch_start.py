@@ -86,11 +86,10 @@ async def write(checkpoint):
 
 
 if __name__ == "__main__":
-    from drumline.runtime.connecting import session_for_run
-    from drumline.training.api import _read_named
+    from drumline.training.names import read_named
 
-    with dl.connect(nodes=2, slots=1), session_for_run("second", is_new=False) as session:
+    with dl.connect(nodes=2, slots=1):
         dl.train(lambda gang: gang.track(weights=np.full(1, 100)), workers=1, name="first")
         with contextlib.suppress(dl.TaskError):
             dl.train(stopping, dl.range(4), workers=1, name="second", init_from="first", checkpoint_every=6)
-        _read_named(session, "second", write)
+        read_named("second", write)

@@ -43,10 +43,9 @@ async def write(checkpoint):
 
 
 if __name__ == "__main__":
-    from drumline.runtime.connecting import session_for_run
-    from drumline.training.api import _read_named
+    from drumline.training.names import read_named
 
-    with dl.connect(nodes=2, slots=2), session_for_run("rows", is_new=False) as session:
+    with dl.connect(nodes=2, slots=2):
         with contextlib.suppress(dl.TaskError):
             dl.train(stop_after_short_batches, dl.range(85), workers=3, name="rows", checkpoint_every=3)
-        _read_named(session, "rows", write)
+        read_named("rows", write)

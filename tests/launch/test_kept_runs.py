@@ -127,3 +127,32 @@ def test_a_restored_folder_stops_only_the_programs_that_ask_for_its_runs(home, t
 def test_a_program_runs_with_no_home_to_write_in(home):
     home.private.parent.write_text("not a folder")
     assert "Checkpoints will end with this program" in home.start("train", "model").wait().stderr
+
+
+def on(home, nodes, program):
+    prelude = f"""import drumline as dl
+dl.connect(nodes={nodes}, slots=1, memory="64MB")
+def train(name, weight, workers=1, **options):
+    dl.train(lambda gang: gang.track(w=[weight]), workers=workers, name=name, **options)
+def weight(name):
+    return dl.load_checkpoint(name).state["w"][0]
+"""
+    return home.outside.run(prelude + program).stdout.strip()
+
+
+def test_a_run_that_a_task_trained_is_kept(home):
+    on(home, 2, "dl.get(dl.remote(lambda: train('trial', 7)).remote())")
+    assert on(home, 2, "print(weight('trial'))") == "7"
+
+
+def test_names_and_ids_mean_the_same_runs_in_every_folder_and_process(home):
+    on(home, 2, "train('other', 0)")
+    on(home, 1, "train('model', 1)")
+    on(home, 2, "train('model', 2)")
+    refused = "try: train('model', 3, workers=2)\nexcept dl.GangRefusedError: print('refused')"
+    assert on(home, 1, refused) == "refused"
+    assert on(home, 1, "print(weight('model'), dl.get(dl.remote(lambda: weight('model')).remote()))") == "2 2"
+    run = on(home, 2, "print(dl.load_checkpoint('other').run)")
+    assert (
+        on(home, 1, f"train('warm', 9, init_from={run!r}); print(weight({run!r}), weight('warm'))") == "0 0"
+    )

@@ -150,7 +150,6 @@ import os, signal, sys, threading, time
 import numpy as np
 import drumline as dl
 from drumline.protocol.control_messages import GetSummaries
-from drumline.runtime.connecting import session_for_run
 
 def fit(gang):
     weights = np.zeros(1)
@@ -163,7 +162,7 @@ def fit(gang):
             weights += sys.hidden
 
 def lose_machine_once_stored():
-    with session_for_run("hidden", is_new=False) as session:
+    with dl.connect() as session:
         while not session.run(session.leader.call(GetSummaries("r1"))):
             time.sleep(0.02)
     os.killpg(0, signal.SIGKILL)

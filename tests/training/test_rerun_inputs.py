@@ -125,8 +125,7 @@ import subprocess
 
 def in_another_job(number):
     code = f"import drumline as dl; dl.train(lambda gang: gang.track(n=[{number}]), workers=1, name='base')"
-    env = {name: value for name, value in os.environ.items() if name != "DRUMLINE_JOB"}
-    again or subprocess.run([sys.executable, "-c", code], env=env, check=True)
+    again or subprocess.run([sys.executable, "-c", code], check=True)
 
 in_another_job(1)
 first = dl.load_checkpoint("base").state["n"]
@@ -184,6 +183,25 @@ lose_machine(), answer(dl.load_checkpoint("daily").state["total"].item())
 """
     [refusal] = answer_of(cluster, program)
     assert "This load is at another place" in refusal
+
+
+def test_a_later_round_does_not_get_the_checkpoint_that_a_skipped_one_loaded(cluster):
+    program = f"""{WARM_ROUNDS}
+for day in [2] if again else [1]:
+    start = dl.load_checkpoint("daily").state["total"].item()
+    day == 1 and dl.train(summing(start), dl.range(3), workers=1, name="daily")
+lose_machine(), answer(start)
+"""
+    [refusal] = answer_of(cluster, program)
+    assert "in another round" in refusal
+
+
+def test_once_records_its_largest_results_in_any_number(cluster):
+    program = """
+results = [dl.once(str(key), lambda: (again, bytes(760 << 10))) for key in range(30)]
+lose_machine(), answer(*{(was_again, len(data)) for was_again, data in results})
+"""
+    assert answer_of(cluster, program) == [[False, 760 << 10]]
 
 
 def test_once_records_results_and_not_errors(cluster):

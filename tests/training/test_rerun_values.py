@@ -35,34 +35,117 @@ def using(set_up="", epochs="1", factor="1", result="began_at, total.item()"):
     return program
 
 
-@pytest.mark.parametrize(
-    ("use", "options", "expected"),
-    [
-        ({}, "", [4, TOTAL]),
-        ({"set_up": "total += value"}, "", [0, TOTAL + 2]),
-        ({"epochs": "value"}, "", [0, 2 * TOTAL]),
-        ({"factor": "value if gang.step > 3 else 1"}, "shuffle=False", [0, 2 * TOTAL - sum(range(40))]),
-        ({}, "deterministic=False", [0, TOTAL]),
-    ],
-    ids=["only logged", "first state", "epochs", "later steps", "not compared"],
-)
-def test_an_unfinished_named_run_goes_on_unless_a_value_changes_its_steps(cluster, use, options, expected):
-    program = f"""{using(**use)}
+UUID, MATTERS = "uuid.uuid4().hex", "(1 + (value != FIRST))"
+UNFINISHED = {
+    "a fresh id": (UUID, {}, "", True),
+    "a drawn tag": ("os.urandom(4).hex(), secrets.token_urlsafe(8)", {}, "", True),
+    "not compared": (UUID, {}, "deterministic=False", True),
+    "of the process": (
+        "os.getpid(), time.perf_counter(), f'{time.time_ns():x}{os.getpid():04x}a'",
+        {},
+        "",
+        True,
+    ),
+    "first state": (UUID, {"set_up": f"total += {MATTERS}"}, "", False),
+    "epochs": (UUID, {"epochs": MATTERS}, "", False),
+    "later steps": (UUID, {"factor": f"{MATTERS} if gang.step > 3 else 1"}, "shuffle=False", False),
+    "a number": ("value", {"epochs": "2", "factor": "value ** epoch.index"}, "", False),
+    "a text": ("f'schedule {value}'", {}, "", False),
+}
+
+
+@pytest.mark.parametrize(("value", "use", "options", "goes_on"), UNFINISHED.values(), ids=UNFINISHED)
+def test_an_unfinished_named_run_goes_on_or_is_refused(cluster, value, use, options, goes_on):
+    program = f"""import secrets, uuid
+{using(**use)}
+value = {value}
+FIRST = dl.once("first", lambda: value)
+
 def until_later_steps_are_stored():
     from drumline.protocol.control_messages import GetSummaries
     session, has_summaries = dl.connect(), {"deterministic" not in options}
     while has_summaries and not session.run(session.leader.call(GetSummaries("r1"))):
         time.sleep(0.02)
 
+answer_refusals()
 answer(*train_and_lose_machine(dl.range(100), fit, before_loss=until_later_steps_are_stored, {options}))
 """
-    says = "resumes from step 4" if expected[0] else "starts anew after the restart, because value is not"
-    assert answer_of(cluster, program, says) == expected
+    found = answer_of(cluster, program)
+    if goes_on:
+        assert found == [4, TOTAL]
+    else:
+        assert "cannot go on with run 'held': value is not the same" in found[0]
+        assert [run["saved_step"] for run in cluster.json("checkpoints", "list") if run["name"]] == [4]
+
+
+def test_a_run_with_a_fresh_id_goes_on_with_a_smaller_gang(make_cluster):
+    program = f"""import uuid
+{using(result="began_at", factor="0").replace("total += ", "total += 1 + ")}
+value, node = uuid.uuid4().hex, os.getppid()
+lose_machine = lambda: os.killpg(os.getpgid(node), signal.SIGKILL)
+dl.train = lambda *arguments, train=dl.train, **options: train(*arguments, **options | {{"workers": 3}})
+answer(train_and_lose_machine(dl.range(300), fit, min_workers=2))
+"""
+    assert answer_of(make_cluster(slots=1), program) == [4]
+
+
+def test_a_run_goes_on_with_the_rows_that_were_staged_in_a_fresh_folder(cluster):
+    program = """import tempfile
+dl.range(100).write_parquet(stage := tempfile.mkdtemp(dir=top))
+answer(*train_and_lose_machine(dl.read_parquet(stage)))
+"""
+    assert answer_of(cluster, program) == [4, TOTAL]
+
+
+def test_a_file_that_is_named_like_a_part_of_the_code_is_unrelated(cluster):
+    program = """
+def fit(gang):
+    import numpy
+    return numpy.log(1.0), os.getpid()
+
+for name in "log", "names", "numpy", "os", "gang", "Call":
+    pathlib.Path(name).write_text(str(os.getpid()))
+_, member = dl.train(fit, workers=1, name="night").values[0]
+first = dl.once("member", lambda: member)
+lose_machine(), answer(member == first)
+"""
+    assert answer_of(cluster, program) == [True]
+
+
+def test_library_functions_under_one_decorator_are_told_apart(cluster):
+    program = """
+from numpy.testing import tempdir, temppath  # Each is a wrapper that contextlib made.
+
+def trained(make):
+    return dl.train(lambda gang: make.__name__, workers=1).values[0]
+
+result = trained(temppath if again else tempdir)
+lose_machine(), answer(result)
+"""
+    assert answer_of(cluster, program) == ["temppath"]
+
+
+@pytest.mark.parametrize("loop", ["for day in days:", "while days and (day := days.pop(0)):"])
+def test_a_round_does_not_get_the_result_of_an_equal_one_that_was_skipped(cluster, loop):
+    program = f"""
+import sqlite3
+path, days = (top / "days.db").as_uri(), [2] if again else [1]
+
+def fit(gang):
+    [(day,)] = sqlite3.connect(path, uri=True).execute("pragma user_version")
+    return summing(day)(gang)[1]
+
+{loop}
+    sqlite3.connect(path, uri=True).execute(f"pragma user_version = {{day}}")
+    result = dl.train(fit, dl.range(100), workers=1).values[0]
+lose_machine(), answer(result)
+"""
+    assert answer_of(cluster, program) == [2 * TOTAL]
 
 
 def test_an_unnamed_run_with_another_value_is_another_call(cluster):
     program = f"{using()}\nanswer(*train_and_lose_machine(dl.range(100), fit, name=None))"
-    assert answer_of(cluster, program) == [0, TOTAL]
+    assert answer_of(cluster, program, "a run with no name starts anew") == [0, TOTAL]
 
 
 def test_an_unnamed_run_goes_on_if_its_function_only_holds_the_time(cluster):
@@ -91,6 +174,7 @@ LATE = {"epochs": "2", "factor": "2 if epoch.index and str(value) != (top / 'fir
 STAGED = "json.load(open(os.path.join(top, value)))"
 FINISHED = {
     "uuid": ("uuid.uuid4(), uuid.uuid4().hex[:8]", {}, TOTAL, False),
+    "drawn": ("os.urandom(4).hex()", {}, TOTAL, False),
     "folder": ("pathlib.Path(tempfile.mkdtemp(dir=top), 'log'), tempfile.mkdtemp(dir=top)", {}, TOTAL, False),
     "stamp": ("dl.once('id', uuid.uuid4), f'logs-{dt.datetime.now():%Y%m%d-%H%M%S}'", {}, TOTAL, False),
     "in the steps": (

@@ -6,6 +6,7 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from drumline.control.generations import GangRun
+from drumline.control.resuming import oldest_first
 from drumline.control.schema import BackupRecord, RunRecord, number_of
 from drumline.control.state import ClusterState
 from drumline.protocol.backup_messages import RunCopy, RunVersion
@@ -97,7 +98,7 @@ class Contents:
 
 def by_name(runs: dict[str, GangRun]) -> dict[str, dict[str, GangRun]]:
     named: dict[str, dict[str, GangRun]] = defaultdict(dict)
-    for gang in runs.values():
+    for gang in oldest_first(runs.values()):
         if gang.record.name is not None:
             named[gang.record.name][gang.record.id] = gang
     return named

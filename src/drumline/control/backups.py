@@ -450,6 +450,7 @@ class Backups:
             has_raised=has_raised(record.error),
             artifact=saved,
             started_at=record.started_at,
+            ranked_at=record.ranked_at,
             copied_at=self._state.events.wall_clock(),
         )
         history = messages.RunHistory(archive.metrics(record.id), archive.summaries(record.id))
@@ -466,5 +467,6 @@ def _record_of(run: RunDescription, folder: str) -> RunRecord:
         record.state, record.error = "failed", f"{kind}, on the cluster that wrote the backup"
     record.generations, record.processor = run.generations, run.processor
     record.started_at, record.ended_at = run.started_at, run.copied_at
+    record.ranked_at = run.ranked_at
     record.restored = Restored(folder, run.copied_at)
     return record

@@ -6,7 +6,7 @@ from drumline.control.jobs import Jobs
 from drumline.control.outbox import Outbox
 from drumline.control.runs import Runs
 from drumline.control.schema import CallRecord
-from drumline.protocol.call_messages import ListCalls, LoggedCall, NoteCall
+from drumline.protocol.call_messages import LISTED_BYTES, ListCalls, LoggedCall, NoteCall
 
 
 class CallNotes:
@@ -28,7 +28,12 @@ class CallNotes:
         calls = {index: LoggedCall(index, note) for index, note in notes.items()}
         for run in (gang.record for gang in self._runs.of_job(request.caller.job)):
             calls[run.index] = LoggedCall(run.index, notes.get(run.index), run.id, run.name, run.state)
-        return [calls[index] for index in sorted(calls)]
+        listed, size = [], 0
+        for index in sorted(calls):
+            if index >= request.start and size < LISTED_BYTES:
+                listed.append(calls[index])
+                size += len(calls[index].note or b"")
+        return listed
 
     def indices(self, job: str) -> Collection[int]:
         return self._by_job.get(job, {}).keys()

@@ -1,9 +1,11 @@
 """Which run a name means, and whether a request may continue it. Pure."""
 
+from collections.abc import Iterable
+
 from drumline.control.effects import NotYet
 from drumline.control.generations import GangRun
 from drumline.control.jobs import Jobs
-from drumline.control.schema import RunRecord
+from drumline.control.schema import RunRecord, number_of
 from drumline.errors import ResumeError
 from drumline.protocol.control_messages import (
     DATA_TERM,
@@ -18,14 +20,22 @@ from drumline.protocol.control_messages import (
 )
 
 
+def oldest_first(runs: Iterable[GangRun]) -> list[GangRun]:
+    """By when each was last opened, saved or returned. A retry comes back to a run with an older id."""
+    return sorted(runs, key=lambda gang: (gang.record.ranked_at, number_of(gang.record.id)))
+
+
 def find(runs: dict[str, GangRun], request: FindCheckpoint) -> GangRun | None:
     """The newest run of a name that has a checkpoint, or else the run with that id.
 
     A run that failed or was cancelled leaves a half-trained model, so an earlier finished one is preferred.
     """
-    named = [gang for gang in reversed(runs.values()) if gang.record.name == request.name]
+    if request.is_id:
+        return runs.get(request.name)
+    named = oldest_first(gang for gang in runs.values() if gang.record.name == request.name)[::-1]
     named = [gang for gang in named if gang.record.saved and gang.record.id not in request.without]
     if any(gang.record.state == "finished" for gang in named):
+        named = [gang for gang in named if gang.record.state == "finished" or not gang.record.may_replace]
         wanted = {"finished"} if request.prefers_finished else {"finished", "open"}
         # A resumed run has another's checkpoint until it saves its own.
         named = [
@@ -33,6 +43,11 @@ def find(runs: dict[str, GangRun], request: FindCheckpoint) -> GangRun | None:
             for gang in named
             if {gang.record.state, runs.get(gang.checkpoint_owner, gang).record.state} <= wanted
         ] or named
+    if named and (other := runs.get(request.name)) and other.record.saved and other is not named[0]:
+        raise ResumeError(
+            f"{request.name!r} is the id of one run, and the name that an earlier release gave run "
+            f"{named[0].record.id}. Load the first by its name, or the second by its id"
+        )
     return named[0] if named else runs.get(request.name)
 
 
@@ -40,7 +55,7 @@ def to_resume(runs: dict[str, GangRun], jobs: Jobs, request: OpenRun) -> RunReco
     """The run that `resume=True` continues. Raises `ResumeError` if there is none, or its terms differ."""
     if request.name is None:
         raise ResumeError("resume=True needs the name of the run to continue")
-    named = [gang.record for gang in runs.values() if gang.record.name == request.name]
+    named = [gang.record for gang in oldest_first(g for g in runs.values() if g.record.name == request.name)]
     for record in named:
         if record.state == "open":
             job = jobs.running[record.job]

@@ -48,6 +48,7 @@ class Runs:
         self._cluster, self._forgotten = outbox.cluster, forgotten
         self._generations, self._copies, self._jobs, self._archive = generations, copies, jobs, archive
         self.all = {record.id: GangRun(record) for record in records}
+        self._last_rank = max((record.ranked_at for record in records), default=0.0)
         self._by_job: dict[str, dict[int, GangRun]] = {}
         for gang in self.all.values():
             self._by_job.setdefault(gang.record.job, {})[gang.record.index] = gang
@@ -116,6 +117,9 @@ class Runs:
         shape = request.workers, request.slots_per_worker, request.terms
         record = RunRecord(f"r{self._cluster.runs}", job, request.index, request.name, *shape, saved)
         record.processor, record.started_at = processor, self._events.wall_clock()
+        earlier = {(each.record.name, each.record.state) for each in self.of_job(job)}
+        record.may_replace = request.caller.attempt > 0 and (request.name, "finished") in earlier
+        self._rank(record)
         gang = self.all[record.id] = self._by_job.setdefault(job, {})[request.index] = GangRun(record)
         self._outbox.save(self._cluster)
         self._outbox.save(record)
@@ -123,8 +127,17 @@ class Runs:
         self._events.add("run opened", record.id, f"{request.name or 'a run'} of job {job} {start}")
         return gang
 
+    def note_returned(self, gang: GangRun) -> None:
+        self._rank(gang.record)
+        self._outbox.save(gang.record)
+
+    def _rank(self, record: RunRecord) -> None:
+        """Make it the newest of its name, even if the clock has gone back."""
+        record.ranked_at = self._last_rank = max(self._events.wall_clock(), self._last_rank + 1e-3)
+
     def adopt(self, record: RunRecord) -> None:
         """Take in an ended run from the backup. No node holds its checkpoint yet."""
+        self._last_rank = max(self._last_rank, record.ranked_at)
         self.all[record.id] = self._by_job.setdefault(record.job, {})[record.index] = GangRun(record)
         self._outbox.save(record)
         if record.saved:
@@ -214,6 +227,9 @@ class Runs:
                 )
         for user in users:
             self._lose_checkpoint(user)
+        for gang in self.of_job(job):
+            if gang.record.state == "finished" and gang.record.deleted:  # The call begins a new run.
+                self._forget(gang)
         for gang in failed:
             record = gang.record
             if record.deleted:  # The call begins a new run.
@@ -251,6 +267,7 @@ class Runs:
         self._archive.store_run(record.id, has_ended=False)
         self._archive.store_summaries(record.id, request.summaries)
         record.saved = artifact
+        self._rank(record)
         if artifact.final:  # One write both saves the result and ends the run.
             record.state, record.live = "finished", False
         self._outbox.save(record)

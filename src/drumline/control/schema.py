@@ -117,6 +117,8 @@ class RunRecord(Record):
     deleted: bool = False  # Its checkpoint.
     live: bool = False  # Whether the current generation may still commit.
     error: str | None = None
+    ranked_at: float = 0  # When it was last opened, saved or returned. No two are equal, unless they are 0.
+    may_replace: bool = False  # Its job was started again, and has a finished run of its name.
     processor: str | None = None  # The kind that it began on, if all of its members had the same.
     running: int | None = None  # Set by 0.3.0, if the generations after this one were only on trial.
     started_at: float | None = None

@@ -15,7 +15,7 @@ from drumline.errors import Error
 from drumline.protocol import control_messages as messages
 from drumline.protocol import status_messages as status
 from drumline.protocol.backup_messages import AwaitBackup, NextBackupOrder
-from drumline.protocol.call_messages import ListCalls, NoteCall
+from drumline.protocol.call_messages import ListCalls, NoteCall, ReturnRun
 from drumline.protocol.move_messages import EndCopy, FindIdleNodes, LeaseCopy, LeaseRelays, NoteMove
 from drumline.rpc.frames import FencedError
 
@@ -32,15 +32,19 @@ NEEDS_CURRENT_RECORDS = (
     messages.FinishUnchanged,
     ListCalls,
     NoteCall,
+    ReturnRun,
     NextBackupOrder,
     AwaitBackup,
 )
 MAX_RECORDED_BYTES = 256 * 1024
+MAX_NOTE_BYTES = 896 * 1024  # It fits in one write to the records.
 
 
 def check_size(request: object) -> None:
     """Refuse a request that would make a record too large to write."""
-    is_recorded = isinstance(request, messages.OpenJob | messages.Submit | messages.OpenRun | NoteCall)
+    is_recorded = isinstance(request, messages.OpenJob | messages.Submit | messages.OpenRun)
+    if isinstance(request, NoteCall) and len(request.note) > MAX_NOTE_BYTES:
+        raise Error(f"what a job records of one call may take at most {MAX_NOTE_BYTES:,} bytes")
     if is_recorded and len(msgspec.msgpack.encode(request)) > MAX_RECORDED_BYTES:
         raise Error(f"a job's or run's name and arguments may take at most {MAX_RECORDED_BYTES:,} bytes")
 
@@ -86,6 +90,7 @@ class ProgramService:
             FindIdleNodes: answering(moves.idle_nodes),
             NoteMove: answering(moves.note),
             NoteCall: answering(state.calls.note),
+            ReturnRun: answering(lambda request: runs.note_returned(run_of(request))),
             ListCalls: answering(state.calls.list),
             messages.DeleteCheckpoint: answering(lambda request: runs.delete_checkpoint(request.run)),
             messages.RemoveNode: answering(self._remove_node),

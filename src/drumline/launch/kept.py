@@ -17,7 +17,7 @@ from drumline.durable import make_folder, replace_file, sync
 from drumline.launch.failures import LaunchError
 from drumline.launch.folder import DEFAULT_DIR, ClusterFolder
 
-NAMES = "names"  # A file for each name, which was last written when a run of that name began.
+NAMES = "names"  # A file for each name, last written when a call to train with it began or ended.
 PROGRAM_LOCK, SWEEPER_LOCK = "program.lock", "sweeper.lock"
 
 
@@ -60,7 +60,7 @@ def claims(nodes: int) -> Iterator[Claim]:
 
 
 def note_name(dir: Path, name: str) -> None:
-    """Call it before the run begins. From then on the folder stays."""
+    """Call it before the run begins, and after its end. From then on the folder stays."""
     make_folder(dir / NAMES)
     sync(dir.parent)
     replace_file(dir / NAMES / _file_name(name), b"")
@@ -75,10 +75,14 @@ def clear_away(dir: Path) -> None:
         shutil.rmtree(dir, ignore_errors=True)
 
 
-def folder_of(name: str) -> Path | None:
-    """Where the newest run of this name began."""
+def folders_of(name: str) -> dict[Path, float]:
+    """Those in which this name was used, each with the last time, the newest first."""
     notes = _newest_first(_root().glob(f"*/{NAMES}/{_file_name(name)}"))
-    return notes[0].parents[1] if notes else None
+    return {note.parents[1]: at for note, at in notes.items()}
+
+
+def folder_called(name: str) -> Path | None:
+    return _root() / name if has_names(_root() / name) else None
 
 
 def _nodes_in(dir: Path) -> int:
@@ -96,9 +100,9 @@ def _file_name(name: str) -> str:
     return xxhash.xxh3_128_hexdigest(name.encode(errors="surrogatepass"))
 
 
-def _newest_first(paths: Iterable[Path]) -> list[Path]:
+def _newest_first(paths: Iterable[Path]) -> dict[Path, float]:
     times = {}
     for path in paths:
         with contextlib.suppress(FileNotFoundError):
-            times[path] = path.stat().st_mtime_ns
-    return sorted(times, key=times.__getitem__, reverse=True)
+            times[path] = path.stat().st_mtime
+    return dict(sorted(times.items(), key=lambda each: each[1], reverse=True))

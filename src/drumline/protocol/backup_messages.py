@@ -46,6 +46,7 @@ class RunDescription(Struct, frozen=True):
     artifact: Artifact | None
     started_at: float | None
     copied_at: float
+    ranked_at: float = 0  # Release 0.4.0 ordered a name's runs by their ids.
 
 
 class RunHistory(Struct, frozen=True):

@@ -1,11 +1,16 @@
 """The controller's log of a submitted program's calls, by which a later attempt finds its own again."""
 
+import re
 from typing import Literal
 
 from msgspec import Struct
 
 from drumline.protocol.types import Caller
 from drumline.rpc.frames import Request
+
+# No new run may have such a name. Private clusters add their folder, since each counts from r1.
+RUN_ID = re.compile(r"(?P<id>r\d+)(?:@(?P<folder>cluster-\w+))?")
+LISTED_BYTES = 16 << 20
 
 
 class LoggedCall(Struct, frozen=True):
@@ -28,6 +33,14 @@ class NoteCall(Request[None], id=201):
 
 
 class ListCalls(Request[list[LoggedCall]], id=202):
-    """The calls of all attempts of the job, by index."""
+    """The calls of all attempts of the job, by index. It stops once it has `LISTED_BYTES` of notes."""
 
     caller: Caller
+    start: int = 0  # The lowest index.
+
+
+class ReturnRun(Request[None], id=203):
+    """A retry's `train` is returning this finished run, which so becomes the newest of its name."""
+
+    caller: Caller
+    run: str

@@ -395,6 +395,7 @@ class FindCheckpoint(Request[SavedCheckpoint | None], id=123):
     name: str
     without: list[str] = []  # Runs to pass over.
     prefers_finished: bool = False  # Also to a newer run that is still going.
+    is_id: bool = False  # Then it is never taken for a name.
 
 
 # From the command line.

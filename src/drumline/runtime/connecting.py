@@ -1,10 +1,8 @@
 """Which cluster a program joins, and how its sessions end when it does."""
 
 import atexit
-import contextlib
 import os
 import threading
-from collections.abc import Iterator
 from functools import cache
 
 from drumline.daemons import allow_many_files
@@ -72,19 +70,6 @@ def disconnect() -> None:
     """Close the open session, if there is one. A program that just ends need not call this."""
     if sessions and not in_worker():
         sessions[-1].close()
-
-
-@contextlib.contextmanager
-def session_for_run(name: str | None, is_new: bool) -> Iterator[Session]:
-    """The session in which to begin the run of this name, or to find it."""
-    session = current_session()
-    if name is None or not session.keeps_runs:
-        yield session
-        return
-    from drumline.runtime.private_sessions import session_of_run
-
-    with session_of_run(session, name, is_new) as found:
-        yield found
 
 
 def _submitted_as() -> Caller | None:

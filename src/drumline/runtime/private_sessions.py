@@ -3,20 +3,24 @@
 import contextlib
 import sys
 import threading
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
-from drumline.errors import ClusterUnavailableError, Error
+from drumline.errors import ClusterUnavailableError, Error, ResumeError
 from drumline.launch import kept, sizes
 from drumline.launch.discovery import Endpoint, find_cluster
 from drumline.launch.folder import ClusterFolder
 from drumline.launch.local import LocalCluster, Sizing
 from drumline.launch.private import PrivateCluster
-from drumline.protocol.control_messages import DeleteCheckpoint
-from drumline.protocol.status_messages import GetStatus
+from drumline.protocol.call_messages import RUN_ID
+from drumline.protocol.control_messages import DeleteCheckpoint, FindCheckpoint
+from drumline.protocol.status_messages import GangStatus, GetStatus
 from drumline.runtime.session import Session
 
-_names_lock = threading.Lock()
+_names_lock, _visits_lock = threading.Lock(), threading.Lock()
+_visits: dict[Path, Session] = {}
+_visitors: Counter[Path] = Counter()
 _sizings: dict[Path, Sizing] = {}  # By folder, the size that this program asked for.
 
 
@@ -31,18 +35,89 @@ def start_private(nodes: int | None, slots: int | None, memory: str | int | None
 
 
 @contextlib.contextmanager
-def session_of_run(session: Session, name: str, is_new: bool) -> Iterator[Session]:
-    """`session` itself, unless the run is kept in another folder, as after programs ran side by side."""
+def session_to_train(session: Session, name: str, resume: bool) -> Iterator[Session]:
+    """`session` itself, unless the run to resume is in another folder, as after programs ran side by side."""
     assert session.dir
+    dir = _folder_of(session, FindCheckpoint(name), resume=True) if resume else session.dir
+    with contextlib.nullcontext(session) if dir == session.dir else visit(session, dir, name) as found:
+        is_noted = not resume or dir in kept.folders_of(name)
+        try:
+            if is_noted:
+                _note_name(dir, name)
+            yield found
+        finally:
+            if is_noted:
+                _note_name(dir, name)
+
+
+def prepare_for_worker(session: Session, name: str, resume: bool) -> None:
+    """Call it before a worker's run begins, and after its end."""
+    assert session.dir
+    if resume and (dir := _folder_of(session, FindCheckpoint(name), resume=True)) != session.dir:
+        raise ResumeError(f"{name!r} is kept in {dir}, so only the program itself can resume it")
+    _note_name(session.dir, name)
+
+
+def find_run(session: Session, question: FindCheckpoint) -> tuple[Path | None, str | None]:
+    """The folder that has the run, and for an id with a folder, the id there. That is "" if it is gone."""
+    if (found := RUN_ID.fullmatch(question.name)) and found["folder"]:
+        is_own = session.dir and session.dir.name == found["folder"]
+        dir = session.dir if is_own else kept.folder_called(found["folder"])
+        return dir, found["id"] if dir else ""
+    return _folder_of(session, question, resume=False), None
+
+
+@contextlib.contextmanager
+def visit(session: Session, dir: Path, name: str) -> Iterator[Session]:
+    """A session on another folder's cluster. This program's visits share it, and the last one ends it."""
+    with _visits_lock:
+        if dir not in _visits:
+            _visits[dir] = _visit(dir, name, _sizings.get(session.dir or dir, Sizing(None, None, None)))
+        _visitors[dir] += 1
+    error = None
+    try:
+        yield _visits[dir]
+    except BaseException as raised:
+        error = raised
+        raise
+    finally:
+        with _visits_lock:
+            _visitors[dir] -= 1
+            if not _visitors[dir]:
+                _visits.pop(dir).close(error)
+
+
+def _note_name(dir: Path, name: str) -> None:
     with _names_lock:
-        if is_new:
-            kept.note_name(session.dir, name)
-        dir = kept.folder_of(name)
-    if is_new or dir is None or dir == session.dir:
-        yield session
-    else:
-        with _visit(dir, name, _sizings[session.dir]) as other:
-            yield other
+        kept.note_name(dir, name)
+
+
+def _folder_of(session: Session, question: FindCheckpoint, resume: bool) -> Path:
+    """Asks the folders that have used the name, until none that is left can have a newer run."""
+    assert session.dir
+    folders = kept.folders_of(question.name)
+    if len(folders) < 2:
+        return next(iter(folders), session.dir)
+    found: list[tuple[GangStatus, Path]] = []
+    for dir, used_at in folders.items():
+        if any(_last_change(run) > used_at and (resume or run.state == "finished") for run, _ in found):
+            break
+        with (
+            contextlib.nullcontext(session)
+            if dir == session.dir
+            else visit(session, dir, question.name) as at
+        ):
+            runs = at.run(at.leader.call(GetStatus())).gangs
+        found += ((run, dir) for run in runs if run.name == question.name and run.saved_step is not None)
+    if not resume and any(run.state == "finished" for run, _ in found):  # As one controller chooses.
+        passed = ("failed", "cancelled", *(("queued", "reserving", "running") * question.prefers_finished))
+        found = [each for each in found if each[0].state not in passed]
+    return max(found, key=lambda each: _last_change(each[0]))[1] if found else session.dir
+
+
+def _last_change(run: GangStatus) -> float:
+    """A killed program's run ends only when its folder is next used."""
+    return (run.ended_at if run.state == "finished" else run.started_at) or 0
 
 
 def _start_in_kept_folder(sizing: Sizing) -> Session:
@@ -72,7 +147,9 @@ def _visit(dir: Path, name: str, sizing: Sizing) -> Session:
             claim.close()
         endpoint = find_cluster(dir)
         assert endpoint
-        return _join(endpoint)
+        session = _join(endpoint)
+        session.dir, session.keeps_runs = dir, True
+        return session
     except Error as error:
         raise ClusterUnavailableError(f"{name!r} is kept in {dir}, which cannot be used: {error}") from None
 

@@ -153,7 +153,7 @@ class Session(ClusterLink):
 
     async def _open(self, addresses: Sequence[str]) -> None:
         on_loop.session = self
-        self.routes.add(CallInSession, answer_call)
+        self.routes.add(CallInSession, partial(answer_call, self))
         if worker := self._worker:
             await self._attach(addresses)
             gate = Gate(self.key, worker.host, advertise=worker.advertise)

@@ -3,7 +3,8 @@
 import asyncio
 import pickle
 from collections.abc import Callable
-from typing import TypeVar, TypeVarTuple
+from contextvars import ContextVar
+from typing import Any, TypeVar, TypeVarTuple
 
 from drumline.errors import ClusterUnavailableError
 from drumline.rpc.connection import Connection
@@ -19,6 +20,7 @@ _RECONNECT_FOR_S = 120
 _RECONNECT_PAUSE_S = 0.2
 # Kept open, since a job may make a call for each of its files, and one driver shakes hands with all workers.
 session_sockets = IdleSockets()
+answering_session: ContextVar[Any] = ContextVar("session")  # Set while a worker's function runs.
 
 
 class CallInSession(Request[bytes], id=801):
@@ -38,8 +40,9 @@ def call_in_session(address: str | None, function: Callable[[*Arguments], T], *a
     raise ClusterUnavailableError(f"node {worker.node.id} cannot reach the program at {address}: {problem}")
 
 
-async def answer_call(_: Connection, request: CallInSession) -> bytes:
+async def answer_call(session: object, _: Connection, request: CallInSession) -> bytes:
     def run() -> bytes:
+        answering_session.set(session)
         function, arguments = pickle.loads(request.pickled)
         return pickle.dumps(function(*arguments))
 

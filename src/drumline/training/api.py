@@ -1,7 +1,7 @@
 """Training: `train`, its `Result`, and `load_checkpoint`."""
 
 import sys
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from datetime import timedelta
 from typing import Any, Generic, Literal, TypeVar
@@ -12,20 +12,19 @@ from drumline.data.api import Dataset
 from drumline.data.block_stream import Plan
 from drumline.data.resuming import code_digest
 from drumline.errors import DataLostError, ResumeError
-from drumline.protocol.control_messages import FindCheckpoint, GetRun, Run, SavedCheckpoint, has_raised
+from drumline.protocol.control_messages import Run, has_raised
 from drumline.runtime.arguments import seconds, whole_number
-from drumline.runtime.connecting import session_for_run
 from drumline.runtime.serialization import dumps
-from drumline.runtime.session import Session
+from drumline.training.checkpoints.format import Packed
 from drumline.training.checkpoints.packing import unpack
-from drumline.training.checkpoints.reader import CheckpointReader, read_with_retries
+from drumline.training.checkpoints.reader import CheckpointReader
 from drumline.training.driver.run_state import TrainSpec
 from drumline.training.member.actor import Member
 from drumline.training.member.handle import Epoch, Gang, Pending
 from drumline.training.member.relay import RelayActor
 from drumline.training.messages import InitialState, MemberSpec
+from drumline.training.names import read_named, session_to_train
 from drumline.training.reruns.calls import run_call
-from drumline.training.reruns.loads import settled_name
 
 __all__ = ["Checkpoint", "Epoch", "Gang", "Pending", "Result", "load_checkpoint", "train"]
 
@@ -147,7 +146,7 @@ def train(
         initial=_initial_state(init_from) if init_from and not resume else None,
     )
 
-    with session_for_run(name, is_new=not resume) as session:
+    with session_to_train(name, resume) as session:
         finished = run_call(session, fn, spec)
     values = [unpack(value, finished.pieces) for value in finished.values]
     table = finished.metrics.columns()
@@ -161,40 +160,27 @@ def load_checkpoint(name: str) -> Checkpoint:
     A name passes over a run that failed or was cancelled, if an earlier run of that name finished.
     Raises `ResumeError` if there is none, and `DataLostError` if no copy of it can be reached.
     """
+    (step, is_final, tracked, pieces), run = read_named(name, _tracked_state)
+    state = {key: unpack(packed, pieces) for key, packed in tracked.items()}
+    return Checkpoint(step, state, run.id, _outcome(run, is_final), run.error)
 
-    async def read(checkpoint: CheckpointReader) -> tuple[CheckpointReader, dict[str, bytes]]:
-        return checkpoint, await checkpoint.read(checkpoint.manifest.ranks[0].tracked.values())
 
-    with session_for_run(name, is_new=False) as session:
-        checkpoint, pieces = _read_named(session, name, read)
-        manifest, artifact = checkpoint.manifest, checkpoint.saved.artifact
-        run = session.run(session.leader.call(GetRun(artifact.owner)))
-    state = {key: unpack(packed, pieces) for key, packed in manifest.ranks[0].tracked.items()}
-    return Checkpoint(manifest.position.step, state, run.id, _outcome(run, artifact.final), run.error)
+async def _tracked_state(reader: CheckpointReader) -> tuple[int, bool, dict[str, Packed], dict[str, bytes]]:
+    tracked = reader.manifest.ranks[0].tracked
+    return (
+        reader.manifest.position.step,
+        reader.saved.artifact.final,
+        tracked,
+        await reader.read(tracked.values()),
+    )
 
 
 def _initial_state(name: str) -> InitialState | ResumeError | DataLostError:
     """Read once and kept here, since that checkpoint may be replaced before this run has one of its own."""
     try:
-        with session_for_run(name, is_new=False) as session:
-            return _read_named(session, name, CheckpointReader.initial_state, prefers_finished=True)
+        return read_named(name, CheckpointReader.initial_state, is_warm_start=True)[0]
     except (ResumeError, DataLostError) as error:
         return error
-
-
-def _read_named(
-    session: Session,
-    name: str,
-    read: Callable[[CheckpointReader], Awaitable[T]],
-    prefers_finished: bool = False,
-) -> T:
-    async def find() -> SavedCheckpoint:
-        if run and (saved := await session.leader.call(FindCheckpoint(run, [], prefers_finished))):
-            return saved
-        raise ResumeError(f"there is no saved checkpoint named {name!r}")
-
-    run = settled_name(session, name, prefers_finished)
-    return session.run(read_with_retries(session, find, read))
 
 
 def _outcome(run: Run, is_final: bool) -> Outcome:

@@ -5,6 +5,7 @@ import linecache
 import sys
 import types
 import warnings
+from collections.abc import Iterator
 from functools import lru_cache
 from typing import Any
 
@@ -15,6 +16,21 @@ _IGNORED_FIELDS = {"annotation", "returns", "type_comment", "type_params", "kind
 _Definition = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
 
 
+class Syntax(list[Any]):
+    """The form of some code. It digests as a list does, but few of its strings are the program's texts."""
+
+    def texts(self) -> Iterator[str]:
+        pending: list[Any] = [self]
+        while pending:
+            match pending.pop():
+                case ("Constant", {"value": str(text)}, _):
+                    yield text
+                case dict(fields):
+                    pending += fields.values()
+                case list(items) | tuple(items):
+                    pending += items
+
+
 def code_form(function: types.FunctionType) -> Any:
     """Plain values. Without the source that it was compiled from, a function has only its bytecode."""
     code = function.__code__
@@ -22,7 +38,7 @@ def code_form(function: types.FunctionType) -> Any:
     module = sys.modules.get(function.__globals__.get("__name__", ""))
     for path in (code.co_filename, getattr(module, "__file__", None)):
         if path and (node := _definition(code, "".join(linecache.getlines(path, function.__globals__)))):
-            return _tree_form(node.args), _tree_form(node.body)
+            return Syntax([_tree_form(node.args), _tree_form(node.body)])
     return _bytecode_form(code)
 
 
@@ -31,10 +47,10 @@ def assignments(namespace: dict[str, Any], name: str) -> tuple[Any, set[str]]:
     source = "".join(linecache.getlines(namespace.get("__file__") or "", namespace))
     statements = [
         node
-        for node in _parse(source)[0].body
+        for node in parse(source)[0].body
         if isinstance(node, ast.Assign | ast.AnnAssign | ast.AugAssign) and name in _names_in(node, ast.Store)
     ]
-    return _tree_form(statements), {read for node in statements for read in _names_in(node, ast.Load)}
+    return Syntax(_tree_form(statements)), {read for node in statements for read in _names_in(node, ast.Load)}
 
 
 def _names_in(tree: ast.AST, use: type) -> set[str]:
@@ -42,7 +58,7 @@ def _names_in(tree: ast.AST, use: type) -> set[str]:
 
 
 @lru_cache(maxsize=32)
-def _parse(source: str) -> tuple[ast.Module, set[types.CodeType]]:
+def parse(source: str) -> tuple[ast.Module, set[types.CodeType]]:
     try:
         with warnings.catch_warnings(action="ignore"):  # The user saw them when it was first compiled.
             return ast.parse(source), set(nested_code(compile(source, "", "exec", dont_inherit=True)))
@@ -51,7 +67,7 @@ def _parse(source: str) -> tuple[ast.Module, set[types.CodeType]]:
 
 
 def _definition(code: types.CodeType, source: str) -> _Definition | None:
-    tree, compiled = _parse(source)
+    tree, compiled = parse(source)
     if code not in compiled:  # The file has been edited since.
         return None
     found = [

@@ -23,10 +23,11 @@ import numpy as np
 import polars as pl
 import xxhash
 
-from drumline.data.logical.code_forms import assignments, code_form
+from drumline.data.logical.code_forms import Syntax, assignments, code_form
 from drumline.data.logical.trees import NOT_FINITE, deep_recursion
 from drumline.data.operators import codec
 from drumline.errors import Error
+from drumline.protocol.types import NONCE_VARIABLE
 from drumline.runtime.code_names import READS_ATTRIBUTE, READS_GLOBAL, names_used
 from drumline.runtime.context import is_submitted
 from drumline.runtime.ownership import is_users
@@ -86,7 +87,7 @@ class Digester:
 
     def _compound(self, value: Any) -> str:
         kind = type(value)
-        if kind in (list, tuple):
+        if kind in (list, tuple, Syntax):
             return self.combine("sequence", value)
         if kind in (dict, types.MappingProxyType):
             return self.combine("mapping", (part for item in value.items() for part in item))
@@ -179,13 +180,26 @@ class Digester:
         return "object", kind, build, arguments, state, list(items or ()), list(entries or ())
 
 
+class CallDigester(Digester):
+    """For the calls of a submitted program. A library's function also counts by the name that it was given.
+
+    The code of a decorator's wrapper is the same for every function that it wraps.
+    """
+
+    def _function(self, function: types.FunctionType) -> Iterator[Any]:
+        yield from super()._function(function)
+        # The notes of a job without a nonce, which release 0.4.0 began, lack this.
+        if os.environ.get(NONCE_VARIABLE) and _counts_by_name(function.__globals__.get("__name__")):
+            yield f"{function.__module__}.{function.__qualname__}".encode()
+
+
 def _content_of(reference: ObjectRef[Any] | ActorHandle) -> str:
     """A later attempt's refs have other ids. An actor, or a value that does not come, is like no other."""
     ref = reference if isinstance(reference, ObjectRef) else reference._actor_ref
     if (key := (ref.client.driver, ref.id)) not in _ref_contents:
         content = secrets.token_hex(16)
         with contextlib.suppress(Error):
-            content = Digester().digest(get(ref, timeout=REF_WAIT_S)) if ref is reference else content
+            content = CallDigester().digest(get(ref, timeout=REF_WAIT_S)) if ref is reference else content
         _ref_contents.setdefault(key, content)
     return _ref_contents[key]
 

@@ -18,6 +18,7 @@ from drumline.data.operators.batching import flat_map, handed_over
 from drumline.data.operators.blocks import ReadSplit
 from drumline.data.operators.context import Context, Frames, StageProgram
 from drumline.data.operators.work import Output, Part, Receipt, Task
+from drumline.data.reruns.opened_files import report_reads
 from drumline.errors import Error
 from drumline.protocol.store_messages import Keep
 from drumline.runtime.context import current_worker
@@ -29,6 +30,7 @@ class Executor:
 
     def __init__(self) -> None:
         self._store = current_worker().store
+        report_reads()
         self._programs: dict[str, StageProgram] = {}
         self._cached_for = "", 0
         self._cache: dict[str, Any] = {}

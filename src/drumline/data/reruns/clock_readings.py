@@ -6,17 +6,18 @@ import re
 import sys
 import time
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec import Struct
 
-from drumline.data.logical.digests import Digester
+from drumline.data.logical.digests import CallDigester
 from drumline.linux import stat_of
 from drumline.runtime.tasks.refs import ObjectRef
 from drumline.runtime.tasks.remote import ActorHandle
 
 MAX_READINGS = 256  # Any more are data.
 CLOCK_SKEW_S = 2.0  # Between the machines of two attempts.
+FRESH = -1.0  # The `seconds` of a name from a `FreshPath`.
 _DAY_S = 86_400
 _UNITS_S = _DAY_S, 3600, 60, 1
 _EPOCH = dt.datetime(1970, 1, 1)
@@ -32,6 +33,13 @@ class Reading(Struct, frozen=True, array_like=True):
     seconds: float
 
 
+class FreshPath(NamedTuple):
+    """A path with names that an attempt drew at random. They are set apart as readings are."""
+
+    rest: str
+    names: list[str]
+
+
 class Interval(Struct, frozen=True, array_like=True):
     """From a program's start to one of its calls, by the wall clock. Its readings were taken in between."""
 
@@ -45,7 +53,7 @@ class Interval(Struct, frozen=True, array_like=True):
         return cls((now := time.time()) - age_s, now)
 
 
-class ClockDigester(Digester):
+class ClockDigester(CallDigester):
     """Leaves times out of the digest, and lists them in `readings`.
 
     It also leaves out what is often new in each attempt of one call, and lists that in `unstable`:
@@ -59,11 +67,14 @@ class ClockDigester(Digester):
 
     def form(self, value: Any) -> str:
         if isinstance(value, ObjectRef | ActorHandle):
-            self.unstable.append(Digester().digest(value))
+            self.unstable.append(CallDigester().digest(value))
             return "reference"
         if (torch := sys.modules.get("torch")) and type(value) is torch.nn.Parameter and value.requires_grad:
-            self.unstable.append(Digester().digest(value))
+            self.unstable.append(CallDigester().digest(value))
             return f"parameter {tuple(value.shape)} {value.dtype}"
+        if isinstance(value, FreshPath):
+            self.readings += (Reading(name, FRESH) for name in value.names)
+            return self.form(value.rest)
         if len(self.readings) >= MAX_READINGS:
             return super().form(value)
         if type(value) is str:
@@ -74,7 +85,7 @@ class ClockDigester(Digester):
         return "time"
 
     def unordered(self, items: Any) -> list[str]:
-        return Digester().unordered(items)  # Readings are compared by position.
+        return CallDigester().unordered(items)  # Readings are compared by position.
 
     def _read_text(self, found: re.Match[str]) -> str:
         if (seconds := _seconds_of_text(found)) is None:
@@ -91,7 +102,7 @@ def all_follow_clock(
 
 def follows_clock(old: Reading, new: Reading, before: Interval, now: Interval, may_be_rounded: bool) -> bool:
     """Whether a value has moved as the clock has. A sweep's fixed dates look like rounded readings."""
-    if old == new:
+    if old == new or old.seconds == new.seconds == FRESH:
         return True
     shift = new.seconds - old.seconds
     start, end = before.start - CLOCK_SKEW_S, now.end + CLOCK_SKEW_S

@@ -1,19 +1,27 @@
 """What a call asks for, in digests that are the same in every attempt that asks for the same."""
 
+import enum
 import functools
+import os
 import types
 import uuid
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, NamedTuple, Protocol
 
+import polars as pl
+
 from drumline.data.io.files import FileSource
-from drumline.data.logical.digests import Digester
-from drumline.data.logical.fingerprint import plan_form, settings_of, source_form
+from drumline.data.logical.code_forms import Syntax
+from drumline.data.logical.digests import CallDigester, Digester
+from drumline.data.logical.fingerprint import calls_functions, plan_form, settings_of, source_form
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.plan import Plan, Scan, walk
-from drumline.data.reruns.clock_readings import ClockDigester, Interval, Reading, all_follow_clock
+from drumline.data.reruns.clock_readings import ClockDigester, FreshPath, Interval, Reading, all_follow_clock
 from drumline.data.reruns.listings import FixedFiles
 from drumline.linux import machine_name
+from drumline.protocol.types import NONCE_VARIABLE
+from drumline.runtime.reruns.draws import drawn_in
+from drumline.runtime.reruns.retries import last_end
 
 _LONGEST_PATH = 4096
 _MOST_NAMES = 256
@@ -44,7 +52,9 @@ class _Timed(Protocol):
     def interval(self) -> Interval: ...
 
 
-class _PartsDigester(Digester):
+class _PartsDigester(CallDigester):
+    """Goes through a value for its parts. Names of variables, fields, types and syntax are not texts."""
+
     def __init__(self) -> None:
         super().__init__()
         self.code: set[str] = set()
@@ -52,6 +62,9 @@ class _PartsDigester(Digester):
         self.texts: set[str] = set()
 
     def form(self, value: Any) -> str:
+        if isinstance(value, Syntax):
+            self.texts.update(text for text in value.texts() if len(text) < _LONGEST_PATH)
+            return Digester().form(value)
         if type(value) in (str, uuid.UUID) and len(text := str(value)) < _LONGEST_PATH:
             self.texts.add(text)
         form = super().form(value)
@@ -61,14 +74,30 @@ class _PartsDigester(Digester):
             self._name(getattr(value.__self__, "__dict__", {}))
         return form
 
+    def _data(self, value: Any) -> tuple[Any, ...] | None:
+        found = super()._data(value)
+        if not found or isinstance(value, os.PathLike | enum.Enum):
+            return found
+        functions = list(_functions_in(found[1])) if isinstance(value, pl.Expr) else []
+        return found[0], Digester().combine(found[0], found[1:]).encode(), functions
+
+    def _code(self, value: Any) -> tuple[Any, ...] | None:
+        found = super()._code(value)
+        if found and isinstance(value, types.ModuleType | type):
+            return found[0], *(each.encode() if type(each) is str else _unnamed(each) for each in found[1:])
+        return found
+
+    def _reduced(self, value: Any) -> tuple[Any, ...]:
+        return tuple(map(_unnamed, super()._reduced(value)))
+
     def _function(self, function: types.FunctionType) -> Iterator[Any]:
         parts = list(super()._function(function))
-        self.code.add(self.combine("code", parts[:1]))
+        self.code.add(Digester().combine("code", parts[:1]))
         parameters = function.__code__.co_varnames[: function.__code__.co_argcount]
         defaults = zip(parameters[::-1], (function.__defaults__ or ())[::-1], strict=False)
         for named in (*parts, dict(defaults), function.__kwdefaults__):
             self._name(named if isinstance(named, dict) else {})
-        return iter(parts)
+        return map(_unnamed, parts)
 
     def _name(self, values: Mapping[str, Any]) -> None:
         for name, value in values.items():
@@ -76,6 +105,18 @@ class _PartsDigester(Digester):
                 value, types.FunctionType | types.ModuleType
             ):
                 self.values[name] = self.combine("value", [value])[:12]
+
+
+def _unnamed(part: Any) -> Any:
+    return list(part.values()) if type(part) is dict else part
+
+
+def _functions_in(tree: Any) -> Iterator[Any]:
+    if isinstance(tree, dict | list | tuple):
+        for each in _unnamed(tree):
+            yield from _functions_in(each)
+    elif callable(tree):
+        yield tree
 
 
 def describe(request: object) -> Description:
@@ -86,7 +127,7 @@ def describe(request: object) -> Description:
 
 
 def digest_of(value: object) -> str:
-    return Digester().digest(value)
+    return CallDigester().digest(value)
 
 
 def parts_of(value: object) -> Parts:
@@ -114,7 +155,23 @@ def request_form(plan: Plan) -> Any:
 
 def query_form(plan: Plan) -> Any:
     """The same, but materialized rows count by their content. They may end a long chain of queries."""
-    return plan_form(plan, _settings)
+
+    def settings(node: Plan) -> Any:
+        if isinstance(node, Scan) and isinstance(node.source, FileSource):
+            return source_form(node.source), paths_form(node.source)
+        return _settings(node)
+
+    return plan_form(plan, settings)
+
+
+def paths_form(source: FileSource) -> list[str | FreshPath]:
+    """Rows that were staged under a fresh name are those of the whole try. A retry may stage other ones."""
+    forms: list[str | FreshPath] = []
+    for path in source.named_paths:
+        names = sorted(set(drawn_in(path)), key=path.index) if os.environ.get(NONCE_VARIABLE) else []
+        rest = functools.reduce(lambda text, name: text.replace(name, "\0"), names, path)
+        forms.append(FreshPath(f"{rest} {last_end().hex()}", names) if names else path)
+    return forms
 
 
 def input_digests(plans: Iterable[Plan]) -> tuple[str, str]:
@@ -131,6 +188,11 @@ def is_same_version(old: str, new: str, may_be_a_copy: bool) -> bool:
     """Compares the second of two `input_digests`. Another host may have its own copy of the files."""
     (old_digest, _, old_host), (new_digest, _, new_host) = old.partition(" "), new.partition(" ")
     return old_digest == new_digest or (may_be_a_copy and old_host != new_host)
+
+
+def have_functions(plans: Iterable[Plan]) -> bool:
+    """Materialized rows count by their content, so the functions that made them are left out."""
+    return any(map(calls_functions, plans))
 
 
 def fixed_sources(nodes: Iterable[Plan]) -> list[FixedFiles]:

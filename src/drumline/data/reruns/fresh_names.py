@@ -3,19 +3,23 @@
 Two calls that differ only in these are one call, made twice. Any other difference may be meant.
 """
 
+import os
 import re
+import socket
+import time
 import uuid
 from collections.abc import Iterable
 from typing import Any
 
-from drumline.data.logical.digests import Digester
-from drumline.data.reruns.clock_readings import Interval, stamps_in
+from drumline.data.logical.digests import CallDigester
+from drumline.data.reruns.clock_readings import ClockDigester, Interval, stamps_in
 from drumline.runtime.reruns.draws import drawn_in
 
 MOST_NAMES = 256  # Any more are data.
+_ID = r"[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}|(?=\d*[a-f])[0-9a-f]{16,}"
 
 
-class _MaskingDigester(Digester):
+class _MaskingDigester(CallDigester):
     def __init__(self, names: Iterable[str]) -> None:
         super().__init__()
         self._names = re.compile("|".join(map(re.escape, sorted(names, key=len, reverse=True))) or "(?!)")
@@ -25,6 +29,29 @@ class _MaskingDigester(Digester):
             return f"uuid {self.form(str(value))}"
         form = super().form(value)
         return self._names.sub("\0", form) if type(value) is str else form
+
+
+class _SteadyDigester(ClockDigester):
+    def __init__(self, names: Iterable[str]) -> None:
+        super().__init__()
+        host = rf"\b{re.escape(socket.gethostname())}\b"
+        self._names = re.compile("|".join([_ID, *map(re.escape, sorted(names, key=len, reverse=True)), host]))
+        attempt = Interval.until_now()
+        self._began = time.monotonic() - (attempt.end - attempt.start)
+
+    def form(self, value: Any) -> str:
+        if type(value) in (str, uuid.UUID):
+            return self._names.sub("\0", super().form(str(value)))
+        if type(value) is int and value == os.getpid():
+            return "process"
+        if type(value) is float and self._began <= value <= time.monotonic():
+            return "timer"
+        return super().form(value)
+
+
+def steady_digest(names: Iterable[str], value: object) -> str:
+    """Without these names, times, timers' readings, long ids, and the ids of this host and this process."""
+    return _SteadyDigester(names).digest(value)
 
 
 def fresh_names(texts: Iterable[str]) -> list[str]:

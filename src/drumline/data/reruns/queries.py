@@ -19,16 +19,18 @@ from drumline.data.logical.fingerprint import settings_of
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.optimizer import rebuild
 from drumline.data.logical.plan import Plan, Scan, walk
-from drumline.data.reruns.clock_readings import Interval, Reading
+from drumline.data.reruns.clock_readings import FRESH, Interval, Reading
 from drumline.data.reruns.description import (
     Description,
     describe,
     fixed_sources,
+    paths_form,
     query_form,
     times_follow,
 )
 from drumline.data.reruns.listings import FixedFiles
 from drumline.data.reruns.write_history import write_history_of
+from drumline.runtime.reruns.draws import inherit
 from drumline.runtime.reruns.job_log import MAX_CONTENT_BYTES, JobLog, is_main_thread, job_log_of
 from drumline.runtime.serialization import dumps
 from drumline.runtime.session import Session
@@ -59,6 +61,8 @@ class Queries:
     def __init__(self, log: JobLog) -> None:
         self._log, self._lock = log, threading.Lock()
         self._kept = [note for _, note in log.notes(QueriesNote) if note.run in log.unfinished]
+        readings = (each for note in self._kept for query in note.queries for each in query.readings)
+        inherit(each.text for each in readings if each.seconds == FRESH)
         self._repeats: Counter[tuple[object, ...]] = Counter()
         self._made: dict[tuple[object, ...], KeptQuery] = {}  # Oldest first.
         self._marks = {digest: marks for note in self._kept for digest, marks in note.marks.items()}
@@ -191,7 +195,7 @@ def _timed_settings(plan: Plan) -> dict[int, bytes]:
 
 
 def _timed_paths(source: FileSource) -> list[str] | None:
-    return list(source.named_paths) if describe(source.named_paths).readings else None
+    return list(source.named_paths) if describe(paths_form(source)).readings else None
 
 
 def _key(query: KeptQuery) -> tuple[object, ...]:

@@ -8,7 +8,7 @@ import os
 import stat
 import sys
 from collections.abc import Iterable, Mapping, Set
-from pathlib import PurePath
+from pathlib import Path
 
 MOST_FILES = 256  # Settings are read first. Any more are data.
 LARGEST_DIGESTED_BYTES = 16 << 20  # A larger file counts by its size and time.
@@ -16,12 +16,14 @@ CLOCK_LAG_S = 1.0  # Files get their times from a coarse clock, so a change may 
 _MOST_TEXTS = 4096  # As with files, any more are data.
 _MOST_FOLDERS = 16
 _ANY_CONTENT = "any"
+_PROGRAM = "<program>/"  # Stands for its folder, which is another in each attempt.
+UNSEEN = "unseen://"  # Stands for reads that cannot be checked later, as those of a URL cannot.
 
 
 def named_by(texts: Set[str]) -> set[str]:
     """The files, globs and Parquet folders that a text names, alone or below a folder that another names.
 
-    Native code, such as Polars, opens files unseen. A file that is wrongly taken for read only repeats work.
+    Most native code opens files unseen. A file that is wrongly taken for read only repeats work.
     """
     names = sorted((text for text in texts if text.isprintable()), key=len)[:_MOST_TEXTS]
     folders = [name for name in names if name.strip("/.") and os.path.isdir(name)][:_MOST_FOLDERS]
@@ -35,11 +37,40 @@ def named_by(texts: Set[str]) -> set[str]:
 
 
 def digests_of(paths: Iterable[str], unchanged_since: float) -> dict[str, str]:
-    """When a call has ended. What changed while it ran is its output, and the program's folder its code."""
-    program = os.path.join(os.path.dirname(sys.modules["__main__"].__file__ or ""), "")
-    outside = (path for path in paths if not path.startswith(program))
-    inputs = [path for path in outside if _changed_at(path) < unchanged_since]
+    """What has changed since a call began is its output. The script counts by what the call uses of it."""
+    inputs = names_of(path for path in paths if _changed_at(path) < unchanged_since) - names_of([_script()])
     return {path: _digest(path) for path in sorted(inputs, key=len)[:MOST_FILES]}
+
+
+def have_changed(paths: Iterable[str], since: float) -> bool:
+    return any(_changed_at(path) >= since for path in paths)
+
+
+def names_of(paths: Iterable[str]) -> set[str]:
+    """As digests are listed under them."""
+    return set(map(_name_of, paths))
+
+
+def is_unseen(path: str) -> bool:
+    return "://" in path
+
+
+def _script() -> str:
+    return sys.modules["__main__"].__file__ or ""
+
+
+def _name_of(path: str) -> str:
+    program, absolute = os.path.join(os.path.dirname(_script()), ""), os.path.abspath(path)
+    is_inside = absolute.startswith(program) and not is_unseen(path) and not path.startswith(_PROGRAM)
+    return _PROGRAM + absolute.removeprefix(program) if is_inside else path
+
+
+def _paths_of(name: str) -> list[str]:
+    """The file of that name, or what it matches as a glob."""
+    if name.startswith(_PROGRAM):
+        name = os.path.join(os.path.dirname(_script()), name.removeprefix(_PROGRAM))
+    is_glob = glob.has_magic(name) and not os.path.lexists(name)
+    return sorted(glob.glob(name, recursive=True)) if is_glob else [name]
 
 
 def outputs_of(texts: Set[str], written: Set[str], named: Set[str], since: float) -> dict[str, str]:
@@ -47,8 +78,8 @@ def outputs_of(texts: Set[str], written: Set[str], named: Set[str], since: float
 
     A named file that has changed unseen may be a model from native code, or a log. It need only be there.
     """
-    places = {PurePath(text) for text in texts if text.strip("/.")}
-    below = (path for path in written if places.intersection((PurePath(path), *PurePath(path).parents)))
+    places = {Path(text).absolute() for text in texts if text.strip("/.")}
+    below = (path for path in written if places.intersection(Path(path, "below").absolute().parents))
     unseen = sorted(path for path in named if _changed_at(path) >= since)[:MOST_FILES]
     return dict.fromkeys(unseen, _ANY_CONTENT) | digests_of(filter(os.path.isfile, below), math.inf)
 
@@ -71,17 +102,27 @@ def _holds(path: str, digest: str) -> bool:
     return os.path.isfile(path) if digest == _ANY_CONTENT else _digest(path) == digest
 
 
-def _changed_at(path: str) -> float:
-    with contextlib.suppress(OSError):
-        return max(os.stat(path).st_ctime, os.lstat(path).st_ctime)
-    return 0
+def _changed_at(name: str) -> float:
+    times = [0.0]
+    for path in _paths_of(name):
+        with contextlib.suppress(OSError):
+            times += os.stat(path).st_ctime, os.lstat(path).st_ctime
+    return max(times)
 
 
-def _digest(path: str) -> str:
+def _digest(name: str) -> str:
+    if len(paths := _paths_of(name)) == 1:
+        return _file_digest(paths[0], LARGEST_DIGESTED_BYTES)
+    largest = LARGEST_DIGESTED_BYTES // max(1, len(paths))
+    files = [(os.path.basename(path), _file_digest(path, largest)) for path in paths]
+    return hashlib.sha1(ascii(files).encode()).hexdigest()
+
+
+def _file_digest(path: str, largest_bytes: int) -> str:
     with contextlib.suppress(OSError):
         if not stat.S_ISREG((status := os.stat(path)).st_mode):
             return "no file"
-        if status.st_size > LARGEST_DIGESTED_BYTES:
+        if status.st_size > largest_bytes:
             return f"{status.st_size} {status.st_mtime_ns}"
         with open(path, "rb") as file:
             return hashlib.file_digest(file, "sha1").hexdigest()

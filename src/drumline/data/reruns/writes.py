@@ -15,10 +15,11 @@ from drumline.data.logical.plan import Plan, Scan
 from drumline.data.operators.partitions import check_keys
 from drumline.data.output_folder import Folder
 from drumline.data.planner.query import run_query
-from drumline.data.reruns import side_files
+from drumline.data.reruns import opened_files, side_files
 from drumline.data.reruns.description import (
     describe,
     digest_of,
+    have_functions,
     input_digests,
     is_same_version,
     nodes_of,
@@ -26,6 +27,7 @@ from drumline.data.reruns.description import (
     request_form,
     times_follow,
 )
+from drumline.data.reruns.program_code import Code
 from drumline.data.reruns.queries import queries_of
 from drumline.data.reruns.write_history import FolderVersion, WriteNote, tag_of, write_history_of
 from drumline.errors import ResumeError
@@ -70,6 +72,7 @@ class _WriteCall:
     def __init__(self, log: JobLog, plan: Plan, folder: Folder) -> None:
         self._log, self._plan, self._folder, self._history = log, plan, folder, write_history_of(log)
         notes, described = self._history.notes, describe(request_form(plan))
+        self._has_functions = have_functions([plan])
         self._writers = self._history.writers(nodes_of([plan]))
         listed, versions = input_digests([plan])
         self._texts = parts_of(
@@ -147,8 +150,12 @@ class _WriteCall:
         self._history.add(index, note)
         _write(log, self._plan, self._folder, index, overwrite, own_tags)
         log.last_write[note.folder] = index
-        read = side_files.digests_of(side_files.named_by(self._texts), began)
-        log.note(index, replace(note, finished=True, side_files=read))
+        opened = set(opened_files.read_by_queries) if self._has_functions else set()
+        read = side_files.digests_of(side_files.named_by(self._texts) | opened, began)
+        if side_files.have_changed(opened, began):
+            read |= side_files.digests_of([side_files.UNSEEN], began)
+        code = Code.used_so_far(log.session) if self._has_functions else None
+        log.note(index, replace(note, finished=True, side_files=read, code=code))
 
     def _has_new_frames(self) -> bool:
         """Whether it has rows in memory that no earlier write to this folder had."""
@@ -169,7 +176,20 @@ class _WriteCall:
         if not old.listed:  # Release 0.3.0 made it. Equal writes may be rounds on other rows.
             return is_needed and sum(map(self._has_same_plan, self._earlier)) == 1
         is_alike = old.listed == new.listed and is_same_version(old.versions, new.versions, is_needed)
-        return is_alike and old.variables == new.variables and not side_files.changes(old.side_files)
+        if not is_alike or old.variables != new.variables or side_files.changes(old.side_files):
+            return False
+        if old.code and old.code.edit(self._log.session):
+            return False
+        return is_needed or not (self._has_functions and self._may_read_other_things(old))
+
+    def _may_read_other_things(self, old: WriteNote) -> bool:
+        """Functions can read what nobody sees, such as a model that this attempt has made again."""
+        log = self._log
+        if log.has_begun_run or log.trained_by_workers:
+            return True
+        has_written = any(index >= log.first_index for index in log.last_write.values())
+        is_unseen = not old.code or any(map(side_files.is_unseen, old.side_files))
+        return old.interval.end < last_end() and (has_written or is_unseen)
 
     def _has_run_ahead(self, index: int) -> bool:
         """Whether the program is on its way back to a run that began after that call, and has not ended."""

@@ -1,43 +1,58 @@
-"""The random names that this attempt of a submitted program has drawn, through `uuid4` or `tempfile`."""
+"""The random names that this attempt of a submitted program has drawn, from the system or by `tempfile`."""
 
+import base64
 import functools
 import os
+import random
 import re
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 MOST_DRAWS = 100_000  # Any more are data.
-_UUID_BYTES = 16
+_NAME_BYTES = range(4, 65)  # Fewer would be found in other texts by chance.
 _HEX = re.compile(r"[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}|[0-9a-f]{8,}")
-_EIGHT_LETTERS = re.compile(r"(?=([a-z0-9_]{8}))")
+_EIGHT_LETTERS = re.compile(r"(?=([\w-]{8}))")
 
-_uuid_starts: set[str] = set()  # Programs often keep only the first eight digits.
-_temporary_names: set[str] = set()
+_hex_starts: set[str] = set()  # Programs often keep only the first eight digits.
+_words: dict[str, str] = {}  # From `tempfile` and `token_urlsafe`, by their first eight letters.
 
 
 def record_draws() -> None:
-    """It wraps what `uuid4` and `mkdtemp` call, since their own code is part of the digests of calls."""
+    """It wraps what `uuid4`, `secrets` and `mkdtemp` call, since their code is part of calls' digests."""
     names = tempfile._RandomNameSequence  # type: ignore[attr-defined]
     draw_bytes, draw_name = os.urandom, names.__next__
 
     @functools.wraps(draw_bytes, assigned=["__name__", "__qualname__", "__doc__"])
     def urandom(size: int, /) -> bytes:
         drawn = draw_bytes(size)
-        if size == _UUID_BYTES and len(_uuid_starts) < MOST_DRAWS:
-            _uuid_starts.add(drawn[:4].hex())
+        if size in _NAME_BYTES and len(_hex_starts) < MOST_DRAWS:
+            _hex_starts.add(drawn[:4].hex())
+            _add_word(base64.urlsafe_b64encode(drawn).rstrip(b"=").decode())
         return drawn
 
     def next_name(sequence: object) -> str:
         name: str = draw_name(sequence)
-        if len(_temporary_names) < MOST_DRAWS:
-            _temporary_names.add(name)
+        _add_word(name)
         return name
 
     urandom.__module__ = "os"  # So that it is pickled by its name.
     os.urandom, names.__next__ = urandom, next_name
+    vars(random)["_urandom"] = urandom
+
+
+def inherit(names: Iterable[str]) -> None:
+    """Count an earlier attempt's names as drawn."""
+    for name in names:
+        _hex_starts.add(name[:8]) if _HEX.fullmatch(name) else _add_word(name)
 
 
 def drawn_in(text: str) -> Iterator[str]:
-    yield from (each for each in _HEX.findall(text) if each[:8] in _uuid_starts)
-    if _temporary_names:
-        yield from _temporary_names.intersection(_EIGHT_LETTERS.findall(text))
+    yield from (each for each in _HEX.findall(text) if each[:8] in _hex_starts)
+    for start in _EIGHT_LETTERS.findall(text) if _words else ():
+        if start in _words and _words[start] in text:
+            yield _words[start]
+
+
+def _add_word(word: str) -> None:
+    if len(_words) < 2 * MOST_DRAWS:
+        _words[word[:8]] = word

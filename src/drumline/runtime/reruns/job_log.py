@@ -52,10 +52,16 @@ class JobLog:
         self.last_write: dict[str, int] = {}  # Likewise, by folder.
         self.earlier: list[LoggedCall] = []
         if self.is_kept and session.caller.attempt:
-            logged = session.run(session.leader.call(ListCalls(session.caller)))
+            logged: list[LoggedCall] = []
+            request = ListCalls(session.caller)
+            while page := session.run(session.leader.call(request)):
+                logged += page
+                request = ListCalls(session.caller, page[-1].index + 1)
             self.earlier = [call for call in logged if call.index < _FIRST_WORKER_INDEX]
         # The runs of any attempt.
         self.unfinished = {call.index for call in self.earlier if call.state == "open"}
+        self.finished = {call.index: call.run for call in self.earlier if call.state == "finished"}
+        self.trained_by_workers: set[str] = set()  # Names, since the program's own last run of them.
         self._decoded: dict[type, list[tuple[LoggedCall, Any]]] = {}
         self._unclaimed = {call.index: call for call in self.earlier}
         # A worker cannot count the job's calls, so it takes numbers that no other process has.
@@ -70,6 +76,10 @@ class JobLog:
 
     def is_unclaimed(self, index: int) -> bool:
         return index in self._unclaimed
+
+    def own_run(self, name: str) -> str | None:
+        """The id of the run that this attempt's last `train` of that name returned."""
+        return None if name in self.trained_by_workers else self.finished.get(self.last_run.get(name, -1))
 
     def runs_ahead(self) -> list[int]:
         """The unfinished runs to which the program is on its way back.

@@ -46,7 +46,7 @@ def run_as_main(script: str) -> None:
 
 if __name__ == "__main__":
     del sys.argv[0]
-    become_program()
+    become_program(sys.argv[0])
     seed_generators()
     record_draws()
     run_as_main(sys.argv[0])

@@ -25,7 +25,7 @@ from drumline.training.member.snapshots import Snapshots
 from drumline.training.member.steps import StepController
 from drumline.training.member.tracking import Tracker
 from drumline.training.member.used_files import watch_files
-from drumline.training.messages import AwaitSaveOrder, FilesUsed, Launch, MemberCutOff, MemberHeartbeat
+from drumline.training.messages import AwaitSaveOrder, Launch, MemberCutOff, MemberHeartbeat
 
 
 class Member:
@@ -64,7 +64,7 @@ class Member:
             lambda: (group.calls, steps.reporter.data_s),
             lambda: steps.batch_rows is not None,
         )
-        read, written = watch_files() if launch.spec.reports_reads else ([], [])
+        send_files = watch_files(link) if launch.spec.reports_reads else lambda: None
         if launch.spec.deterministic:
             tracker.files.watch(link.halt_for)
         try:
@@ -78,10 +78,9 @@ class Member:
             if steps.resizer:
                 steps.resizer.check_error(error)
             steps.reporter.send(steps.step)
-            link.notify(FilesUsed(launch.sender, read, written))
+            send_files()
             link.halt_for(task_error(error, f"rank {rank} at step {steps.step}"))
-        if read or written:
-            link.notify(FilesUsed(launch.sender, read, written))
+        send_files()
         link.halt(final)
 
     def _load_state(self, launch: Launch, link: DriverLink) -> Tracker:

@@ -2,45 +2,55 @@
 
 import os
 import sys
+import threading
+from collections.abc import Callable
 from typing import Any
 
+from drumline.data.reruns import opened_files
 from drumline.data.reruns.side_files import MOST_FILES
 from drumline.training.member import own_files
-
-_NOT_DATA = (
-    "/proc/",
-    "/sys/",
-    "/dev/",
-    *(os.path.join(each, "lib", "") for each in (sys.prefix, sys.base_prefix)),
-)
+from drumline.training.member.driver_link import DriverLink
+from drumline.training.messages import FilesUsed
 
 
-def watch_files() -> tuple[list[str], list[str]]:
-    """In a member: lists that get each path that Python reads, and each that it writes, from now on.
+def watch_files(link: DriverLink) -> Callable[[], None]:
+    """In a member: from now on, reports each new path that is read, and each that Python writes.
 
-    A file that is only appended to is a log, and in neither. Reading back what was written makes it no input.
+    Only this thread reports, so the paths of others wait for its next one, or for the function returned.
+
+    A file that is only appended to is a log, and neither. Reading back what was written makes it no input.
     """
     read: list[str] = []
     written: list[str] = []
 
+    sent = 0, 0
+
+    def send() -> None:
+        nonlocal sent
+        if (counts := (len(read), len(written))) != sent:
+            link.notify(FilesUsed(link.sender, read[sent[0] : counts[0]], written[sent[1] : counts[1]]))
+            sent = counts
+
     def add(paths: list[str], name: Any) -> None:
-        if not isinstance(name, int) and len(paths) < MOST_FILES:
-            # The program's folder is another on each node.
-            path = os.fsdecode(name).removeprefix(os.path.join(folder, ""))
-            is_data = not path.startswith(_NOT_DATA) and "__pycache__" not in path
-            if is_data and path.isprintable() and path not in paths and path not in written:
-                paths.append(path)
+        path = opened_files.data_path(name, folder) if len(paths) < MOST_FILES else None
+        if path and path not in paths and path not in written:
+            paths.append(path)
+            if threading.get_native_id() == thread:
+                send()
 
     def hook(event: str, arguments: tuple[Any, ...]) -> None:
-        if event == "open" and not arguments[2] & os.O_APPEND:
+        if event == opened_files.NATIVE_READ:
+            add(read, arguments[0])
+        elif event == "open" and not arguments[2] & os.O_APPEND:
             caller = sys._getframe().f_back
             if not caller or caller.f_globals is not vars(own_files):  # It digests them for checkpoints.
-                add(read if arguments[2] & os.O_ACCMODE == os.O_RDONLY else written, arguments[0])
+                add(read if opened_files.is_read(event, arguments) else written, arguments[0])
         elif event == own_files.WRITTEN_EARLIER:
             add(written, arguments[0])
         elif event == "os.rename":
             add(written, arguments[1])
 
-    folder = os.getcwd()
+    folder, thread = os.getcwd(), threading.get_native_id()
+    opened_files.watch_native_readers()
     sys.addaudithook(hook)
-    return read, written
+    return send

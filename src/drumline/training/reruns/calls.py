@@ -7,18 +7,18 @@ from dataclasses import replace
 from msgspec import structs
 
 from drumline.data.reruns import side_files
-from drumline.data.reruns.description import nodes_of
+from drumline.data.reruns.description import have_functions, nodes_of
 from drumline.data.reruns.queries import QueriesNote, queries_of
 from drumline.data.reruns.write_history import write_history_of
 from drumline.errors import Error, GangFailedError, ResumeError, TaskError
 from drumline.protocol.backup_messages import AwaitBackup
+from drumline.protocol.call_messages import RUN_ID, ReturnRun
 from drumline.runtime.reruns.job_log import JobLog, is_main_thread, job_log_of
 from drumline.runtime.session import Session
 from drumline.training.driver.coordinator import Coordinator, FinishedRun, OtherRunError
 from drumline.training.driver.inputs import Inputs
 from drumline.training.driver.old_runs import naming_misread_file
 from drumline.training.driver.run_state import TrainCall, TrainSpec
-from drumline.training.messages import FilesUsed
 from drumline.training.repeats import (
     SUMMARISED_STEPS,
     Differs,
@@ -28,10 +28,11 @@ from drumline.training.repeats import (
     Verdict,
     some_of,
 )
-from drumline.training.reruns.loads import loads_of
-from drumline.training.reruns.matches import Match, Matcher
+from drumline.training.reruns.loads import is_followed, loads_of
+from drumline.training.reruns.matches import Doubt, Match, Matcher
 from drumline.training.reruns.notes import TrainNote
 from drumline.training.reruns.trials import FirstStepsNote, repeat_end, repeat_first_steps
+from drumline.training.reruns.uses import UsesWatch, uses_of
 
 
 def run_call(session: Session, fn: Callable[..., object], spec: TrainSpec) -> FinishedRun:
@@ -39,7 +40,16 @@ def run_call(session: Session, fn: Callable[..., object], spec: TrainSpec) -> Fi
     log = job_log_of(session)
     if log.is_kept:
         return _Call(log, fn, spec).run()
+    _check_name(spec)
     return session.run(_coordinate(session, TrainCall(log.new_index()), spec))
+
+
+def _check_name(spec: TrainSpec) -> None:
+    """Of a new run. Earlier releases allowed any name."""
+    if spec.name and RUN_ID.fullmatch(spec.name) and not spec.resume:
+        raise ValueError(
+            f"the name {spec.name!r} looks like a run's id. Use another, such as 'run-{spec.name}'"
+        )
 
 
 class _NotShownError(OtherRunError):
@@ -66,6 +76,7 @@ class _Call:
 
     def run(self) -> FinishedRun:
         log, last_run = self._log, self._log.last_run.get(self._name or "", -1)
+        log.trained_by_workers.discard(self._name or "")
         for match in self._matcher.matches():
             if log.claim(match.call.index):
                 try:
@@ -83,12 +94,14 @@ class _Call:
         if match.old and (reason := self._evidence.reason_to_doubt(call, match.old)):
             raise _NotShownError(NotCompared(reason))
         first = {note.run: note for _, note in log.notes(FirstStepsNote)}.get(call.index)
-        _require_same(await repeat_first_steps(log.session, spec, first, inputs))
+        verdict = await repeat_first_steps(log.session, spec, first, inputs)
+        if not (isinstance(verdict, NotCompared) and match.doubt in (Doubt.ROUND, Doubt.FRESH_NAMES)):
+            _require_same(verdict)
 
     def _confirm_end(self, match: Match, old: TrainNote) -> None:
         """The code below a finished run's loop also writes again any files of its own that are gone."""
         session, began = self._log.session, time.time() - side_files.CLOCK_LAG_S
-        if match.call.run and (match.differs or side_files.changes(old.outputs)):
+        if match.call.run and (match.doubt not in (None, Doubt.ROUND) or side_files.changes(old.outputs)):
             verdict = session.run(repeat_end(session, match.spec, match.call.run))
             if lost := side_files.missing_outputs(old.outputs, began):
                 raise _NotShownError(NotCompared("the code below the loop does not write it again"), lost[0])
@@ -100,6 +113,12 @@ class _Call:
         else:
             outcome = f"that cannot be shown not to matter: {verdict.reason}"
         what = match.differs or "a file that it wrote"
+        if match.is_only_run and match.call.state == "open" and match.old and not match.old.precedes_retry:
+            raise ResumeError(
+                f"the program was started again, and cannot go on with run {self._name!r}: {what} is not the "
+                f"same, and {outcome}. The checkpoint is kept. Keep the value for the job, as in "
+                'dl.once("key", make_value), or pass resume=True to go on with the new one'
+            ) from None
         self._reason = f"{what} is not the same, and {outcome}. dl.once keeps a value for the job"
         self._replaces = match.call.index
 
@@ -114,8 +133,15 @@ class _Call:
         if call.state == "finished":
             self._confirm_end(match, old)
         if not old.ended_at:
-            self._note_end(call.index, old, [], time.time())
+            self._note_end(call.index, old, None, time.time())
         elif old.precedes_retry:
+            if (
+                self._name
+                and call.run
+                and call.state == "finished"
+                and not is_followed(self._log, self._name)
+            ):
+                session.run(session.leader.call(ReturnRun(session.caller, call.run)))
             self._log.note(call.index, self._taken_over(old))
         return session.run(_coordinate(session, TrainCall(call.index, ended_run=call.run), match.spec))
 
@@ -142,12 +168,13 @@ class _Call:
         reason = self._reason or (evidence.changed_file and f"{evidence.changed_file} has changed")
         if not reason and any(call.state == "open" and call.name == name for call in log.unclaimed):
             reason = "its code, data or options are not the same, or several runs have its name"
-        if name and reason and not present.spec.resume:
-            log.session.print(
-                "stderr", f"drumline: run {name} starts anew after the restart, because {reason}"
-            )
+        if reason and not present.spec.resume:
+            run = f"run {name}" if name else "a run with no name"
+            log.session.print("stderr", f"drumline: {run} starts anew after the restart, because {reason}")
 
     def _begin(self) -> FinishedRun:
+        if self._log.nonce:  # A job of release 0.4.0 may be half way through such names.
+            _check_name(self._matcher.present.spec)
         self._check_new_run()
         log, name, spec = self._log, self._name, self._matcher.present.spec
         log.has_begun_run = True
@@ -169,7 +196,8 @@ class _Call:
 
     def _train(self, index: int, note: TrainNote, spec: TrainSpec, match: Match | None = None) -> FinishedRun:
         """Its end is noted on the way out, before the program can act on it."""
-        session, used, began = self._log.session, list[FilesUsed](), time.time()
+        session, began = self._log.session, time.time()
+        used = UsesWatch(self._log, index, have_functions(spec.plans.values()))
         steps_at, steps = self._log.new_index(), list[StepRecord]()
 
         def note_first_step(record: StepRecord, workers: int) -> None:
@@ -182,6 +210,7 @@ class _Call:
             nonlocal note
             if match and match.differs:
                 await self._confirm(match, inputs)
+            used.start()
             if note.precedes_retry:
                 self._log.note_soon(index, note := structs.replace(self._taken_over(note), ended_at=0))
 
@@ -192,24 +221,30 @@ class _Call:
                 coordinator.check.on_verdict = _stop_if_it_differs
 
         try:
-            finished = session.run(_coordinate(session, TrainCall(index, files_used=used), spec, watch))
+            with used:
+                call = TrainCall(index, files_used=used.reports)
+                finished = session.run(_coordinate(session, call, spec, watch))
         except Error:
             self._note_end(index, note, used, began)
             raise
+        self._log.finished[index] = finished.artifact.owner
         self._note_end(index, note, used, began)
         return finished
 
-    def _note_end(self, index: int, note: TrainNote, used: list[FilesUsed], began: float) -> None:
+    def _note_end(self, index: int, note: TrainNote, used: UsesWatch | None, began: float) -> None:
         self._log.unfinished.discard(index)
         texts, now = self._evidence.texts, self._matcher.present.note
-        read = {path for each in used for path in each.read}
+        if used:
+            read, written, also_read = used.read, used.written - used.read, used.read_for_rows
+        else:  # The attempt that saw the run's end was lost before it had noted that.
+            uses = uses_of(self._log, index)[1]
+            read, written, also_read = set(), set(), set(uses.files if uses else ())
         named = side_files.named_by(texts) - read
-        written = {path for each in used for path in each.written} - read
         outputs = side_files.outputs_of(texts, written, named, began)
         ended = structs.replace(
             note,
             files=side_files.digests_of(read, began),
-            named_files=side_files.digests_of(named, began),
+            named_files=side_files.digests_of(named | (also_read - read), began),
             outputs={path: each for path, each in outputs.items() if not now.has_fresh_name_in([path])},
             ended_at=time.time(),
         )

@@ -8,6 +8,7 @@ from drumline.protocol.call_messages import LoggedCall
 from drumline.runtime.reruns.job_log import JobLog
 from drumline.runtime.reruns.retries import changed_variables, last_end
 from drumline.training.reruns.notes import TrainNote
+from drumline.training.reruns.uses import uses_of
 
 LAST_WRITES_S = 2.0  # The members of a cancelled job may write for this long.
 
@@ -22,15 +23,17 @@ class Evidence:
     def reason_to_doubt(self, call: LoggedCall, old: TrainNote) -> str:
         """Why repeated steps, which are few, cannot show that this is that run's call."""
         now = self._now
-        is_alike = now.has_values_of(old) or self._differs_by_fresh_names(old)
         if self.texts.intersection(changed_variables(old.variables, now.variables)):
             return "its function names that variable"
+        if now.has_values_of(old) or self.differs_by_fresh_names(old):
+            return ""
         if call.state != "open":
-            return "" if is_alike else "the run has ended, and it may matter in any step"
-        is_edit = old.precedes_retry and not is_alike and not now.may_have_moved_from(old)
-        return "it may be an edit for this retry" if is_edit else ""
+            return "the run has ended, and it may matter in any step"
+        if now.may_have_moved_from(old) or now.may_be_restart_of(old):
+            return ""
+        return "it may be an edit for this retry" if old.precedes_retry else "it may matter in any later step"
 
-    def _differs_by_fresh_names(self, old: TrainNote) -> bool:
+    def differs_by_fresh_names(self, old: TrainNote) -> bool:
         """And by nothing else. A file that is read by such a name may hold another round's input."""
         now = self._now
         if old.has_fresh_name_in(old.files | old.named_files):
@@ -42,13 +45,17 @@ class Evidence:
 
     def changed_input(self, call: LoggedCall, old: TrainNote) -> str:
         """A variable, or a file that an unfinished run names. Earlier changes may be that run's own."""
-        now = self._now
-        changes = side_files.changes(old.named_files) if call.state == "open" else {}
-        files = [path for path, at in changes.items() if at >= now.interval.start]
-        return ", ".join([*files, *(f"${name}" for name in changed_variables(old.variables, now.variables))])
+        now, uses = self._now, uses_of(self._log, call.index)[1]
+        files = old.named_files | (uses.files if uses else {})
+        changes = side_files.changes(files) if call.state == "open" else {}
+        paths = [path for path, at in changes.items() if at >= now.interval.start]
+        return ", ".join([*paths, *(f"${name}" for name in changed_variables(old.variables, now.variables))])
 
     def has_files_of(self, call: LoggedCall, old: TrainNote) -> bool:
         """Whether the files that a run's function read are as they were, or as it may have left them."""
+        if edit := self._edit(call, old):
+            self.changed_file = edit
+            return False
         started_at, edits_from = self._now.interval.start, self._edits_from(call, old)
         for path, changed_at in side_files.changes(old.files | old.named_files).items():
             is_since_run = old.ended_at - side_files.CLOCK_LAG_S <= changed_at < started_at
@@ -59,6 +66,19 @@ class Evidence:
                 self.doubtful_file = path
                 return False
         return True
+
+    def _edit(self, call: LoggedCall, old: TrainNote) -> str:
+        """Of code that the run used or, for a retry, of a file after the run had opened it."""
+        is_kept_work = old.precedes_retry and call.state != "open"
+        if not (uses := uses_of(self._log, call.index)[1]):
+            return "the release of Drumline" if is_kept_work and not self._log.nonce else ""
+        if (edit := uses.code.edit(self._log.session)) or not old.precedes_retry:
+            return edit
+        if is_kept_work and any(map(side_files.is_unseen, uses.files)):
+            return "perhaps something that it read from elsewhere"
+        judged = old.files.keys() | old.named_files.keys() if call.state != "open" else ()
+        changes = side_files.changes({path: each for path, each in uses.files.items() if path not in judged})
+        return next((path for path, at in changes.items() if at < self._now.interval.start), "")
 
     def _edits_from(self, call: LoggedCall, old: TrainNote) -> float:
         """The time after which a change to the run's files is the user's, for a retry."""

@@ -9,13 +9,16 @@ from collections import Counter
 from msgspec import Struct
 
 from drumline.data.reruns.description import digest_of
+from drumline.data.reruns.queries import QueriesNote
+from drumline.data.reruns.rounds import current_round
 from drumline.errors import ResumeError
 from drumline.protocol.control_messages import FindCheckpoint
 from drumline.runtime.ownership import is_users
-from drumline.runtime.reruns.job_log import JobLog, current_keys, job_log_of
-from drumline.runtime.session import Session
+from drumline.runtime.reruns.job_log import JobLog, current_keys
+from drumline.runtime.reruns.retries import last_end
 from drumline.training.reruns import upgrades
 from drumline.training.reruns.notes import TrainNote
+from drumline.training.reruns.uses import UsesNote
 
 MOST_ANSWERS = 1000  # To one question. A program that gets more is following a run of another job.
 
@@ -44,6 +47,7 @@ class Loads:
             note.question: (call.index, note) for call, note in log.notes(LoadNote) if note.answers
         }
         self._asked: Counter[_Question] = Counter()
+        self._renewed: set[_Question] = set()
         self._answered_again: dict[str, int] = {}  # By name, the index of an earlier attempt's note.
         self._given_anew: set[str] = set()  # Runs that no earlier attempt got for the same question.
 
@@ -51,19 +55,28 @@ class Loads:
         """The id of a run, or an empty string."""
         log = self._log
         fresh = LoadNote(name, log.last_run.get(name, -1), is_warm_start, current_keys.get())
-        place = _calling_place()
+        lines = _calling_place()  # Release 0.4.0 kept only these.
+        place = f"{lines} {current_round().values[:12]}"
         with self._lock:
             index, note = self._noted.get(fresh.question) or (log.new_index(), fresh)
             self._asked[fresh.question] += 1
             left = self._asked[fresh.question]
+            if self._may_ask_again(index, note):
+                note.answers.clear()
             for run, times in note.answers:
                 if (left := left - times) <= 0:
-                    if note.places and place not in note.places and self._has_finished_since(name, index):
-                        raise _passed_over(name, "This load is at another place, so it may mean either")
+                    is_elsewhere = note.places and note.places.isdisjoint((place, lines))
+                    if is_elsewhere and self._has_finished_since(name, index):
+                        doubt = "This load is at another place or in another round, so it may mean either"
+                        raise _passed_over(name, doubt)
                     self._answered_again[name] = index
                     return run
             ahead = self._runs_ahead(name, index)
-            saved = log.session.run(log.session.leader.call(FindCheckpoint(name, ahead, is_warm_start)))
+            if (own := log.own_run(name)) and not is_followed(log, name):
+                question = FindCheckpoint(own, is_id=True)
+            else:
+                question = FindCheckpoint(name, ahead, is_warm_start)
+            saved = log.session.run(log.session.leader.call(question))
             run = saved.artifact.owner if saved else ""
             self._given_anew.add(run)
             note.places.add(place)
@@ -74,6 +87,20 @@ class Loads:
             self._noted[fresh.question] = index, note
             log.note(index, note)
             return run
+
+    def _may_ask_again(self, index: int, note: LoadNote) -> bool:
+        """In a retry, whether there was no run, and nothing that the job keeps was done with that answer."""
+        if not last_end() or note.question in self._renewed or any(run for run, _ in note.answers):
+            return False
+        self._renewed.add(note.question)
+        log = self._log
+        idle = {
+            call.index for call, _ in [*log.notes(LoadNote), *log.notes(QueriesNote), *log.notes(UsesNote)]
+        }
+        # A run whose warm start is missing never takes a step.
+        idle |= {call.index for call, old in log.notes(TrainNote) if note.is_warm_start and not old.start}
+        later = [call for call in log.earlier if call.index > index]
+        return all(call.index in idle and call.state != "finished" for call in later)
 
     def _runs_ahead(self, name: str, index: int) -> list[str]:
         """Those to pass over. A program that asks more often than before has skipped any that have ended."""
@@ -116,6 +143,20 @@ class Loads:
                 )
 
 
+def is_followed(log: JobLog, name: str) -> bool:
+    """Whether an earlier attempt went on from this one's last run of that name, and finished another.
+
+    The program may have skipped that round, and the name then means the later run.
+    """
+    own = log.last_run[name]
+    notes = {call.index: note for call, note in log.notes(TrainNote)}
+    later = (call for call in log.unclaimed if (call.name, call.state) == (name, "finished"))
+    return any(
+        call.index > own and (call.index not in notes or notes[call.index].after in (own, None))
+        for call in later
+    )
+
+
 def _passed_over(name: str, doubt: str) -> ResumeError:
     return ResumeError(
         f"the program was started again, and a run of {name!r} has finished since it first loaded that name. "
@@ -135,11 +176,3 @@ def _calling_place() -> str:
 @functools.cache
 def loads_of(log: JobLog) -> Loads:
     return Loads(log)
-
-
-def settled_name(session: Session, name: str, is_warm_start: bool) -> str:
-    """What to look up for a name: in a submitted program, the id of the run that answers it, if any does."""
-    log = job_log_of(session)
-    if not log.is_kept or log.last_run.get(name) in log.unfinished:  # Another thread is following that run.
-        return name
-    return loads_of(log).run_of(name, is_warm_start)

@@ -3,6 +3,7 @@
 import itertools
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
+from enum import Enum, auto
 
 from drumline.data.reruns.description import is_same_version
 from drumline.data.reruns.queries import queries_of, with_fixed_files
@@ -26,12 +27,26 @@ class Form:
     note: TrainNote
 
 
+_Found = list[tuple[LoggedCall, TrainNote, Form]]
+
+
+class Doubt(Enum):
+    """Why a match needs a trial."""
+
+    ROUND = auto()  # It may be of another round. It stands unless its first steps differ.
+    FRESH_NAMES = auto()  # Likewise, but the code below a finished run's loop must also repeat.
+    INPUT = auto()
+    VALUE = auto()
+
+
 @dataclass(frozen=True)
 class Match:
     call: LoggedCall
     old: TrainNote | None  # Releases 0.1.0 and 0.2.0 kept no notes.
     spec: TrainSpec
     differs: str = ""  # What is not as it was, and must be shown not to matter.
+    doubt: Doubt | None = None
+    is_only_run: bool = False  # Of its name. The call is then that run's, whatever its values are.
 
 
 class Matcher:
@@ -68,15 +83,40 @@ class Matcher:
         equal = [each for each in equal if self.evidence.has_files_of(*each[:2])]
         # Equal calls may differ in what no note shows, such as a table that the function reads.
         unseen = "something that its function reads" if len(equal) > 1 else ""
-        equal = [each for each in equal if log.is_unclaimed(each[0].index)]
-        for call, old, form in sorted(equal, key=lambda each: each[0].state != "open")[:MOST_TRIED]:
-            yield Match(call, old, form.spec, self.evidence.changed_input(call, old) or unseen)
-        for call, old, form in others[::-1][:MOST_TRIED]:
-            has_moved = call.state == "open" and form.note.may_have_moved_from(old)
-            if (has_moved or self._is_owner(call, runs)) and self.evidence.has_files_of(call, old):
-                is_asked_for = form.spec.resume and call.state == "open"
-                yield Match(call, old, form.spec, "" if is_asked_for else form.note.changes_since(old))
+        for call, old, form in self._candidates(equal)[:MOST_TRIED]:
+            has_no_name = call.state != "open" and now.in_round and not now.in_round.is_named
+            if differs := self.evidence.changed_input(call, old) or unseen:
+                yield Match(call, old, form.spec, differs, Doubt.INPUT)
+            elif has_no_name or not now.is_in_round_of(old):
+                yield Match(call, old, form.spec, "the round of a loop around it", Doubt.ROUND)
+            else:
+                yield Match(call, old, form.spec)
+        alike = [each for each in self._candidates(others) if self._is_alike(*each)][:MOST_TRIED]
+        only = [each for each in others if self._is_owner(each[0], runs)]
+        for call, old, form in [*alike, *(each for each in only if each not in alike)]:
+            if self.evidence.has_files_of(call, old):
+                yield self._match_with_other_values(call, old, form, (call, old, form) in only)
         yield from self._unchecked_matches(named, runs)
+
+    def _candidates(self, found: _Found) -> _Found:
+        """In their first order, this round's first. An ended run of another round is that round's."""
+        now = self.present.note
+        free = (each for each in found if self._log.is_unclaimed(each[0].index))
+        possible = (each for each in free if each[0].state == "open" or now.is_in_round_of(each[1]))
+        return sorted(possible, key=lambda each: not now.is_in_round_of(each[1]))
+
+    def _is_alike(self, call: LoggedCall, old: TrainNote, form: Form) -> bool:
+        """Whether the calls differ only in what is new in every attempt."""
+        if call.state == "open" and (form.note.may_have_moved_from(old) or form.note.may_be_restart_of(old)):
+            return True
+        return call.state != "failed" and self.evidence.differs_by_fresh_names(old)
+
+    def _match_with_other_values(self, call: LoggedCall, old: TrainNote, form: Form, is_only: bool) -> Match:
+        if form.spec.resume and call.state == "open":
+            return Match(call, old, form.spec)
+        is_fresh = self.evidence.differs_by_fresh_names(old) and not self.evidence.changed_input(call, old)
+        doubt = Doubt.FRESH_NAMES if is_fresh and (is_only or call.state == "open") else Doubt.VALUE
+        return Match(call, old, form.spec, form.note.changes_since(old), doubt, is_only)
 
     def _is_owner(self, call: LoggedCall, runs: _Runs) -> bool:
         """Whether it is the one run for which the job has used this name, apart from any that it gave up."""

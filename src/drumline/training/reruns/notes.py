@@ -14,7 +14,8 @@ from drumline.data.reruns.description import (
     request_form,
     times_follow,
 )
-from drumline.data.reruns.fresh_names import digest_without, fresh_names
+from drumline.data.reruns.fresh_names import digest_without, fresh_names, steady_digest
+from drumline.data.reruns.rounds import Round, current_round
 from drumline.runtime.reruns.job_log import JobLog, current_keys, is_main_thread
 from drumline.runtime.reruns.retries import last_end, variable_digests
 from drumline.training.driver.run_state import TrainSpec
@@ -51,6 +52,9 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
     variables: dict[str, str] = {}  # A digest of each from `submit --env`.
     outputs: dict[str, str] = {}  # Of the files that its function wrote, at places that it names.
     retried_at: float = 0  # When a retry last took it for its own.
+    steady: str = ""  # The `steady_digest` of its function. Release 0.4.0 had no field from here on.
+    in_round: Round | None = None
+    after: int | None = None  # The index of the last run of its name that its attempt had come to, or -1.
 
     @property
     def is_of_0_3(self) -> bool:
@@ -69,6 +73,15 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
         return old.digest == self.digest and times_follow(
             old, self, old.on_main_thread and self.on_main_thread
         )
+
+    def may_be_restart_of(self, old: "TrainNote") -> bool:
+        """Whether the functions differ only in what each process gets anew, and nobody can have edited."""
+        if old.precedes_retry or old.steady != self.steady or len(old.readings) != len(self.readings):
+            return False
+        return times_follow(old, self, old.on_main_thread and self.on_main_thread)
+
+    def is_in_round_of(self, old: "TrainNote") -> bool:
+        return not (self.in_round and old.in_round) or self.in_round.values == old.in_round.values
 
     def has_data_of(self, old: "TrainNote") -> bool:
         """A run that has saved a checkpoint can do without the one that it started from."""
@@ -104,5 +117,8 @@ def note_of(log: JobLog, fn: object, spec: TrainSpec, plans: dict[str, Plan]) ->
         variables=variable_digests(log.session.key),
         fresh=(fresh := fresh_names(parts.texts)),
         rest=digest_without(fresh, fn),
+        steady=steady_digest(fresh, fn),
+        in_round=current_round(),
+        after=log.last_run.get(spec.name or "", -1),
     )
     return note, parts.texts

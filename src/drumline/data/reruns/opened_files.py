@@ -1,0 +1,116 @@
+"""Watches which files the user's functions open in a worker."""
+
+import functools
+import os
+import sys
+from collections.abc import Callable
+from types import FrameType, ModuleType
+from typing import Any
+
+from drumline.data.reruns.side_files import MOST_FILES, UNSEEN
+from drumline.protocol.types import NONCE_VARIABLE
+from drumline.runtime.context import current_worker
+from drumline.runtime.on_import import on_import
+from drumline.runtime.ownership import is_users
+from drumline.runtime.session_calls import call_in_session
+
+NATIVE_READ = "drumline.native_read"  # An audit event for each path that one of these readers is given.
+_NATIVE_READERS = {
+    "polars": """read_avro read_csv read_csv_batched read_delta read_excel read_ipc read_ipc_stream read_json
+        read_ndjson read_ods read_parquet scan_csv scan_delta scan_ipc scan_ndjson scan_parquet""",
+    "pyarrow.csv": "open_csv read_csv",
+    "pyarrow.dataset": "dataset",
+    "pyarrow.feather": "read_feather read_table",
+    "pyarrow.json": "read_json",
+    "pyarrow.parquet": "read_pandas read_table",
+}
+_NOT_DATA = (
+    "/proc/",
+    "/sys/",
+    "/dev/",
+    *(os.path.join(each, "lib", "") for each in (sys.prefix, sys.base_prefix)),
+)
+
+# In a submitted program: what the functions of all its queries have read, since they may cache it.
+read_by_queries: set[str] = set()
+
+
+def watch_native_readers() -> None:
+    """Python raises no audit event when native code opens a file."""
+    for module, names in _NATIVE_READERS.items():
+        on_import(module, functools.partial(_wrap_readers, names.split()))
+
+
+def _wrap_readers(names: list[str], module: ModuleType) -> None:
+    for name in filter(vars(module).__contains__, names):
+        watched = _watched(reader := vars(module)[name])
+        for holder in module, sys.modules[reader.__module__]:  # A pickle names the second.
+            setattr(holder, name, watched)
+
+
+def _watched(reader: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(reader)
+    def watched(*arguments: Any, **options: Any) -> Any:
+        source = arguments[0] if arguments else options.get("source")
+        for each in source if isinstance(source, list | tuple) else [source]:
+            if isinstance(each, str | os.PathLike):
+                path = os.path.expanduser(os.fsdecode(each))
+                sys.audit(NATIVE_READ, os.path.join(path, "**") if os.path.isdir(path) else path)
+        return reader(*arguments, **options)
+
+    return watched
+
+
+def is_read(event: str, arguments: tuple[Any, ...]) -> bool:
+    """Whether an audit event opens its first argument only to read it."""
+    return event == NATIVE_READ or (event == "open" and arguments[2] & os.O_ACCMODE == os.O_RDONLY)
+
+
+def data_path(name: Any, folder: str) -> str | None:
+    """Relative to the working folder if it is below that, since the folder may be another on each node."""
+    if isinstance(name, int):
+        return None
+    path = os.fsdecode(name).removeprefix(os.path.join(folder, ""))
+    is_data = not path.startswith(_NOT_DATA) and "__pycache__" not in path
+    return path if is_data and path.isprintable() else None
+
+
+def report_reads() -> None:
+    """In an executor of a submitted job: from now on, the program hears of each read before it is made."""
+    if NONCE_VARIABLE not in current_worker().environment.variables:
+        return
+    reported, folder, executor = set[str](), os.getcwd(), os.getpid()
+
+    def hook(event: str, arguments: tuple[Any, ...]) -> None:
+        if len(reported) > MOST_FILES or not is_read(event, arguments) or os.getpid() != executor:
+            return
+        path = data_path(arguments[0], folder)
+        if path and path not in reported and _is_for_user(sys._getframe().f_back):
+            reported.add(path)
+            call_in_session(None, note_read, path)
+
+    watch_native_readers()
+    sys.addaudithook(hook)
+
+
+def note_read(path: str) -> None:
+    if path not in read_by_queries:
+        read_by_queries.add(path if len(read_by_queries) < MOST_FILES else UNSEEN)
+
+
+def note_checkpoint_read(is_own: bool) -> None:
+    """For a worker's `load_checkpoint`. A later attempt knows only whether the job's own runs are new."""
+    if not is_own:
+        read_by_queries.add(UNSEEN)
+
+
+def _is_for_user(frame: FrameType | None) -> bool:
+    """Whether the user's code is nearer on the stack than Drumline's, which reads the datasets' files."""
+    while frame:
+        module = frame.f_globals.get("__name__", "")
+        if module.startswith("drumline.") and module != __name__:
+            return False
+        if module and is_users(module):
+            return True
+        frame = frame.f_back
+    return False

@@ -1,0 +1,42 @@
+"""The user's modules and included files, which a later attempt compares whole."""
+
+import functools
+import hashlib
+import os
+import zipfile
+
+from msgspec import Struct
+
+from drumline.runtime.context import program_archive
+from drumline.runtime.session import Session
+
+
+class Code(Struct, frozen=True):
+    """All of the program that its workers can have run, apart from the script, which travels by value."""
+
+    modules: dict[str, str]  # A digest of each of the user's that a worker had imported.
+    included: str  # A digest of all that `submit` sent beside modules.
+
+    @classmethod
+    def used_so_far(cls, session: Session) -> "Code":
+        assert session.modules
+        return cls(dict(session.modules.served), _included_digest())
+
+    def edit(self, session: Session) -> str:
+        """What is not as it was, if anything."""
+        assert session.modules
+        for name, digest in self.modules.items():
+            if session.modules.digest(name) != digest:
+                return f"the module {name}"
+        return "an included file" if self.included != _included_digest() else ""
+
+
+@functools.cache
+def _included_digest() -> str:
+    """Read from the archive, since the program may write into its folder."""
+    digest, (path, script) = hashlib.sha1(), program_archive()
+    with zipfile.ZipFile(path) as archive:
+        for name in sorted(archive.namelist()):
+            if name != script and not name.endswith(".py"):
+                digest.update(os.fsencode(name) + hashlib.sha1(archive.read(name)).digest())
+    return digest.hexdigest()

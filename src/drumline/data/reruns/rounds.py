@@ -1,0 +1,83 @@
+"""Which round of the program's loops a call is in. Equal calls of two rounds may read other things."""
+
+import ast
+import datetime as dt
+import itertools
+import linecache
+import numbers
+import os
+import sys
+from collections.abc import Iterator
+from types import FrameType
+from typing import Any
+
+from msgspec import Struct
+
+from drumline.data.logical.code_forms import parse
+from drumline.data.reruns.description import parts_of
+from drumline.data.reruns.fresh_names import digest_without, fresh_names
+from drumline.runtime.ownership import is_users
+from drumline.runtime.reruns import once
+
+_COMPREHENSIONS = ast.ListComp, ast.SetComp, ast.DictComp, ast.GeneratorExp
+_PLAIN = str, numbers.Number, dt.date, os.PathLike
+_MOST_ITEMS = 100  # Any more are data.
+
+
+class Round(Struct, frozen=True):
+    values: str  # A digest of the plain values of the loops' variables, or "" outside loops.
+    is_named: bool  # Each loop has a variable that tells its rounds apart.
+
+
+def current_round() -> Round:
+    """A key of `once` names its round itself, so the loops around that call do not count."""
+    loops: list[list[Any]] = []
+    frame: FrameType | None = sys._getframe()
+    while frame and frame.f_globals is not vars(once):
+        if is_users(frame.f_globals.get("__name__")):
+            for names in _loops_at(frame):
+                variables = frame.f_globals | dict(frame.f_locals)
+                loops.append([_plain(variables.get(name)) for name in names if name != "_"])
+        frame = frame.f_back
+    return Round(digest_without(fresh_names(parts_of(loops).texts), loops) if loops else "", all(loops))
+
+
+def _plain(value: Any, depth: int = 3) -> Any:
+    if isinstance(value, dict):
+        value = list(itertools.islice(value.items(), _MOST_ITEMS))
+    if isinstance(value, list | tuple) and depth:
+        return [_plain(each, depth - 1) for each in value[:_MOST_ITEMS]]
+    return value if isinstance(value, _PLAIN) else None
+
+
+def _loops_at(frame: FrameType) -> list[list[str]]:
+    """The variables of each loop of the frame's own function that is around its running call."""
+    line, _, column, _ = next(itertools.islice(frame.f_code.co_positions(), frame.f_lasti // 2, None))
+    source = "".join(linecache.getlines(frame.f_code.co_filename, frame.f_globals))
+    loops: list[list[str]] = []
+    for node, child in itertools.pairwise(_nodes_around(parse(source)[0], (line or 0, column or 0))):
+        if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda):
+            loops = []
+        elif isinstance(node, ast.While):
+            loops.append([])
+        elif isinstance(node, ast.For | ast.AsyncFor) and child in node.body:
+            loops.append(_names_in(node.target))
+        elif isinstance(node, _COMPREHENSIONS) and not isinstance(child, ast.comprehension):
+            loops += (_names_in(each.target) for each in node.generators)
+    return loops
+
+
+def _nodes_around(node: ast.AST, place: tuple[int, int]) -> Iterator[ast.AST]:
+    """Outermost first."""
+    yield node
+    child: Any
+    for child in ast.iter_child_nodes(node):
+        if not hasattr(child, "lineno"):  # Such as a `case`, or an item of `with`.
+            if len(inner := list(_nodes_around(child, place))) > 1:
+                yield from inner
+        elif (child.lineno, child.col_offset) <= place < (child.end_lineno, child.end_col_offset):
+            yield from _nodes_around(child, place)
+
+
+def _names_in(target: ast.AST) -> list[str]:
+    return [node.id for node in ast.walk(target) if isinstance(node, ast.Name)]

@@ -1,0 +1,125 @@
+"""Which run a name or an id means. The program decides, also for its workers."""
+
+import contextlib
+from collections.abc import Awaitable, Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
+
+from msgspec import structs
+
+from drumline.data.reruns import opened_files
+from drumline.errors import ResumeError
+from drumline.protocol.call_messages import RUN_ID
+from drumline.protocol.control_messages import FindCheckpoint, GetRun, Run, SavedCheckpoint
+from drumline.runtime.connecting import current_session
+from drumline.runtime.context import in_worker
+from drumline.runtime.reruns.job_log import job_log_of
+from drumline.runtime.session import Session
+from drumline.runtime.session_calls import answering_session, call_in_session
+from drumline.training.checkpoints.reader import CheckpointReader, read_with_retries
+from drumline.training.reruns.loads import loads_of
+
+T = TypeVar("T")
+Read = Callable[[CheckpointReader], Awaitable[T]]
+
+
+@dataclass(frozen=True)
+class _Place:
+    """Where to find a run."""
+
+    question: FindCheckpoint
+    run: str | None = None  # Its id if that is settled, or "" if it is settled that there is none.
+    folder: Path | None = None  # Of a private cluster that keeps its runs.
+    is_elsewhere: bool = False  # That folder is not the program's own.
+
+
+def read_named(name: str, read: Read[T], is_warm_start: bool = False) -> tuple[T, Run]:
+    """Read the checkpoint that a name or id means. `read` must be a function that can be sent by name."""
+    session, question = current_session(), FindCheckpoint(name, [], is_warm_start)
+    if not in_worker():
+        return _read(session, _place_of(session, question), read)
+    place = call_in_session(None, _place_for_worker, question)
+    # Only the program starts the cluster of another folder, or each worker would try to.
+    return (
+        call_in_session(None, _read_for_worker, place, read)
+        if place.is_elsewhere
+        else _read(session, place, read)
+    )
+
+
+@contextlib.contextmanager
+def session_to_train(name: str | None, resume: bool) -> Iterator[Session]:
+    """The session in which to begin the run of this name, or to resume it."""
+    session = current_session()
+    if name is None or not (in_worker() or session.keeps_runs):
+        yield session
+    elif in_worker():
+        call_in_session(None, _prepare_for_worker, name, resume)
+        yield session
+        call_in_session(None, _prepare_for_worker, name, False)
+    else:
+        from drumline.runtime import private_sessions  # A program that joins a cluster is spared it.
+
+        with private_sessions.session_to_train(session, name, resume) as found:
+            yield found
+
+
+def _place_of(session: Session, question: FindCheckpoint, is_for_worker: bool = False) -> _Place:
+    name, log = question.name, job_log_of(session)
+    if session.keeps_runs or ((found := RUN_ID.fullmatch(name)) and found["folder"]):
+        from drumline.runtime import private_sessions
+
+        folder, run = private_sessions.find_run(session, question)
+        return _Place(question, run, folder, folder is not None and folder != session.dir)
+    if not log.is_kept or log.last_run.get(name) in log.unfinished:  # A run that is going is followed.
+        return _Place(question)
+    if is_for_worker:
+        opened_files.note_checkpoint_read(is_own=bool(own := log.own_run(name)))
+        return _Place(question, own or None)
+    return _Place(question, loads_of(log).run_of(name, question.prefers_finished))
+
+
+def _read(session: Session, place: _Place, read: Read[T]) -> tuple[T, Run]:
+    with contextlib.ExitStack() as stack:
+        if place.folder and place.is_elsewhere:
+            from drumline.runtime import private_sessions
+
+            session = stack.enter_context(private_sessions.visit(session, place.folder, place.question.name))
+        value, run = session.run(_read_here(session, place, read))
+    # Ids count from r1 in every folder.
+    return value, structs.replace(run, id=f"{run.id}@{place.folder.name}") if place.folder else run
+
+
+async def _read_here(session: Session, place: _Place, read: Read[T]) -> tuple[T, Run]:
+    owner = ""
+
+    async def find() -> SavedCheckpoint:
+        nonlocal owner
+        question = place.question if place.run is None else FindCheckpoint(place.run, is_id=True)
+        if not (question.name and (saved := await session.leader.call(question))):
+            raise ResumeError(f"there is no saved checkpoint named {place.question.name!r}")
+        owner = saved.artifact.owner
+        return saved
+
+    return await read_with_retries(session, find, read), await session.leader.call(GetRun(owner))
+
+
+# In the program, for a worker.
+
+
+def _place_for_worker(question: FindCheckpoint) -> _Place:
+    return _place_of(answering_session.get(), question, is_for_worker=True)
+
+
+def _read_for_worker(place: _Place, read: Read[T]) -> tuple[T, Run]:
+    return _read(answering_session.get(), place, read)
+
+
+def _prepare_for_worker(name: str, resume: bool) -> None:
+    session: Session = answering_session.get()
+    job_log_of(session).trained_by_workers.add(name)
+    if session.keeps_runs:
+        from drumline.runtime import private_sessions
+
+        private_sessions.prepare_for_worker(session, name, resume)

@@ -1,0 +1,84 @@
+"""Notes what a run uses while it goes, since one that is cancelled or loses its program has no end."""
+
+import contextlib
+import math
+import threading
+
+from msgspec import Struct
+
+from drumline.data.reruns import opened_files, side_files
+from drumline.data.reruns.program_code import Code
+from drumline.errors import Error
+from drumline.runtime.reruns.job_log import JobLog
+from drumline.training.messages import FilesUsed
+
+POLL_S = 0.05
+
+
+class UsesNote(Struct, frozen=True, tag="uses 1"):
+    run: int  # The index of its call.
+    code: Code
+    files: dict[str, str]  # A digest of each that was read and not written, from when it was opened.
+
+
+def uses_of(log: JobLog, run: int) -> tuple[int | None, UsesNote | None]:
+    """An earlier attempt's note, after its index."""
+    return next(((call.index, note) for call, note in log.notes(UsesNote) if note.run == run), (None, None))
+
+
+class UsesWatch:
+    """A context manager. Its thread digests each file once a member or a query's function has opened it."""
+
+    def __init__(self, log: JobLog, run: int, has_functions: bool) -> None:
+        self.reports: list[FilesUsed] = []  # The members add to it.
+        self._log, self._run, self._has_functions = log, run, has_functions
+        index, self._note = uses_of(log, run)
+        self._index = log.new_index() if index is None else index
+        self._seen: set[str] = set()
+        self._is_over = threading.Event()
+        self._thread = threading.Thread(target=self._poll, daemon=True)
+
+    @property
+    def read(self) -> set[str]:
+        return {path for each in self.reports[:] for path in each.read}
+
+    @property
+    def written(self) -> set[str]:
+        return {path for each in self.reports[:] for path in each.written}
+
+    @property
+    def read_for_rows(self) -> set[str]:
+        return set(opened_files.read_by_queries) if self._has_functions else set()
+
+    def start(self) -> None:
+        """Call it once the run is known to be this call's."""
+        self._thread.start()
+
+    def __enter__(self) -> "UsesWatch":
+        return self
+
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        self._is_over.set()
+        # Ctrl-C does not wait for the last note, which needs a leader.
+        if self._thread.is_alive() and (kind is None or issubclass(kind, Error)):
+            self._thread.join()
+
+    def _poll(self) -> None:
+        count, is_over = -1, False
+        with contextlib.suppress(Error):  # The attempt is over.
+            while not is_over:
+                is_over, before = self._is_over.wait(POLL_S), count
+                code = Code.used_so_far(self._log.session)
+                if (count := len(self.reports) + len(self.read_for_rows) + len(code.modules)) != before:
+                    self._update(code)
+
+    def _update(self, code: Code) -> None:
+        old = self._note
+        self._seen |= (new := (self.read | self.read_for_rows) - self._seen)
+        files = (old.files if old else {}) | side_files.digests_of(new, math.inf)
+        written = side_files.names_of(self.written)
+        kept = dict([each for each in files.items() if each[0] not in written][: side_files.MOST_FILES])
+        modules = (old.code.modules if old else {}) | code.modules
+        if (note := UsesNote(self._run, Code(modules, code.included), kept)) != old:
+            self._log.note(self._index, note)
+            self._note = note

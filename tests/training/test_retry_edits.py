@@ -1,0 +1,187 @@
+"""A retry keeps finished work only if nothing that it used has changed, and its names mean its own runs."""
+
+import json
+
+import pytest
+
+import drumline as dl
+from tests.support.waiting import wait_for
+from tests.training.restarting import PRELUDE
+
+
+@pytest.fixture
+def submit(cluster):
+    """Writes the job's files, submits it with its key, and returns its answer. Only a retry succeeds."""
+
+    def submit(program, files=(), options=(), key="night"):
+        (folder := cluster.work / "job").mkdir(exist_ok=True)
+        for name, text in (dict(files) | {"night.py": f"{PRELUDE}{program}\nsys.exit(3)"}).items():
+            (folder / name).write_text(text)
+        (cluster.work / "answer").unlink(missing_ok=True)
+        done = cluster.cli(
+            "submit", f"--key={key}", *options, folder / "night.py", "--", cluster.work, check=False
+        )
+        assert done.returncode == 3, done.output
+        return json.loads((cluster.work / "answer").read_text())
+
+    return submit
+
+
+BOTH = """
+import model
+result = dl.train(model.fit, workers=1, name="night").values[0]
+dl.range(1).map_batches(model.score).write_parquet(top / "scores", overwrite=True)
+answer(result, dl.read_parquet(top / "scores").collect().item(), dl.load_checkpoint("night").run)
+"""
+WRITE_ONLY = """
+import model
+dl.range(1).map_batches(model.score).write_parquet(top / "scores", overwrite=True)
+answer(dl.read_parquet(top / "scores").collect().item(), os.listdir(top / "scores"))
+"""
+FUNCTIONS = "\ndef fit(gang):\n    return rate()\n\ndef score(rows):\n    return rows + rate()\n"
+EDITS = {
+    "dict": ("from settings import P\nrate = lambda: P['rate']", "P = {}\nP['rate'] = N"),
+    "late import": ("def rate():\n    import settings\n    return settings.RATE", "RATE = N"),
+    "decorator": (
+        "from settings import opened\ndef rate():\n    with opened() as n: return n",
+        "import contextlib\n@contextlib.contextmanager\ndef opened():\n    yield N",
+    ),
+}
+
+
+@pytest.mark.parametrize(("module", "settings"), EDITS.values(), ids=EDITS)
+def test_an_edit_to_a_module_is_noticed(submit, module, settings):
+    files = [{"model.py": module + FUNCTIONS, "settings.py": settings.replace("N", n)} for n in "123"]
+    assert [submit(BOTH, each)[:2] for each in files[:2]] == [[1, 1], [2, 2]]
+    assert submit(WRITE_ONLY, files[2])[0] == 3
+
+
+def test_an_edit_to_an_included_file_is_noticed(cluster, submit):
+    module = "RATE = int(open(__file__.replace('model.py', 'rate')).read())\nrate = lambda: RATE"
+    options = [f"--include={cluster.work}/job/rate"]
+    found = [submit(BOTH, {"model.py": module + FUNCTIONS, "rate": rate}, options) for rate in "112"]
+    assert found == [[1, 1, "r1"], [1, 1, "r1"], [2, 2, "r2"]]
+
+
+def test_an_edit_to_what_no_worker_ran_keeps_the_work(submit):
+    def files(bar):
+        return {"model.py": "rate = lambda: 1" + FUNCTIONS, "gate.py": f"BAR = {bar}"}
+
+    program = f"{BOTH}import gate\nanswer(dl.load_checkpoint('night').run, os.listdir(top / 'scores'))"
+    assert submit(program, files(1)) == submit(f"{program}\nprint('milder')", files(2))
+
+
+@pytest.mark.parametrize("path", ["f'{top}/rates/{DAY}.csv'", "os.path.join(top, 'rates', '*' + '.csv')"])
+def test_a_file_that_polars_read_by_a_computed_name_counts(cluster, submit, path):
+    module = (
+        f"import os, sys, polars as pl\ntop, DAY = sys.argv[1], 7\nrate = lambda: pl.read_csv({path}).item()"
+    )
+    (cluster.work / "rates").mkdir()
+    for rate, program in (1, BOTH), (2, BOTH), (3, WRITE_ONLY):
+        (cluster.work / "rates" / "7.csv").write_text(f"rate\n{rate}\n")
+        assert submit(program, {"model.py": module + FUNCTIONS})[0] == rate
+
+
+def test_a_file_that_was_edited_while_the_run_went_on_counts(cluster, submit):
+    program = """
+def fit(gang):
+    rate = int(open(f"{top}/rate {gang.rank}").read())
+    (top / "has read").touch()
+    while not (top / "edited").exists():
+        time.sleep(0.02)
+    return rate
+
+def edit():
+    from drumline.protocol.call_messages import ListCalls
+    session = dl.connect()
+    while "rate 0" not in str(session.run(session.leader.call(ListCalls(session.caller)))):
+        time.sleep(0.02)
+    (top / "rate 0").write_text("2"), (top / "edited").touch()
+
+again or threading.Thread(target=edit).start()
+answer(*dl.train(fit, workers=1, name="night").values)
+"""
+    (cluster.work / "rate 0").write_text("1")
+    assert [submit(program), submit(program)] == [[1], [2]]
+
+
+def test_a_cancelled_run_does_not_go_on_with_an_edited_module(cluster, submit):
+    module = """
+import os, sys, time, numpy as np
+from settings import P
+
+def fit(gang):
+    gang.track(total=(total := np.zeros(1)))
+    for epoch in gang.epochs(2):
+        for batch in epoch.batches(10):
+            while gang.step == 5 and P["late"] == 1:
+                time.sleep(0.02)
+            total += P["late"] if gang.step < 2 else 0
+    return total.item()
+"""
+    program = (
+        "import model\nanswer(*dl.train(model.fit, dl.range(100), workers=1, checkpoint_every=4).values)"
+    )
+    (folder := cluster.work / "job").mkdir()
+    for name, text in {
+        "model.py": module,
+        "settings.py": "P = {'late': 1}",
+        "night.py": PRELUDE + program,
+    }.items():
+        (folder / name).write_text(text)
+    cluster.cli("submit", "--key=night", "--detach", folder / "night.py", "--", cluster.work)
+    wait_for(lambda: cluster.json("checkpoints", "list"))
+    cluster.cli("cancel", "j1")
+    assert submit(program, {"settings.py": "P = {'late': 2}"}) == [4]
+
+
+@pytest.mark.parametrize(
+    "load", ["np.load(f'{top}/{len(top.name)}.npy')", "dl.load_checkpoint('night').state['w']"]
+)
+def test_scores_are_written_again_with_a_new_model(submit, load):
+    program = f"""
+dl.train(lambda gang: gang.track(w=np.array([RATE])), workers=1, name="night")
+np.save(f"{{top}}/{{len(top.name)}}.npy", dl.load_checkpoint("night").state["w"])
+dl.range(1).map_batches(lambda rows: rows + {load}.item()).write_parquet(top / "scores", overwrite=True)
+answer(dl.read_parquet(top / "scores").collect().item(), os.listdir(top / "scores"))
+"""
+    first, same, edited = (submit(program.replace("RATE", rate)) for rate in "112")
+    assert first == same and (first[0], edited[0]) == (1, 2)
+
+
+LOADING = """
+dl.train(lambda gang: gang.track(w=[RATE]), workers=1, name="night")
+weight = lambda: dl.load_checkpoint("night").state["w"][0]
+"""
+
+
+def test_a_retry_that_goes_back_to_its_first_run_makes_that_the_newest(cluster, submit):
+    program = f"{LOADING}answer(weight(), dl.get(dl.remote(weight).remote()))"
+    assert [submit(program.replace("RATE", rate)) for rate in "121"] == [[1, 1], [2, 2], [1, 1]]
+    assert cluster.run("import drumline as dl; print(dl.load_checkpoint('night').run)").stdout == "r1\n"
+
+
+def test_a_name_means_the_jobs_own_run_though_another_job_has_trained_it_since(submit):
+    program = f"""{LOADING.replace("RATE", "1")}
+import subprocess
+code = "import drumline as dl; dl.train(lambda gang: gang.track(w=[2]), workers=1, name='night')"
+subprocess.run([sys.executable, "-c", code], check=True)
+answer(weight(), dl.get(dl.remote(weight).remote()))
+"""
+    assert submit(program) == [1, 1]
+
+
+@pytest.mark.parametrize(
+    "call",
+    ["dl.load_checkpoint('night')", "dl.train(lambda gang: gang.track(w=[0]), workers=1, init_from='night')"],
+)
+def test_a_retry_finds_a_checkpoint_that_came_late(submit, call):
+    program = f"try:\n    {call}, answer(True)\nexcept dl.ResumeError:\n    answer(False)"
+    assert submit(program) == [False]
+    submit(LOADING.replace("RATE", "1") + "answer()", key="monday")
+    assert submit(program) == [True]
+
+
+def test_a_new_run_may_not_be_named_like_an_id(connected):
+    with pytest.raises(ValueError, match="looks like a run's id"):
+        dl.train(lambda gang: 0, workers=1, name="r2")
