@@ -168,7 +168,7 @@ def test_a_stream_of_full_gangs_leaves_batch_work_a_turn_and_no_more():
 def test_small_gangs_pass_a_large_one_only_for_a_while():
     bench = Bench(nodes=2, slots=2)
     program = bench.program()
-    running, large, early, late = (program.open_run(workers) for workers in (1, 4, 1, 1))
+    running, large, early, late = (program.open_run(size, terms={"seed": "0"}) for size in (1, 4, 1, 1))
     program.admit(running).result()
     waiting = program.admit(large)
     assert program.admit(early).done

@@ -1,10 +1,21 @@
 """Drains, in the controller. The cluster has four nodes of two slots."""
 
+import pytest
+from msgspec.structs import replace
+
 from drumline.control.draining import STOPPING_PATIENCE_S
 from drumline.control.effects import Disconnected
-from drumline.protocol.control_messages import YieldWanted
+from drumline.protocol.call_messages import NoteCall
+from drumline.protocol.control_messages import (
+    AbortGeneration,
+    AdmitGang,
+    CancelJob,
+    FinishUnchanged,
+    YieldWanted,
+)
 from drumline.protocol.drain_messages import Drain, Remainder, Vacate, Vacating
-from tests.control.harness import Bench
+from drumline.protocol.types import Caller
+from tests.control.harness import Bench, Program
 
 
 def remainders(bench, mode="asked"):
@@ -76,3 +87,43 @@ def test_a_slow_replacement_gives_way_to_a_checkpoint_when_the_node_is_stopping(
     assert not was_asked_to_yield(bench, program)
     bench.wait(2)
     assert was_asked_to_yield(bench, program)
+
+
+def test_a_program_hears_of_a_drain_before_its_attach_is_answered():
+    bench = Bench()
+    remainders(bench)
+    bench.wait(1)
+    program = bench.program()
+    assert [each.nodes for each in bench.notices[program.peer] if isinstance(each, Vacate)] == [["n0"]]
+
+
+@pytest.mark.parametrize("how", ["its program is moved", "it is cancelled and retried"])
+def test_a_gang_that_gave_way_still_waits_for_its_full_size_after(how):
+    bench = Bench()
+    low = bench.submitted(key="low")
+    run = low.open_run(4, terms={"seed": "0"})
+    low.call(NoteCall(low.caller, 0, b"train"))
+    asking = AdmitGang(low.caller, run.id, -1, 5, sizes=(1, 4))
+    low.call(asking)
+    low.call(AbortGeneration(low.caller, run.id, 0, "it gave its slots away", has_yielded=True))
+    high = bench.submitted(priority=5)
+    higher = high.open_run(5, terms={"seed": "0"})
+    assert high.admit(higher).done
+    if how == "its program is moved":
+        bench.send(Drain(bench.status().jobs[0].node, "asked"))
+        for _ in range(3):
+            bench.wait(0.5)
+            notice = [each for each in bench.notices[low.peer] if isinstance(each, Vacate)][-1]
+            low.send(Vacating(notice.round, [], {}))
+    else:
+        bench.send(CancelJob(low.caller.job))
+        bench.submit(key="low")
+    bench.restart_controller()
+    high.reconnect()
+    again = Program(bench, "low", Caller(low.caller.job, 1))
+    admission = again.send(replace(asking, caller=again.caller, after=0))
+    bench.wait(20)
+    assert not admission.done
+    high.call(FinishUnchanged(high.caller, higher.id))
+    bench.wait(5)
+    assert len(admission.result().leases) == 4

@@ -8,6 +8,7 @@ from drumline.control.records.interface import RecordsError
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol import control_messages as messages
 from drumline.protocol.control_messages import NotLeaderError
+from drumline.protocol.drain_messages import Vacate
 from drumline.protocol.types import Artifact, Caller, Program
 from drumline.rpc.frames import FencedError
 from tests.control.harness import Bench
@@ -119,7 +120,7 @@ def test_a_new_leader_leaves_a_running_gang_and_its_lent_slots_alone():
     program.call(lend)
     bench.wait(30)
     assert [node.leases for node in bench.nodes.values()] == before
-    assert bench.notices[program.peer] == []
+    assert bench.notices[program.peer] == [Vacate([], 0)]
     program.commit(run, 1).result()
 
 
@@ -129,7 +130,7 @@ def test_a_gang_that_lost_a_member_meanwhile_is_aborted():
     bench.restart_controller(reporting=["n0", "n1", "n2"])
     program.reconnect()
     bench.wait(3.5)
-    assert [(notice.run, notice.generation) for notice in bench.notices[program.peer]] == [(run.id, 0)]
+    assert [(notice.run, notice.generation) for notice in bench.notices[program.peer][1:]] == [(run.id, 0)]
     assert not any(node.leases for node in bench.nodes.values() if node.peer)
 
 

@@ -11,7 +11,7 @@ def reason(bench):
 def test_a_gang_that_would_fit_names_the_one_ahead():
     bench = Bench(nodes=2, slots=2)
     first, late = bench.program(), bench.program()
-    running, large = first.open_run(2), first.open_run(4)
+    running, large = (first.open_run(size, terms={"seed": "0"}) for size in (2, 4))
     first.admit(running).result()
     first.admit(large)
     bench.wait(16)

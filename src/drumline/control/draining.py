@@ -156,6 +156,8 @@ class Draining:
                 return Remainder(node, f"a checkpoint of job {id}, whose program will start on another node")
         if not has_place:
             return Remainder(node, f"the program of job {id}, for which there is no other node", True)
+        for gang in gangs:
+            self._generations.note_yield(gang)
         if job.driver is not None:
             self._outbox.confirm_term()  # So that the notice waits for the next attempt's record.
             self._outbox.notify(job.driver, EndProgram())

@@ -6,8 +6,9 @@ from dataclasses import dataclass, field
 from drumline.control.effects import RequestId
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
+from drumline.control.overtaking import coming_free
 from drumline.control.placement import GangNeeds, left_out, place
-from drumline.control.pools import TURN_S, Pools
+from drumline.control.pools import TURN_S, ActorBar, Pools
 from drumline.control.slots import Machine, SlotTable
 from drumline.control.step_model import TYPICAL_LOAD
 from drumline.protocol.control_messages import AdmitGang
@@ -41,6 +42,7 @@ class Ticket:
     awaited_workers: int = 0  # How many must fit before it starts.
     priority: int = 0
     fits_since: float | None = None
+    is_nested: bool = False  # One of its job's workers asked for it.
 
     @property
     def slots(self) -> int:
@@ -92,6 +94,8 @@ class GangQueue:
         if ticket is self._reserving:
             self._release()
         self._examined_firm = None
+        if not self.tickets:
+            self._pools.bar_actors(None)
         return ticket
 
     def keep_place(self, run: str, priority: int) -> None:
@@ -236,37 +240,66 @@ class GangQueue:
         ticket.lacking = lacking
 
     def _choose(self) -> None:
-        table = self._table
         now, waiting = self._outbox.now, None  # The highest that waits for running gangs to end.
+        bar: ActorBar | None = None
         for ticket in self.in_order():
             if ticket.lacking:
                 continue
             fits_since, ticket.fits_since = ticket.fits_since, None
-            if waiting and ticket.priority < waiting.priority:
-                self._ahead = f"run {waiting.run}, whose job has a higher priority"
-                return
-            for run, (_, priority) in self._places_kept.items():
-                if priority > ticket.priority or (priority == ticket.priority and not ticket.restarting):
-                    self._ahead = f"run {run}, which is restarting"
-                    return
-            room = self._room_for(ticket, Counter()) if ticket.slots <= table.firm else []
-            fitting = sum(slots // ticket.slots_per_worker for _, slots in room)
-            if fitting >= ticket.awaited_workers:
+            if ahead := self._run_ahead_of(ticket, waiting):
+                self._ahead = ahead
+                break
+            if ticket.slots <= self._table.firm and self.would_fit(ticket, Counter()):
                 ticket.fits_since = now if fits_since is None else fits_since
-                is_lull = ticket.request.has_yielded and now - ticket.fits_since < LULL_S
-                if is_lull and self._pools.has_job_above(ticket.priority):
-                    self._ahead = "a job of higher priority"
-                elif ticket.restarting or not self._is_batch_turn(ticket.priority):
-                    self._reserve(ticket, self._place(ticket, min(fitting, ticket.most_workers), room))
-                else:
-                    self._ahead = "batch work, which gangs have shut out for a while"
-                return
-            # Holding others back helps only if the end of the running gangs would make enough room.
-            if table.gang_slots and ticket.slots <= table.firm + table.gang_slots:
-                if ticket.restarting or now - ticket.since > OVERTAKING_S:
+                self._reserve_in_turn(ticket, now - ticket.fits_since)
+                break
+            is_overdue = ticket.restarting or now - ticket.since > OVERTAKING_S
+            if waiting and not is_overdue:
+                continue
+            gangs, actors = self._coming_free(ticket)
+            if actors and not bar and self.would_fit(ticket, actors):
+                bar = ActorBar(ticket.run, ticket.request.caller.job, ticket.priority + is_overdue)
+            if (gangs or actors) and self.would_fit(ticket, gangs + actors):
+                if is_overdue:
                     self._ahead = f"run {ticket.run}, which waits for {ticket.slots} slots"
-                    return
-                waiting = waiting or ticket
+                    break
+                waiting = ticket
+        self._pools.bar_actors(bar)
+
+    def _run_ahead_of(self, ticket: Ticket, waiting: Ticket | None) -> str | None:
+        if waiting and ticket.priority < waiting.priority:
+            return f"run {waiting.run}, whose job has a higher priority"
+        for run, (_, priority) in self._places_kept.items():
+            if priority > ticket.priority or (priority == ticket.priority and not ticket.restarting):
+                return f"run {run}, which is restarting"
+        return None
+
+    def _coming_free(self, ticket: Ticket) -> tuple[Counter[Machine], Counter[Machine]]:
+        queued: dict[str, bool] = {}
+        for each in self.tickets.values():
+            job = each.request.caller.job
+            queued[job] = queued.get(job, False) or each.is_nested
+        now = self._outbox.now
+        return coming_free(self._table.leases.values(), queued, now - ticket.since, now)
+
+    def _reserve_in_turn(self, ticket: Ticket, fitted_s: float) -> None:
+        if ticket.request.has_yielded and fitted_s < LULL_S and self._pools.has_job_above(ticket.priority):
+            self._ahead = "a job of higher priority"
+            return
+        if not ticket.restarting and self._is_batch_turn(ticket.priority):
+            self._ahead = "batch work, which gangs have shut out for a while"
+            return
+        own_rows = ticket.request.caller.job if ticket.request.lent else None
+        spared = [] if ticket.restarting else self._pools.owed_time(ticket.priority, fitted_s, own_rows)
+        kept: Counter[Machine] = Counter()
+        for held in spared:
+            kept[held.machine] -= held.slots
+        room = self._room_for(ticket, kept)
+        if (fitting := sum(slots // ticket.slots_per_worker for _, slots in room)) >= ticket.awaited_workers:
+            self._reserve(ticket, self._place(ticket, min(fitting, ticket.most_workers), room))
+        else:
+            self._pools.ask_back(spared)
+            self._ahead = "long tasks, which were cut short before"
 
     def _place(self, ticket: Ticket, workers: int, room: list[tuple[NodeInfo, int]]) -> list[Machine]:
         request = ticket.request

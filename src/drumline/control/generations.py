@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from drumline.control.allocator import Allocator
 from drumline.control.copies import Copies
 from drumline.control.effects import NotYet, Reply, RequestId
@@ -14,7 +16,13 @@ from drumline.control.outbox import Outbox
 from drumline.control.schema import RunRecord
 from drumline.control.slots import HeldLease, Machine
 from drumline.errors import Error, GangRefusedError
-from drumline.protocol.control_messages import AdmitGang, GenerationAborted, Placement, SavedCheckpoint
+from drumline.protocol.control_messages import (
+    AbortGeneration,
+    AdmitGang,
+    GenerationAborted,
+    Placement,
+    SavedCheckpoint,
+)
 from drumline.protocol.move_messages import LeaseRelays
 from drumline.protocol.types import Lease
 from drumline.rpc.frames import FencedError, Request
@@ -84,19 +92,35 @@ class Generations:
             self.abort(gang, record.current, "its driver asked for a new generation")
         if record.live:
             return self.reply_placement(gang, [call], record.current, gang.members)
+        if request.has_yielded:
+            self.note_yield(gang)
+        if record.ended_by == "yield":  # A program that has started again does not know.
+            request = replace(request, has_yielded=True, queue_timeout_s=None)
         if not (ticket := self._queue.tickets.get(record.id)):
             if self._outbox.now < gang.starts_after:
                 self._queue.keep_place(record.id, self._jobs.priority_of(record.job))
                 raise NotYet
             sizes = request.sizes or (record.workers, record.workers)
-            shape = *sizes, record.slots_per_worker, record.generations > 0 and not request.has_yielded
+            shape = *sizes, record.slots_per_worker, record.generations > 0 and record.ended_by == "loss"
             ticket = Ticket(record.id, *shape, self._outbox.now, request, record.processor, gang.nodes)
             ticket.priority = self._jobs.priority_of(record.job)
+            ticket.is_nested = call.peer != self._jobs.running[record.job].driver
             if reason := ticket.misfit(self._membership.could_return()):
                 raise GangRefusedError(reason)
             self._queue.add(ticket)
         self._queue.update(ticket, request)
         ticket.calls.append(call)
+
+    def note_yield(self, gang: GangRun) -> None:
+        """Its next generation waits for its full size, however long that takes."""
+        if gang.record.ended_by != "yield":
+            gang.record.ended_by = "yield"
+            self._outbox.save(gang.record)
+
+    def abort_for_driver(self, gang: GangRun, request: AbortGeneration) -> None:
+        if request.has_yielded and request.generation == gang.record.current:
+            self.note_yield(gang)
+        self.abort(gang, request.generation, request.reason)
 
     def start_ready(self, runs: dict[str, GangRun]) -> None:
         while ready := self._queue.next_ready():
@@ -117,7 +141,7 @@ class Generations:
             id = self._table.new_lease_id()
             lease = Lease(id, caller, record.id, machine.info.id, slots, "gang", generation, rank)
             held = members[rank] = self._table.add(lease, self._outbox.now)
-            held.visible = False
+            held.visible, held.in_group = False, not record.terms
             self._table.lend(held, lent)
 
         def publish() -> None:
@@ -169,6 +193,7 @@ class Generations:
         if not gang.is_live(lease.generation):
             return
         held = self._table.add(lease, self._outbox.now)
+        held.in_group = not gang.record.terms
         if lease.rank < 0:
             gang.relays[lease.rank] = held
         elif (other := gang.members.setdefault(lease.rank, held)) is not held:
@@ -195,7 +220,7 @@ class Generations:
 
     def _start(self, gang: GangRun, ticket: Ticket, machines: list[Machine]) -> None:
         record = gang.record
-        record.live, record.running = True, None
+        record.live, record.running, record.ended_by = True, None, "loss"
         record.members = len(machines) if len(machines) != record.workers else None
         gang.nodes = frozenset(machine.info.id for machine in machines)
         kinds = {self._membership.measurements.processors[node] for node in gang.nodes}

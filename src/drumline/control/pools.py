@@ -4,6 +4,7 @@ import math
 from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -19,6 +20,14 @@ LARGE_POOL = 64
 TURN_S = 2.0  # With fewer slots than pools, a pool with none waits this long for a turn.
 
 
+class ActorBar(NamedTuple):
+    """While a gang waits for actors to end, other jobs of a priority below this get no new ones."""
+
+    run: str
+    job: str
+    below: int
+
+
 @dataclass(eq=False, slots=True)
 class JobShare:
     """One job's part of the slots, not counting its gangs."""
@@ -29,6 +38,8 @@ class JobShare:
     revocable: "dict[Pool, None]" = field(default_factory=dict)
     slots: int = 0
     cut_short: int = 0  # Leases taken by force since one was last given back.
+    owed_s: float = 0  # How long a new gang lets its tasks run. It doubles whenever that was too short.
+    cut_at: float = -1  # When it last doubled.
 
 
 @dataclass(eq=False, slots=True)
@@ -65,6 +76,7 @@ class Pools:
         self._roomier: dict[Machine, None] = {}
         self._revoked: dict[str, HeldLease] = {}
         self._changed: dict[Pool, None] = {}
+        self._bar: ActorBar | None = None
         self._may_grant = False  # Whether slots were freed or requested.
 
     def want(self, peer: int, request: WantLeases) -> None:
@@ -88,7 +100,12 @@ class Pools:
     def end(self, held: HeldLease, by_force: bool = False) -> None:
         pool = self._pool_of(held)
         if held.take_at is not None:
-            pool.share.cut_short = pool.share.cut_short + 1 if by_force else 0
+            share = pool.share
+            share.cut_short = share.cut_short + 1 if by_force else 0
+            if not by_force:
+                share.owed_s = 0
+            elif self._outbox.now - held.granted_at >= share.owed_s and share.cut_at < held.granted_at:
+                share.owed_s, share.cut_at = max(2 * share.owed_s, TURN_S), self._outbox.now
         self._uncount(pool, held)
         del pool.leases[held.lease.id]
         self._revoked.pop(held.lease.id, None)
@@ -148,9 +165,27 @@ class Pools:
     def evict(self, machine: Machine) -> None:
         """Revoke all its batch leases, and let their running tasks end."""
         self.drop_claims(machine)
-        for held in machine.leases.values():
-            if held.lease.kind == "batch":
-                self._revoke(held, math.inf)
+        self.ask_back(held for held in machine.leases.values() if held.lease.kind == "batch")
+
+    def ask_back(self, leases: Iterable[HeldLease]) -> None:
+        """Each is given back when its running task has ended."""
+        for held in leases:
+            self._revoke(held, math.inf)
+
+    def owed_time(self, priority: int, waited_s: float, except_job: str | None) -> list[HeldLease]:
+        """The batch leases that a new gang must still leave alone, so that every finite task ends."""
+        return [
+            held
+            for job, share in self._shares.items()
+            if share.priority == priority and share.owed_s > waited_s and job != except_job
+            for pool in share.pools.values()
+            for held in pool.leases.values()
+            if held.lease.kind == "batch" and held.occupied
+        ]
+
+    def bar_actors(self, bar: ActorBar | None) -> None:
+        self._may_grant |= bar != self._bar
+        self._bar = bar
 
     def has_job_above(self, priority: int) -> bool:
         return any(share.priority > priority for share in self._shares.values())
@@ -176,9 +211,10 @@ class Pools:
         ]
 
     def starved_s(self, priority: int) -> float:
-        """The longest that a pool which could be served now has asked while its job had no slots."""
-        shares = (share for share in self._shares.values() if share.priority >= priority and not share.slots)
-        waiting = [pool for share in shares for pool in share.hungry]
+        """The longest that a pool which could be served now has asked while its job ran no batch work."""
+        shares = (share for share in self._shares.values() if share.priority >= priority)
+        hungry = (pool for share in shares if not share.revocable for pool in share.hungry)
+        waiting = [pool for pool in hungry if not (pool.claims or self._is_barred(pool))]
         return max((self._outbox.now - pool.served_at for pool in waiting if self._room_for(pool)), default=0)
 
     def is_busy(self) -> bool:
@@ -186,6 +222,8 @@ class Pools:
 
     def waiting_for(self, job: str) -> str | None:
         share = self._shares.get(job)
+        if share and self._bar and any(map(self._is_barred, share.hungry)):
+            return f"its turn for an actor's slots, behind run {self._bar.run}"
         return "free slots" if share and share.hungry and not share.slots else None
 
     def take_overdue(self) -> None:
@@ -204,7 +242,7 @@ class Pools:
     def rebalance(self) -> None:
         self._serve_poorest(self._claim_one, fails_alike=_same_need)
         for pool in (pool for share in self._shares.values() for pool in share.hungry):
-            if not pool.want.slots or pool.missing <= len(pool.claims):
+            if not pool.want.slots or pool.missing <= len(pool.claims) or self._is_barred(pool):
                 pool.unserved_since = None
             elif pool.unserved_since is None:
                 pool.unserved_since = self._outbox.now
@@ -225,13 +263,21 @@ class Pools:
         self, serve: Callable[[Pool], bool], fails_alike: Callable[[Pool, Pool], bool]
     ) -> None:
         """Serve the poorest pool of the highest, poorest job, again and again, until none can be."""
-        pools = [pool for share in self._shares.values() for pool in share.hungry]
+        pools = [
+            pool for share in self._shares.values() for pool in share.hungry if not self._is_barred(pool)
+        ]
         while pools:
             pool = min(pools, key=lambda pool: (-pool.share.priority, pool.share.slots, pool.rank))
             if not serve(pool):
                 pools = [other for other in pools if other is not pool and not fails_alike(pool, other)]
             elif pool.missing <= 0:
                 pools.remove(pool)
+
+    def _is_barred(self, pool: Pool) -> bool:
+        bar, want = self._bar, pool.want
+        if not bar or want.kind != "actor" or not want.slots:
+            return False
+        return pool.share.priority < bar.below and want.caller.job != bar.job
 
     def _grant_one(self, pool: Pool) -> bool:
         if machine := self._room_for(pool):

@@ -236,6 +236,8 @@ class Runs:
                 self._forget(gang)
                 continue
             record.state, record.error, record.cancelled, record.ended_at = "open", None, False, None
+            if record.ended_by == "loss":
+                record.ended_by = "retry"
             self._outbox.save(record)
             self._outbox.when_durable(partial(self._copies.reopen, record.id))
 

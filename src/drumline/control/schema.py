@@ -126,6 +126,8 @@ class RunRecord(Record):
     cancelled: bool = False  # Why it failed.
     members: int | None = None  # Of the current generation, if that has other than `workers`.
     restored: Restored | None = None
+    # Why its last generation is over. Only after a loss does the next one make do with the free slots.
+    ended_by: Literal["loss", "yield", "retry"] = "loss"
 
     @property
     def size(self) -> int:

@@ -16,6 +16,7 @@ from drumline.protocol import control_messages as messages
 from drumline.protocol import status_messages as status
 from drumline.protocol.backup_messages import AwaitBackup, NextBackupOrder
 from drumline.protocol.call_messages import ListCalls, NoteCall, ReturnRun
+from drumline.protocol.drain_messages import Vacate
 from drumline.protocol.move_messages import EndCopy, FindIdleNodes, LeaseCopy, LeaseRelays, NoteMove
 from drumline.rpc.frames import FencedError
 
@@ -75,9 +76,7 @@ class ProgramService:
             messages.OpenRun: lambda call, request: runs.reply_run(call, runs.open(request)),
             messages.GetRun: lambda call, request: runs.reply_run(call, runs.get(request.run)),
             messages.AdmitGang: lambda call, request: generations.admit(call, run_of(request), request),
-            messages.AbortGeneration: answering(
-                lambda r: generations.abort(run_of(r), r.generation, r.reason)
-            ),
+            messages.AbortGeneration: answering(lambda r: generations.abort_for_driver(run_of(r), r)),
             messages.Commit: runs.commit,
             messages.StoreSummaries: answering(runs.store_summaries),
             messages.GetSummaries: answering(lambda request: state.archive.summaries(request.owner)),
@@ -103,6 +102,9 @@ class ProgramService:
         }
 
     def _attach(self, call: RequestId, request: messages.Attach) -> None:
+        self._jobs.current(request.caller)
+        # Ahead of the answer, so that the program never stores anything on a drained node.
+        self._outbox.notify(call.peer, Vacate(sorted(self._membership.draining), round=0))
         self._jobs.attach(call, request)
         if request.is_driver:
             self._runs.driver_attached(request.caller.job)

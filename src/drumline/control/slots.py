@@ -30,6 +30,7 @@ class HeldLease:
     granted_at: float
     visible: bool = True  # A gang's leases are not sent out until their generation is durable.
     lent: bool = False
+    in_group: bool = False  # From `reserve`, so it lasts until its job releases it.
     take_at: float | None = None  # Set once it is revoked.
 
     @property
@@ -48,7 +49,6 @@ class SlotTable:
         self.machines: OrderedDict[str, Machine] = OrderedDict()  # The least recently given a lease first.
         self.leases: dict[str, HeldLease] = {}
         self.firm = 0  # Over all machines that are not draining.
-        self.gang_slots = 0
         self.outdated: dict[str, None] = {}  # Nodes whose orders must be sent again.
         self.to_ask: set[str] = set()  # Those among them that must answer.
         self.on_room: Callable[[Machine], None] = lambda machine: None
@@ -119,8 +119,6 @@ class SlotTable:
 
     def _count(self, held: HeldLease, slots: int) -> None:
         self.take(held.machine, slots, firm=held.lease.kind != "batch")
-        if held.lease.kind == "gang":
-            self.gang_slots += slots
         self.outdated[held.lease.node] = None
 
     def _file(self, machine: Machine) -> None:

@@ -305,6 +305,7 @@ class AbortGeneration(Request[None], id=117):
     run: str
     generation: int
     reason: str
+    has_yielded: bool = False  # To a higher job or a drain.
 
 
 class GenerationAborted(Request[None], id=118):

@@ -26,7 +26,7 @@ class Drain(Request[list[Remainder]], id=320):
 
 
 class Vacate(Request[None], id=321):
-    """To programs, again and again during a drain, and once after it. They answer with `Vacating`."""
+    """To programs as they attach, again and again during a drain, and once after it. See `Vacating`."""
 
     nodes: list[str]
     round: int

@@ -20,7 +20,6 @@ class Drains:
         self.movers: list[Mover] = []
         cluster.routes.add(Vacate, lambda _, notice: self._on_notice(notice))
         cluster.routes.add(EndProgram, lambda *_: os.kill(os.getpid(), signal.SIGKILL))
-        cluster.on_new_leader.append(self._forget)
 
     @contextlib.contextmanager
     def moving(self, mover: Mover) -> Iterator[None]:
@@ -39,12 +38,9 @@ class Drains:
         is_apart = len({node.host for node in staying}) >= min(2, len({node.host for node in live}))
         return staying if len(staying) >= 2 and is_apart else live
 
-    def _forget(self) -> None:
-        """The last leader's final notice may have been lost. The new one repeats any drain that goes on."""
-        if self.nodes:
-            self._on_notice(Vacate([], 0))
-
     def _on_notice(self, notice: Vacate) -> None:
+        if not (notice.nodes or self.nodes):
+            return
         self.nodes = frozenset(notice.nodes)
         report = Vacating(notice.round, [], {})
         for mover in self.movers:

@@ -144,15 +144,16 @@ class Generation:
                     self._show_stall(description)
                 case state.ShowStart(awaited):
                     self._show_wait(awaited)
-                case state.AbortAtController(reason):
-                    self._abort(reason)
+                case state.AbortAtController(reason, has_yielded):
+                    self._abort(reason, has_yielded)
                 case state.End(Artifact() as artifact):
                     self._outcome.set_result(artifact)
                 case state.End(BaseException() as error):
                     self._outcome.set_exception(error)
 
-    def _abort(self, reason: str) -> None:
-        self._session.leader.notify(AbortGeneration(self._session.caller, self._run, self.number, reason))
+    def _abort(self, reason: str, has_yielded: bool = False) -> None:
+        abort = AbortGeneration(self._session.caller, self._run, self.number, reason, has_yielded)
+        self._session.leader.notify(abort)
 
     def _vacate(self, report: Vacating) -> None:
         self._copies.vacate(report)

@@ -14,7 +14,7 @@ from drumline.runtime.api import ActorExit
 from drumline.training import messages
 from drumline.training.collectives.group import Peer
 from drumline.training.driver.stalls import RANKS_NAMED, TICK_S, StallDetector
-from drumline.training.failures import AlreadyFinishedError, GenerationLostError, rebuild_error
+from drumline.training.failures import AlreadyFinishedError, GenerationLostError, YieldedError, rebuild_error
 from drumline.training.messages import FromMember, MemberCutOff, MemberFailed
 
 # A member's node reports its end in more detail than the controller, so wait this long for the node.
@@ -105,6 +105,7 @@ class ShowStart(Instruction):
 
 class AbortAtController(Instruction):
     reason: str
+    has_yielded: bool = False
 
 
 class End(Instruction):
@@ -253,7 +254,7 @@ class GenerationState:
     def _end(self, outcome: Artifact | BaseException) -> list[Instruction]:
         self.phase = Phase.ENDED
         if isinstance(outcome, GenerationLostError):
-            return [AbortAtController(outcome.reason), End(outcome)]
+            return [AbortAtController(outcome.reason, isinstance(outcome, YieldedError)), End(outcome)]
         return [End(outcome)]
 
     def _name(self, rank: int) -> str:

@@ -1,0 +1,124 @@
+"""No job waits for one that waits for it, and none is shut out for good. The cluster has eight slots."""
+
+from itertools import pairwise
+
+import pytest
+
+from drumline.control.gang_queue import OVERTAKING_S
+from drumline.protocol import control_messages as messages
+from tests.control.harness import Bench
+
+TRAINS = {"seed": "0"}
+
+
+def ask(program, workers, terms=TRAINS):
+    program.run = program.open_run(workers, terms=terms)
+    return program.admit(program.run)
+
+
+def release(program, run):
+    program.call(messages.FinishUnchanged(program.caller, run.id))
+
+
+@pytest.mark.parametrize("terms", [TRAINS, {}])
+@pytest.mark.parametrize("priority", [0, 5])
+def test_a_job_that_holds_a_group_passes_the_gang_that_waits_for_that_group(priority, terms):
+    bench = Bench()
+    holder = bench.program()
+    assert ask(holder, 2, {}).done
+    group, large = holder.run, ask(bench.submitted(priority=priority), 8)
+    bench.wait(OVERTAKING_S + 1)
+    second = ask(holder, 2, terms)
+    bench.wait(1)
+    assert second.done
+    release(holder, holder.run)
+    release(holder, group)
+    assert large.done
+
+
+def test_two_jobs_with_groups_are_not_each_held_back_for_the_others_group():
+    bench = Bench()
+    holders = bench.program(), bench.program()
+    assert all(ask(holder, 2, {}).done for holder in holders)
+    ask(bench.program(), 6)
+    bench.wait(OVERTAKING_S + 1)
+    seconds = [ask(holder, 1) for holder in holders]
+    bench.wait(1)
+    assert any(second.done for second in seconds)
+
+
+def test_a_gang_whose_member_trains_is_not_held_back_for_its_own_end():
+    bench = Bench()
+    program = bench.program()
+    leases = ask(program, 2).result().leases
+    ask(bench.program(), 8)
+    bench.wait(OVERTAKING_S + 1)
+    program.call(messages.Lend(program.caller, [leases[0].id], True))
+    inner = program.open_run(2, terms=TRAINS)
+    by_member = bench.send(messages.AdmitGang(program.caller, inner.id, -1, None), peer=10**6)
+    bench.wait(1)
+    assert by_member.done
+
+
+@pytest.mark.parametrize("terms", [TRAINS, {}])
+def test_overlapping_small_gangs_do_not_starve_a_large_one(terms):
+    bench = Bench()
+    sweep = bench.program()
+    running = [(ask(sweep, 2, terms), sweep.run)]
+    large = ask(bench.program(), 8)
+    for _ in range(30):
+        if len(running) < 2:
+            running.append((ask(sweep, 2, terms), sweep.run))
+        bench.wait(2)
+        if running[0][0].done:
+            release(sweep, running.pop(0)[1])
+    assert large.done
+
+
+@pytest.mark.parametrize("priority", [0, 10])
+def test_overlapping_actors_do_not_starve_a_gang(priority):
+    bench = Bench()
+    maker, pools = bench.program(), [f"actor{index}" for index in range(30)]
+    maker.want(1, pools[0], "actor")
+    gang = ask(bench.submitted(priority=priority), 8)
+    for older, newer in pairwise(pools):
+        maker.want(1, newer, "actor")
+        bench.wait(2)
+        maker.want(0, older, "actor")
+        for lease in maker.pool(older).leases:
+            bench.end_lease(lease)
+    assert gang.done
+
+
+def test_a_job_whose_actor_lasts_gets_its_second_actor_although_a_gang_waits():
+    bench = Bench()
+    blocker, maker = bench.program(), bench.program()
+    blocker.want(1, "blocker", "actor")
+    ask(bench.submitted(priority=10), 8)
+    bench.wait(20)
+    maker.want(1, "first", "actor")
+    blocker.want(0, "blocker", "actor")
+    bench.end_lease(blocker.pool("blocker").leases[0])
+    maker.want(1, "second", "actor")
+    bench.wait(10)
+    assert maker.pool("first").leases and maker.pool("second").leases
+
+
+@pytest.mark.parametrize("task_s", [3, 70])
+def test_a_long_task_ends_beside_a_stream_of_gangs(task_s):
+    bench = Bench()
+    batch, sweep = bench.program(), bench.program()
+    batch.want(1)
+    lease, held_s, admission, gangs = None, 0, ask(sweep, 8), 0
+    for _ in range(10 * task_s + 60):
+        bench.wait(1)
+        now = next(iter(batch.pool().leases), None)
+        lease, held_s = now, held_s + 1 if now and now == lease else 0
+        if held_s >= task_s:
+            break
+        if admission.done:
+            bench.wait(2)
+            release(sweep, sweep.run)
+            admission, gangs = ask(sweep, 8), gangs + 1
+    assert held_s >= task_s and gangs
+    assert bench.status().gangs[-1].slots_held == 0
