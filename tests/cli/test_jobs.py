@@ -201,3 +201,20 @@ def test_a_variable_that_cannot_be_sent_is_refused_without_its_value(given):
     with pytest.raises(InputError) as caught:
         jobs.variables_from([given])
     assert "secret" not in str(caught.value)
+
+
+def test_every_included_file_arrives_with_its_mode(shared_cluster):
+    c = shared_cluster
+    for name in "days-08..14.csv", "week2/days.csv", "run.sh":
+        folder = c.write("#!/bin/sh", f"whole/counts/{name}").parent
+    (folder / "run.sh").chmod(0o755)
+    (folder / "latest").symlink_to("week2")
+    (folder / "week2" / "up").symlink_to("..")
+    listing = """
+        import os, pathlib
+        folder = pathlib.Path(__file__).with_name("counts")
+        print(*sorted(str(path.relative_to(folder)) for path in folder.rglob("*") if path.is_file()))
+        print(os.access(folder / "run.sh", os.X_OK))
+    """
+    run = c.cli("submit", "--include", folder, c.write(listing, "whole/my..program.py"))
+    assert run.stdout == "days-08..14.csv latest/days.csv run.sh week2/days.csv\nTrue\n"

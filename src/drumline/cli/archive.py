@@ -62,11 +62,10 @@ def _is_readable(path: Path) -> bool:
 
 
 def _walk(folder: Path) -> Iterator[Path]:
-    visited = set()
     for parent, children, names in os.walk(folder, followlinks=True):
-        if (real := os.path.realpath(parent)) in visited or "pyvenv.cfg" in names:
+        above = (each for each in Path(parent).parents if each.is_relative_to(folder))
+        if "pyvenv.cfg" in names or any(each.samefile(parent) for each in above):  # A link in a circle.
             children.clear()
             continue
-        visited.add(real)
         children[:] = sorted(name for name in children if not name.startswith(".") and name != "__pycache__")
         yield from (path for name in sorted(names) if _is_readable(path := Path(parent, name)))

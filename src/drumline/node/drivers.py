@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import io
 import logging
 import os
 import shutil
@@ -43,9 +44,13 @@ def _reported_code(outcome: Exit) -> int | None:
 
 
 def _unpack(archive: bytes, target: Path) -> None:
+    import zipfile  # Here, so that it costs an idle node no memory.
+
     target.mkdir(parents=True, exist_ok=True)
-    (packed := target.with_name(f"{target.name}.zip")).write_bytes(archive)
-    shutil.unpack_archive(packed, target)  # Unlike `zipfile`, it costs an idle node no memory.
+    with zipfile.ZipFile(io.BytesIO(archive)) as packed:
+        for entry in packed.infolist():
+            path = Path(packed.extract(entry, target))
+            path.chmod(path.stat().st_mode | (entry.external_attr >> 16 & 0o111))
 
 
 def _may_enter(folder: str) -> bool:
