@@ -76,3 +76,9 @@ def test_a_hung_rank_is_named_and_its_generation_restarts(connected, capfd):
     assert (result.values, result.generations) == ([sum(range(300))] * 3, 2)
     said = capfd.readouterr().err
     assert re.search(r"step_timeout passed waiting for rank 2 on node n\d at test_stalls.py:\d+, with", said)
+
+
+def test_ranks_that_all_wait_for_each_other_are_stalled_and_time_out():
+    found = stalls(stepping(1, timeout_s=100), ["peers"] * 3, 110)
+    assert found[0] is None and "all ranks" in found[59].description
+    assert not found[59].is_overdue and found[-1].is_overdue

@@ -26,7 +26,7 @@ class _Rank:
 
 
 class StallDetector:
-    """A gang is stalled if no rank has advanced for long, and one is in a step or keeps others waiting.
+    """A gang is stalled if no rank has advanced for long, and one is in a step or waits for the others.
 
     Time is counted in ticks, so that a pause of the driver is not taken for a member's.
     """
@@ -61,9 +61,11 @@ class StallDetector:
             return None
         busy = [rank for rank, state in enumerate(self._ranks) if not self._waits_for_peers(state)]
         others_wait = len(busy) < len(self._ranks)
-        if not busy or not (others_wait or any(state.activity == "step" for state in self._ranks)):
+        if not (others_wait or any(state.activity == "step" for state in self._ranks)):
             return None
-        names = ", ".join(map(self._describe, busy[:RANKS_NAMED]))
+        names = (
+            ", ".join(map(self._describe, busy[:RANKS_NAMED])) or "a collective call that all ranks are in"
+        )
         more = f" and {len(busy) - RANKS_NAMED} more" if len(busy) > RANKS_NAMED else ""
         usual = f"; a step usually takes {self._usual_step_s:.2g} s" if self._usual_step_s else ""
         return Stall(f"{names}{more}, with no progress for {still_s:.0f} s{usual}", is_overdue)

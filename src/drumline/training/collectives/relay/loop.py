@@ -116,4 +116,5 @@ class Relay:
         counts = (team.received, team.delivered, team.backlog_bytes) if team else (0, 0, 0)
         times = team.take_times() if team else (0, 0.0)
         long_sums = team.take_long_sums() if team else LongSums()
-        self._tell(RelayProgress(self._linked_version, *counts, *times, self._hub.take_arrivals(), long_sums))
+        arrivals, lacking = self._hub.take_arrivals(), team.lacking if team else None
+        self._tell(RelayProgress(self._linked_version, *counts, *times, arrivals, long_sums, lacking))

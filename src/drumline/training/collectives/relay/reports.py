@@ -30,6 +30,7 @@ class RelayProgress(Struct, frozen=True, tag=True):
     own_s: float  # Summed over those calls: from one result until the last member's next vector.
     arrivals: dict[int, Arrivals]  # By relay, if this one holds post 0.
     long_sums: LongSums = field(default_factory=LongSums)
+    lacking: int | None = None  # The call whose result the members wait for, if that is not here.
 
 
 class LinkLost(Struct, frozen=True, tag=True):

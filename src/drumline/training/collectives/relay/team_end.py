@@ -89,6 +89,11 @@ class TeamEnd:
         self.lacks_room, self._delivered_at, self._previous = False, 0.0, 0
         self._kept.clear()
 
+    @property
+    def lacking(self) -> int | None:
+        note = self._open.note if self._open else self._offer
+        return None if note is None or self.lacks_room else note.call
+
     def take_times(self) -> tuple[int, float]:
         taken, self._calls, self._own_s = (self._calls, self._own_s), 0, 0.0
         return taken

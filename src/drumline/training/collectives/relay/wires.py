@@ -93,7 +93,7 @@ class Wires:
         self._wires: dict[int, _Wire] = {}
         self._known: set[int] = set()
         self._partners: set[int] = set()
-        self._newest = id
+        self._dropped: set[int] = set()  # Ids enter layouts in no order, so an unknown one may be on its way.
         self._dialler = ThreadPoolExecutor(DIALS_AT_ONCE)
         self._dialled: deque[tuple[Link, Future[None]]] = deque()
         self._dial_bell = os.eventfd(0, os.EFD_CLOEXEC)
@@ -105,8 +105,9 @@ class Wires:
         return all(self._wires[id].link for id in self._partners)
 
     def use(self, addresses: Mapping[int, str], partners: set[int]) -> None:
-        self._known, self._partners, self._newest = set(addresses), partners, max(self._newest, *addresses)
-        for id in [id for id in self._wires if self._is_dropped(id)]:
+        self._dropped |= self._known - addresses.keys()
+        self._known, self._partners = set(addresses), partners
+        for id in self._dropped.intersection(self._wires):
             self._close(self._wires.pop(id))
         for id in sorted(partners):
             wire = self._wires.setdefault(id, _Wire())
@@ -149,9 +150,6 @@ class Wires:
         for wire in self._wires.values():
             self._close(wire)
 
-    def _is_dropped(self, id: int) -> bool:
-        return id <= self._newest and id not in self._known
-
     def _ring(self, link: Link, dial: Future[None]) -> None:
         self._dialled.append((link, dial))
         os.eventfd_write(self._dial_bell, 1)
@@ -181,7 +179,7 @@ class Wires:
             self._adopt(Link(sock, self._id, id))
 
     def _adopt(self, link: Link) -> None:
-        wire = None if self._is_dropped(link.peer) else self._wires.setdefault(link.peer, _Wire())
+        wire = None if link.peer in self._dropped else self._wires.setdefault(link.peer, _Wire())
         if wire is None or wire.link or wire.is_lost:
             link.close()
             return

@@ -9,6 +9,7 @@ from itertools import count
 from drumline.errors import GangFailedError
 from drumline.training.collectives.relay import reports
 from drumline.training.collectives.relay.layout import Layout, RelayPeer
+from drumline.training.collectives.relay.team_end import CALLS_KEPT
 from drumline.training.driver.copies import choosing
 from drumline.training.driver.copies import messages as m
 from drumline.training.driver.copies.choosing import Backoff, Suspicion, Times
@@ -19,6 +20,8 @@ from drumline.training.repeats import Differs, Judge, RepeatAgainError, Undecide
 
 LONGEST_TRIAL_S = 600.0
 MOST_BACKLOG_BYTES = 2**30
+# A missed result is a doubt at first. It is certain once a silent link would have been reported.
+STRANDED_S, SURELY_STRANDED_S = 1.0, 6.0
 WANTED = "another gang is waiting for the free slots"
 
 
@@ -49,6 +52,7 @@ class CopiesState:
         self._shunned: dict[str, float] = {}  # Until when.
         self._losing_turns_s: dict[str, float] = {}  # Of the nodes that are shunned for a lost race.
         self._now_s = self._no_room_until_s = self._waited_s = 0.0
+        self._received = 0  # By the relay that is furthest ahead.
         self._keeps_rows = False  # Whether a node will read again the rows that it fetches now.
         self._has_stepped = self._is_ending = self._wants_relays = self._spans_machines = False
         # From then on no copy may take over. The end would stop it in the middle of the code below the loop.
@@ -274,7 +278,8 @@ class CopiesState:
             case reports.LinkLost(id, is_silent) if found := self._find(id):
                 other_team, other = found
                 reason = f"node {copy.node} lost its link to node {other.node}"
-                ends = sorted([(other_team, other), (team, copy)], key=lambda end: end[1].is_trusted)
+                ends = [(other_team, other), (team, copy)]
+                ends.sort(key=lambda end: (end[1].is_trusted, not end[1].is_stranded(m.TICK_S)))
                 if not any(self._drop(*end, reason) for end in ends):
                     rank, peer = team.ranks[0], other_team.ranks[0]
                     cut_off = MemberCutOff(
@@ -309,7 +314,17 @@ class CopiesState:
 
     def _on_progress(self, team: Team, copy: Copy, progress: reports.RelayProgress) -> None:
         is_news = progress.version != copy.progress.version
+        self._received = max(self._received, progress.received)
+        if progress.lacking is None or progress.lacking + CALLS_KEPT >= self._received:
+            copy.missed_s = None
+        elif copy.missed_s is None or progress.lacking != copy.progress.lacking:
+            copy.missed_s = self._now_s
         copy.progress, copy.heard_s = progress, self._now_s
+        if copy.is_stranded(SURELY_STRANDED_S):
+            reason = f"the copy of {team} on node {copy.node} missed a sum"
+            if not self._drop(team, copy, reason):
+                self._out.append(m.Escalate(NoBetterCause(reason)))
+            return
         copy.times = copy.times.plus(Times(progress.calls, progress.own_s))
         if copy.lag and (not copy.behind or copy.behind[-1][1] < progress.received):
             copy.behind.append((self._now_s, progress.received))
@@ -478,6 +493,8 @@ class CopiesState:
             if not (heir := team.second) or not heir.is_trusted or self._is_closing:
                 return False
             if heir.lacked_rows_at_s and heir.lag_s(self._now_s) > choosing.LONGEST_HEIRS_LAG_S:
+                return False
+            if heir.is_stranded(STRANDED_S):
                 return False
             team.leader, team.asked_for = heir, None
             self._out.append(m.Lead(heir.id))

@@ -36,6 +36,7 @@ class Copy:
         default_factory=lambda: reports.RelayProgress(-1, 0, 0, 0, 0, 0, {})
     )
     heard_s: float = 0
+    missed_s: float | None = None  # Since then, it has waited for one result that others have long had.
     behind: deque[tuple[float, int]] = field(
         default_factory=deque
     )  # When results came that it has not taken.
@@ -60,6 +61,10 @@ class Copy:
 
     def lag_s(self, now_s: float) -> float:
         return now_s - self.behind[0][0] if self.behind else 0
+
+    def is_stranded(self, for_s: float) -> bool:
+        """No relay keeps old results, so a copy that has missed one can never go on."""
+        return self.missed_s is not None and self.heard_s - self.missed_s >= for_s
 
     @property
     def is_level(self) -> bool:

@@ -100,9 +100,10 @@ class SpareHubs:
                 hub.version = report.version
                 if hub.is_serving:
                     hub.until_s = self._now_s + SILENT_S
-            elif not isinstance(report, LinkLost):  # The other end reports that, if it is alive.
-                # Whoever takes its posts will see the mismatch too.
+            elif not isinstance(report, LinkLost):  # Whoever takes its posts will see the mismatch too.
                 self._drop([message.relay], "its hub could not go on", is_shunned=True)
+            elif report.relay in layout.relays:  # The other end may never have had that link.
+                self._drop([message.relay], "a link to its hub was lost", is_shunned=True)
         elif isinstance(report, LinkLost) and report.relay in self._hubs:
             self._drop([report.relay], "a link to its hub was lost", is_shunned=True)
         elif isinstance(report, RelayProgress):
