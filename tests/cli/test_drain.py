@@ -150,4 +150,5 @@ def test_what_cannot_move_is_named(make_cluster):
     """
     c.start(program).wait_for_output("ready")
     said = "".join(c.cli("drain", node, check=False).stderr for node in ("n0", "n1", "n7"))
-    assert "an actor of job j1" in said and "put()" in said and "no node n7" in said
+    assert "an actor of job j1" in said and "no node n7" in said
+    assert "values of job j1, for which no other node has room" in said

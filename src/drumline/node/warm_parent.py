@@ -113,6 +113,8 @@ def _be_worker(main: Callable[[], object], scratch: str, outputs: list[int]) -> 
         linux.volunteer_for_oom_kill()
         if numpy_random := sys.modules.get("numpy.random"):
             numpy_random.seed()  # Or every worker would draw the same numbers.
+        if torch := sys.modules.get("torch"):
+            torch.default_generator.seed()
         os.makedirs(scratch, exist_ok=True)
         main()
         code = 0

@@ -38,6 +38,10 @@ class UnreadableError(Error):
         return str(self).partition(" ")[0]
 
 
+class MissingObjectError(UnreadableError):
+    """The store has answered, and lacks the object."""
+
+
 class ObjectInfo(Struct, array_like=True, frozen=True):
     name: str
     size: int

@@ -5,6 +5,8 @@ from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from msgspec import field
+
 from drumline.errors import Error
 from drumline.protocol.types import Caller, WorkerSite
 from drumline.runtime.messages import Environment
@@ -16,6 +18,7 @@ if TYPE_CHECKING:
 class WorkerContext(WorkerSite, dict=True):
     key: bytes
     environment: Environment
+    pid: int = field(default_factory=os.getpid)
 
     @property
     def caller(self) -> Caller:

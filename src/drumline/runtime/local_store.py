@@ -30,6 +30,8 @@ class LocalStore:
         self.host = LOOPBACK  # The driver's address, once it has one.
         self._open: tuple[NodeInfo, Store] | None = None
         self._opening = threading.Lock()
+        self._in_use: list[str] = []
+        self._used: set[str] = set()
         cluster.on_nodes(lambda joined, died: self.leave_if_lost())
         health.on_change.append(self.leave_if_lost)
 
@@ -48,10 +50,21 @@ class LocalStore:
         """Blocks while no store is in reach. If the node goes, the action is repeated on another."""
         for _ in attempts(STORE_TIMEOUT_S, RETRY_INTERVAL_S):
             try:
-                return action(*self._connect())
+                node, store = self._connect()
+                self._in_use.append(node.id)
+                try:
+                    return action(node, store)
+                finally:
+                    self._used.add(node.id)
+                    self._in_use.remove(node.id)
             except ConnectionLostError as error:
                 problem = str(error)
         raise ClusterUnavailableError(f"no node's store is in reach: {problem}")
+
+    def take_used(self) -> set[str]:
+        """The nodes used since the last call, whose newest values the task manager may not know."""
+        in_use, used, self._used = set(self._in_use), self._used, set()
+        return in_use | used
 
     def _connect(self) -> tuple[NodeInfo, Store]:
         cluster = self._cluster

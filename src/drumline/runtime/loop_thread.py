@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import os
 import threading
+import weakref
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
@@ -16,6 +18,10 @@ T = TypeVar("T")
 CLEANUP_TIMEOUT_S = 10.0
 # Importing Polars makes the kernel restart a wait that Ctrl-C interrupts, unless the wait has a timeout.
 WAKE_INTERVAL_S = 0.2
+FORKED = (
+    "a forked process cannot use its parent's refs, actors or connection to the cluster: "
+    "call dl.get in the parent, and give the child the values"
+)
 
 
 class LoopThread:
@@ -30,6 +36,7 @@ class LoopThread:
         self._waited_for = BackgroundTasks()
         self._thread = threading.Thread(target=self.loop.run_forever, name="drumline", daemon=True)
         self._thread.start()
+        _threads.add(self)
 
     def run(self, work: Coroutine[Any, Any, T], despite_failure: bool = False) -> T:
         """Wait for a coroutine. Ctrl-C cancels it and waits for its cleanup; a second Ctrl-C does not."""
@@ -96,3 +103,15 @@ class LoopThread:
             task.cancel()
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(asyncio.gather(*tasks, return_exceptions=True), CLEANUP_TIMEOUT_S)
+
+
+_threads: weakref.WeakSet[LoopThread] = weakref.WeakSet()
+
+
+def _fail_inherited() -> None:
+    """The child has none of these threads, so a wait for one would never end."""
+    for thread in _threads:
+        thread.failure = Error(FORKED)
+
+
+os.register_at_fork(after_in_child=_fail_inherited)

@@ -9,7 +9,6 @@ class Environment(Struct, frozen=True):
     """What a worker needs to run a program's code as the program itself would."""
 
     driver: str  # Serves the user's modules, and keeps the job's tasks, actors and refs.
-    working_dir: str | None
     import_path: list[str]  # For compiled modules, which do not travel but may be on this machine too.
     shadowing: list[str]  # The user's modules that are named like a standard one.
     script: tuple[str, str] | None  # Path and text, for tracebacks.
@@ -27,6 +26,8 @@ class Module(Struct, frozen=True):
     path: str | None  # None for a namespace package.
     source: bytes
     package_path: list[str] | None
+    before: bytes | None = None  # Pickled: the edits of other modules that its import in the program saw.
+    refusal: str | None = None
 
 
 class FindModule(Request[Module | None], id=702):

@@ -6,6 +6,7 @@ So nothing is scanned or bundled, and lazy imports need no special care.
 import contextlib
 import linecache
 import os
+import pickle
 import sys
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -16,8 +17,13 @@ from pathlib import Path
 from types import CodeType, ModuleType
 
 import xxhash
+from msgspec.structs import replace
 
+from drumline.errors import Error
 from drumline.protocol.types import SENT_VARIABLES
+from drumline.runtime.imports.following import follower
+from drumline.runtime.imports.recording import record
+from drumline.runtime.imports.unwatched import was_edited
 from drumline.runtime.messages import Environment, FindModule, Module
 from drumline.runtime.ownership import PYTHONS_FOLDERS, is_installed
 from drumline.runtime.session_calls import session_sockets
@@ -51,7 +57,6 @@ class ModuleLibrary(MetaPathFinder):
         import_path = [os.path.abspath(entry) for entry in sys.path if entry or working_dir]
         return Environment(
             driver,
-            working_dir,
             [entry for entry in import_path if not self._is_installed(entry + os.sep)],
             [name for name in self._modules if name in sys.stdlib_module_names],
             script,
@@ -71,10 +76,23 @@ class ModuleLibrary(MetaPathFinder):
     def serve(self, name: str) -> Module | None:
         if digest := self.digest(name):
             self.served[name] = digest
-        return self.find(name)
+        if (module := self.find(name)) is None or name not in sys.modules:
+            return module
+        if (imported := record.modules.get(name)) and imported.before is not None:
+            return replace(module, before=pickle.dumps(imported.before))
+        if imported and was_edited(imported.module, module.source):
+            advice = "Reload the module, or import drumline before it"
+            return replace(
+                module, refusal=f"{module.path} has changed since the program imported it. {advice}"
+            )
+        return replace(module, before=pickle.dumps({}))
 
     def digest(self, name: str) -> str | None:
-        return xxhash.xxh3_64_hexdigest(module.source) if (module := self.find(name)) else None
+        """Of its source, and of what the program has set in it."""
+        if (module := self.find(name)) is None:
+            return None
+        edits = record.edits().get(name, ())
+        return xxhash.xxh3_64_hexdigest(module.source + b"".join(repr(edit).encode() for edit in edits))
 
     @contextlib.contextmanager
     def watching_reloads(self) -> Iterator[None]:
@@ -117,8 +135,10 @@ class ModuleLibrary(MetaPathFinder):
             return None if installed else Module(None, b"", package_path)
         if path is None or not self._is_own(name, path):
             return None
+        imported = record.modules.get(name) if name in sys.modules else None
         try:
-            return Module(os.path.abspath(path), Path(path).read_bytes(), package_path)
+            source = imported.source if imported else Path(path).read_bytes()
+            return Module(os.path.abspath(path), source, package_path)
         except OSError:
             return None
 
@@ -146,9 +166,13 @@ def _remember_lines(path: str, text: str) -> None:
 class _ShippedLoader(SourceFileLoader):
     """Runs the driver's text, whatever source or bytecode is at that path on this machine."""
 
-    def __init__(self, name: str, path: str, source: bytes) -> None:
+    def __init__(self, name: str, path: str, module: Module) -> None:
         super().__init__(name, path)
-        self._source = source
+        self._source, self._before = module.source, module.before
+
+    def exec_module(self, module: ModuleType) -> None:
+        with follower.importing(module, self._source, pickle.loads(self._before) if self._before else None):
+            super().exec_module(module)
 
     def get_data(self, path: str) -> bytes:
         return self._source if path == self.path else super().get_data(path)
@@ -172,8 +196,10 @@ class _DriverFinder(MetaPathFinder):
             return None
         if (module := session_sockets.call(self._driver, self._key, FindModule(fullname))) is None:
             return None
+        if module.refusal:
+            raise Error(module.refusal)
         self._shipped.add(fullname)
-        loader = _ShippedLoader(fullname, module.path, module.source) if module.path else None
+        loader = _ShippedLoader(fullname, module.path, module) if module.path else None
         spec = ModuleSpec(fullname, loader, origin=module.path)
         spec.has_location = module.path is not None
         spec.submodule_search_locations = module.package_path
@@ -182,9 +208,6 @@ class _DriverFinder(MetaPathFinder):
 
 def adopt_environment(environment: Environment, key: bytes) -> None:
     """The worker's side."""
-    if environment.working_dir:
-        with contextlib.suppress(OSError):
-            os.chdir(environment.working_dir)
     sys.argv = [os.fsdecode(word) for word in environment.argv] or [""]
     if environment.variables:
         os.environ.update(environment.variables)

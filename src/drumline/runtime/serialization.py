@@ -74,8 +74,23 @@ class _CodePickler(ModulePickler):
     )
 
 
-def dumps(obj: object, what: str, on_buffer: Callable[[pickle.PickleBuffer], object] | None = None) -> bytes:
-    file = io.BytesIO()
+class _LimitedFile(io.BytesIO):
+    def __init__(self, most_bytes: int) -> None:
+        self._most_bytes = most_bytes
+
+    def write(self, data: Any) -> int:
+        if self.tell() + memoryview(data).nbytes > self._most_bytes:
+            raise OverflowError(f"it takes more than {self._most_bytes:,} bytes")
+        return super().write(data)
+
+
+def dumps(
+    obj: object,
+    what: str,
+    on_buffer: Callable[[pickle.PickleBuffer], object] | None = None,
+    most_bytes: int | None = None,
+) -> bytes:
+    file = io.BytesIO() if most_bytes is None else _LimitedFile(most_bytes)
     try:
         _CodePickler(file, protocol=5, buffer_callback=on_buffer).dump(obj)
     except Exception as error:

@@ -13,7 +13,6 @@ from typing import Any, Literal, Self, TypeVar
 
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol.control_messages import CloseJob, Lend, OpenJob
-from drumline.protocol.drain_messages import Remainder, Vacating
 from drumline.protocol.status_messages import Progress, ReportProgress
 from drumline.protocol.types import Caller
 from drumline.protocol.versions import installed_versions
@@ -37,7 +36,6 @@ from drumline.runtime.session_calls import CallInSession, answer_call
 from drumline.runtime.tasks.client import Client, worker_client
 from drumline.runtime.tasks.manager import Requester, TaskManager
 from drumline.runtime.tasks.messages import ModulesReloaded, WorkerWaiting
-from drumline.runtime.tasks.references import ReferenceTable
 from drumline.runtime.worker_links import WorkerLinks
 
 T = TypeVar("T")
@@ -158,8 +156,10 @@ class Session(ClusterLink):
             await self._attach(addresses)
             gate = Gate(self.key, worker.host, advertise=worker.advertise)
         else:
-            manager = TaskManager(self.lease_pools, self.collector, self._loans, self._local_store)
-            self.drains.movers.append(partial(self._name_unmovable_values, manager.references))
+            manager = TaskManager(
+                self.lease_pools, self.collector, self._loans, self._local_store, self.drains
+            )
+            self.at_close.callback(manager.keeper.close)
             gate = Gate(self.key, host := await self._attach(addresses))
             self._local_store.host = host
             requester = Requester(lambda answer: self.client.on_answer(answer))
@@ -173,11 +173,6 @@ class Session(ClusterLink):
             self.at_close.enter_context(library.watching_reloads())
             self.spawn(self._report_progress())
         self._server, self.address = serve(gate, self.routes), gate.address
-
-    def _name_unmovable_values(self, references: ReferenceTable, report: Vacating) -> None:
-        text = f"values of job {self.caller.job} that cannot be recomputed, such as those of put()"
-        nodes = self.drains.nodes & references.nodes_with_only_copies()
-        report.remainders += [Remainder(node, text, is_stuck=True) for node in nodes]
 
     async def _report_progress(self) -> None:
         assert self._display

@@ -21,6 +21,7 @@ from drumline.rpc.idle import IdleSockets, is_readable
 from drumline.rpc.retry import attempts
 from drumline.storage import spill_files
 from drumline.storage.buckets import Read
+from drumline.storage.object_forks import keep_for_children
 from drumline.storage.object_reader import ObjectReader, PinObject
 from drumline.storage.pieces import pack
 
@@ -279,6 +280,7 @@ class Store(ObjectReader):
         # Every view of the bytes keeps this array alive, so the pin lasts until the last view is freed.
         owner = np.frombuffer(pins.arena, np.uint8, place.size, place.offset)
         weakref.finalize(owner, pins.release, place.handle).atexit = False
+        keep_for_children(owner)
         yield (lambda offset, length: owner.data[offset : offset + length]), place.size
 
     def _copy(self, place: m.Place, offset: int, length: int) -> memoryview:

@@ -25,6 +25,7 @@ from drumline.protocol.types import Lease, NodeInfo
 from drumline.rpc.frames import ConnectionLostError
 from drumline.runtime.api import ActorHandle, exit_of, lease_pool, remote
 from drumline.runtime.session import Session
+from drumline.runtime.tasks.remote import SentSetting
 from drumline.storage.object_reader import ObjectReader
 
 TICK_S = 0.1
@@ -53,6 +54,7 @@ class Work:
     progress: StageProgress
     on_change: Callable[[Stage, list[int]], None]
     first_run_at: float | None = None
+    setting: SentSetting = field(init=False)  # The program's, when the stage was opened.
 
 
 @dataclass
@@ -105,6 +107,7 @@ class Engine:
         self._on_nodes([], [])
 
     def open(self, work: Work) -> None:
+        work.setting = SentSetting.present(self.session.client)
         self._work[work.stage.group], self._stages[work.stage.group] = work, work.stage
         self.scheduler.open(work.stage)
         shown = self.session.progress.stages
@@ -256,7 +259,9 @@ class Engine:
             program = None if worker.programs.get(own) is work.program else work.program
             # A call with only plain arguments skips cloudpickle, which took a fifth of the driver's time.
             pickled = pickle.dumps((tasks, forget), 5)
-            outputs = await worker.actor.run.remote(pickled, program, self._should_compress())
+            outputs = await worker.actor.run.remote_in(
+                work.setting, pickled, program, self._should_compress()
+            )
             for group in forget:
                 del worker.programs[group]
             worker.programs[own] = work.program

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from drumline.node.store.budget import Extent
 from drumline.node.store.space import Space
-from drumline.protocol.store_messages import Keep, ObjectInfo, UnreadableError
+from drumline.protocol.store_messages import Keep, MissingObjectError, ObjectInfo
 
 log = logging.getLogger(__name__)
 
@@ -54,12 +54,12 @@ class Catalog:
 
     @contextlib.contextmanager
     def reading(self, names: Iterable[str]) -> Iterator[list[Extent]]:
-        """Pin these objects. Raises `UnreadableError` if one is missing."""
+        """Pin these objects. Raises `MissingObjectError` if one is missing."""
         extents = []
         try:
             for name in names:
                 if (extent := self.find(name)) is None:
-                    raise UnreadableError(f"{self.address} does not hold {name}")
+                    raise MissingObjectError(f"{self.address} does not hold {name}")
                 self.space.budget.pin(extent)
                 extents.append(extent)
             yield extents

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import os
 import threading
 import weakref
 from collections import deque
@@ -13,7 +14,7 @@ from drumline.errors import ClusterUnavailableError, Error
 from drumline.rpc.connection import Connection, Routes, connect
 from drumline.runtime.context import WorkerContext, current_worker
 from drumline.runtime.local_store import LocalStore
-from drumline.runtime.loop_thread import WAKE_INTERVAL_S, LoopThread
+from drumline.runtime.loop_thread import FORKED, WAKE_INTERVAL_S, LoopThread
 from drumline.runtime.tasks import messages as m
 from drumline.runtime.tasks.references import ReferenceTable
 
@@ -21,7 +22,7 @@ clients_by_driver: "weakref.WeakValueDictionary[str, Client]" = weakref.WeakValu
 _joining = threading.Lock()
 _worker_client: "Client | None" = None
 
-Question = m.Wait | m.CreateActor | m.FindActor
+Question = m.Wait | m.ReadValue | m.CreateActor | m.FindActor
 Values = list[m.Value | None]
 
 
@@ -149,6 +150,8 @@ def joined_client() -> Client | None:
 
 
 def _join_driver(worker: WorkerContext) -> Client:
+    if os.getpid() != worker.pid:  # Its end would be taken for the worker's.
+        raise Error(FORKED)
     thread, driver = LoopThread(), worker.environment.driver
 
     async def join() -> Client:

@@ -12,10 +12,12 @@ from drumline.errors import ActorDiedError, Error, TaskCancelledError
 from drumline.protocol.types import Lease, NodeInfo
 from drumline.rpc.connection import Connection
 from drumline.runtime.collector import ObjectCollector
+from drumline.runtime.drains import Drains
 from drumline.runtime.leases import LeasePools
 from drumline.runtime.loans import Loans
 from drumline.runtime.local_store import LocalStore
 from drumline.runtime.tasks import messages as m
+from drumline.runtime.tasks.keeping import ValueKeeper
 from drumline.runtime.tasks.references import TaskRecord, Waiter
 from drumline.runtime.tasks.worker_pools import ActorSupervisor, JobState, WorkerOwner, WorkerPool
 
@@ -44,11 +46,16 @@ class TaskManager:
     """Takes every order on the driver's loop. Each call gets a result or an error, exactly once."""
 
     def __init__(
-        self, pools: LeasePools, collector: ObjectCollector, loans: Loans, local_store: LocalStore
+        self,
+        pools: LeasePools,
+        collector: ObjectCollector,
+        loans: Loans,
+        local_store: LocalStore,
+        drains: Drains,
     ) -> None:
         self._job, self._cluster = JobState(pools, self.act), pools.cluster
         self._collector, self._loans, self._local_store = collector, loans, local_store
-        self.references = self._job.references
+        self.references, self.keeper = self._job.references, ValueKeeper(self._job, drains, local_store)
         self._callable: dict[int, m.Definition] = {}  # By the ref that a process holds while it may call it.
         self._largest_node = 0
         self._worker_pools: dict[int, WorkerPool] = {}
@@ -66,7 +73,7 @@ class TaskManager:
             m.Kill: lambda _, order: self._kill(order),
             m.Report: lambda _, report: self._on_report(report),
             m.Wait: self._wait,
-            m.Unreadable: lambda _, order: self.references.unreadable(order.id, order.stored),
+            m.ReadValue: self._read,
             m.CreateActor: self._create_actor,
             m.FindActor: self._find_actor,
             m.WorkerWaiting: self._on_waiting,
@@ -172,6 +179,8 @@ class TaskManager:
             task = TaskRecord(call, call.name or definition.name, definition)
         else:
             task = TaskRecord(call, call.function)
+        if call.setting:
+            task.setting = self._job.definitions[call.setting]
         self.references.submit(task)
         if requester.lease:
             self._count_holds(requester, task.results)
@@ -270,6 +279,13 @@ class TaskManager:
         if order.timeout_s != 0:
             self._lend(question, True)
 
+    def _read(self, requester: Requester, order: m.ReadValue) -> None:
+        async def answer() -> None:
+            requester.answer(m.Answer(order.ticket, [await self.keeper.read(order)]))
+            self.act()
+
+        self._cluster.spawn(answer())
+
     def _time_out(self, question: _Question) -> None:
         self._answer(question)
         self.act()
@@ -282,11 +298,10 @@ class TaskManager:
         requester, values = question.requester, self.references.end_wait(question)
         if not question.order.for_values:
             values = [value and _READY for value in values]
-        elif any(value and value.stored for value in values):
-            if requester.lease:
-                self._job.note_reader(requester.lease.node, values)
-            elif local_store := self._local_store.node():
-                self._job.note_reader(local_store.id, values)
+        elif requester.lease:
+            self._job.note_reader(requester.lease.node, values := _within_a_frame(values))
+        elif any(value and value.stored for value in values) and (local_store := self._local_store.node()):
+            self._job.note_reader(local_store.id, values)
         requester.answer(m.Answer(question.order.ticket, values))
 
     def _on_waiting(self, requester: Requester, order: m.WorkerWaiting) -> None:
@@ -309,3 +324,17 @@ class TaskManager:
         self._job.waiting_workers += 1 if lent else -1
         self._loans.mark([lease.id], question, lent)
         self._to_review |= dict.fromkeys(self._worker_pools.values())
+
+
+def _within_a_frame(values: list[m.Value | None]) -> list[m.Value | None]:
+    """The asker comes back for those that are left out. The first error ends its wait, so that goes alone."""
+    failure = next((index for index, value in enumerate(values) if value and value.failure), None)
+    sent: list[m.Value | None] = []
+    size = 0
+    for index, value in enumerate(values):
+        is_sent = (
+            value and (size == 0 or size + value.size <= m.MAX_INLINE_BYTES) and failure in (None, index)
+        )
+        size += value.size if value and is_sent else 0
+        sent.append(value if is_sent else None)
+    return sent

@@ -6,7 +6,9 @@ from msgspec import Struct
 
 from drumline.protocol.types import PLAIN, Lease, Preload
 from drumline.rpc.failure import Failure
-from drumline.rpc.frames import Request
+from drumline.rpc.frames import MAX_BODY_BYTES, Request
+
+MAX_INLINE_BYTES = MAX_BODY_BYTES - 8 * 2**20  # Other calls may share its frame.
 
 # A call with the role "exit" runs nothing. Its result says how its actor ended.
 Role = Literal["task", "constructor", "method", "exit"]
@@ -32,6 +34,12 @@ class Value(_Compact):
     stored: Stored | None = None
     failure: Failure | None = None
 
+    @property
+    def size(self) -> int:
+        """At most what it takes in a message."""
+        error = 4 * len(self.failure.message) + len(self.failure.cause or b"") if self.failure else 0
+        return 256 + len(self.data) + 9 * len(self.refs) + error
+
 
 def failed(kind: type[Exception], message: str) -> Value:
     return Value(failure=Failure(kind.__name__, message))
@@ -54,6 +62,7 @@ class TaskSpec(_Compact, tag=1):
     depth: int = 0
     name: str = ""
     inline: bool = False  # Its result travels in a message, however large it is.
+    setting: str = ""  # The key of a definition that holds its caller's `Setting`. A method needs none.
 
 
 class Definition(_Compact, tag=2, gc=True, weakref=True):
@@ -106,9 +115,14 @@ class Wait(_Compact, tag=8):
     for_values: bool  # If so, the first error ends the wait too.
 
 
-class Unreadable(_Compact, tag=9):
+class ReadValue(_Compact, tag=9):
+    """After a failed read. Answered with a piece of its bytes, with its loss, or with None to ask again."""
+
+    ticket: int
     id: int
     stored: Stored
+    offset: int
+    failed_reads: int
 
 
 class CreateActor(_Compact, tag=10):
@@ -153,7 +167,7 @@ Order = (
     | Kill
     | Report
     | Wait
-    | Unreadable
+    | ReadValue
     | CreateActor
     | FindActor
     | WorkerWaiting

@@ -1,16 +1,17 @@
 """Which refs are held, what they stand for, and how lost values can be made again. No I/O."""
 
-from collections import OrderedDict, defaultdict, deque
+from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Iterable
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from drumline.errors import DataLostError
 from drumline.runtime.tasks.messages import Definition, Stored, TaskSpec, Value, failed
 
 LINEAGE_BYTES = 128 * 2**20
 TASK_RECORD_BYTES = 1000
-MAX_REBUILDS = 10
+MAX_REBUILDS = 10  # Of one result after its losses. Making a freed input again does not count.
 MAX_INPUT_BYTES = 8 * 2**20  # A worker asks for more than this in pieces.
 
 _UNKNOWN = failed(DataLostError, "this ref's value has been freed")
@@ -20,6 +21,7 @@ class TaskRecord(Struct, eq=False, gc=False):
     call: TaskSpec
     name: str
     definition: Definition | None = None  # A method has none.
+    setting: Definition | None = None
     pending: bool = False  # From its submission or resubmission until its results are in.
     missing: int = 0  # Inputs that it waits for.
     failure: Value | None = None  # An input's, which becomes its own.
@@ -54,7 +56,9 @@ class _Reference(Struct, eq=False):
     needed: int = 0  # By finished tasks that may have to run again. Keeps the record.
     value: Value | None = None
     contains: tuple[int, ...] = ()
+    is_dormant: bool = False  # Only lineage needs it, so it needs what it contains, and does not hold that.
     digest: str = ""
+    losses: int = 0
     waiters: dict[TaskRecord | Waiter, None] | None = None
 
 
@@ -69,9 +73,12 @@ class ReferenceTable:
         self.pending: dict[int, TaskRecord] = {}
         self.argument_bytes = 0  # Of the pending tasks.
         self._entries: dict[int, _Reference] = {}
-        self._rebuildable: defaultdict[str, set[int]] = defaultdict(set)  # By node.
+        self._stored: defaultdict[str, set[int]] = defaultdict(set)  # By node.
         self._lineage: OrderedDict[int, TaskRecord] = OrderedDict()  # Oldest first.
         self._lineage_room = lineage_bytes
+        self._definition_uses: Counter[str] = (
+            Counter()
+        )  # By the lineage, which counts the bytes of each once.
         # Work lists in place of recursion, since a chain of tasks may be deeper than Python's stack.
         self._wanted: list[_Reference] = []
         self._unused: list[_Reference] = []
@@ -93,9 +100,13 @@ class ReferenceTable:
             self._set(entry, value)
 
     def hold(self, refs: Iterable[int]) -> None:
-        for ref in refs:
+        for ref in (refs := list(refs)):
             if entry := self._entries.get(ref):
                 entry.holds += 1
+                if entry.is_dormant:
+                    entry.is_dormant = False
+                    refs += entry.contains
+                    self._need(entry.contains, -1)
 
     def drop(self, refs: Iterable[int]) -> None:
         self._release(refs)
@@ -118,6 +129,11 @@ class ReferenceTable:
         task.pending, call.inputs = False, None
         del self.pending[call.id]
         self.argument_bytes -= len(call.arguments or b"")
+        if task.children and (parent := self.pending.get(call.parent)):  # So that a cancel reaches them.
+            for child in filter(None, map(self.pending.get, task.children)):
+                child.call.parent = call.parent
+                parent.children = parent.children or []
+                parent.children.append(child.call.id)
         if len(values) != call.returns:
             values = values * call.returns
         worth_keeping = False
@@ -165,23 +181,34 @@ class ReferenceTable:
                 entry.waiters.pop(waiter, None)
         return values
 
+    def is_at(self, ref: int, stored: Stored) -> bool:
+        value = self.value(ref)
+        return value is not None and value.stored == stored
+
     def unreadable(self, ref: int, stored: Stored) -> None:
-        entry = self._entries.get(ref)
-        if entry and entry.value and entry.value.stored == stored:
-            self._unset(entry)
+        if self.is_at(ref, stored):
+            self._lose(self._entries[ref])
 
     def node_died(self, node: str) -> None:
         """Values that cannot be recomputed stay listed: the node may only be paused."""
-        for ref in list(self._rebuildable.get(node, ())):
-            if (entry := self._entries[ref]).task:
-                self._unset(entry)
+        for ref in list(self._stored.get(node, ())):
+            if (entry := self._entries[ref]).task and entry.digest:
+                self._lose(entry)
 
-    def nodes_with_only_copies(self) -> set[str]:
-        """Those whose loss would lose a value. An actor has read the arguments of a call that it runs."""
-        calls = (task.call for task in self.pending.values() if not task.definition)
-        read = {ref for call in calls if call.arguments is None for ref in call.needs[-1:]}
-        values = (each.value for each in self._entries.values() if not (each.task or each.id in read))
-        return {value.stored.node for value in values if value and value.stored}
+    def stored_on(self, node: str) -> list[tuple[int, Stored]]:
+        values = ((ref, self.value(ref)) for ref in self._stored.get(node, ()))
+        return [(ref, value.stored) for ref, value in values if value and value.stored]
+
+    def moved(self, ref: int, stored: Stored) -> None:
+        entry = self._entries[ref]
+        assert entry.value and entry.value.stored
+        self._stored[entry.value.stored.node].remove(ref)
+        self._stored[stored.node].add(ref)
+        entry.value = replace(entry.value, stored=stored)
+
+    def _lose(self, entry: _Reference) -> None:
+        entry.losses += 1
+        self._unset(entry)
 
     def _start(self, task: TaskRecord) -> None:
         call = task.call
@@ -221,7 +248,7 @@ class ReferenceTable:
             task = entry.task
             if entry.value or (task and task.pending):
                 continue
-            if task and task.rebuilds < MAX_REBUILDS:
+            if task and entry.losses <= MAX_REBUILDS:
                 task.rebuilds += 1
                 self._start(task)
             elif task:
@@ -244,9 +271,9 @@ class ReferenceTable:
             self.hold(value.refs)
             self._release(entry.contains)
             entry.contains = value.refs
-        if value.stored and value.stored.digest:
+        if value.stored:
             entry.digest = value.stored.digest
-            self._rebuildable[value.stored.node].add(entry.id)
+            self._stored[value.stored.node].add(entry.id)
         waiters, entry.waiters = entry.waiters, None
         for waiter in waiters or ():
             if waiter.missing <= 0:
@@ -262,7 +289,7 @@ class ReferenceTable:
     def _unset(self, entry: _Reference) -> None:
         if entry.value and (stored := entry.value.stored):
             self.garbage.append(stored)
-            self._rebuildable[stored.node].discard(entry.id)
+            self._stored[stored.node].discard(entry.id)
         entry.value = None
 
     def _release(self, refs: Iterable[int]) -> None:
@@ -280,12 +307,17 @@ class ReferenceTable:
             if entry.value is None:
                 if entry.task is None:
                     self.unheld.append(entry.id)
-            elif entry.value.stored or entry.contains:  # A small value stays while lineage needs it.
+            elif entry.value.stored:  # A small value stays while lineage needs it.
                 self._unset(entry)
-            if entry.contains:
+            if entry.contains and not entry.is_dormant:
                 self._release(entry.contains)
-                entry.contains = ()
+                if entry.value:
+                    entry.is_dormant = True
+                    self._need(entry.contains, 1)
+                else:
+                    entry.contains = ()
             if not entry.needed:
+                self._need(entry.contains, -1)
                 del self._entries[entry.id]
                 task = entry.task
                 if task and task.call.id in self._lineage and self._entries.keys().isdisjoint(task.results):
@@ -293,27 +325,39 @@ class ReferenceTable:
 
     def _keep(self, task: TaskRecord) -> None:
         call = task.call
-        for ref in call.refs + call.needs:
-            if entry := self._entries.get(ref):
-                entry.needed += 1
+        self._need(call.refs + call.needs, 1)
         if call.arguments is None:  # Large arguments cannot be recomputed, so they are held.
             self.hold(call.needs[-1:])
         self._lineage[call.id] = task
-        self._lineage_room -= self._weigh(task)
+        self._lineage_room -= self._weigh(task) + self._count_definitions(task, 1)
         while self._lineage_room < 0:
             self._forget(next(iter(self._lineage.values())))
 
     def _forget(self, task: TaskRecord) -> None:
         call = self._lineage.pop(task.call.id).call
-        self._lineage_room += task.lineage_bytes
+        self._lineage_room += task.lineage_bytes + self._count_definitions(task, -1)
         if not task.pending:
             self._detach(task)
         if call.arguments is None:
             self._release(call.needs[-1:])
-        for ref in call.refs + call.needs:
+        self._need(call.refs + call.needs, -1)
+
+    def _need(self, refs: Iterable[int], count: int) -> None:
+        for ref in refs:
             if entry := self._entries.get(ref):
-                entry.needed -= 1
-                self._unused.append(entry)
+                entry.needed += count
+                if count < 0:
+                    self._unused.append(entry)
+
+    def _count_definitions(self, task: TaskRecord, count: int) -> int:
+        """Return the bytes of those that no other task in the lineage has."""
+        size, uses = 0, self._definition_uses
+        for definition in filter(None, (task.definition, task.setting)):
+            before = uses.pop(definition.key, 0)
+            if after := before + count:
+                uses[definition.key] = after
+            size += 0 if before and after else len(definition.code)
+        return size
 
     def _weigh(self, task: TaskRecord) -> int:
         arguments = self.value(task.call.needs[-1]) if task.call.arguments is None else None

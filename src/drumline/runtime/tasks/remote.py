@@ -11,10 +11,11 @@ from typing import Any, Literal, NoReturn, Self, overload
 from drumline.errors import Error
 from drumline.protocol.types import Lease, Preload
 from drumline.runtime.connecting import current_client
+from drumline.runtime.imports.following import Setting, follower
 from drumline.runtime.serialization import dumps, is_plain
 from drumline.runtime.tasks import runner, values
 from drumline.runtime.tasks.client import Client
-from drumline.runtime.tasks.messages import CreateActor, Definition, Put, TaskSpec
+from drumline.runtime.tasks.messages import MAX_INLINE_BYTES, CreateActor, Definition, Put, TaskSpec
 from drumline.runtime.tasks.refs import ObjectRef, foreign_ref
 from drumline.runtime.tasks.writing import write_value
 
@@ -82,6 +83,30 @@ class _Definable:
         self._hold = ObjectRef(client, ref)
 
 
+class SentSetting:
+    """A process's folder and the edits of its modules at one moment, for the calls that it made then."""
+
+    _newest: "SentSetting | None" = None
+
+    def __init__(self, client: Client, setting: Setting) -> None:
+        self.key, self._setting, code = secrets.token_hex(8), setting, pickle.dumps(setting, 5)
+        if len(code) > MAX_CODE_BYTES:
+            raise Error(
+                f"the variables that were set in {', '.join(setting.edits)} take {len(code):,} bytes, "
+                f"and the limit is {MAX_CODE_BYTES:,}: pass large data as an argument"
+            )
+        client.post(Definition(ref := client.new_ids(1), self.key, "", code))
+        self._hold: ObjectRef[None] = ObjectRef(client, ref)
+
+    @classmethod
+    def present(cls, client: Client) -> "SentSetting":
+        """Keep it until the call has been posted."""
+        newest, setting = cls._newest, follower.setting()
+        if not (newest and newest._hold.client is client and newest._setting == setting):
+            newest = cls._newest = cls(client, setting)
+        return newest
+
+
 def _new_call(
     client: Client,
     function: str,
@@ -113,7 +138,7 @@ def _new_call(
     has_room = client.references is not None and client.references.argument_bytes < ALL_KEPT_ARGUMENT_BYTES
     inline_bytes = MAX_KEPT_ARGUMENT_BYTES if has_room else values.INLINE_BYTES
     if options.inline:
-        inline_bytes = values.MAX_INLINE_BYTES
+        inline_bytes = MAX_INLINE_BYTES
     value, inside = write_value(client, arguments, "an argument", inline_bytes)
     if value.stored:
         client.post(Put(ref := client.new_ids(1), value))
@@ -159,6 +184,7 @@ class RemoteFunction(_RemoteCode):
         client, code, options = current_client(), self._code, self._options
         code.define(client)
         call, _refs = _new_call(client, code.key, "task", options, args, kwargs)
+        call.setting = (_setting := SentSetting.present(client)).key
         call.retry_exceptions, call.name = bool(options.retry_exceptions), options.name or ""
         return _submit(client, call)
 
@@ -188,6 +214,7 @@ class ActorClass(_RemoteCode):
             raise ValueError("an actor that is given a lease ends with it, so it cannot have max_restarts")
         if options.lease and options.lease.caller.job != client.job:
             raise Error("a lease can be used only in the job that holds it")
+        call.setting = (_setting := SentSetting.present(client)).key
         call.actor, call.name = client.new_ids(1), options.label or ""
         description = pickle.dumps((code.name, _methods(code.target), options.max_retries, options.inline))
         placement = options.lease, Preload(tuple(options.preload), options.threads)
@@ -240,9 +267,16 @@ class ActorMethod:
         return ActorMethod(self._actor, self._name, self._options.changed(self.OPTIONS, changes))
 
     def remote(self, /, *args: Any, **kwargs: Any) -> Any:
+        return self._remote("", args, kwargs)
+
+    def remote_in(self, setting: SentSetting, *args: Any) -> Any:
+        """For Drumline's own actors that serve one caller after another."""
+        return self._remote(setting.key, args, {})
+
+    def _remote(self, setting: str, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
         client = self._actor.client
         call, _refs = _new_call(client, self._name, "method", self._options, args, kwargs)
-        call.actor = self._actor.id
+        call.actor, call.setting = self._actor.id, setting
         call.refs += (call.actor,)
         return _submit(client, call)
 

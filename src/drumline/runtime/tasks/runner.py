@@ -10,10 +10,19 @@ from typing import Any, NamedTuple
 
 from drumline.rpc.channel import Channel
 from drumline.rpc.frames import ConnectionLostError
+from drumline.runtime.imports.following import Setting, follower
 from drumline.runtime.serialization import unpack
 from drumline.runtime.tasks import values
 from drumline.runtime.tasks.client import joined_client, worker_client
-from drumline.runtime.tasks.messages import Definition, Outcome, Report, Reported, TaskSpec, Value
+from drumline.runtime.tasks.messages import (
+    MAX_INLINE_BYTES,
+    Definition,
+    Outcome,
+    Report,
+    Reported,
+    TaskSpec,
+    Value,
+)
 from drumline.runtime.tasks.refs import ObjectRef
 from drumline.runtime.tasks.writing import write_value
 
@@ -40,6 +49,7 @@ class Runner:
         self._definitions: dict[str, Definition] = {}
         self._functions: dict[str, Callable[..., Any]] = {}
         self._actor: Any = None
+        self._setting_key, self._setting = "", Setting(None, {})
         self._queue: deque[TaskSpec] = deque()
         self._done: deque[tuple[Outcome, list[ObjectRef[Any]], float]] = deque()
         self._reporting = threading.Lock()
@@ -73,6 +83,8 @@ class Runner:
 
     def _perform(self, call: TaskSpec) -> tuple[Outcome, list[ObjectRef[Any]]]:
         try:
+            if call.setting:
+                self._follow_caller(call)
             args, kwargs = _arguments(call)
             if call.role == "method":
                 result = getattr(self._actor, call.function)(*args, **kwargs)
@@ -88,6 +100,17 @@ class Runner:
             failure = values.failure_of(error, self._name(call), is_own_actor)
             return Outcome(call.id, [Value(failure=failure)]), []
 
+    def _follow_caller(self, call: TaskSpec) -> None:
+        if is_new := call.setting != self._setting_key:
+            self._setting_key, self._setting = (
+                call.setting,
+                pickle.loads(self._definitions[call.setting].code),
+            )
+        if is_new or call.role == "task":  # The last task may have left the folder.
+            follower.enter(self._setting.folder)
+        if is_new:
+            follower.follow(self._setting.edits)
+
     def _function(self, key: str) -> Callable[..., Any]:
         if key not in self._functions:
             self._functions[key] = pickle.loads(self._definitions[key].code)
@@ -100,7 +123,7 @@ class Runner:
 
     def _outcome(self, call: TaskSpec, result: Any) -> tuple[Outcome, list[ObjectRef[Any]]]:
         rebuildable = call.role == "task" and call.retries != 0
-        inline_bytes = values.MAX_INLINE_BYTES if call.inline else values.INLINE_BYTES
+        inline_bytes = MAX_INLINE_BYTES if call.inline else values.INLINE_BYTES
         if call.returns == 1:
             value, refs = write_value(None, result, "the result", inline_bytes, rebuildable)
             return Outcome(call.id, [value]), refs
@@ -120,9 +143,16 @@ class Runner:
                 while self._actor is None and (call := _take(self._queue)):
                     unstarted.append(call.id)
             done = [self._done.popleft() for _ in range(len(self._done))]
-            if done or unstarted:
-                outcomes, seconds = [each[0] for each in done], sum(each[2] for each in done)
-                self._send(Report(self._lease, outcomes, seconds, unstarted))
+            report, size = Report(self._lease, [], 0, unstarted), 0
+            for outcome, _, seconds in done:
+                own_size = sum(value.size for value in outcome.values)
+                if report.outcomes and size + own_size > MAX_INLINE_BYTES:
+                    self._send(report)
+                    report, size = Report(self._lease, [], 0, []), 0
+                report.outcomes.append(outcome)
+                report.seconds, size = report.seconds + seconds, size + own_size
+            if report.outcomes or report.unstarted:
+                self._send(report)
 
     def _send(self, report: Report) -> None:
         if client := joined_client():

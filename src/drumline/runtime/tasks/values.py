@@ -9,24 +9,26 @@ from collections.abc import Callable
 from functools import cache, partial
 from typing import Any, TypeVar
 
-from drumline.errors import DataLostError, Error, GetTimeoutError, TaskError
+from msgspec.structs import replace
+
+from drumline.errors import Error, GetTimeoutError, TaskError
 from drumline.protocol.store_messages import UnreadableError
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.failure import Failure
-from drumline.rpc.frames import MAX_BODY_BYTES, ConnectionLostError
+from drumline.rpc.frames import ConnectionLostError
 from drumline.runtime.context import current_worker
 from drumline.runtime.failures import passed_through_user_code, sendable, task_error
 from drumline.runtime.serialization import dumps, unpack
 from drumline.runtime.tasks.client import Client, worker_client
-from drumline.runtime.tasks.messages import Stored, Unreadable, Value, Wait
+from drumline.runtime.tasks.messages import ReadValue, Stored, Value, Wait
 from drumline.storage.object_client import Store
 
 T = TypeVar("T")
 
 INLINE_BYTES = 100_000
-MAX_INLINE_BYTES = MAX_BODY_BYTES - 8 * 2**20  # Other calls may share its frame.
-REFS_FOR_EACH_ANSWER = 2000  # With `INLINE_BYTES`, this keeps an answer within a frame.
-READS_BEFORE_LOST = 5  # A dead node refuses each at once, and a paused one is given seconds for each.
+MOST_FIELDS = 32  # Of an exception.
+REFS_FOR_EACH_ANSWER = 2000
+_BUILT_IN_FIELDS = "errno", "strerror", "filename", "filename2", "name", "path"  # They are in no `__dict__`.
 
 
 def with_store(client: Client | None, use: Callable[[NodeInfo, Store], T]) -> T:
@@ -71,13 +73,13 @@ def _wait_for_values(client: Client, ids: list[int], deadline: float | None) -> 
                 raise error_of(value.failure)
             else:
                 found[ref] = value
-        if left_s == 0 and not all(ref in found for ref in asked):
+        if left_s == 0 and not any(ref in found for ref in asked):
             raise GetTimeoutError(f"{len(missing)} of {len(set(ids))} values were not ready in time")
     return found
 
 
 def read(client: Client | None, ref: int, value: Value, deadline: float | None = None) -> Any:
-    """If the value's bytes are out of reach, have them made again, and wait for that."""
+    """If this node cannot fetch the value, the driver passes it on or finds out what became of it."""
     failed_reads = 0
     while stored := value.stored:
         try:
@@ -86,18 +88,25 @@ def read(client: Client | None, ref: int, value: Value, deadline: float | None =
             failed_reads += 1
         else:
             return unpack(view)
-        if stored.digest:
-            client = client or worker_client()
-            client.post(Unreadable(ref, stored))
-            value = _wait_for_values(client, [ref], deadline)[ref]
-        elif failed_reads >= READS_BEFORE_LOST:
-            raise DataLostError(
-                f"a value was lost with node {stored.node}, and cannot be recomputed: "
-                "it came from put(), a large argument, an actor, or a task with max_retries=0"
-            )
-        elif deadline is not None and time.monotonic() > deadline:
+        client = client or worker_client()
+        if data := _read_through_driver(client, ReadValue(0, ref, stored, 0, failed_reads)):
+            return unpack(memoryview(data).toreadonly())
+        value = _wait_for_values(client, [ref], deadline)[ref]
+        if value.stored == stored and deadline is not None and time.monotonic() > deadline:
             raise GetTimeoutError(f"a value on node {stored.node} was not in reach in time")
     return unpack(value.data)
+
+
+def _read_through_driver(client: Client, order: ReadValue) -> bytearray | None:
+    data = bytearray()
+    while len(data) < order.stored.size:
+        [piece] = client.ask(replace(order, offset=len(data)))
+        if piece is None:
+            return None
+        if piece.failure:
+            raise error_of(piece.failure)
+        data += piece.data
+    return data
 
 
 def _view(stored: Stored, _: NodeInfo, store: Store) -> memoryview:
@@ -114,11 +123,37 @@ def failure_of(error: BaseException, where: str, is_own_actor: bool) -> Failure:
     if isinstance(error, Error) and not isinstance(error, TaskError) and not passed_through_user_code(error):
         return Failure.public(error, f"in {where}: ")
     cause = getattr(error, "cause", None) if isinstance(error, TaskError) else error
-    pickled = None
-    with contextlib.suppress(Error):
-        pickled = dumps(cause, "an exception")
-    small = pickled if pickled and len(pickled) <= INLINE_BYTES else None
-    return Failure(TaskError.__name__, str(task_error(error, where))[-INLINE_BYTES:], small)
+    return Failure(TaskError.__name__, str(task_error(error, where))[-INLINE_BYTES:], _pickle_cause(cause))
+
+
+def _pickle_cause(cause: BaseException | None) -> bytes | None:
+    """Its class, itself and its parts, each on its own, since any of them may fail to travel."""
+    if cause is None:
+        return None
+
+    def small(part: object) -> bytes | None:
+        with contextlib.suppress(Error):
+            return dumps(part, "an exception", most_bytes=INLINE_BYTES)
+        return None
+
+    fields = {name: small(each) for name, each in list(vars(cause).items())[:MOST_FIELDS]}
+    return pickle.dumps((small(type(cause)), small(cause), small(cause.args), fields))
+
+
+def _unpickle_cause(pickled: bytes | None) -> BaseException | None:
+    def load(part: bytes | None) -> Any:
+        with contextlib.suppress(Exception):
+            return pickle.loads(part) if part else None
+
+    kind, whole, args, fields = pickle.loads(pickled) if pickled else (None, None, None, {})
+    if isinstance(cause := load(whole), BaseException):
+        return cause
+    if (raised := load(kind)) is None:
+        return None
+    cause = raised.__new__(raised)  # Its `__init__` does not take its `args`, or it is too large.
+    cause.args = load(args) or ()
+    vars(cause).update({name: load(each) for name, each in fields.items()})
+    return cause  # type: ignore[no-any-return]
 
 
 def error_of(failure: Failure) -> Error:
@@ -128,15 +163,19 @@ def error_of(failure: Failure) -> Error:
         return error
     cause = None
     with contextlib.suppress(Exception):  # The user's class may refuse to be unpickled or subclassed.
-        cause = pickle.loads(failure.cause or pickle.dumps(None))
+        cause = _unpickle_cause(failure.cause)
         if isinstance(cause, Exception) and not isinstance(
             cause, StopIteration | SyntaxError | ExceptionGroup
         ):
             raised: type = type(cause)
             both = _task_error_class(raised)
-            twin = both.__new__(both)
+            twin = (Exception if isinstance(cause, MemoryError) else both).__new__(both)
             twin.args = error.args
             twin.__dict__.update(cause.__dict__)
+            for name in _BUILT_IN_FIELDS:
+                if getattr(cause, name, None) is not None:
+                    with contextlib.suppress(AttributeError):
+                        setattr(twin, name, getattr(cause, name))
             error = twin
     error.cause = cause  # type: ignore[attr-defined]
     return error

@@ -52,10 +52,11 @@ class _StartedWorker:
     def send(self, tasks: list[TaskRecord]) -> None:
         assert self.link.connection
         for task in tasks:
-            if task.definition and task.definition.key not in self._knows:
-                unused = self._knows.difference(self._job.definitions)
-                self._knows ^= {*unused, task.definition.key}
-                self.link.connection.notify(Define(task.definition, list(unused)))
+            for definition in task.definition, task.setting:
+                if definition and definition.key not in self._knows:
+                    unused = self._knows.difference(self._job.definitions)
+                    self._knows ^= {*unused, definition.key}
+                    self.link.connection.notify(Define(definition, list(unused)))
             if task.call.inputs:
                 self._job.note_reader(self.link.node.id, task.call.inputs)
         self.link.connection.notify(RunCalls([task.call for task in tasks]))
@@ -166,6 +167,7 @@ class ActorSupervisor:
     ) -> None:
         self._job, self.order, self._on_exit = job, order, on_exit
         self._definition = job.definitions[order.constructor.function]
+        self._setting = job.definitions[order.constructor.setting]
         self.name = order.constructor.name or self._definition.name
         self._processes = 0  # Those that were given up on count until they are gone.
         self.calls = ActorCalls(order.max_restarts)
@@ -243,7 +245,7 @@ class ActorSupervisor:
             self._job.references.settle(self._exit_calls.pop(), [Value(pickle.dumps(self.exit))])
 
     def _submit_constructor(self) -> TaskRecord:
-        task = TaskRecord(replace(self.order.constructor), self.name, self._definition)
+        task = TaskRecord(replace(self.order.constructor), self.name, self._definition, self._setting)
         self._job.references.submit(task)
         return task
 

@@ -1,0 +1,106 @@
+"""A worker follows the process that called it: into its folder, and in the edits of its modules."""
+
+import contextlib
+import os
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from types import ModuleType
+from typing import Any, NamedTuple
+
+from drumline.runtime.imports.edits import Edit, Edits, Unsent, value_of
+from drumline.runtime.imports.recording import record
+from drumline.runtime.imports.variables import swap
+
+
+class Setting(NamedTuple):
+    """What a call takes along from the process that made it."""
+
+    folder: str | None
+    edits: Edits
+
+
+@dataclass
+class _Layer:
+    """Edits, and for those that have been made, the values that they displaced."""
+
+    edits: Edits
+    made: dict[str, list[tuple[Edit, Any]]] = field(default_factory=dict)
+
+    def catch_up(self) -> None:
+        for name, edits in self.edits.items():
+            if name in record.modules and name not in self.made:
+                self.made[name] = []
+                values = [(edit, value_of(name, edit)) for edit in edits]  # This may import modules.
+                self.made[name] = _swap_all(name, values)
+
+    def flip(self) -> None:
+        """Take the edits back, or make them again."""
+        self.made = {name: _swap_all(name, values) for name, values in self.made.items()}
+
+
+def _swap_all(name: str, values: list[tuple[Edit, Any]]) -> list[tuple[Edit, Any]]:
+    displaced = []
+    for edit, value in values if name in record.modules else ():
+        if type(value) is Unsent:
+            edit = edit._replace(is_refill=False)
+        with contextlib.suppress(LookupError, AttributeError):  # Its import made no such place here.
+            displaced.append((edit, swap(record.modules[name].module, edit.path, value, edit.is_refill)))
+    return displaced[::-1]
+
+
+class Follower:
+    def __init__(self) -> None:
+        self._layer = _Layer({})
+        self._home: str | None = None
+        self._stands_for: tuple[str | None, str | None] = None, None  # The folder it is in, and the caller's.
+
+    def enter(self, folder: str | None) -> None:
+        """If this machine lacks that folder, it goes to the one that it started in."""
+        self._home = self._home or _present_folder()
+        for each in filter(None, (folder, self._home)):
+            with contextlib.suppress(OSError):
+                os.chdir(each)
+                self._stands_for = each, folder
+                return
+
+    def follow(self, edits: Edits) -> None:
+        if edits != self._layer.edits:
+            self._layer.flip()
+            self._layer = _Layer(edits)
+            self._layer.catch_up()
+
+    @contextlib.contextmanager
+    def importing(self, module: ModuleType, source: bytes, before: Edits | None) -> Iterator[None]:
+        """The module sees the others as it did in the program, as `from settings import RATE` needs."""
+        outer = self._layer
+        if is_other := before is not None and before != outer.edits:
+            outer.flip()
+            self._layer = _Layer(before or {})
+        try:
+            self._layer.catch_up()
+            with record.importing(module, source):
+                yield
+        finally:
+            if is_other:
+                self._layer.flip()
+                self._layer = outer
+                outer.flip()
+        outer.catch_up()
+
+    def setting(self) -> Setting:
+        """For a call that this process makes."""
+        folder = _present_folder()
+        passed_on = {name: edits for name, edits in self._layer.edits.items() if name not in record.modules}
+        return Setting(
+            self._stands_for[1] if folder == self._stands_for[0] else folder, passed_on | record.edits()
+        )
+
+
+def _present_folder() -> str | None:
+    try:
+        return os.getcwd()
+    except OSError:
+        return None
+
+
+follower = Follower()

@@ -1,0 +1,137 @@
+"""Records each of the user's modules as it is imported: its source, and its variables at that point."""
+
+import contextlib
+import sys
+import threading
+from collections.abc import Iterator, Sequence
+from importlib.machinery import ModuleSpec, SourceFileLoader
+from types import ModuleType
+
+from drumline.runtime.imports import variables
+from drumline.runtime.imports.edits import Edit, Edits, edits_of
+from drumline.runtime.imports.variables import Snapshot, Watch
+from drumline.runtime.ownership import is_installed
+
+_UNKNOWN = object()  # Differs from any value.
+
+
+class Imported:
+    """`before` has the edits that its import saw. If that is None, nobody watched its import."""
+
+    def __init__(self, module: ModuleType, source: bytes, before: Edits | None) -> None:
+        self.module, self.source, self.before = module, source, before
+        self._baseline = variables.snapshot_of(module)
+        self._watch: Watch | None = None
+        self._edits: tuple[Edit, ...] = ()
+        self._changed: set[str] = set()
+
+    def edits(self, within_import: bool) -> tuple[Edit, ...]:
+        if self._watch and not self._watch.has_changed():
+            return self._edits
+        if self._watch is None and self.before is None:
+            self._doubt_literals()
+        self._watch, now = Watch(self.module), variables.variables_of(self.module)
+        changes = list(variables.differences(self._baseline, now))
+        if within_import:
+            # An import has added its code to a registry. The same import does so in a worker.
+            added = (each for each in changes if len(each.path) > 1 or each.is_refill)
+            names = {each.path[0] for each in added if not variables.is_plain(each.value)} - self._changed
+            self._baseline |= {name: Snapshot(now[name]) for name in names}
+            changes = [each for each in changes if each.path[0] not in names]
+        self._changed = {each.path[0] for each in changes}
+        self._edits = edits_of(self.module.__name__, changes)
+        return self._edits
+
+    def _doubt_literals(self) -> None:
+        """A value that is not what the source says may have been set before this record began."""
+        from drumline.runtime.imports.unwatched import literals
+
+        for name, literal in literals(self.source).items():
+            if (old := self._baseline.get(name)) and variables.is_plain(old.value) and old.value != literal:
+                self._baseline[name] = Snapshot(_UNKNOWN)
+
+
+class Record:
+    """A process's own modules. It is also the finder that sees them being imported."""
+
+    def __init__(self) -> None:
+        self.modules: dict[str, Imported] = {}
+        self._thread = threading.local()
+        self._seen: set[str] = set()
+        self._count = 0  # Of `sys.modules`, when it was last looked through.
+
+    def begin(self) -> None:
+        sys.meta_path.insert(0, self)
+        self.add_unwatched()
+
+    def edits(self) -> Edits:
+        """What this process has changed in its modules since it imported them."""
+        thread = self._thread
+        if getattr(thread, "is_busy", False):  # Pickling has imported a module.
+            return {}
+        self.add_unwatched()
+        within_import, thread.is_busy = bool(getattr(thread, "depth", 0)), True
+        try:
+            modules = [
+                each for each in self.modules.copy().items() if sys.modules.get(each[0]) is each[1].module
+            ]
+            return {name: edits for name, each in modules if (edits := each.edits(within_import))}
+        finally:
+            thread.is_busy = False
+
+    @contextlib.contextmanager
+    def importing(self, module: ModuleType, source: bytes) -> Iterator[None]:
+        self._seen.add(name := module.__name__)
+        self.modules.pop(name, None)
+        before, depth = self.edits(), getattr(self._thread, "depth", 0)
+        self._thread.depth = depth + 1
+        try:
+            yield
+            self.edits()
+            self.modules[name] = Imported(module, source, before)
+        finally:
+            self._thread.depth = depth
+
+    def add_unwatched(self) -> None:
+        """Those that were imported before Drumline was, or by another loader than Python's."""
+        if len(sys.modules) == self._count:
+            return
+        loaded = sys.modules.copy()
+        self._count = len(loaded)
+        for name in loaded.keys() - self._seen:
+            attributes = vars(module) if type(module := loaded[name]) is ModuleType else {}
+            if getattr(attributes.get("__spec__"), "_initializing", False):
+                self._count = 0  # Its variables are not all there yet.
+                continue
+            self._seen.add(name)
+            if attributes.get("__name__") == name and _is_own(name, path := attributes.get("__file__")):
+                with contextlib.suppress(OSError), open(str(path), "rb") as file:
+                    self.modules[name] = Imported(module, file.read(), None)
+
+    def find_spec(
+        self, fullname: str, path: Sequence[str] | None, target: ModuleType | None = None
+    ) -> ModuleSpec | None:
+        finders = list(sys.meta_path)
+        for finder in finders[finders.index(self) + 1 :]:
+            if not hasattr(finder, "find_spec"):
+                return None
+            if spec := finder.find_spec(fullname, path, target):
+                if type(spec.loader) is SourceFileLoader and _is_own(fullname, spec.origin):
+                    spec.loader = _RecordingLoader(fullname, spec.loader.path)
+                return spec
+        return None
+
+
+class _RecordingLoader(SourceFileLoader):
+    def exec_module(self, module: ModuleType) -> None:
+        with record.importing(module, self.get_data(self.path)):
+            super().exec_module(module)
+
+
+def _is_own(name: str, path: object) -> bool:
+    if name.partition(".")[0] in ("drumline", "__main__", "__mp_main__") or not isinstance(path, str):
+        return False
+    return path.endswith(".py") and not is_installed(path)
+
+
+record = Record()

@@ -1,0 +1,47 @@
+"""What can still be learnt about a module that was imported before Drumline was."""
+
+import ast
+import contextlib
+import os
+import time
+from importlib.machinery import SourceFileLoader
+from pathlib import Path
+from types import FunctionType, ModuleType
+
+from drumline.runtime.code_names import nested_code
+
+
+def literals(source: bytes) -> dict[str, object]:
+    """The variables that its top level sets to a literal."""
+    found = {}
+    with contextlib.suppress(SyntaxError, ValueError):
+        for statement in ast.parse(source).body:
+            match statement:
+                case ast.Assign([ast.Name(name)], value) | ast.AnnAssign(
+                    ast.Name(name), _, ast.expr() as value
+                ):
+                    with contextlib.suppress(ValueError, TypeError):
+                        found[name] = ast.literal_eval(value)
+    return found
+
+
+def was_edited(module: ModuleType, source: bytes) -> bool:
+    """Whether its functions are not those of this source."""
+    path = module.__file__ or ""
+    try:
+        if type(module.__loader__) is not SourceFileLoader or os.stat(path).st_ctime < _started_at():
+            return False
+        codes = set(nested_code(compile(source, path, "exec", dont_inherit=True)))
+    except OSError:
+        return False
+    except (SyntaxError, ValueError):
+        return True
+    values = list(vars(module).values())
+    values += [each for value in values if issubclass(type(value), type) for each in vars(value).values()]
+    running = (value.__code__ for value in values if type(value) is FunctionType)
+    return any(code.co_filename == path and code not in codes for code in running)
+
+
+def _started_at() -> float:
+    ticks = int(Path("/proc/self/stat").read_text().rpartition(")")[2].split()[19])
+    return time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) + ticks / os.sysconf("SC_CLK_TCK")

@@ -1,0 +1,194 @@
+"""Finds what has been changed in a module's variables, and makes the same changes in another process."""
+
+import dataclasses
+import enum
+import operator
+import pathlib
+import types
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from itertools import chain
+from typing import Any, NamedTuple
+
+from drumline.runtime.ownership import is_users
+
+MOST_ENTRIES = 2000  # For each variable. Beyond them, only a container's length is watched.
+DEEPEST = 6
+
+Path = tuple[Any, ...]  # A variable's name, and then keys, indexes or attributes.
+ABSENT = object()
+_SCALARS = (type(None), bool, int, float, complex, str, bytes)
+
+
+class Change(NamedTuple):
+    path: Path
+    value: Any  # `ABSENT` if it was deleted.
+    before: Any
+    is_refill: bool = False  # The container is the same one, and its contents are other.
+
+
+class _Slots(Mapping[str, Any]):
+    def __init__(self, instance: Any) -> None:
+        self._instance, self._names = instance, [field.name for field in dataclasses.fields(instance)]
+
+    def __getitem__(self, name: str) -> Any:
+        return getattr(self._instance, name, None)
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._names)
+
+    def __len__(self) -> int:
+        return len(self._names)
+
+
+def _contents(value: object) -> Collection[Any] | None:
+    """A live view, if this is a container or the user's own object. A library's object is opaque."""
+    kind = type(value)
+    if kind in _SCALARS or issubclass(kind, enum.Enum | enum.EnumType | types.ModuleType):
+        return None
+    if issubclass(kind, dict | list | set | tuple):
+        return value  # type: ignore[return-value]
+    owner: type = value if issubclass(kind, type) else kind  # type: ignore[assignment]
+    if kind.__name__ not in ("SimpleNamespace", "Namespace") and not is_users(owner.__module__):
+        return None
+    if kind.__dictoffset__:
+        return vars(value)
+    return _Slots(value) if dataclasses.is_dataclass(kind) else None
+
+
+def _is_dunder(key: object) -> bool:
+    return type(key) is str and key.startswith("__") and key.endswith("__")
+
+
+def _entries(contents: Collection[Any]) -> list[tuple[Any, Any]]:
+    if isinstance(contents, Mapping):
+        return [entry for entry in list(contents.items()) if not _is_dunder(entry[0])]
+    return list(enumerate(list(contents)))
+
+
+class Snapshot:
+    """A value as it was. It refers to the objects themselves, and copies none."""
+
+    __slots__ = ("contents", "length", "parts", "value")
+
+    def __init__(self, value: Any, room: list[int] | None = None, depth: int = 0) -> None:
+        room = room or [MOST_ENTRIES]
+        self.value, self.contents = value, _contents(value) if depth < DEEPEST else None
+        self.length = 0 if self.contents is None else len(self.contents)
+        self.parts: dict[Any, Snapshot] | None = None
+        if self.contents is not None and self.length <= room[0]:
+            room[0] -= self.length
+            self.parts = {key: Snapshot(part, room, depth + 1) for key, part in _entries(self.contents)}
+
+    def walk(self) -> Iterator["Snapshot"]:
+        yield self
+        for part in (self.parts or {}).values():
+            yield from part.walk()
+
+    def changes(self, path: Path, value: Any) -> Iterator[Change]:
+        if value is not self.value:
+            if not (type(value) is type(self.value) in _SCALARS and repr(value) == repr(self.value)):
+                yield Change(path, value, self.value)
+        elif self.contents is not None:
+            yield from self._changes_within(path, self.contents)
+
+    def _changes_within(self, path: Path, contents: Collection[Any]) -> Iterator[Change]:
+        entries = {} if self.parts is None else dict(_entries(contents))
+        if self.parts is None:
+            is_other = len(contents) != self.length
+        elif isinstance(contents, Mapping):  # Only keys that another process has too can name a place.
+            is_other = any(type(key) not in _SCALARS for key in entries.keys() | self.parts.keys())
+            if is_other and not any(differences(self.parts, entries, path)):
+                return
+        else:
+            olds = (part.value for part in self.parts.values())
+            is_other = len(entries) != len(self.parts) or any(map(operator.is_not, entries.values(), olds))
+        if is_other:
+            yield Change(path, self.value, self.value, is_refill=True)
+        elif self.parts is not None and not isinstance(contents, set):
+            yield from differences(self.parts, entries, path)
+
+
+def snapshot_of(module: types.ModuleType) -> dict[str, Snapshot]:
+    return {name: Snapshot(value) for name, value in variables_of(module).items()}
+
+
+def variables_of(module: types.ModuleType) -> dict[str, Any]:
+    """Not its submodules, which an import adds."""
+    return {
+        name: value
+        for name, value in _entries(vars(module))
+        if not (type(value) is types.ModuleType and value.__name__ == f"{module.__name__}.{name}")
+    }
+
+
+def differences(old: Mapping[Any, Snapshot], new: Mapping[Any, Any], path: Path = ()) -> Iterator[Change]:
+    for key, value in new.items():
+        if key in old:
+            yield from old[key].changes((*path, key), value)
+        else:
+            yield Change((*path, key), value, ABSENT)
+    yield from (Change((*path, key), ABSENT, old[key].value) for key in old if key not in new)
+
+
+def is_plain(value: object) -> bool:
+    """Small data, such as settings are, and no code or handle."""
+    return all(
+        each.parts is not None and not isinstance(each.value, type)
+        if each.contents is not None
+        else type(each.value) in _SCALARS or issubclass(type(each.value), enum.Enum | pathlib.PurePath)
+        for each in Snapshot(value).walk()
+    )
+
+
+class Watch:
+    """Says quickly whether anything in a module may have changed, since every call asks."""
+
+    def __init__(self, module: types.ModuleType) -> None:
+        parts = [part for each in snapshot_of(module).values() for part in each.walk()]
+        found = {id(part.value): part for part in parts if type(part.value) is not tuple}.values()
+        self._large = [part.contents for part in found if part.contents is not None and part.parts is None]
+        self._views: list[Iterable[Any]] = [vars(module).values()]
+        for contents in (part.contents for part in found if part.parts is not None):
+            assert contents is not None
+            self._views.append(contents.values() if isinstance(contents, Mapping) else contents)
+        self._lengths, self._seen = list(map(len, self._large)), list(chain.from_iterable(self._views))
+
+    def has_changed(self) -> bool:
+        try:
+            now = list(chain.from_iterable(self._views))
+        except RuntimeError:  # Another thread is changing it.
+            return True
+        if len(now) != len(self._seen) or any(map(operator.is_not, now, self._seen)):
+            return True
+        return bool(self._large) and list(map(len, self._large)) != self._lengths
+
+
+def swap(module: types.ModuleType, path: Path, value: Any, is_refill: bool) -> Any:
+    """Put a value in a place, and return what to swap in to undo that."""
+    holder: Any = module
+    for key in path if is_refill else path[:-1]:
+        holder = holder[key] if isinstance(holder, dict | list | tuple) else getattr(holder, key)
+    if is_refill:
+        contents, new = (
+            each if isinstance(each, dict | list | set) else vars(each) for each in (holder, value)
+        )
+        old = contents.copy()
+        contents.clear()
+        contents.extend(new) if isinstance(contents, list) else contents.update(new)
+        return old
+    key = path[-1]
+    if isinstance(holder, type) or not (isinstance(holder, dict) or hasattr(holder, "__dict__")):
+        kind: Any = type if isinstance(holder, type) else object  # Past a frozen class's own refusal.
+        old = vars(holder).get(key, ABSENT) if kind is type else getattr(holder, key, ABSENT)
+        if value is not ABSENT:
+            kind.__setattr__(holder, key, value)
+        elif old is not ABSENT:
+            kind.__delattr__(holder, key)
+        return old
+    entries = holder if isinstance(holder, dict) else vars(holder)
+    old = entries.get(key, ABSENT)
+    if value is ABSENT:
+        entries.pop(key, None)
+    else:
+        entries[key] = value
+    return old

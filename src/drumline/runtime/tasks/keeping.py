@@ -1,0 +1,133 @@
+"""The driver's care of stored values: it moves them off draining nodes, and judges reads that have failed."""
+
+import asyncio
+import itertools
+import os
+
+from msgspec.structs import replace
+
+from drumline.errors import DataLostError, Error, OutOfSpaceError
+from drumline.protocol.drain_messages import Remainder, Vacating
+from drumline.protocol.store_messages import CopyObjects, MissingObjectError, Range
+from drumline.protocol.types import NodeInfo
+from drumline.runtime.drains import Drains
+from drumline.runtime.local_store import LocalStore
+from drumline.runtime.tasks.messages import ReadValue, Stored, Value, failed
+from drumline.runtime.tasks.worker_pools import JobState
+from drumline.storage.object_reader import ObjectReader
+
+PIECE_BYTES = 8 * 2**20
+READ_AGAIN_S = 0.25
+# A node that was declared dead may only be paused. A dead one refuses each read at once.
+READS_BEFORE_LOST = 3
+COPIED_BYTES, COPIED_VALUES = 64 * 2**20, 200  # In one request.
+
+
+class ValueKeeper:
+    """A value is lost only when its holder says that it lacks it, or has been declared dead."""
+
+    def __init__(self, job: JobState, drains: Drains, local_store: LocalStore) -> None:
+        self._job, self._drains, self._local_store = job, drains, local_store
+        self._references, self._cluster, self._health = job.references, job.pools.cluster, job.pools.health
+        self._reader = ObjectReader(self._cluster.key)
+        self._moving: set[str] = set()
+        self._full: dict[str, set[str]] = {}  # By draining node: those that had no room in its last pass.
+        self._turns = itertools.count(os.getpid())
+        self.close = self._reader.close
+        drains.movers.append(self._vacate)
+
+    async def read(self, order: ReadValue) -> Value | None:
+        """For a reader whose node cannot fetch it: the next piece, its loss, or None to look it up again."""
+        stored = order.stored
+        if not self._references.is_at(order.id, stored):
+            return None
+        piece = Range(stored.source, stored.name, order.offset, min(PIECE_BYTES, stored.size - order.offset))
+        try:
+            return Value(bytes(*await asyncio.to_thread(self._reader.read_ranges, [piece])))
+        except Error as error:
+            is_missing = isinstance(error, MissingObjectError)
+        holder = self._cluster.nodes.get(stored.node)
+        is_dead = holder is None or holder.store_address != stored.source
+        if stored.digest and (is_missing or is_dead or stored.node in self._health.unreachable):
+            self._references.unreadable(order.id, stored)  # Making it again is quicker than waiting.
+        elif not (is_missing or (is_dead and order.failed_reads >= READS_BEFORE_LOST)):
+            await asyncio.sleep(READ_AGAIN_S)
+        elif self._references.is_at(order.id, stored):
+            why = "it came from put(), a large argument, an actor, or a task with max_retries=0"
+            return failed(
+                DataLostError, f"a value was lost with node {stored.node}, and cannot be recomputed: {why}"
+            )
+        return None
+
+    def _vacate(self, report: Vacating) -> None:
+        """Results move too: their inputs may be gone, and their tasks may not give the same bytes again."""
+        nodes, text = self._drains.nodes, f"values of job {self._cluster.caller.job}"
+        self._full = {node: full for node, full in self._full.items() if node in nodes}
+        report.remainders += [Remainder(node, text) for node in self._local_store.take_used() & nodes]
+        for node in nodes:
+            if not (values := self._references.stored_on(node)):
+                continue
+            if self._full.get(node, set()).issuperset(each.id for each in self._targets()):
+                report.remainders.append(Remainder(node, f"{text}, for which no other node has room", True))
+            else:
+                report.remainders.append(Remainder(node, text))
+            if node not in self._moving:
+                self._moving.add(node)
+                self._cluster.spawn(self._move_all(node, values))
+
+    def _targets(self) -> list[NodeInfo]:
+        return [node for node in self._drains.staying() if node.id not in self._health.avoided]
+
+    async def _move_all(self, node: str, values: list[tuple[int, Stored]]) -> None:
+        """One pass. The next tries again whatever this one fails to move."""
+        full: set[str] = set()
+        while values and node in self._drains.nodes:
+            if not (targets := [each for each in self._targets() if each.id not in full]):
+                break
+            target, batch = targets[next(self._turns) % len(targets)], _take_batch(values)
+            try:
+                await self._move(batch, target)
+            except OutOfSpaceError:
+                full.add(target.id)
+            except MissingObjectError:  # One has been freed meanwhile, or is lost already.
+                for each in batch:
+                    await self._move_if_there(each, target)
+            except Error:
+                pass
+        self._full[node] = full
+        self._moving.discard(node)
+
+    async def _move_if_there(self, value: tuple[int, Stored], target: NodeInfo) -> None:
+        try:
+            await self._move([value], target)
+        except MissingObjectError:
+            self._references.unreadable(*value)
+        except Error:
+            pass
+
+    async def _move(self, values: list[tuple[int, Stored]], target: NodeInfo) -> None:
+        names = [stored.name for _, stored in values]
+        request = CopyObjects(self._cluster.caller, values[0][1].source, names, b"")
+        is_copied = False
+        try:
+            await self._cluster.pool.call(target.address, request)
+            is_copied = self._cluster.nodes.get(target.id) == target
+        finally:
+            for ref, old in values:
+                new = replace(old, node=target.id, source=target.store_address)
+                if not self._references.is_at(ref, old):
+                    self._references.garbage.append(new)
+                    continue
+                # Both go when it is freed. Until then, readers that know only the old place can use it.
+                self._job.readers[old.name] |= {old.node, new.node}
+                if is_copied:
+                    self._references.moved(ref, new)
+
+
+def _take_batch(values: list[tuple[int, Stored]]) -> list[tuple[int, Stored]]:
+    batch, size = [values.pop()], 0
+    while values and len(batch) < COPIED_VALUES and values[-1][1].source == batch[0][1].source:
+        if (size := size + batch[-1][1].size) > COPIED_BYTES:
+            break
+        batch.append(values.pop())
+    return batch

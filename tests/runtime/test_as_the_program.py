@@ -1,0 +1,216 @@
+"""Workers have what the program has at each call: its folder, its modules and their variables."""
+
+import pytest
+
+SETTINGS = """
+    import dataclasses
+
+    @dataclasses.dataclass(slots=True)
+    class Sizes:
+        width: int = 0
+
+    class Defaults:
+        DEPTH = 0
+
+    RATE = 0
+    OPTIONS = {"decay": 0, "layers": [{"units": 0}], "names": []}
+    SIZES = Sizes()
+
+    def all_of_them():
+        layer, names = OPTIONS["layers"][0], OPTIONS["names"]
+        return {RATE, OPTIONS["decay"], layer["units"], len(names), SIZES.width, Defaults.DEPTH}
+"""
+EVERY_WAY = """
+    import polars as pl
+
+    def every_way(read):
+        def column(batch):
+            return pl.DataFrame({"seen": [read()]})
+
+        actor = dl.remote(type("Reader", (), {"read": lambda self: read()})).remote()
+        return [
+            dl.get(dl.remote(read).remote()),
+            dl.get(dl.remote(lambda: dl.get(dl.remote(read).remote())).remote()),
+            dl.get(actor.read.remote()),
+            dl.range(1).map_batches(column, schema={"seen": pl.String}).collect()["seen"][0],
+            dl.train(lambda gang: read(), workers=1).values[0],
+        ]
+"""
+
+
+def run(cluster, program, **modules):
+    for name, source in modules.items():
+        cluster.write(source, f"{name}.py")
+    return cluster.run(EVERY_WAY + program, timeout=60).stdout.splitlines()
+
+
+def test_each_call_runs_in_the_programs_folder_at_that_moment(shared_cluster):
+    program = """
+    import os, pathlib, drumline as dl
+    read, refs, home = lambda: pathlib.Path("rate.txt").read_text(), [], pathlib.Path.cwd()
+    for rate in "123":
+        (home / rate).mkdir()
+        os.chdir(home / rate)
+        pathlib.Path("rate.txt").write_text(rate)
+        print(*every_way(read))
+    for rate in "123":
+        os.chdir(home / rate)
+        refs.append(dl.remote(read).remote())
+    print(*dl.get(refs))
+    """
+    assert run(shared_cluster, program) == ["1 1 1 1 1", "2 2 2 2 2", "3 3 3 3 3", "1 2 3"]
+
+
+@pytest.mark.parametrize("first", ["import drumline as dl; dl.connect()", "import drumline as dl", ""])
+def test_an_edit_after_the_import_does_not_reach_workers(shared_cluster, first):
+    program = f"""
+    {first}
+    import pathlib, features, drumline as dl
+    pathlib.Path("features.py").write_text("def scale(): return 1000")
+    print(dl.get(dl.remote(lambda: features.scale()).remote()))
+    """
+    assert run(shared_cluster, program, features="def scale(): return 2") == ["2"]
+
+
+def test_an_edit_before_drumline_is_imported_is_refused_until_a_reload(shared_cluster):
+    program = """
+    import importlib, pathlib, features
+    pathlib.Path("features.py").write_text("def scale(): return 1000")
+    import drumline as dl
+    task = dl.remote(lambda: features.scale())
+    try:
+        dl.get(task.remote())
+    except dl.Error as error:
+        print("features.py has changed since the program imported it" in str(error))
+    importlib.reload(features)
+    print(dl.get(task.remote()))
+    """
+    assert run(shared_cluster, program, features="def scale(): return 2") == ["True", "1000"]
+
+
+def test_what_the_program_sets_in_its_modules_reaches_workers(shared_cluster):
+    program = """
+    import drumline as dl, settings
+    read, refs = lambda: str(settings.all_of_them()), []
+    def choose(value):
+        settings.RATE = settings.OPTIONS["decay"] = settings.OPTIONS["layers"][0]["units"] = value
+        settings.SIZES.width = settings.Defaults.DEPTH = value
+        settings.OPTIONS["names"][:] = "x" * value
+    for value in 1, 2, 0:
+        choose(value)
+        print(*every_way(read))
+    for value in 3, 4, 0:
+        choose(value)
+        refs.append(dl.remote(read).remote())
+    print(*dl.get(refs))
+    """
+    expected = [" ".join([value] * 5) for value in ("{1}", "{2}", "{0}")]
+    assert run(shared_cluster, program, settings=SETTINGS) == [*expected, "{3} {4} {0}"]
+
+
+def test_a_setting_from_before_drumline_was_imported_or_from_a_task_arrives_too(shared_cluster):
+    program = """
+    import settings
+    settings.RATE = 7
+    import drumline as dl
+    def trial(decay):
+        settings.OPTIONS["decay"] = decay
+        return dl.train(lambda gang: (settings.RATE, settings.OPTIONS["decay"]), workers=1).values[0]
+    print(dl.get([dl.remote(trial).remote(decay) for decay in (1, 2)]))
+    """
+    assert run(shared_cluster, program, settings=SETTINGS) == ["[(7, 1), (7, 2)]"]
+
+
+def test_a_module_sees_the_settings_that_it_saw_when_the_program_imported_it(shared_cluster):
+    program = """
+    import drumline as dl, settings, early
+    settings.RATE = 1
+    import late
+    settings.RATE = 2
+    def read():
+        import never
+        return early.RATE, late.RATE, never.RATE, settings.RATE
+    print(dl.get(dl.remote(read).remote()))
+    """
+    copies = dict.fromkeys(["early", "late", "never"], "from settings import RATE")
+    assert run(shared_cluster, program, settings=SETTINGS, **copies) == ["(0, 1, 2, 2)"]
+
+
+def test_registries_and_handles_stay_each_processs_own(shared_cluster):
+    registry = """
+        import os, threading
+        MODELS, NAMES, LOCK, _is_ready, _log = {}, [], None, False, None
+        def register(cls):
+            assert cls.__name__ not in MODELS and cls.__name__ not in NAMES
+            MODELS[cls.__name__] = cls
+            NAMES.append(cls.__name__)
+            return cls
+        def prepare():
+            global LOCK, _is_ready, _log
+            LOCK = LOCK or threading.Lock()
+            if not _is_ready:
+                _is_ready, _log = True, open(os.devnull, "w")
+            return LOCK.locked(), _log.closed, list(MODELS), NAMES
+    """
+    program = """
+    import drumline as dl, registry, models
+    registry.prepare()
+    def read():
+        import registry, models
+        return registry.prepare()
+    print(dl.get(dl.remote(read).remote()))
+    """
+    models = "from registry import register\n@register\nclass Wide: pass"
+    assert run(shared_cluster, program, registry=registry, models=models) == [
+        "(False, False, ['Wide'], ['Wide'])"
+    ]
+
+
+def test_a_setting_that_cannot_travel_fails_only_where_it_is_used(shared_cluster):
+    program = """
+    import drumline as dl, settings
+    settings.RATE = (rate for rate in [1])
+    print(dl.get(dl.remote(lambda: settings.SIZES.width).remote()))
+    try:
+        dl.get(dl.remote(lambda: 2 * settings.RATE).remote())
+    except dl.Error as error:
+        print("settings.RATE" in str(error) and "cannot be pickled" in str(error))
+    """
+    assert run(shared_cluster, program, settings=SETTINGS) == ["0", "True"]
+
+
+def test_actors_with_torch_preloaded_draw_their_own_numbers(shared_cluster):
+    pytest.importorskip("torch")
+    program = """
+    import drumline as dl
+    @dl.remote(preload=["torch"])
+    class Model:
+        def draw(self):
+            import torch
+            return torch.rand(1, dtype=torch.float64).item()
+    print(len(set(dl.get([Model.remote().draw.remote() for _ in range(7)]))))
+    """
+    assert run(shared_cluster, program) == ["7"]
+
+
+def test_a_forked_child_keeps_its_arrays_and_is_refused_refs(shared_cluster):
+    program = """
+    import gc, os, numpy as np, drumline as dl
+    make = dl.remote(lambda value: np.full(100_000, float(value)))
+    array, ref, (wait, go) = dl.get(dl.put(np.ones(100_000))), make.remote(0), os.pipe()
+    if (child := os.fork()) == 0:
+        os.read(wait, 1)
+        print(array.min(), array.max())
+        try:
+            dl.get(ref, timeout=1)
+        except dl.Error as error:
+            print("forked" in str(error), flush=True)
+        os._exit(0)
+    del array
+    gc.collect()
+    for value in range(2, 40):
+        dl.get(dl.put(np.full(100_000, float(value))))
+    os.write(go, b".")
+    os.waitpid(child, 0)
+    """
+    assert run(shared_cluster, program) == ["1.0 1.0", "True"]
