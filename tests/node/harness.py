@@ -199,7 +199,7 @@ class Worker:
             exec("import ctypes, os, subprocess, sys\n" + source, names := {})
             return names.get("result")
 
-        self._link.notify(Setup(Environment("127.0.0.1:1", None, [], [], None)))
+        self._link.notify(Setup(Environment("127.0.0.1:1", [], [], None)))
         self._link.notify(Define(Definition(0, "evaluate", "evaluate", dumps(evaluate, "evaluate")), []))
         await self.run("")
         return self
