@@ -291,3 +291,17 @@ def test_an_asof_join_does_not_round_its_keys():
     assert dl.from_polars(left).join_asof(dl.from_polars(right), on="at", by="key").collect()[
         "n"
     ].to_list() == [7, None]
+
+
+@pytest.mark.parametrize(
+    "column",
+    [
+        pl.Series([{"a": 1}] * 2, dtype=pl.Map(pl.String, pl.Int128)),
+        pl.Series([{"a": "x"}] * 2, dtype=pl.Map(pl.String, pl.Categorical)),
+        pl.Series([[], []], dtype=pl.Array(pl.Int64, 0)),
+    ],
+    ids=lambda column: str(column.dtype),
+)
+def test_rare_types_pass_through_a_shuffle(column):
+    rows = pl.DataFrame({"id": [0, 1], "value": column})
+    assert_frame_equal(dl.from_polars(rows).unique("id").sort("id").collect(), rows)

@@ -1,17 +1,20 @@
 """No reader drops a row or changes a value without a word."""
 
 import bz2
+import contextlib
 import datetime as dt
 import lzma
 import zipfile
 
 import polars as pl
+import pyarrow as pa
 import pytest
 
 import drumline as dl
 from drumline.data.io.source import Tally
 from drumline.data.operators.parquet import encode
 from tests.data.reading import read, write
+from tests.support.waiting import wait_for
 
 TEXTS = [
     b"id\n" * (not start) + b"".join(b"%d\n" % n for n in range(start, start + 30_000))
@@ -214,3 +217,45 @@ def test_a_row_of_totals_is_refused_under_a_declared_schema(tmp_path):
         dl.read_csv(path, schema=schema)
     assert read(dl.read_csv(path, schema=schema, comment_prefix="Total")).height == 3
     assert read(dl.read_csv(path, schema=schema, total_rows="keep")).height == 4
+
+
+def test_half_of_an_escaped_pair_is_no_nul(tmp_path):
+    lines = '{"a": "\\ud83d\\ude00"}\n', '{"a": "x\\ud83dy"}\n'
+    assert read(dl.read_ndjson(write(tmp_path / "a", lines[0]))).item() == "\U0001f600"
+    with pytest.raises(dl.InputError, match=r"line 2: .*half of an escaped pair"):
+        read(dl.read_ndjson(write(tmp_path / "a", "".join(lines)), infer_schema_length=1))
+
+
+def test_a_zstd_file_may_begin_with_a_skippable_frame(tmp_path):
+    data = b"\x50\x2a\x4d\x18\x04\0\0\0\0\0\0\0" + pa.compress(b"n\n1\n", "zstd", asbytes=True)
+    assert read(dl.read_csv(write(tmp_path / "a.zst", data))).rows() == [(1,)]
+
+
+def test_a_structs_field_does_not_lend_its_statistics_to_a_column_with_its_path(s3_store):
+    number = pl.int_range(100_000)
+    rows = pl.select(
+        pl.struct(b=number.hash() // 2**33).cast(pl.Struct({"b": pl.Int64})).alias("a"),
+        (-number).alias("a.b"),
+    )
+    s3_store.objects["a.parquet"] = parquet(rows)
+    table = dl.read_parquet("s3://bucket/a.parquet", storage_options=s3_store.options())
+    assert read(table, predicate=pl.col("a.b") < -10).height == 99_989
+
+
+@pytest.mark.xfail(
+    strict=True, reason="among guessed numbers, a row that equals the header is taken for a repeat of it"
+)
+def test_a_row_of_texts_that_equals_the_header_is_kept_or_refused(tmp_path):
+    rows = pl.DataFrame([("1", "7"), ("code", "size"), ("3", "9")], ["code", "size"], orient="row")
+    with contextlib.suppress(dl.InputError):
+        assert read(dl.read_csv(write(tmp_path / "a.csv", rows.write_csv()))).height == 3
+
+
+@pytest.mark.xfail(
+    strict=True, raises=dl.DataLostError, reason="a new ctime counts as a change, whatever moved it"
+)
+def test_a_file_may_get_another_mode_after_it_was_listed(tmp_path):
+    source = dl.read_csv(path := write(tmp_path / "a.csv", "n\n1\n")).plan.source
+    splits, listed = source.splits(source.pin(), 1 << 20), path.stat().st_ctime_ns
+    wait_for(lambda: path.chmod(0o600) or path.stat().st_ctime_ns != listed, "a new ctime")
+    assert pl.concat(source.read(splits, None, None, Tally())).height == 1

@@ -39,6 +39,7 @@ from drumline.data.operators.codec import map_leaves
 
 Spellings = tuple[tuple[str, str], ...]  # Keys, each with the column that it names in another letter case.
 _OBJECT = msgspec.json.Decoder(dict[str, msgspec.Raw])
+_SURROGATE = re.compile(rb"\\u[dD][89a-fA-F]")
 _TEXT_OR_NAN = re.compile(rb'("(?:[^"\\\n]++|\\.)*+")|NaN')
 
 
@@ -140,8 +141,9 @@ class NdjsonFormat:
         schema |= {key: schema[name] for key, name in spellings.items()}
         tally, original = Tally(), data
         try:
+            _check_surrogates(data)
             frame = _polars(data, schema)
-        except pl.exceptions.PolarsError:
+        except (pl.exceptions.PolarsError, msgspec.DecodeError):
             with _without_nan(data) as lines:
                 if lines != data:
                     return self._parse(lines, request, spellings)
@@ -230,6 +232,8 @@ def _without_nan(data: bytes) -> Iterator[bytes]:
 def _likely_cause(line: bytes) -> str:
     if re.search(rb"[:,\[]\s*-?Infinity\s*[,}\]]", line):
         return "JSON has no Infinity, so write null or a large number for it."
+    if _SURROGATE.search(line):
+        return "A text may hold only half of an escaped pair, as when an emoji was cut."
     if line.lstrip().startswith(b"["):
         return "If the file is one JSON array, write its items one to a line, as `jq -c '.[]'` does."
     if line.lstrip().startswith((b"//", b"#", b"```")):
@@ -263,6 +267,12 @@ def _polars(data: bytes, schema: Mapping[str, Any], lenient: bool = False) -> pl
             if _count_values(column, with_items=True) != _count_values(frame[column.name], with_items=True):
                 raise pl.exceptions.ComputeError("a list has items, and the sampled lists had none")
     return frame
+
+
+def _check_surrogates(data: bytes) -> None:
+    """Polars would read half of an escaped pair as a NUL. Raises `msgspec.DecodeError`."""
+    if b"\\" in data and _SURROGATE.search(data):
+        _OBJECT.decode_lines(data)
 
 
 def _arrays_as_lists(dtype: Any) -> Any:

@@ -44,7 +44,8 @@ def groups_that_may_match(
 
 
 def _is_stored_alike(footer: Footer, name: str, schema: Mapping[str, Any]) -> bool:
-    return name in footer.columns.paths and footer.schema.get(name) == schema.get(name, ())
+    # A column `a.b` has the same path as the field `b` of a struct `a`.
+    return footer.columns.paths.count(name) == 1 and footer.schema.get(name) == schema.get(name, ())
 
 
 def _within_bound(

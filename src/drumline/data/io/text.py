@@ -30,6 +30,7 @@ SAMPLE_BYTES = 1 << 20
 TRUSTED_ROWS = 100  # With ignore_errors, a word that first comes after these is a bad value.
 SampledRows = int | Literal["auto"] | None
 _BZIP2 = re.compile(rb"BZh[1-9](1AY&SY|\x17rE8P\x90)")
+_ZSTD = re.compile(rb"\x28\xb5\x2f\xfd|[\x50-\x5f]\x2a\x4d\x18")  # pzstd begins with a skippable frame.
 _ZLIB = (b"x\x01", b"x\x9c", b"x\xda")
 _DAMAGE = (OSError, EOFError, zlib.error, lzma.LZMAError, zipfile.BadZipFile)
 L = TypeVar("L")
@@ -348,7 +349,7 @@ def _decompressed(raw: io.BufferedReader, file: File, stack: ExitStack) -> Any:
         return stack.enter_context(gzip.open(raw))
     # Hadoop's default codec writes zlib streams. `x^` may also begin a text, so there the name must agree.
     is_zlib = head.startswith(_ZLIB) or (head.startswith(b"x^") and file.path.endswith((".deflate", ".zz")))
-    if is_zlib or head.startswith(b"\x28\xb5\x2f\xfd"):
+    if is_zlib or _ZSTD.match(head):
         import pyarrow
 
         return stack.enter_context(pyarrow.CompressedInputStream(raw, "gzip" if is_zlib else "zstd"))

@@ -183,7 +183,8 @@ class _Widener:
         if kind == "Alias":
             return tree, True
         if (dtype := self._type(node)) not in _NARROW:
-            return to_tree(from_tree(tree).cast(dtype)), False
+            is_hashing = '{"Hash":' in json.dumps(node)
+            return to_tree(from_tree(tree).cast(dtype, wrap_numerical=is_hashing)), False
         if body.get("op") == "Multiply":  # The square of a count needs more than 64 bits.
             tree[kind]["left"] = to_tree(from_tree(tree[kind]["left"]).cast(pl.Int128))
         return tree, True

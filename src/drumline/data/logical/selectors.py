@@ -34,7 +34,7 @@ def by_output(expression: pl.Expr, schema: pl.Schema | None, keys: Sequence[str]
             )
         named = zip(expanded(tree, schema, keys), output_names(tree, schema, keys), strict=True)
         trees = [{"Alias": [each, name]} for each, name in named]
-    return [rewrite(each, _with_kept_name) for each in trees]
+    return [rewrite(each, with_kept_name) for each in trees]
 
 
 def columns_of(expression: pl.Expr, schema: pl.Schema, keys: Sequence[str] = ()) -> list[pl.Expr]:
@@ -112,7 +112,7 @@ def output_names(node: Tree, schema: pl.Schema, keys: Sequence[str] = ()) -> lis
     return [name.removeprefix(_PREFIX) for name in names[len(keys) :]]
 
 
-def _with_kept_name(node: Tree) -> Tree:
+def with_kept_name(node: Tree) -> Tree:
     if node.keys() == {"KeepName"} and (roots := from_tree(node["KeepName"]).meta.root_names()):
         return {"Alias": [node["KeepName"], roots[0]]}
     return node
