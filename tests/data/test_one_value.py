@@ -298,7 +298,10 @@ def test_an_asof_join_does_not_round_its_keys():
     [
         pl.Series([{"a": 1}] * 2, dtype=pl.Map(pl.String, pl.Int128)),
         pl.Series([{"a": "x"}] * 2, dtype=pl.Map(pl.String, pl.Categorical)),
-        pl.Series([[], []], dtype=pl.Array(pl.Int64, 0)),
+        pytest.param(
+            pl.Series([[], []], dtype=pl.Array(pl.Int64, 0)),
+            marks=pytest.mark.xfail(strict=True, reason="Polars cannot read arrays of no width from IPC"),
+        ),
     ],
     ids=lambda column: str(column.dtype),
 )
