@@ -1,11 +1,13 @@
 """A paused machine's members and programs have ended before anything that replaces them can write."""
 
 import os
+import signal
 import time
 
 import pytest
 
 from drumline.protocol.control_messages import MIN_WARD_LEASE_S
+from tests.support.processes import is_running
 from tests.support.waiting import wait_for
 
 # The first process to come to `save` stays there. Any other tells whether that one is still alive.
@@ -69,3 +71,15 @@ def test_it_lives_while_no_controller_leads(cluster, who):
     (cluster.work / "go").touch()
     job.wait()
     assert (cluster.work / "saved").exists() and not (cluster.work / "seen").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no lease runs out while a clock stands still")
+def test_a_program_on_a_frozen_machine_does_not_write_after_its_successor(cluster):
+    job, node = start(cluster, "program")
+    cluster.freeze(node)
+    job.wait()
+    (cluster.work / "go").touch()
+    os.kill(zombie := int((cluster.work / "first").read_text()), signal.SIGCONT)
+    wait_for(lambda: (cluster.work / "saved").exists() or not is_running(zombie), "it to save or end")
+    cluster.resume(node)
+    assert not (cluster.work / "saved").exists()
