@@ -1,7 +1,13 @@
 import { bytes, count, date, html, ms, short, svg } from "./elements.js";
 
-const scale = (low, high, from, to) => (value) => from + ((value - low) / (high - low || 1)) * (to - from);
+// In halves, since the whole span of two finite numbers may not be finite.
+const scale = (low, high, from, to) => (value) => from + ((value / 2 - low / 2) / (high / 2 - low / 2 || 1)) * (to - from);
 const axisText = (value) => (short(value).length > 7 ? value.toExponential(1) : short(value));
+// With more digits, where the values would otherwise look equal.
+function axisTexts(values) {
+  const candidates = [values.map(axisText), ...[4, 5, 6, 7].map((digits) => values.map((value) => short(value, digits)))];
+  return candidates.find((texts) => new Set(texts).size === new Set(values).size) ?? candidates.at(-1);
+}
 const hint = (text) => svg("title", {}, text);
 const canvas = (width, height, ...children) =>
   svg("svg", { width, height, viewBox: `0 0 ${width} ${height}` }, ...children);
@@ -28,9 +34,10 @@ export function plot(name, curves, width) {
   const warp = isLog ? Math.log : Number;
   const [x, height] = [scale(first, last, 60, right), scale(warp(low), warp(high), 138, 14)];
   const y = (value) => height(warp(value));
-  const grid = (values.length ? [low, isLog ? Math.sqrt(low * high) : (low + high) / 2, high] : []).map((value) => [
+  const levels = values.length ? [low, isLog ? Math.sqrt(low) * Math.sqrt(high) : low / 2 + high / 2, high] : [];
+  const grid = levels.map((value, at) => [
     svg("line", { class: "grid", x1: 60, x2: right, y1: y(value), y2: y(value) }),
-    svg("text", { x: 54, y: y(value) + 4, "text-anchor": "end" }, axisText(value)),
+    svg("text", { x: 54, y: y(value) + 4, "text-anchor": "end" }, axisTexts(levels)[at]),
   ]);
   const drawn = curves.map((curve, index) => {
     const moves = curve.map((point, at) =>

@@ -139,14 +139,14 @@ function stepTable(gang, span, when) {
     table(["Where", "Rows", "Own work", "Exchange", "Step"], rows));
 }
 
-// What has failed never changes, so its traceback and log are fetched once.
+// A traceback and log are fetched once for each attempt, since only a retry can fail again.
 function showFailure(gang, job) {
   const id = gang?.state === "failed" && (chosen().has("run") || !job) ? gang.run : job?.state === "failed" && job.id;
   const hasLog = job?.state === "failed" && job.attempt_nodes.length > 0;
   byId("failure").hidden = !id;
   if (!id) return;
-  if (failure.id !== id || failure.hasLog !== hasLog) {
-    const details = (failure = { id, hasLog, scrolled: new Set() });
+  if (failure.id !== id || failure.hasLog !== hasLog || failure.attempt !== job?.attempt) {
+    const details = (failure = { id, hasLog, attempt: job?.attempt, scrolled: new Set() });
     const load = (part, path) => get(path, LOG_WAIT_MS)
       .catch((error) => `It could not be read: ${error.message}`).then((text) => (details[part] = text));
     load("traceback", `tracebacks/${id}`);
@@ -165,7 +165,8 @@ function showFailure(gang, job) {
 
 function showStages(job) {
   const rows = (job?.stages ?? []).map((stage, index) => [
-    index, prose(stage.name), meter(stage.done, stage.tasks, `${count(stage.done)} of ${count(stage.tasks)}`),
+    index, prose(stage.name), meter(stage.done, stage.tasks,
+      `${stage.ended && stage.done < stage.tasks ? "ended after " : ""}${count(stage.done)} of ${count(stage.tasks)}`),
     count(stage.rows), count(stage.redone_tasks), duration(stage.seconds),
   ]);
   show("stages-title", job ? `Stages of ${job.id} ${job.name}` : "Stages");
@@ -209,7 +210,7 @@ async function refresh() {
     const [status, events] = await Promise.all([get("status"), get("events")]);
     const [gangs, jobs] = [activeFirst(status.gangs), activeFirst(status.jobs)];
     const [gang, job] = choose(gangs, jobs);
-    const others = compared().map((run) => gangs.find((each) => each.run === run));
+    const others = gang ? compared().map((run) => gangs.find((each) => each.run === run)) : [];
     const runs = await Promise.all([...new Set([gang, ...others])].filter(Boolean).map(async (each) => {
       const { reported, spans } = await get(`runs/${each.run}/metrics`);
       return { gang: each, metrics: new Map(reported), spans };

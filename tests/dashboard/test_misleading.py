@@ -1,0 +1,67 @@
+"""What the page shows is current, and is what was asked for. The server's answers are made up."""
+
+import copy
+import re
+
+import pytest
+from playwright.sync_api import expect
+
+from tests.support.waiting import wait_for
+
+FAILS = "import drumline as dl\ndl.train(lambda gang: gang.report(loss=1), workers=1)\nraise ValueError"
+
+
+@pytest.fixture(scope="module")
+def served(shared_cluster):
+    shared_cluster.cli("submit", shared_cluster.write(FAILS), check=False)
+    server = shared_cluster.start_cli("dashboard", "--port", "0")
+    link = wait_for(lambda: re.search(r"http://\S+token=\w+(?=\n)", server.stdout), "the link")[0]
+    return link, shared_cluster.status()
+
+
+@pytest.fixture
+def answers(served, page):
+    """By path. A test may change them while the page is open."""
+    answers = {"status": copy.deepcopy(served[1]), "tracebacks/j1": "first"}
+    answers["runs/r1/metrics"] = {"reported": [], "spans": []}
+    for path in answers:
+        page.route(f"**/api/{path}", lambda route, _, path=path: route.fulfill(json=answers[path]))
+    return answers
+
+
+def test_a_retry_that_fails_shows_its_own_traceback(served, page, answers):
+    page.goto(f"{served[0]}#job=j1")
+    expect(page.locator("#traceback")).to_have_text("first")
+    answers["tracebacks/j1"] = "second"
+    answers["status"]["jobs"][0]["attempt"] += 1
+    expect(page.locator("#traceback")).to_have_text("second")
+
+
+def test_a_compared_run_does_not_stand_in_for_a_missing_one(served, page, answers):
+    page.goto(f"{served[0]}#run=r99&compare=r1")
+    expect(page.locator("#problem")).to_contain_text("r99")
+    expect(page.locator("#run")).to_be_hidden()
+
+
+def test_a_stage_that_was_not_needed_to_its_end_says_so(served, page, answers):
+    stage = {
+        "name": "head",
+        "tasks": 200,
+        "done": 1,
+        "rows": 3,
+        "redone_tasks": 0,
+        "seconds": 1,
+        "ended": True,
+    }
+    answers["status"]["jobs"][0]["stages"] = [stage]
+    page.goto(f"{served[0]}#job=j1")
+    expect(page.locator("#stages")).to_contain_text("ended after 1 of 200")
+
+
+@pytest.mark.parametrize(("low", "high"), [(1000.0, 1000.1), (-1.7e308, 1.7e308), (1e200, 1e300)])
+def test_a_plot_has_a_curve_and_grid_lines_that_differ(served, page, answers, low, high):
+    answers["runs/r1/metrics"]["reported"] = [["loss", [[0, low], [1, high]]]]
+    page.goto(f"{served[0]}#run=r1")
+    expect(page.locator("#plots .curve")).to_have_attribute("d", re.compile(r"^M60,138h0L[\d.]+,14h0$"))
+    labels = page.locator("#plots text").all_text_contents()[:3]
+    assert len(set(labels)) == 3 and "Infinity" not in labels
