@@ -1,5 +1,7 @@
 """A split or sample of another's result has the fractions that were asked for."""
 
+import contextlib
+
 import polars as pl
 import pytest
 
@@ -67,3 +69,23 @@ def test_tiny_blocks_can_be_split_again():
 def test_the_first_row_has_the_same_chance_as_any_in_a_sample_of_a_sample():
     samples = [dl.range(20).sample(10, seed=seed).sample(5, seed=seed) for seed in range(60)]
     assert 7 <= dl.concat(samples).filter(id=0).count() <= 22
+
+
+def shops():
+    return dl.range(3000).with_columns(shop=c("id") % 30).random_split([0.8, 0.2], by="shop")
+
+
+def test_a_side_with_few_keys_that_was_written_and_read_back_is_refused(tmp_path):
+    rest, test = shops()
+    rest.materialize().write_parquet(tmp_path / "rest")
+    with pytest.raises(dl.PlanError, match=r"rest/.*one side of an earlier split.*another seed="):
+        dl.read_parquet(tmp_path / "rest").random_split([0.8, 0.2], by="shop")
+    assert dl.read_parquet(tmp_path / "rest").random_split([0.5, 0.5], seed=1, by="shop")[1].count()
+    dl.concat([rest, test]).write_parquet(tmp_path / "all")
+    assert dl.read_parquet(tmp_path / "all").random_split([0.8, 0.2], by="shop")[1].count() == test.count()
+
+
+@pytest.mark.xfail(strict=True, reason="nothing shows that a few collected keys are one side of a split")
+def test_a_side_with_few_keys_that_was_collected_can_be_split_again():
+    with contextlib.suppress(dl.PlanError):
+        assert dl.from_polars(shops()[0].collect()).random_split([0.8, 0.2], by="shop")[1].count()

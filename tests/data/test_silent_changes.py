@@ -259,3 +259,8 @@ def test_a_file_may_get_another_mode_after_it_was_listed(tmp_path):
     splits, listed = source.splits(source.pin(), 1 << 20), path.stat().st_ctime_ns
     wait_for(lambda: path.chmod(0o600) or path.stat().st_ctime_ns != listed, "a new ctime")
     assert pl.concat(source.read(splits, None, None, Tally())).height == 1
+
+
+def test_an_object_whose_name_has_brackets_is_read_as_a_file_would_be(s3_store):
+    s3_store.objects |= {"x[1].csv": b"n\n1\n", "x1.csv": b"n\n2\n"}
+    assert read(dl.read_csv("s3://bucket/x[1].csv", storage_options=s3_store.options())).rows() == [(1,)]

@@ -20,8 +20,8 @@ from polars._typing import (
 
 from drumline.data import actions as engine
 from drumline.data import advice, summary
+from drumline.data.logical import nested_splits, regrouping, subsets, windows
 from drumline.data.logical import plan as nodes
-from drumline.data.logical import regrouping, subsets, windows
 from drumline.data.logical.expressions import parse_expressions, plan_errors
 from drumline.data.logical.fills import columns_to_fill
 from drumline.data.logical.keys import (
@@ -345,7 +345,8 @@ class Dataset:
         if by is not None:
             keys = resolve_keys("random_split", self.plan, by)
             columns = tuple(dict.fromkeys(keys.columns))
-            sides = (subsets.KeySplit((keys.plan,), columns, low, high, int(seed)) for low, high in bounds)
+            sides = [subsets.KeySplit((keys.plan,), columns, low, high, int(seed)) for low, high in bounds]
+            nested_splits.refuse_if_read_back(sides[0])
             return [Dataset(without_computed(side, keys)) for side in sides]
         seen = nodes.SplitInputs(self.plan)
         return [Dataset(nodes.RandomSplit((self.plan,), low, high, seed, seen)) for low, high in bounds]

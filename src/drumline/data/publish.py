@@ -16,6 +16,7 @@ import polars as pl
 
 from drumline.data.io.staging import OPEN, PLAN_FORMAT, CommitPlan, Staging, folders_of, for_each
 from drumline.data.io.written_names import STAGING, WriteId
+from drumline.data.logical.nested_splits import footer_notes
 from drumline.data.operators.parquet import WriteParquet, encode
 from drumline.data.operators.partitions import count_keys
 from drumline.data.output_folder import Folder
@@ -78,7 +79,8 @@ async def _stage(query: Query, folder: Folder, staging: Staging) -> tuple[list[s
     flow = await plan_last_stage(query)
     if keys := folder.partition_by:
         flow = await _with_few_keys(query, flow, keys)
-    sink = WriteParquet(staging.files, staging.path, flow.keep_frames and not keys, keys)
+    notes = footer_notes(query.pinned.plan)
+    sink = WriteParquet(staging.files, staging.path, flow.keep_frames and not keys, keys, notes)
     stage = await query.run("last", flow, sink, "write_parquet")
     names = [part.layout.decode() for part in stage.parts if part.rows]
     return names, schema_of(stage) or query.pinned.plan.schema

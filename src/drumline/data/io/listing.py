@@ -94,7 +94,8 @@ class Listing:
         files, roots = [], set()
         for path in self.named:
             is_pattern = self._glob and WILDCARD.search(path) is not None
-            file = self.storage.find(path) if self.storage.is_local or not is_pattern else None
+            may_be_name = self.storage.is_local or not is_pattern or "[" in path
+            file = self.storage.find(path) if may_be_name else None
             if file and (file.size or self.storage.is_local or not search.is_folder(path)):
                 files.append(file)
                 continue

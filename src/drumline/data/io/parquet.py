@@ -85,6 +85,16 @@ def _has_bytes(file: File, request: ReadRequest) -> bool:
     return False
 
 
+def footer_entries(storage: Storage, files: Iterable[File], key: str) -> Iterator[tuple[str, bytes]]:
+    """The path and value of each file whose footer has the key. A bad file is left to its reader."""
+    for file in files:
+        value = None
+        with suppress(InputError, DataLostError), blamed(file), storage.open(file) as stream:
+            value = (Footer(file, stream).metadata.metadata or {}).get(key.encode())
+        if value is not None:
+            yield file.path, value
+
+
 def one_group_of(split: Split, storage: Storage) -> Split:
     """A split of one row group, from where this one begins. Its `bytes` are that group's part of the file."""
     if (found := _largest_piece(split, storage)) is None or _is_small(found[0]):

@@ -1,15 +1,20 @@
 """Gives a split or sample other draws than the one that chose its input. See journal/random-split.md."""
 
+import json
 from dataclasses import replace
 from math import isclose
 
+from drumline.data.io.files import FileSource
+from drumline.data.io.parquet import footer_entries
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.plan import Plan, walk
 from drumline.data.logical.subsets import CheckedKeySplit, KeySplit, Sample
+from drumline.errors import PlanError
 
 Drawn = nodes.RandomSplit | KeySplit | Sample
 
+NOTE = "drumline.splits.1"  # JSON: the seed and the keys of each split of which a file's rows are one side.
 _SEED_STEP = 0xD1B54A32D192ED03  # Far from any seed that a program would choose.
 
 
@@ -22,6 +27,48 @@ def with_own_draws(given: Plan, node: Plan) -> Plan:
     if isinstance(node, KeySplit) and not is_rejoined:
         return CheckedKeySplit(node.inputs, node.by, node.low, node.high, seed)
     return replace(node, seed=seed) if depth else node
+
+
+def footer_notes(plan: Plan) -> dict[str, str]:
+    """For the files that the plan's rows are written to, since a plan that reads them shows no split."""
+    splits = dict.fromkeys(
+        (node.seed, node.by) for node in _upstream(plan, None) if isinstance(node, KeySplit)
+    )
+    sides = [
+        (seed, by)
+        for seed, by in splits
+        if plan.schema is None or plan.schema.keys() >= set(by)
+        if _nesting(KeySplit((plan,), by, 0, 1, seed))[0]
+    ]
+    return {NOTE: json.dumps(sides)} if sides else {}
+
+
+def refuse_if_read_back(split: KeySplit) -> None:
+    """Which files were sampled is chance, so a note may refuse a split but must not change its sides."""
+    for node in _upstream(split.inputs[0], split.by):
+        if (
+            isinstance(node, nodes.Scan)
+            and isinstance(source := node.source, FileSource)
+            and source.is_columnar
+        ):
+            for path, note in footer_entries(source.storage, source.sampled_files, NOTE):
+                if [split.seed, list(split.by)] in json.loads(note):
+                    raise PlanError(
+                        f"random_split: the keys of {path} are one side of an earlier split with the same "
+                        "seed, so the parts would not have the fractions that were asked for. "
+                        "Pass another seed=."
+                    )
+
+
+def _upstream(plan: Plan, by: tuple[str, ...] | None) -> list[Plan]:
+    """The nodes that chose the plan's keys, or with None all that lead to it, also through `materialize`."""
+    found, pending = {plan: None}, [plan]
+    while pending:
+        node = pending.pop()
+        inputs = node.inputs if by is None and node.inputs else _choosers(node, by or ())
+        pending += [each for each in inputs if each not in found]
+        found |= dict.fromkeys(inputs)
+    return list(found)
 
 
 def _nesting(split: Drawn) -> tuple[int, bool]:

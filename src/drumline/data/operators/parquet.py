@@ -2,7 +2,7 @@
 
 import io
 import uuid
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 import polars as pl
@@ -22,12 +22,15 @@ GROUP_ROWS = 2**17
 _SAMPLED_ROWS = 4096
 
 
-def encode(frame: pl.DataFrame, keys: Sequence[str] = ()) -> memoryview:
+def encode(
+    frame: pl.DataFrame, keys: Sequence[str] = (), notes: Mapping[str, str] | None = None
+) -> memoryview:
     """With page checksums. Polars writes what Arrow cannot, such as 128-bit integers."""
     import pyarrow as pa
     import pyarrow.parquet as pq
 
     frame, entries = parquet_keys.split(frame, keys)
+    entries.update(notes or {})
     try:
         table, data = frame.to_arrow(), io.BytesIO()
         with pq.ParquetWriter(
@@ -64,13 +67,14 @@ class WriteParquet:
     staging: str
     keep_frames: bool
     partition_by: tuple[str, ...] = ()
+    notes: Mapping[str, str] | None = None  # Further entries for each footer.
 
     def __call__(self, context: Context, frames: Frames) -> None:
         frames = frames if self.keep_frames else rebatched(frames, 2 * sizes.FRAME_BYTES)
         for folder, frame in (each for whole in frames for each in by_folder(whole, self.partition_by)):
             name = f"{uuid.uuid4().hex}.staged"
             try:
-                self.destination.write(f"{self.staging}/{name}", encode(frame, self.partition_by))
+                self.destination.write(f"{self.staging}/{name}", encode(frame, self.partition_by, self.notes))
             except OSError as error:
                 raise Error(
                     f"write_parquet: every node must be able to write {self.staging}: {error}"
