@@ -1,11 +1,14 @@
 """What counts as a saved checkpoint, and on what evidence a copy is deleted."""
 
+import contextlib
+
 import pytest
 from msgspec.structs import replace
 
 from drumline.errors import Error
 from drumline.protocol import control_messages as messages
 from drumline.protocol.control_messages import NotRecordedError
+from drumline.protocol.drain_messages import Drain
 from drumline.protocol.node_messages import DropCopies, UnnotedCopies
 from drumline.protocol.types import Artifact
 from tests.control.harness import Bench
@@ -160,3 +163,14 @@ def test_a_checkpoint_is_not_deleted_under_a_run_that_resumed_it():
     for run in second, first:
         bench.send(messages.DeleteCheckpoint(run.id)).result()
     assert steps_on(bench, "n0") == []
+
+
+@pytest.mark.parametrize("nodes", [3, 4])
+def test_a_drained_node_counts_for_a_commit_only_if_the_others_are_too_few(nodes):
+    bench = Bench(nodes=nodes)
+    program, run = start(bench, workers=1)
+    drained = [id for id, node in bench.nodes.items() if not node.leases][:2]
+    for id in drained:
+        bench.send(Drain(id, "asked")).result()
+    with pytest.raises(NotRecordedError) if nodes == 4 else contextlib.nullcontext():
+        program.commit(run, 1, final=True, holders=drained).result()

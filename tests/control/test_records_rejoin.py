@@ -101,3 +101,12 @@ def test_a_member_with_its_own_files_starts_if_the_other_two_elect_nobody(sealed
     heard = {id: running(stopped(id, (2, 9))) for id in IDS} | {"c2": stopped("c2", (2, 9), sealed=sealed)}
     assert isinstance(choose_action("c2", IDS, heard, 0, LONGEST_ABSENCE_S - 1), StayDown)
     assert (choose_action("c2", IDS, heard, 0, LONGEST_ABSENCE_S) == Resume()) == sealed
+
+
+def test_a_member_whose_disk_is_stuck_counts_as_absent():
+    heard = {id: stopped(id, (2, 9), sealed=True) for id in IDS}
+    heard |= {
+        "c0": running(stopped("c0", (2, 9), sealed=True, is_stuck=True), {}),
+        "c1": running(heard["c1"]),
+    }
+    assert choose_action("c2", IDS, heard, 0) == Resume()

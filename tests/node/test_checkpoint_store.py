@@ -108,7 +108,7 @@ async def test_an_offered_part_is_fetched_whenever_the_holder_has_no_intact_copy
         (artifact, root), records.sent = artifact_of(b"%d" % step, step=step), 0
         parts = [*root, ArtifactPart(digest_of(LARGE), len(LARGE))]
         await node.call(HoldArtifact(CALLER, artifact, parts, records.offer))
-        await node.link.call(PruneArtifacts(1, "r1", artifact))
+        await node.link.call(PruneArtifacts(1, "r1", artifact, ended=True))
         assert await read(node, artifact, LARGE) == LARGE
         return records.sent
 
@@ -134,6 +134,18 @@ async def test_pruning_spares_what_might_yet_be_committed_until_its_run_ends(rig
     assert set(await node.restart()) == {kept, newer, other}
     await node.link.call(PruneArtifacts(1, "r1", kept, ended=True))
     assert set(await node.restart()) == {kept, other}
+
+
+@with_rig
+async def test_a_checkpoint_that_is_being_read_outlasts_newer_ones_but_not_its_run(rig):
+    node = await rig.start()
+    first = await hold(node, b"1", LARGE)
+    for step in 2, 3, 4:
+        assert await read(node, first, LARGE) == LARGE
+        await node.link.call(PruneArtifacts(1, "r1", last := await hold(node, b"%d" % step, step=step)))
+    assert len(files_of(node, "*.bundle")) == 2
+    await node.link.call(PruneArtifacts(1, "r1", last, ended=True))
+    assert len(files_of(node)) == 1
 
 
 @with_rig

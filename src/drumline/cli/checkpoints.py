@@ -46,8 +46,9 @@ def delete(
     dir: Dir = None,
 ) -> None:
     """Delete ended runs' checkpoints from every node, and from the backup."""
-    saved = _saved_runs(dir)
-    runs = dict.fromkeys([_only_match(name, saved) for name in names])
+    # A run that saved nothing counts too: it is what keeps `resume=True` from the run before it.
+    known = [gang for gang in ask(dir, GetStatus()).gangs if not gang.is_deleted]
+    runs = dict.fromkeys([_only_match(name, known) for name in names])
     # Newest first, since a run that resumed another may still have that one's checkpoint.
     for run in sorted(runs, key=lambda run: (len(run), run), reverse=True):
         ask(dir, DeleteCheckpoint(run), BACKUP_TIMEOUT_S)
@@ -56,8 +57,8 @@ def delete(
         print(f"Deleted the checkpoint of {run}.")
 
 
-def _only_match(name: str, saved: list[GangStatus]) -> str:
-    matches = [run.run for run in saved if name in (run.run, run.name)]
+def _only_match(name: str, known: list[GangStatus]) -> str:
+    matches = [run.run for run in known if name in (run.run, run.name)]
     if not matches:
         raise Error(f"there is no saved checkpoint named {name!r}: `drumline checkpoints list` shows them")
     if len(matches) > 1:

@@ -1,6 +1,5 @@
 """The file formats that a checkpoint's state can be exported to."""
 
-import pickle
 import random
 import zipfile
 from collections import Counter, OrderedDict, deque
@@ -22,9 +21,27 @@ def _write_npz(state: State, output: BinaryIO) -> None:
                 if f"{name}.npy" in archive.NameToInfo:
                     raise ValueError("two values have that name")
                 with archive.open(f"{name}.npy", "w", force_zip64=True) as member:
-                    np.save(member, np.asarray(value), allow_pickle=False)
+                    np.save(member, _exact_array(value), allow_pickle=False)
             except (ValueError, TypeError, RuntimeError) as error:
                 raise Error(f"{name!r} does not fit in a .npz file ({error}): export to .pkl") from None
+
+
+def _exact_array(value: Any) -> Any:
+    """Raises `ValueError` if an array cannot hold all of it."""
+    import numpy as np
+
+    if np.ma.isMaskedArray(value) and np.ma.is_masked(value):
+        raise ValueError("its mask would be lost")
+    if hasattr(value, "columns") or (
+        hasattr(value, "keys") and list(value.keys()) != list(range(len(value)))
+    ):
+        raise ValueError("its labels would be lost")
+    array, items = np.asarray(value), value.to_list() if hasattr(value, "to_list") else value
+    if array.dtype.kind == "f" and array.ndim == 1 and isinstance(items, list | tuple):
+        for item, stored in zip(items, array.tolist(), strict=True):
+            if item != stored and item == item:
+                raise ValueError(f"{item} would become {stored}")
+    return array
 
 
 def _leaves(value: Any, name: str) -> Iterator[tuple[str, Any]]:
@@ -52,6 +69,8 @@ def _for_torch(value: Any, name: str) -> Any:
         return _for_torch(item, f"{name}/{key}" if name else str(key))
 
     match value:
+        case np.ndarray() | np.void() if value.dtype.names or np.ma.is_masked(value):
+            raise Error(f"{name!r} would lose its mask or its fields' names in a .pt file: export to .pkl")
         case np.ndarray() if value.dtype.kind in "biufc":
             return torch.from_numpy(value.copy())
         case np.ndarray() | np.generic():
@@ -81,8 +100,14 @@ def _for_torch(value: Any, name: str) -> Any:
     raise Error(f"{name!r} is a {type(value).__name__}, which torch.load would refuse: export to .pkl")
 
 
+def _write_pickle(state: State, output: BinaryIO) -> None:
+    import cloudpickle
+
+    cloudpickle.dump(state, output)  # The program's own classes are in no module that could be imported.
+
+
 WRITERS: dict[str, Callable[[State, BinaryIO], None]] = {
     ".npz": _write_npz,
     ".pt": _write_torch,
-    ".pkl": pickle.dump,
+    ".pkl": _write_pickle,
 }

@@ -99,8 +99,15 @@ class Membership:
         return None
 
     def unbroken(self, nodes: Iterable[str], incarnations: Mapping[str, int]) -> list[str]:
-        """Those that are alive, and have not rejoined since they had these incarnations."""
-        infos = (self.live[id].info for id in nodes if id in self.live)
+        """Those that are alive, and have not rejoined since they had these incarnations.
+
+        A draining node may have been released already, so it counts only if the others are too few.
+        """
+        if leaving := self.draining:
+            hosts = [member.info.host for id, member in self.live.items() if id not in leaving]
+            if len(hosts) < COPIES_REQUIRED or (len(set(hosts)) < 2 and self.spans_hosts):
+                leaving = set()
+        infos = (self.live[id].info for id in nodes if id in self.live and id not in leaving)
         return [info.id for info in infos if incarnations.get(info.id, info.incarnation) == info.incarnation]
 
     @property

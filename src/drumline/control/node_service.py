@@ -125,7 +125,8 @@ class NodeService:
     def _check_records(self, report: Register) -> None:
         state, id = self._state, report.node.id
         is_given_up = staleness.is_given_up(report, state)
-        is_in_use = self._cluster.jobs and self._membership.records  # Then only that node is refused.
+        # Then only that node is refused.
+        is_in_use = (self._cluster.jobs or self._cluster.runs) and self._membership.records
         if (is_in_use or is_given_up) and report.cluster not in (None, self._cluster.id):
             raise ClusterUnavailableError(f"the folder of node {id} belongs to another cluster")
         if not is_given_up and (proof := staleness.newer_commit(report, state)):

@@ -3,6 +3,7 @@
 import os
 import re
 import zlib
+from pathlib import Path
 from typing import NoReturn
 
 import msgspec
@@ -89,6 +90,12 @@ def _own_address_towards(controllers: list[str]) -> str:
     raise LaunchError(f"there is no route to any controller ({'; '.join(problems)})")
 
 
+def _update(path: Path, data: bytes) -> None:
+    """It writes only what has changed, since a node with a full disk must still offer its checkpoints."""
+    if not path.exists() or path.read_bytes() != data:
+        replace_file(path, data)
+
+
 def _become(
     config: ControllerConfig | NodeConfig, folder: ClusterFolder, controllers: list[str], may_make_token: bool
 ) -> NoReturn:
@@ -100,9 +107,9 @@ def _become(
                 f"`drumline token` makes one on the first host"
             )
         token = given_token() or folder.ensure_token()
-        replace_file(folder.address_file, ",".join(controllers).encode() + b"\n")
+        _update(folder.address_file, ",".join(controllers).encode() + b"\n")
         folder.stopped_marker.unlink(missing_ok=True)
-        folder.config_file(config.id).write_bytes(msgspec.json.encode(config))
+        _update(folder.config_file(config.id), msgspec.json.encode(config))
     os.makedirs(config.dir, mode=0o700, exist_ok=True)
     if os.getpgrp() != os.getpid():
         os.setpgid(0, 0)

@@ -123,6 +123,11 @@ class LocalCluster:
                 f"controller(s), and that cannot change: use another --dir"
             )
         addresses = before.controllers
+        named = (Daemon.named_in(self.folder.pid_file(id)) for id in before.controller_ids)
+        if not running and len(addresses) > 1 and any(daemon and daemon.running for daemon in named):
+            raise LaunchError(
+                f"{self.folder.path} is a copy of a running cluster's folder, and needs that one's addresses"
+            )
         if not running and len(addresses) == 1 and not ports.is_free(addresses[0]):
             addresses = ports.choose_addresses(1)  # No process remembers the old one.
         capacity = sizes.parse_memory(sizing.memory) if sizing.memory else before.store_capacity

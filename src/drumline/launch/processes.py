@@ -9,6 +9,7 @@ from typing import Self
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from drumline.launch.failures import LaunchError
 from drumline.linux import ProcessStat, boot_id, stat_of
@@ -25,12 +26,17 @@ def _stat(pid: int | str) -> ProcessStat | None:
     return None
 
 
+def _identity_of(folder: Path) -> tuple[int, int]:
+    return (stat := folder.stat()).st_dev, stat.st_ino
+
+
 class Daemon(Struct, frozen=True):
     """Identifies a process even if its pid is reused. Its start counts from boot, since clocks get set."""
 
     pid: int
     started_ticks: int
     boot_id: str
+    folder: tuple[int, int] | None = None  # The device and inode of its pid file's, which a copy lacks.
 
     @classmethod
     def of(cls, pid: int) -> Self:
@@ -39,6 +45,12 @@ class Daemon(Struct, frozen=True):
 
     @classmethod
     def recorded_in(cls, pid_file: Path) -> Self | None:
+        """None if the file was copied from another cluster's folder."""
+        daemon = cls.named_in(pid_file)
+        return daemon if daemon and daemon.folder in (None, _identity_of(pid_file.parent)) else None
+
+    @classmethod
+    def named_in(cls, pid_file: Path) -> Self | None:
         try:
             return msgspec.json.decode(pid_file.read_bytes(), type=cls)
         except (FileNotFoundError, msgspec.DecodeError):  # Torn only by a power loss, which ended it too.
@@ -50,7 +62,7 @@ class Daemon(Struct, frozen=True):
         return daemon if daemon and daemon.running else None
 
     def record(self, pid_file: Path) -> None:
-        pid_file.write_bytes(msgspec.json.encode(self))
+        pid_file.write_bytes(msgspec.json.encode(replace(self, folder=_identity_of(pid_file.parent))))
 
     @property
     def running(self) -> bool:

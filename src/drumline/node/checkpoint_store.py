@@ -11,6 +11,7 @@ import contextlib
 import errno
 import itertools
 import logging
+import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass
@@ -45,6 +46,7 @@ SCRUB_INTERVAL_S = 30.0
 SCRUB_BYTES_PER_S = 5e6
 FIRST_RECHECK_S, LONGEST_RECHECK_S = 0.5, 10.0
 COPY_SILENCE_S = 10.0
+READER_SILENCE_S, KEPT_FOR_READERS = 3.0, 2
 SMALL_PARTS_AT_ONCE = 16
 
 # Yields a part's bytes, unchecked. Each chunk lasts until the next is asked for.
@@ -55,6 +57,7 @@ Source = Callable[[], AsyncIterator[bytes | memoryview]]
 class _HeldArtifact:
     layout: ArtifactLayout
     revision: int | None = None
+    read_until: float = 0
 
 
 class CheckpointStore:
@@ -154,6 +157,8 @@ class CheckpointStore:
     async def read(self, request: ReadPart) -> bytes:
         artifact, digest, offset, length = request.artifact, request.digest, request.offset, request.length
         held = self._find(artifact)
+        if request.keeps:
+            held.read_until = time.monotonic() + READER_SILENCE_S
         if (extent := held.layout.parts.get(digest)) is None:
             raise DataLostError(f"{artifact.owner} at step {artifact.step} has no part {digest}")
         try:
@@ -179,7 +184,10 @@ class CheckpointStore:
         keep = order.keep
         owned = (each for each in self._held | self._doubted if each.owner == order.owner)
         others = (each for each in owned if each not in (keep, order.spared))
-        await self._drop([each for each in others if order.ended or not keep or each.order < keep.order])
+        old = [each for each in others if order.ended or not keep or each.order < keep.order]
+        now, may_wait = time.monotonic(), keep and not order.ended  # Then a later order will take them.
+        read = [each for each in old if may_wait and each in self._held and self._held[each].read_until > now]
+        await self._drop([each for each in old if each not in read[:KEPT_FOR_READERS]])
 
     async def scrub_forever(self) -> None:
         """Find damage while other copies can still replace this one."""

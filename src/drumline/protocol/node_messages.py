@@ -169,6 +169,7 @@ class ReadPart(Request[bytes], id=513):
     digest: str
     offset: int
     length: int
+    keeps: bool = False  # Newer checkpoints are not to take its place while the reader goes on.
 
 
 class CheckArtifact(Request[None], id=518):

@@ -158,6 +158,7 @@ class GangStatus(Struct):
     overall: StepTimes | None = None  # The mean rank's, over the run.
     nodes: list[NodeTimes] = []  # The slowest first.
     is_from_backup: bool = False  # The backup has it, so it needs no live node.
+    is_deleted: bool = False
     # The rest are set only while it runs.
     stall: str | None = None  # The ranks that seem to hang.
     rows_per_s: float | None = None

@@ -115,12 +115,18 @@ def _first_cause(failures: list[Error], copies: int) -> Error:
 
 
 async def stream_part(
-    pool: ConnectionPool, holder: NodeInfo, artifact: Artifact, digest: str, silence_s: float
+    pool: ConnectionPool,
+    holder: NodeInfo,
+    artifact: Artifact,
+    digest: str,
+    silence_s: float,
+    keeps: bool = False,
 ) -> AsyncIterator[bytes]:
     """Yield a part's bytes from one holder. After the last, raises `DataLostError` if they were wrong."""
     offset, chunk, hasher = 0, None, xxhash.xxh3_128()
     while chunk is None or len(chunk) == CHUNK_BYTES:
-        chunk = await pool.ask(holder.address, ReadPart(artifact, digest, offset, CHUNK_BYTES), silence_s)
+        request = ReadPart(artifact, digest, offset, CHUNK_BYTES, keeps)
+        chunk = await pool.ask(holder.address, request, silence_s)
         offset += len(chunk)
         hasher.update(chunk)
         yield chunk
@@ -157,7 +163,8 @@ async def read_part(pool: ConnectionPool, holders: list[NodeInfo], artifact: Art
     problems: dict[str, Error] = {}
     for holder, silence_s in _attempts(holders):
         with _trying(holder, holders, problems):
-            return b"".join([chunk async for chunk in stream_part(pool, holder, artifact, digest, silence_s)])
+            chunks = stream_part(pool, holder, artifact, digest, silence_s, keeps=True)
+            return b"".join([chunk async for chunk in chunks])
     raise _no_copy(artifact, problems)
 
 

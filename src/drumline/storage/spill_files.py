@@ -28,6 +28,8 @@ def is_damage(error: OSError) -> bool:
 def write(path: str, size: int, offset: int, views: Sequence[memoryview]) -> None:
     """Write whole chunks, or the last bytes, of an object of `size` bytes."""
     assert offset % CHUNK_BYTES == 0
+    if not offset:
+        os.makedirs(os.path.dirname(path), 0o700, exist_ok=True)
     fd = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
     try:
         write_all(fd, offset, views)

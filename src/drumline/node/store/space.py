@@ -40,7 +40,8 @@ class Space:
         self._loop, self._on_damage = asyncio.get_running_loop(), on_damage
         # The names and digests of an earlier process's spill files went with it.
         shutil.rmtree(folder, ignore_errors=True)
-        folder.mkdir(parents=True, mode=0o700)
+        with contextlib.suppress(OSError):  # On a full disk, the first spill that finds room makes it.
+            folder.mkdir(parents=True, mode=0o700)
         # An anonymous file cannot be left behind, however the node ends.
         self.label = f"drumline-{os.urandom(8).hex()}"
         self._fd = linux.memfd_create(self.label)

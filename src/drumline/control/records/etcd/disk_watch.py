@@ -17,6 +17,7 @@ class DiskWatch:
     def __init__(self, folder: Path) -> None:
         self._path = folder / "probe"
         self._stalled_s = 0.0
+        self.silent_s = 0.0  # For which the probe that is under way has had no answer.
         self.hangs = False  # Set after `HUNG_S` of waiting, and cleared once the disk is prompt again.
 
     @property
@@ -30,6 +31,8 @@ class DiskWatch:
                 probe = tasks.spawn(asyncio.to_thread(self._probe))
                 while not (await asyncio.wait([probe], timeout=INTERVAL_S))[0]:
                     self._add(INTERVAL_S)
+                    self.silent_s += INTERVAL_S
+            self.silent_s = 0
             await asyncio.sleep(REST_S)
             self._add(-REST_S * RECOVERY_RATE)
 

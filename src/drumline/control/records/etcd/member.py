@@ -33,7 +33,7 @@ log = logging.getLogger(__name__)
 
 # Reports lag, and a member that has just started shows old member lists as it replays its log.
 STEADY_ROUNDS = 5
-FAILED_STARTS_FOR_DAMAGE = 3
+FAILED_STARTS_FOR_DAMAGE, FAILED_START_RETRY_S = 3, 5.0
 CHECK_INTERVAL_S, URGENT_CHECK_INTERVAL_S = 300.0, 5.0
 CALM_INTERVAL_S = 1.0  # A round is two HTTPS calls: ten a second take a sixth of a core.
 
@@ -70,7 +70,7 @@ class EtcdMember:
                 action = await self._await_action(contacts)
                 try:
                     await self._perform(action)
-                except EtcdError as error:
+                except (EtcdError, OSError) as error:
                     log.warning("could not rejoin yet: %s", error)
                     continue
                 served = await self._watch(contacts, is_calm)
@@ -113,13 +113,16 @@ class EtcdMember:
         self.head, self.leads_raft, self.votes = None, False, False
         self.standing = mine = await self._inspect()
         last: Action | None = None
-        rounds, leaderless_s = 0, 0.0
+        rounds, leaderless_s, retry_at = 0, 0.0, time.monotonic() + FAILED_START_RETRY_S
         async for _ in every(INTERVAL_S):
             if self._is_set_aside:
                 continue
             heard = {self._me.id: mine} | current_standings(contacts)
             absent_s = min((c.silent_s for id, c in contacts.items() if id not in heard), default=0)
             idle = sum(standing.running and not standing.serving for standing in heard.values())
+            if absent_s and self._failed_starts >= FAILED_STARTS_FOR_DAMAGE and time.monotonic() > retry_at:
+                self._failed_starts -= 1  # Its disk may only have been full, and no quorum can replace it.
+                self.standing = mine = await self._inspect()
             leaderless_s = leaderless_s + INTERVAL_S if idle == len(contacts) else 0
             action = choose_action(self._me.id, list(self._peers), heard, absent_s, leaderless_s)
             rounds, last = rounds + 1 if action == last else 1, action
@@ -191,9 +194,11 @@ class EtcdMember:
                     self.head, self.answered_at = entry, time.monotonic()
                     self.standing = Standing(running=True, serving=True, history=history)
                     if history != noted:
-                        await asyncio.to_thread(self._process.note_history, noted := history)
+                        with contextlib.suppress(OSError):  # On a full disk, it tries again in each round.
+                            await asyncio.to_thread(self._process.note_history, history)
+                            await asyncio.to_thread(self._process.seal)
+                            noted = history
                     if not served:
-                        await asyncio.to_thread(self._process.seal)
                         log.info("etcd has caught up, and votes")
                     served = self.has_served = self.votes = True
                 else:

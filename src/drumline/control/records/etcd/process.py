@@ -116,7 +116,8 @@ class EtcdProcess:
 
     def seal(self) -> None:
         """Note that these very files have caught up."""
-        replace_file(self.data_dir / "seal", place_marker(self.data_dir))
+        if not self.sealed:  # A write that failed midway would undo it.
+            replace_file(self.data_dir / "seal", place_marker(self.data_dir))
 
     @property
     def sealed(self) -> bool:

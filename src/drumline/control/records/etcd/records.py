@@ -7,9 +7,12 @@ from collections import ChainMap
 from collections.abc import Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from drumline.control.records.etcd.disk_watch import DiskWatch
 from drumline.control.records.etcd.member import CALM_INTERVAL_S, EtcdMember, current_standings
 from drumline.control.records.etcd.peer_status import ANSWER_TIMEOUT_S, INTERVAL_S, PeerReport, PeerStatus
+from drumline.control.records.etcd.rejoin import LONGEST_ABSENCE_S
 from drumline.control.records.etcd.term import QUORUM_TIMEOUT_S, EtcdTerm, Head, begin_term
 from drumline.control.records.interface import ControllerPeer, Records
 from drumline.rpc.background import BackgroundTasks
@@ -115,7 +118,9 @@ class EtcdRecords(Records):
         announcements = self.announced if self._member.has_served else {}
         member = self._member
         is_sound = member.votes and self._disk.is_prompt
-        return PeerReport(member.standing, term, member.leads_raft, announcements, self._restarts(), is_sound)
+        is_stuck = self._disk.silent_s >= LONGEST_ABSENCE_S
+        standing = member.standing and replace(member.standing, is_stuck=is_stuck)
+        return PeerReport(standing, term, member.leads_raft, announcements, self._restarts(), is_sound)
 
     def _restarts(self) -> frozenset[str]:
         self._member.restarts.update(*(report.restarts for report in self._reports().values()))

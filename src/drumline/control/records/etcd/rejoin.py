@@ -36,6 +36,7 @@ class Standing(Struct, frozen=True):
     sealed: bool = False  # It has once caught up, and its files have not been replaced since.
     seats: dict[str, ListedMember] = {}  # The member list as it sees it while it runs, by controller.
     history: History | None = None  # None if it has no log.
+    is_stuck: bool = False  # Its disk has not answered for `LONGEST_ABSENCE_S`.
 
     @property
     def rank(self) -> tuple[bool, int, int]:
@@ -91,6 +92,10 @@ def choose_action(
                 "folder or an empty one"
             )
         heard = {**heard, **dict.fromkeys(strangers, Standing())}
+
+    if len(stuck := [id for id in heard if heard[id].is_stuck]) == 1 and stuck != [me]:
+        absent_s = absent_s if len(heard) < len(everyone) else LONGEST_ABSENCE_S
+        heard = {id: each for id, each in heard.items() if id not in stuck}
 
     if sponsors := [id for id in everyone if id != me and id in heard and heard[id].serving]:
         return Replace(sponsors[0])

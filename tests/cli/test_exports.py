@@ -1,0 +1,55 @@
+"""An export holds the values exactly, or is refused."""
+
+import io
+import pickle
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pytest
+
+from drumline.cli.exports import WRITERS
+from drumline.errors import Error
+
+MASKED = np.ma.array([1, 2], mask=[0, 1])
+
+
+def export(suffix, value):
+    WRITERS[suffix]({"value": value}, output := io.BytesIO())
+    return io.BytesIO(output.getvalue())
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        [2**63 + 1, 5],
+        [2**53 + 1, 0.5],
+        MASKED,
+        pd.Series({"a": 1}),
+        pd.DataFrame({"a": [1]}),
+        pl.Series([1, None]),
+    ],
+)
+def test_npz_refuses_what_an_array_would_change(value):
+    with pytest.raises(Error, match=r"export to \.pkl"):
+        export(".npz", value)
+
+
+@pytest.mark.parametrize(
+    "value", [[2**62 + 1, 5], [1, 0.5, float("nan")], pd.Series([1.5]), pl.Series([1.5])]
+)
+def test_npz_takes_what_it_can_hold(value):
+    np.testing.assert_array_equal(np.load(export(".npz", value))["value"], list(value))
+
+
+@pytest.mark.parametrize("value", [MASKED, np.zeros(1, [("a", int)])])
+def test_pt_refuses_masks_and_named_fields(value):
+    with pytest.raises(Error, match=r"export to \.pkl"):
+        export(".pt", value)
+
+
+def test_pkl_holds_a_class_that_cannot_be_imported():
+    class Best:
+        loss = 0.5
+
+    assert pickle.load(export(".pkl", Best()))["value"].loss == 0.5
