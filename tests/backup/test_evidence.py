@@ -188,3 +188,32 @@ def test_runs_that_only_the_former_place_holds_are_not_said_to_be_in_the_backup(
     assert "lacks run r1" in new.send(CheckBackup()).result().notes[0]
     with pytest.raises(DataLostError, match="/elsewhere does not hold it"):
         step(new)
+
+
+def test_confirmed_records_answer_nothing_until_the_backup_has_been_listed(cluster):
+    cluster.restart_controller(cluster.records | {RESTORED_KEY: b""})
+    cluster.send(ConfirmRecords())
+    found = cluster.send(FindCheckpoint("model"))
+    cluster.wait(1)
+    assert not found.done
+    cluster.answer(found)
+
+
+def test_a_run_that_was_cut_short_stays_until_its_name_has_finished_on_the_new_cluster(cluster):
+    program, run = cluster.begin()
+    program.commit(run, 10).result()
+    cluster.answer(cluster.await_backup(cluster.train(4)))
+    new = Cluster(cluster.backup)
+    new.answer(new.await_backup(new.train(1, "other")))
+    assert (3, 10) in cluster.backup.steps()
+    new.answer(new.await_backup(new.train(5)))
+    assert (3, 10) not in cluster.backup.steps()
+
+
+def test_a_new_place_gets_each_names_newest_run_first(cluster):
+    cluster.option, cluster.backup = "/elsewhere", Backup()
+    cluster.restart_controller()
+    claim = cluster.next_order()
+    cluster.backup.claims.append((claim.number, claim.cluster))
+    assert cluster.next_order().run.id == "r2"
+    assert "not yet hold r1, r2" in cluster.send(CheckBackup()).result().notes[0]

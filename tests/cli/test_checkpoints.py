@@ -80,3 +80,16 @@ def test_a_name_that_two_runs_share_deletes_neither(shared_cluster):
         shared_cluster.run(TRAINS, "twin")
     assert "give one of these ids" in shared_cluster.cli("checkpoints", "delete", "twin", check=False).stderr
     assert [run["name"] for run in shared_cluster.json("checkpoints", "list")].count("twin") == 2
+
+
+def test_delete_counts_a_run_that_saved_nothing_and_takes_its_id(make_cluster):
+    program = """
+        import drumline as dl
+
+        dl.train(lambda gang: None, workers=1, name="model")
+        dl.train(lambda gang: 1 / 0, workers=1, name="model")
+    """
+    (cluster := make_cluster(nodes=2)).run(program, check=False)
+    assert "any of the runs r1, r2" in cluster.cli("checkpoints", "delete", "model", check=False).stderr
+    cluster.cli("checkpoints", "delete", "r2")
+    assert [run["run"] for run in cluster.json("checkpoints", "list")] == ["r1"]

@@ -177,3 +177,18 @@ def test_a_name_passes_over_half_trained_runs_only_for_a_finished_one(ending, ha
     assert step("nightly") == (100 if has_finished_one and ending else 7)
     assert step("nightly", prefers_finished=True) == (100 if has_finished_one else 7)
     assert step(run.id, prefers_finished=True) == 7
+
+
+def test_a_newest_run_that_saved_nothing_outlasts_its_job_until_it_is_deleted():
+    bench = Bench()
+    program, run = start(bench)
+    program.commit(run, 7, final=True).result()
+    program, empty = start(bench)
+    program.call(messages.CloseJob(program.caller, "failed"))
+    for _ in range(ENDED_JOBS_KEPT + 1):
+        program = bench.program()
+        program.call(messages.CloseJob(program.caller, "finished"))
+    with pytest.raises(ResumeError, match="before it saved"):
+        start(bench, resume=True)
+    bench.send(messages.DeleteCheckpoint(empty.id)).result()
+    assert start(bench, resume=True)[1].saved.artifact.step == 7

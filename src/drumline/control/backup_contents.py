@@ -113,6 +113,8 @@ def wanted_of(runs: dict[str, GangRun]) -> list[RunRecord]:
     saved = [gang for gang in trained if gang.owns_checkpoint]
     finished = [gang for gang in saved if gang.record.state == "finished"]
     running = [gang for gang in trained if gang.record.state == "open"]
+    if all(gang.record.restored for gang in finished):  # Those that the last cluster's loss cut short.
+        running += [gang for gang in saved if gang.record.restored and gang.record.restored.was_running]
     chosen = [*(finished[-FINISHED_RUNS_KEPT:] or saved[-1:]), *running, *trained[-1:]]
     return [runs[id].record for id in dict.fromkeys(gang.checkpoint_owner for gang in chosen) if id in runs]
 

@@ -118,7 +118,10 @@ class Backups:
         if self._record and isinstance(request, OpenRun | DeleteCheckpoint):
             self._take_over(self._record, request)
         if self._record and isinstance(request, OpenRun | FindCheckpoint):
-            self._check_usable(is_known=self._record.was_read and not self._to_adopt())
+            # The backup may know more than records that an operator has just confirmed.
+            is_listed = self._view and not self._view.claim.absence
+            is_checked = bool(is_listed) or self._record.epoch == self._state.cluster.epoch
+            self._check_usable(is_known=self._record.was_read and is_checked and not self._to_adopt())
         runs, gang, record = self._runs.all, None, None
         if isinstance(request, GetRun | GetMetrics):
             gang = runs.get(request.run)
@@ -166,10 +169,18 @@ class Backups:
             f"It lacks run {each.id} of {each.name!r}, which no live node holds." for each in self._lost()
         ]
         notes += [f"It also has {copy.folder}, which {_STRAY}." for copy in view.contents.strays]
+        wanted = (each for runs in by_name(self._runs.all).values() for each in wanted_of(runs))
+        if due := [
+            each.id for each in wanted if self._has_holders(each) and not view.contents.can_stand_in(each)
+        ]:
+            notes.append(
+                f"It does not yet hold {', '.join(due)}. Keep the cluster up until `up` no longer says so."
+            )
         return BackupState(record.place, len(view.contents.whole), notes)
 
     def _restore(self, record: RunRecord) -> None:
-        if self._has_holders(record):
+        lacks_history = record.restored and not record.restored.was_fetched and self.holds(record)
+        if self._has_holders(record) and not lacks_history:
             return
         failure, now = self._failures.get(record.id), self._outbox.now
         if not record.restored:  # Its nodes may return, so the request goes on without the backup's help.
@@ -315,7 +326,7 @@ class Backups:
         if not record or not view or record.is_closed:
             return
         for copy in sorted(view.contents.to_adopt(), key=lambda copy: copy.run):
-            self._runs.adopt(_record_of(request.runs[copy.folder], copy.folder))
+            self._runs.adopt(_record_of(request.runs[copy.folder], copy))
             record.adopted[copy.run] = copy.claim, copy.version
         cluster.runs = max([cluster.runs, *(copy.run for copy in view.listing.copies)])
         self._outbox.save(cluster)
@@ -382,7 +393,8 @@ class Backups:
         if (folders := contents.surplus(wanted)) and self._may_try(OLD_COPIES):
             yield OLD_COPIES, messages.DeleteCopies(folders)
         records = [record for records in wanted.values() for record in records]
-        due = [record for record in records if self._is_due(record, contents)]
+        # Newest first, or a cluster that is lost meanwhile would leave a name with only its older run.
+        due = [record for record in reversed(records) if self._is_due(record, contents)]
         for record in sorted(
             due, key=lambda record: (record.state == "open", self._copied_at.get(record.id, 0))
         ):
@@ -458,7 +470,7 @@ class Backups:
         return messages.WriteCopy(claim, version_of(self._runs.all[record.id]), run, history, holders)
 
 
-def _record_of(run: RunDescription, folder: str) -> RunRecord:
+def _record_of(run: RunDescription, copy: messages.RunCopy) -> RunRecord:
     """A run that was going has failed, as it does on a live cluster when its job is lost."""
     shape = run.workers, run.slots_per_worker, run.terms
     record = RunRecord(run.id, NO_JOB, number_of(run.id), run.name, *shape, run.artifact, "finished")
@@ -468,5 +480,5 @@ def _record_of(run: RunDescription, folder: str) -> RunRecord:
     record.generations, record.processor = run.generations, run.processor
     record.started_at, record.ended_at = run.started_at, run.copied_at
     record.ranked_at = run.ranked_at
-    record.restored = Restored(folder, run.copied_at)
+    record.restored = Restored(copy.folder, run.copied_at, was_running=not copy.version.has_ended)
     return record

@@ -243,8 +243,17 @@ class Runs:
 
     def forget_job(self, job: str) -> None:
         self._archive.forget_job(job)
-        for gang in self.of_job(job):
-            if not gang.owns_checkpoint:
+        jobless = [
+            g for g in self.all.values() if g.record.job not in self._jobs.all and not g.record.restored
+        ]
+        if not (spent := [gang for gang in jobless if not gang.owns_checkpoint]):
+            return
+        trained = [g for g in self.all.values() if g.record.generations and not g.record.deleted]
+        newest = {gang.record.name: gang for gang in resuming.oldest_first(trained)}
+        saved = {gang.record.name for gang in trained if gang.owns_checkpoint} - {None}
+        for gang in spent:
+            # Without a newest run that saved nothing, `resume=True` would take an older run's model for its.
+            if gang.record.saved or gang.record.name not in saved or newest[gang.record.name] is not gang:
                 self._forget(gang)
 
     def _lose_checkpoint(self, gang: GangRun) -> None:

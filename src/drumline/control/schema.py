@@ -101,6 +101,7 @@ class Restored(Struct):
     folder: str
     copied_at: float
     was_fetched: bool = False  # Nodes have held its checkpoint.
+    was_running: bool = False
 
 
 class RunRecord(Record):
