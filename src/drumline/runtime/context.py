@@ -36,7 +36,7 @@ class WorkerContext(WorkerSite, dict=True):
 
 
 _current: WorkerContext | None = None
-_PROGRAM_VARIABLE, _SCRIPT_VARIABLE = "DRUMLINE_PROGRAM_PID", "DRUMLINE_PROGRAM"
+_PROGRAM_VARIABLE = "DRUMLINE_PROGRAM_PID"
 
 
 def enter_worker(context: WorkerContext) -> None:
@@ -48,15 +48,9 @@ def in_worker() -> bool:
     return _current is not None
 
 
-def become_program(script: str) -> None:
+def become_program() -> None:
     """For the process that a node starts for a submitted job. It stays that through an `exec`."""
-    os.environ[_PROGRAM_VARIABLE], os.environ[_SCRIPT_VARIABLE] = str(os.getpid()), script
-
-
-def program_archive() -> tuple[str, str]:
-    """The zip file that the node has unpacked beside it, and the script's name in that."""
-    folder, script = os.path.split(os.environ[_SCRIPT_VARIABLE])
-    return f"{folder}.zip", script
+    os.environ[_PROGRAM_VARIABLE] = str(os.getpid())
 
 
 def is_submitted() -> bool:

@@ -1,13 +1,8 @@
 """The user's modules and included files, which a later attempt compares whole."""
 
-import functools
-import hashlib
-import os
-import zipfile
-
 from msgspec import Struct
 
-from drumline.runtime.context import program_archive
+from drumline.runtime.reruns.retries import included_digest
 from drumline.runtime.session import Session
 
 
@@ -20,7 +15,7 @@ class Code(Struct, frozen=True):
     @classmethod
     def used_so_far(cls, session: Session) -> "Code":
         assert session.modules
-        return cls(dict(session.modules.served), _included_digest())
+        return cls(dict(session.modules.served), included_digest())
 
     def edit(self, session: Session) -> str:
         """What is not as it was, if anything."""
@@ -28,15 +23,4 @@ class Code(Struct, frozen=True):
         for name, digest in self.modules.items():
             if session.modules.digest(name) != digest:
                 return f"the module {name}"
-        return "an included file" if self.included != _included_digest() else ""
-
-
-@functools.cache
-def _included_digest() -> str:
-    """Read from the archive, since the program may write into its folder."""
-    digest, (path, script) = hashlib.sha1(), program_archive()
-    with zipfile.ZipFile(path) as archive:
-        for name in sorted(archive.namelist()):
-            if name != script and not name.endswith(".py"):
-                digest.update(os.fsencode(name) + hashlib.sha1(archive.read(name)).digest())
-    return digest.hexdigest()
+        return "an included file" if self.included != included_digest() else ""

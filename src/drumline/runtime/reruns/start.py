@@ -6,12 +6,14 @@ import os
 import random
 import sys
 from importlib.machinery import SourceFileLoader
+from pathlib import Path
 from types import ModuleType
 
 from drumline.protocol.types import NONCE_VARIABLE
 from drumline.runtime.context import become_program
 from drumline.runtime.on_import import on_import
 from drumline.runtime.reruns.draws import record_draws
+from drumline.runtime.reruns.retries import digest_included_files
 
 
 def seed_generators() -> None:
@@ -46,7 +48,8 @@ def run_as_main(script: str) -> None:
 
 if __name__ == "__main__":
     del sys.argv[0]
-    become_program(sys.argv[0])
+    become_program()
+    digest_included_files(Path(sys.argv[0]))
     seed_generators()
     record_draws()
     run_as_main(sys.argv[0])
