@@ -2,11 +2,14 @@
 
 import argparse
 import random
+from functools import partial
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 import drumline as dl
+from tests.training.programs import crash_once_saved
 
 pytestmark = pytest.mark.usefixtures("connected")
 
@@ -137,3 +140,83 @@ def test_a_tracked_name_follows_its_array_into_a_scalar():
     dl.train(fit, dl.range(120), workers=2, name="scalar")
     dl.train(fit, dl.range(120), workers=2, name="scalar", init_from="scalar")
     assert dl.load_checkpoint("scalar").state["bias"] == -4
+
+
+def test_an_edited_function_above_the_batch_loop_takes_effect_in_mid_epoch():
+    def fit(gang, is_edited):
+        for epoch in gang.epochs(1):
+            schedule = partial((lambda by: 2 * by) if is_edited else (lambda by: 3 * by), 1)
+            for _ in epoch.batches(10):
+                if not is_edited:
+                    crash_once_saved(gang, "function", 2)
+                used = schedule()
+        return used
+
+    options = {"workers": 2, "name": "function", "checkpoint_every": 2, "max_restarts": 0}
+    with pytest.raises(dl.GangFailedError):
+        dl.train(lambda gang: fit(gang, False), dl.range(120), **options)
+    assert dl.train(lambda gang: fit(gang, True), dl.range(120), resume=True, **options).values == [2, 2]
+
+
+def test_each_ranks_own_arrow_table_refuses_a_resize():
+    def fit(gang, epochs):
+        scored = None
+        for epoch in gang.epochs(epochs):
+            for batch in epoch.batches(30 // gang.size):
+                new = pa.table({"id": batch["id"]})
+                scored = new if scored is None else pa.concat_tables([scored, new])
+
+    with pytest.raises(dl.ResumeError, match=r"own fit\.scored"):
+        resumed(fit, "arrow", (1,), (2,), (3, 2))
+
+
+def test_a_length_that_was_worked_out_beforehand_refuses_other_steps():
+    def fit(gang, length):
+        for epoch in gang.epochs(2):
+            for _ in epoch.batches(1):
+                if gang.size == 2:
+                    crash_once_saved(gang, "length", 10)
+                gang.report(rate=1 - gang.step / length)
+
+    options = {"name": "length", "checkpoint_every": 10, "max_restarts": 0}
+    with pytest.raises(dl.GangFailedError):
+        dl.train(lambda gang: fit(gang, 120), dl.range(120), workers=2, **options)
+    with pytest.raises(dl.ResumeError, match=r"the schedule in fit\.length"):
+        dl.train(lambda gang: fit(gang, 120), dl.range(120), workers=1, resume=True, **options)
+
+
+@pytest.mark.parametrize("workers", [(3, 2), (2, 3)])
+def test_shares_have_all_rows_after_a_resize_in_the_first_epoch(workers):
+    def fit(gang):
+        ids = gang.share()["id"].tolist()
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(12 // gang.size):
+                if gang.size == workers[0]:
+                    crash_once_saved(gang, f"share {workers}", 3)
+        return ids
+
+    options = {"name": f"share {workers}", "checkpoint_every": 3, "max_restarts": 0}
+    with pytest.raises(dl.GangFailedError):
+        dl.train(fit, dl.range(120), workers=workers[0], **options)
+    shares = dl.train(fit, dl.range(120), workers=workers[1], resume=True, **options).values
+    assert sorted(each for share in shares for each in share) == list(range(120))
+
+
+def test_a_warm_start_does_not_replace_a_figure_that_the_other_run_never_changed():
+    def night(mean, sets_it_later=False):
+        def fit(gang):
+            figures = {"best": 9.0} | ({} if sets_it_later else {"mean": mean})
+            gang.track(figures=figures)
+            figures["mean"] = mean
+            for _ in gang.epochs(1):
+                figures["best"] = min(figures["best"], mean)
+            return figures
+
+        return fit
+
+    dl.train(night(2.0), workers=1, name="figures")
+    with pytest.raises(dl.ResumeError, match=r"tracked figures\.mean is 3\.0"):
+        dl.train(night(3.0), workers=1, init_from="figures")
+    for _ in range(2):
+        values = dl.train(night(3.0, True), workers=1, name="figures", init_from="figures").values
+        assert values == [{"best": 2.0, "mean": 3.0}]

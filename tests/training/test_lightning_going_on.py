@@ -134,3 +134,12 @@ def test_a_setting_that_a_callback_changed_survives_a_restart():
 
     restarted = train(lambda gang: fit(gang, True), name="clipped", checkpoint_every=6)
     assert restarted.generations == 2 and restarted.values == train(lambda gang: fit(gang, False)).values
+
+
+@pytest.mark.parametrize(
+    ("options", "steps"),
+    [({"val_check_interval": 0.5}, [2, 4, 6, 8, 10, 12]), ({"check_val_every_n_epoch": 2}, [8])],
+)
+def test_the_history_has_each_validation_once(options, steps):
+    metrics = train(lambda gang: trainer(gang, 3, **options).fit(line())).metrics
+    assert metrics.drop_nulls("rows")["step"].to_list() == steps

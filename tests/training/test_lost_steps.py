@@ -4,6 +4,7 @@ import asyncio
 import os
 import sys
 import time
+from unittest.mock import Mock
 
 import numpy as np
 import polars as pl
@@ -11,7 +12,10 @@ import pytest
 
 import drumline as dl
 from drumline.protocol.control_messages import YieldWanted
+from drumline.training.checkpoints.format import Position
+from drumline.training.driver.repeat_check import RepeatCheck
 from drumline.training.driver.yielding import Yielding
+from drumline.training.repeats import LastStep, StepRecord, StoredSummaries
 from tests.training.programs import crash_once_saved
 
 
@@ -73,3 +77,16 @@ def test_a_gang_gives_way_only_once_a_step_after_its_checkpoint_is_recorded():
         assert ended
 
     asyncio.run(give_way())
+
+
+def test_a_comment_in_a_module_does_not_turn_the_check_off():
+    def has_code(then, now):
+        library = Mock(served={"helpers": ""}, digest=lambda _: None)
+        check = RepeatCheck(Mock(modules=library), Mock())
+        check._code, check.last = "code", LastStep(StepRecord(Position(step=9), "", {}, "", []))
+        library.find.return_value.source = then
+        stored = StoredSummaries.decode(check.to_store_with(Mock(step=5)))
+        library.find.return_value.source = now
+        return check._has_code_of(stored)
+
+    assert has_code(b"RATE = 1", b"RATE = 1  # A comment.") and not has_code(b"RATE = 1", b"RATE = 2")

@@ -98,7 +98,7 @@ class FitLoop(_FitLoop):
 
     def _by_role(self) -> dict[str, object]:
         """The items of `_carried`, by names that stay the same when a callback or scheduler is added."""
-        roles: dict[str, object] = {"settings": self._settings.values}
+        roles: dict[str, object] = {"settings": self._settings.values, "validated": self.validation.names}
         if self._gang._tracker.began_in < 4:  # Such a run knows them by their places.
             return roles
         model, *items = self._carried()
@@ -189,7 +189,10 @@ class FitLoop(_FitLoop):
         self.on_iteration_done()
         self._settings.note()
         self._forget_ids()
-        self._gang.report(**numbers_in(self.trainer.callback_metrics))
+        logged = numbers_in(self.trainer.callback_metrics)
+        self._gang.report(
+            **{name: each for name, each in logged.items() if name not in self.validation.names}
+        )
 
     def _timers(self) -> list[Timer]:
         return [each for each in self.trainer.callbacks if isinstance(each, Timer)]
@@ -213,6 +216,7 @@ class ValidationLoop(_EvaluationLoop):
     ) -> None:
         super().__init__(trainer, function, stage, verbose=False, inference_mode=inference_mode)
         self._gang, self._batch_size = gang, batch_size
+        self.names: dict[str, None] = {}  # Of the values that it reports itself.
         self._pass: Generator[dict[str, Any], None, None] | None = None
 
     def __iter__(self) -> Iterator[dict[str, Any]]:
@@ -231,7 +235,15 @@ class ValidationLoop(_EvaluationLoop):
         if self._pass:
             self._pass.close()
         join_epoch(self._gang, self._results)
-        return super().on_run_end()
+        own = self._results.metrics(on_step=False)["callback"]
+        before = dict(self.trainer.callback_metrics)
+        results = super().on_run_end()
+        if self._trainer_fn == TrainerFn.FITTING and not self.trainer.sanity_checking:
+            now = numbers_in(self.trainer.callback_metrics)
+            logged = {name: each for name, each in now.items() if name in own or each is not before.get(name)}
+            self.names.update(dict.fromkeys(logged))
+            self._gang.report(**logged)
+        return results
 
 
 class _EpochLength:

@@ -23,6 +23,7 @@ class InitialState(Struct, frozen=True):
     tracked: dict[str, Packed]
     anchors: Packed
     pieces: dict[str, bytes]
+    set_up: Packed | None = None
 
 
 class MemberSpec(Struct, frozen=True):

@@ -6,6 +6,7 @@ import pickle
 import sys
 from collections import OrderedDict
 from collections.abc import Mapping
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -28,8 +29,7 @@ class _Pickler(ModulePickler):
         # PyTorch's own pickles hold memory addresses, so equal models would never be stored once.
         torch = sys.modules.get("torch")
         if torch and type(obj) is torch.Tensor and _is_plain(obj, torch):
-            data = obj.detach().as_strided([obj.numel()], [1]).view(torch.uint8).numpy()
-            return rebuild_tensor, (data, obj.dtype, tuple(obj.shape), obj.requires_grad)
+            return rebuild_tensor, (bytes_of(obj), obj.dtype, tuple(obj.shape), obj.requires_grad)
         return super().reducer_override(obj)
 
     def sets(self) -> list[set_layouts.AnySet]:
@@ -37,6 +37,19 @@ class _Pickler(ModulePickler):
         noted = self.memo.copy().values()
         kinds = {kind for kind in {type(obj) for _, obj in noted} if issubclass(kind, set | frozenset)}
         return [obj for _, obj in sorted(each for each in noted if type(each[1]) in kinds)] if kinds else []
+
+
+def bytes_of(tensor: Any) -> np.ndarray:
+    """A view of a contiguous tensor. After `numpy()`, PyTorch would refuse to resize its storage for good."""
+    if not tensor.numel():
+        return np.empty(0, np.uint8)
+    described = {
+        "data": (tensor.data_ptr(), False),
+        "shape": (tensor.nbytes,),
+        "typestr": "|u1",
+        "version": 3,
+    }
+    return np.asarray(SimpleNamespace(__array_interface__=described, owner=tensor.detach()))
 
 
 def _is_plain(tensor: Any, torch: Any) -> bool:

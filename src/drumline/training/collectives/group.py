@@ -130,7 +130,7 @@ class CollectiveGroup:
     def broadcast(self, obj: Any, root: int = 0) -> Any:
         if not 0 <= root < self.size:
             raise ValueError(f"root must be a rank from 0 to {self.size - 1}, not {root}")
-        offer = dumps(obj) if self.rank == root else None
+        offer = dumps(obj, keeps_order=True) if self.rank == root else None  # The root keeps its object.
         [pickled] = self._gather(Call("broadcast", root=root), offer, 0, 1)
         # A new copy of the root must go on with what the other ranks were given.
         return obj if offer and not (self.is_replaying and pickled != offer) else pickle.loads(pickled)

@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 
 from drumline.runtime.serialization import ModulePickler
+from drumline.training.checkpoints import set_layouts
 
 _NEVER_SHARED = frozenset({bool, float, int, type(None)})
 _SHOWN_EXACTLY = frozenset(
@@ -30,12 +31,15 @@ class _Pickler(ModulePickler):
     def __init__(self, stream: io.BytesIO) -> None:
         super().__init__(stream, protocol=5)
         self._firsts: dict[Any, Any] = {}
+        self.sets: dict[int, set_layouts.AnySet] = {}
 
     def persistent_id(self, obj: Any) -> Any:
         if (cls := type(obj)) in _NEVER_SHARED:
             return None
         if cls is str or cls is bytes:
             return self._firsts.setdefault((cls, obj), obj)
+        if cls is set or cls is frozenset:
+            self.sets[id(obj)] = obj
         if cls is tuple:
             return (*obj,)
         if issubclass(cls, tuple) and hasattr(cls, "_make") and not cls.__dictoffset__:
@@ -76,7 +80,10 @@ class _Wrapped:
 
 
 def _load(pickled: bytes) -> Any:
-    return _Unpickler(io.BytesIO(pickled)).load()
+    obj = (unpickler := _Unpickler(stream := io.BytesIO(pickled))).load()
+    for order in unpickler.load() if stream.tell() < len(pickled) else ():
+        set_layouts.arrange(*order)
+    return obj
 
 
 def _is_simple(tensor: Any, torch: Any) -> bool:
@@ -91,6 +98,9 @@ def _storage_of(data: bytes, dtype: Any) -> Any:
     return torch.TypedStorage(wrap_storage=copy.untyped_storage(), dtype=dtype, _internal=True)
 
 
-def dumps(obj: object) -> bytes:
-    _Pickler(stream := io.BytesIO()).dump(obj)
+def dumps(obj: object, keeps_order: bool = False) -> bytes:
+    """With `keeps_order`, each set comes back in the order that it has here."""
+    (pickler := _Pickler(stream := io.BytesIO())).dump(obj)
+    if keeps_order and (orders := set_layouts.orders_of(list(pickler.sets.values()))):
+        pickler.dump(orders)
     return pickle.dumps(_Wrapped(stream.getvalue()))

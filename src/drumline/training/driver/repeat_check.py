@@ -1,6 +1,10 @@
 """The driver's side of the check of repeated steps, which outlasts the driver."""
 
+import ast
 import asyncio
+import contextlib
+import functools
+import warnings
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -8,7 +12,9 @@ from msgspec.structs import replace
 from drumline.errors import GangFailedError
 from drumline.protocol.control_messages import GetSummaries, Run, StoreSummaries
 from drumline.protocol.types import Artifact
+from drumline.runtime.messages import Module
 from drumline.runtime.session import Session
+from drumline.storage.artifact_client import digest_of
 from drumline.training import old_samples, repeats
 from drumline.training.messages import StepSummary
 from drumline.training.old_samples import OldSummary
@@ -114,7 +120,8 @@ class RepeatCheck:
 
     def to_store_with(self, artifact: Artifact) -> bytes:
         steps = self._sent[artifact] = self._repeats.after(artifact.step)
-        modules = self._session.modules.served if self._session.modules else {}
+        library = self._session.modules
+        modules = {name: _code_of(library.find(name)) for name in list(library.served)} if library else {}
         old = [each for each in self._old if each.position.step > artifact.step]
         last, self._sent_last = self.last.record if self.last.step > artifact.step else None, self.last.step
         stored = StoredSummaries(self._run, self._code, self._workers, steps, modules, old, last)
@@ -199,7 +206,11 @@ class RepeatCheck:
 
     def _has_code_of(self, stored: StoredSummaries) -> bool:
         library = self._session.modules
-        is_edited = any(not library or library.digest(name) != old for name, old in stored.modules.items())
+        is_edited = any(
+            # Up to 0.4.0 it was a digest of the module's bytes.
+            not library or old not in (_code_of(library.find(name)), library.digest(name))
+            for name, old in stored.modules.items()
+        )
         return self._code is not None and stored.code == self._code and not is_edited
 
     def _send_soon(self, after_s: float = SEND_AFTER_S) -> None:
@@ -208,6 +219,21 @@ class RepeatCheck:
             self._timer.cancel()
             self._timer = None
         self._timer = self._timer or loop.call_later(after_s, self.send)
+
+
+def _code_of(module: Module | None) -> str:
+    return _digest_of_code(module.source) if module else ""
+
+
+@functools.lru_cache(maxsize=1024)
+def _digest_of_code(source: bytes) -> str:
+    """Comments and layout do not count."""
+    with (
+        contextlib.suppress(SyntaxError, ValueError, RecursionError),
+        warnings.catch_warnings(action="ignore"),
+    ):
+        source = ast.dump(ast.parse(source)).encode()
+    return digest_of(source)
 
 
 def _stop_message(first: StepRecord, names: list[str]) -> str:

@@ -138,14 +138,17 @@ class Loader:
         self._batches: Batches | None = None
         self._epoch_rows: int | None = None
 
-    def count_batches(self, epoch: int, size: int, resizes: Resizes) -> int:
+    def count_rows(self, epoch: int) -> int:
         """Of the whole epoch. The first call waits until all rows have been made."""
         ticket = self._recipient.ticket
         if self._epoch_rows is None:
             with contextlib.closing(Channel.open(ticket.address, self._recipient.key)) as channel:
                 self._epoch_rows = channel.call(CountRows(ticket.topic, epoch))
-        rows = max(0, self._epoch_rows - rows_before(resizes))
-        return batches_before(resizes) + ticket.rules.steps(rows, size)
+        return self._epoch_rows
+
+    def count_batches(self, epoch: int, size: int, resizes: Resizes) -> int:
+        rows = max(0, self.count_rows(epoch) - rows_before(resizes))
+        return batches_before(resizes) + self._recipient.ticket.rules.steps(rows, size)
 
     def batches(
         self, epoch: int, epochs: int | None, size: int, start_step: int, resizes: Resizes = ()

@@ -2,6 +2,7 @@
 
 import copy
 from time import monotonic
+from types import FunctionType
 from typing import Any
 
 from drumline.errors import ResumeError
@@ -82,7 +83,7 @@ def _copy_of(leaf: Leaf) -> tuple[Any, Any]:
     in_slot = contents(leaf.slot[0], kind_of(leaf.slot[0])).get(leaf.slot[1]) if leaf.slot else None
     if kind == "array":
         value = arrays.copy_of(value)
-    elif kind in CONTAINERS:
+    elif kind in CONTAINERS and type(value) is not FunctionType:
         value = contents(value, kind)
     elif kind == "generator":
         value = copy.deepcopy(value)
@@ -93,6 +94,9 @@ def _replace(leaf: Leaf, made: Any, in_slot: Any) -> bool:
     """Put what `_copy_of` kept in the leaf's place. Returns False if that cannot be done."""
     value, slot = leaf
     kind = kind_of(value)
+    if type(value) is FunctionType is type(made) and value.__code__.co_freevars == made.__code__.co_freevars:
+        value.__code__ = made.__code__  # Wherever it is held, as in a `partial`.
+        return True
     if kind in CONTAINERS and type(made) is dict:  # Its keys differ. Named entries have their own turn.
         held = {} if is_flat(value) or is_flat(made) else contents(value, kind)
         put_back(value, kind, {key: held.get(key, child) for key, child in made.items()})

@@ -48,6 +48,11 @@ class Holders:
             )
         return rivals[0][1] if rivals else last
 
+    @property
+    def may_part(self) -> bool:
+        """True until two holders of its name have been seen to hold different objects."""
+        return self._is_named and len(self._places) > 1 and self._left is None
+
     def as_tracked(self, obj: Any) -> Any:
         """An array is saved as the kind that was tracked."""
         if type(obj) is type(self.first):

@@ -4,6 +4,7 @@ That is the environment, the libraries' settings that decide results, the random
 library's globals, and the counts of progress bars.
 """
 
+import contextlib
 import decimal
 import importlib
 import os
@@ -22,6 +23,7 @@ from drumline.training.member.generators import global_generators
 
 Values = dict[tuple[str, str], Any]  # By a module and a name.
 ENVIRONMENT = "os.environ"  # In place of a module.
+_FOLDER = "os", "working folder"
 _GENERATORS = frozenset({random.Random, np.random.Generator, np.random.RandomState})
 
 
@@ -43,6 +45,10 @@ def _set_decimals(_: Any, value: tuple[int, str]) -> None:
 # How to read and set each, given its module. Checkpoints refer to them by their keys.
 _SETTINGS: dict[tuple[str, str], tuple[Callable[[Any], Any], Callable[[Any, Any], object]]] = {
     ("decimal", "context"): (lambda m: (m.getcontext().prec, m.getcontext().rounding), _set_decimals),
+    ("decimal", "traps"): (
+        lambda m: {signal.__name__: is_on for signal, is_on in m.getcontext().traps.items()},
+        lambda m, value: setattr(m.getcontext(), "traps", {getattr(m, name): value[name] for name in value}),
+    ),
     ("numpy", "errors"): (lambda m: m.geterr(), lambda m, value: m.seterr(**value)),
     ("sklearn", "config"): (lambda m: m.get_config(), lambda m, value: m.set_config(**value)),
     ("torch", "gradients"): (lambda m: m.is_grad_enabled(), lambda m, value: m.set_grad_enabled(value)),
@@ -65,6 +71,7 @@ class Settings:
 
     def __init__(self) -> None:
         self._generators = list(_library_generators())
+        self._folder = os.getcwd()
         self._first = self._read()
 
     def changes(self) -> Values:
@@ -86,6 +93,8 @@ class Settings:
                 continue
             if module == ENVIRONMENT:
                 os.environ.pop(name) if value is None else os.environ.update({name: value})
+            elif key == _FOLDER and value is not None:
+                os.chdir(os.path.join(self._folder, value))
             elif key in _SETTINGS and value is not None:
                 _SETTINGS[key][1](importlib.import_module(module), value)
             elif key in now and value is not None:
@@ -93,6 +102,8 @@ class Settings:
 
     def _read(self) -> Values:
         values: Values = {(ENVIRONMENT, name): value for name, value in os.environ.items()}
+        with contextlib.suppress(FileNotFoundError):  # The program's folder is another on each node.
+            values[_FOLDER] = os.path.join(os.getcwd(), "").removeprefix(os.path.join(self._folder, ""))
         for key, (read, _) in _SETTINGS.items():
             if module := sys.modules.get(key[0]):
                 values[key] = read(module)

@@ -15,7 +15,7 @@ from drumline.training.checkpoints.format import Position
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.loader.arrays import join
 from drumline.training.loader.batches import Loader
-from drumline.training.loader.resizing import Resizes
+from drumline.training.loader.resizing import Resize, Resizes
 from drumline.training.member.awaited_order import AwaitedOrder
 from drumline.training.member.copying import Copying
 from drumline.training.member.driver_link import DriverLink
@@ -221,7 +221,10 @@ class StepController:
         return rounds
 
     def share(self, dataset: str) -> Batch:
-        return join([batch for batch, _ in self._read(dataset, 0, None, SHARE_BATCH_ROWS, 0, ())])
+        resizes: Resizes = ()
+        if dataset == "data" and not self._start.epoch and self._start.resizes:  # It is dealt as it began.
+            resizes = (Resize(self._start.resizes[0].workers, 0, 0),)
+        return join([batch for batch, _ in self._read(dataset, 0, None, SHARE_BATCH_ROWS, 0, resizes)])
 
     def batches(self, epoch: Epoch, size: int) -> Iterator[Batch]:
         group = self._group
@@ -316,7 +319,13 @@ class StepController:
                 counted = self.loaders["data"].count_batches
                 return [counted(epoch.index, size, each) for each in (self._resizes, ())]
 
-            change = schedules.StepChange(resumption, self._group.size * size, self.reporter.epochs, count)
+            change = schedules.StepChange(
+                resumption,
+                self._group.size * size,
+                self.reporter.epochs,
+                count,
+                lambda: self.loaders["data"].count_rows(epoch.index),
+            )
             change.check(tracker, leaves, marks, values.saved_marks)
 
     def _join(self) -> None:
@@ -474,6 +483,7 @@ class StepController:
         self._epoch, (began_at, first_step) = None, self._began
         self._hold(None)
         self.pieces.end_batches()
+        self.guarded(self._tracker.watch_holders)
         self._snapshots.drop_start()
         self._vote_on_start(self.step - first_step, monotonic() - began_at, self._next_epoch > self._index)
         self.collective(self._group.mark, "epoch end")
@@ -500,6 +510,7 @@ class StepController:
         if self.resizer and self.guarded(self.resizer.check_step):
             self.resizer = self._tracker.resize = None
         self.step += 1
+        self.guarded(self._tracker.watch_holders)
         if self.step <= self._summariser.until:
             self.guarded(self._summariser.on_step, self._position())
         reporter.rows += rows

@@ -3,8 +3,11 @@
 A checkpoint holds them with the rest of that state, but an edit or another size must take effect.
 """
 
+import time
 from collections.abc import Hashable, Iterator
 from typing import Any
+
+import numpy as np
 
 from drumline.training.member.carried.kinds import PLAIN
 from drumline.training.member.carried.marks import MOST_NAMED_ENTRIES
@@ -21,6 +24,18 @@ def constants_in(state: Any) -> Constants:
         for path, held, keys in _containers(state)
         for key in keys
         if _is_plain(held[key])
+    }
+
+
+def figures_in(state: Any) -> Constants:
+    """The floats, apart from readings of the clock."""
+    floats = {
+        path: each for path, each in constants_in(state).items() if isinstance(each, float | np.floating)
+    }
+    return {
+        path: each
+        for path, each in floats.items()
+        if not (0 <= time.time() - each < 86_400 or 0 <= time.monotonic() - each < 1)
     }
 
 

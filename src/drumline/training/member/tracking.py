@@ -64,6 +64,7 @@ class Tracker:
         # What set-up made, as the loop began: by tracked name, and of the schedulers.
         self._constants: dict[str, tracked_constants.Constants] = {}
         self._schedulers: Schedulers | None = None
+        self._given: dict[str, tracked_constants.Constants] = {}  # The floats, before `init_from` fills any.
         self._shapes: dict[str, dict[str, str]] = {}  # Of set-up's arrays, by tracked name and path.
         self._anchors: dict[tuple[str, Point], in_place.Anchors] = {}
         self._holders: dict[str, Holders] = {}
@@ -119,6 +120,8 @@ class Tracker:
             if self._has_looped and self.objects.get(name) is not obj:
                 self.carrier.late[name] = obj
             self._follow(name, obj)
+            if name in new and isinstance(obj, dict | list) and not self._has_looped:
+                self._given[name] = tracked_constants.figures_in(obj)
             if not self._has_looped:
                 found = dict(arrays_in(in_place.state_of(obj)))
                 self.carrier.baseline.add({name: obj}, set(map(memory_of, found.values())))
@@ -126,7 +129,10 @@ class Tracker:
         if initial := self.initial:
             kept = unpack(initial.anchors, initial.pieces)
             new = [name for name in new if name not in self._filled]
+            given = unpack(initial.set_up, initial.pieces).get("given", {}) if initial.set_up else {}
             for name, state in warm_start.initial_states(new, self.objects, initial).items():
+                if name in given and name in self._given:
+                    warm_start.check_figures(name, state, given[name], self._given[name], initial.run)
                 _load(name, objects[name], state, kept.get((name, "track"), {}))
         for name, obj in objects.items():
             self._anchors[name, "track"] = in_place.find_anchors(obj)
@@ -307,7 +313,7 @@ class Tracker:
             began_in=self.began_in,
         )
         if self._schedulers:
-            set_up = {"tracked": self._constants, "schedulers": self._schedulers.first}
+            set_up = {"tracked": self._constants, "given": self._given, "schedulers": self._schedulers.first}
             state = replace(state, set_up=pack(set_up, "the constants of set-up", pieces))
         if (initial := self.initial) and self._has_looped:
             state = replace(state, origin=Origin(initial.run, initial.tracked, initial.anchors))
@@ -321,6 +327,12 @@ class Tracker:
         self.carrier.late = {name: self.objects[name] for name in self.carrier.late}
         states = {name: in_place.state_of(obj) for name, obj in self.objects.items()}
         return states | {name: each.as_tracked(states[name]) for name, each in self._holders.items()}
+
+    def watch_holders(self) -> None:
+        """Call after each step and epoch. To see that an object goes on changing takes two looks at it."""
+        for name, holders in self._holders.items():
+            if holders.may_part:
+                self.objects[name] = holders.current(self.objects[name], ())
 
     def first_states(self) -> dict[str, Any]:
         """Of the objects that were given to `track`."""

@@ -16,6 +16,7 @@ from drumline.errors import ResumeError
 from drumline.training.checkpoints.packing import unpack
 from drumline.training.member.carried.kinds import PLAIN, kind_of
 from drumline.training.member.in_place import children, has_state_dict, is_array, is_torch, state_of
+from drumline.training.member.tracked_constants import Constants, constants_in
 from drumline.training.messages import InitialState
 
 # By the id of a saved object: the object, so that the id stays its own, and what stands in for it.
@@ -40,6 +41,18 @@ def initial_states(names: Iterable[str], tracked: Mapping[str, Any], initial: In
         for sizes in _sizes(now, before, f"tracked {name!r}", initial.run)
     }
     return {name: _fitted(tracked[name], saved[name], growth, {}) for name in names}
+
+
+def check_figures(name: str, saved: Any, then: Constants, now: Constants, run: str) -> None:
+    """A float that the other run never changed may have shaped its rows, as a mean does, or be a weight."""
+    ended = constants_in(saved)
+    for path, first in then.items():
+        if repr(ended.get(path)) == repr(first) and repr(now.get(path, first)) != repr(first):
+            raise ResumeError(
+                f"tracked {'.'.join(map(str, (name, *path)))} is {now[path]}, and init_from would replace it "
+                f"with the {first} that run {run} never changed. To keep this run's value, set it after the "
+                "call to track, or use a dl.Scaler. To take the other run's, leave it out before that call"
+            )
 
 
 def shape_of(value: Any) -> tuple[int, ...] | None:

@@ -1,5 +1,6 @@
 """NumPy arrays and PyTorch tensors, handled alike."""
 
+import contextlib
 import importlib
 import math
 import sys
@@ -63,7 +64,19 @@ def mask_of(bits: bytes, shape: tuple[int, ...]) -> np.ndarray:
 
 
 def is_read_only(array: Any) -> bool:
-    return isinstance(array, np.ndarray) and not array.flags.writeable
+    """One that owns its memory may be made writeable for a moment in each step."""
+    return isinstance(array, np.ndarray) and not (array.flags.writeable or array.flags.owndata)
+
+
+@contextlib.contextmanager
+def writing(array: np.ndarray) -> Iterator[None]:
+    if was_locked := not array.flags.writeable:
+        array.flags.writeable = True
+    try:
+        yield
+    finally:
+        if was_locked:
+            array.flags.writeable = False
 
 
 def fill(array: Any, data: Any) -> bool:
@@ -72,8 +85,9 @@ def fill(array: Any, data: Any) -> bool:
         return False
     fits = (array.shape, array.dtype) == (data.shape, data.dtype)
     if isinstance(array, np.ndarray):
-        if fits and array.flags.writeable:
-            array[...] = data
+        if fits and not is_read_only(array):
+            with writing(array):
+                array[...] = data
         return bool(fits)
     if fits and is_dense(array) and 0 not in array.stride():
         array.data.copy_(data)

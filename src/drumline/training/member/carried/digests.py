@@ -1,6 +1,5 @@
 """Digests of a member's arrays that are equal in two processes if the numbers are."""
 
-import sys
 from collections.abc import Hashable, Iterable, Iterator
 from types import ModuleType
 from typing import Any
@@ -8,6 +7,7 @@ from typing import Any
 import numpy as np
 
 from drumline.storage.artifact_client import digest_of
+from drumline.training.checkpoints.packing import bytes_of
 from drumline.training.member.carried import arrays
 from drumline.training.member.carried.arrays import Path
 from drumline.training.member.carried.kinds import PLAIN, are_plain, contents, kind_of
@@ -72,11 +72,8 @@ def array_digest(array: Any) -> str:
         entries = array.detach().to_sparse_coo().coalesce()
         return array_digest(entries.indices()) + array_digest(entries.values())
     if not isinstance(array, np.ndarray):
-        try:
-            array = array.numpy(force=True)
-        except TypeError:  # NumPy lacks bfloat16, for one.
-            whole = getattr(sys.modules["torch"], f"int{8 * array.element_size()}")
-            array = (array.int_repr() if array.is_quantized else array.detach().view(whole)).numpy(force=True)
+        plain = array.int_repr() if array.is_quantized else array.detach().resolve_conj().resolve_neg()
+        return f"{digest_of(bytes_of(plain.cpu().contiguous()).data)}{tuple(array.shape)}"
     if array.dtype.char in "gG":  # A long double is padded with whatever was there.
         texts = [np.format_float_scientific(x) for x in (*array.real.flat, *array.imag.flat)]
         return digest_of(repr(texts).encode())

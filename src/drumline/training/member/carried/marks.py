@@ -2,6 +2,8 @@
 
 from collections import deque
 from collections.abc import Mapping
+from functools import cache
+from types import CodeType, FunctionType
 from typing import Any, NamedTuple
 
 import xxhash
@@ -54,9 +56,24 @@ def summary_of(value: Any) -> Any:
         return sorted(repr(each) if kind_of(each) in ("value", "link") else "" for each in value)
     if is_flat(value) and are_plain(value) and (not isinstance(value, dict) or are_plain(value.values())):
         return repr(value)  # A pickle would also show which equal strings are one object.
-    if kind in ("whole", "generator") or is_flat(value):
+    is_table = kind == "fixed" and type(value).__module__.partition(".")[0] in ("polars", "pyarrow")
+    if kind in ("whole", "generator") or is_flat(value) or is_table:
         return pickle_digest(value)
+    if kind == "attributes" and type(value) is FunctionType:
+        return _summary_of_code(value.__code__), list(vars(value))
     return kind, [key if type(key) in PLAIN else None for key in contents(value, kind)]
+
+
+@cache
+def _summary_of_code(code: CodeType) -> int:
+    """It does not depend on the lines."""
+    constants = [
+        _summary_of_code(each) if type(each) is CodeType else summary_of(each) for each in code.co_consts
+    ]
+    tuples = [each for each in code.co_consts if type(each) is tuple]
+    return xxhash.xxh3_64_intdigest(
+        ascii((code.co_code, code.co_names, code.co_freevars, constants, tuples)).encode()
+    )
 
 
 def marks_below(roots: Mapping[str, Any]) -> Marks:

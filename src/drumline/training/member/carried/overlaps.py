@@ -10,13 +10,17 @@ from numpy.lib.array_utils import byte_bounds
 
 from drumline.training.member.carried import arrays
 
+MOST_GAP_BYTES = 2**30
 # The path of the baseline's array that holds the memory, or the number and size of a new block.
 # Then the array's offset in that, and its strides, in bytes.
 Placement = tuple[arrays.Path | None, int, int, int, tuple[int, ...]]
 
 
 def placements(made: Mapping[Hashable, Any], old: Mapping[Any, Any]) -> dict[Any, Placement]:
-    """Place those of the arrays that the loop `made` that overlap each other, or an `old` one."""
+    """Place those of the arrays that the loop `made` that overlap each other or an `old` one, or have gaps.
+
+    NumPy pickles a slice as a plain copy, with which products and sums round differently.
+    """
     spans = [(*at, key, each, True) for key, each in made.items() if (at := _span(each))[1]]
     spans += [(*at, path, each, False) for path, each in old.items() if (at := _span(each))[1]]
     groups: list[list[Any]] = []
@@ -27,7 +31,7 @@ def placements(made: Mapping[Hashable, Any], old: Mapping[Any, Any]) -> dict[Any
         groups[-1].append(span)
         end = max(end, span[1])
     placed = {}
-    for number, group in enumerate(group for group in groups if len(group) > 1):
+    for number, group in enumerate(group for group in groups if len(group) > 1 or _has_gaps(*group[0])):
         first, last = group[0][0], max(span[1] for span in group)
         for start, stop, key, array, _ in (span for span in group if span[4]):
             met = [span for span in group if not span[4] and span[0] < stop and start < span[1]]
@@ -40,9 +44,21 @@ def placements(made: Mapping[Hashable, Any], old: Mapping[Any, Any]) -> dict[Any
     return placed
 
 
-def lies_in(array: Any, buffer: Any) -> bool:
-    (start, stop), (first, last) = _span(array), _span(np.frombuffer(buffer, np.uint8))
+def _has_gaps(start: int, stop: int, _: object, array: Any, is_made: bool) -> bool:
+    if not (is_made and isinstance(array, np.ndarray)) or array.flags.forc:
+        return False
+    if stop - start - array.nbytes > MOST_GAP_BYTES:
+        raise ValueError("a slice is spread over too much memory to be laid out again. Copy it")
+    return True
+
+
+def share_memory(one: Any, other: Any) -> bool:
+    (start, stop), (first, last) = _span(one), _span(other)
     return start < last and first < stop
+
+
+def lies_in(array: Any, buffer: Any) -> bool:
+    return share_memory(array, np.frombuffer(buffer, np.uint8))
 
 
 def place(data: Any, placement: Placement, find: Callable[[Any], Any], blocks: dict[int, Any]) -> Any:

@@ -170,7 +170,8 @@ class ChangeReader(StoredUnpickler):
             raise ResumeError(f"{name} does not fit the checkpoint: {problem}")
         # An element that the loop never wrote belongs to set-up, like any other constant.
         if unchanged and node.copy is not None:
-            np.copyto(node.obj, node.copy, where=arrays.mask_of(unchanged, node.obj.shape))
+            with arrays.writing(node.obj):
+                np.copyto(node.obj, node.copy, where=arrays.mask_of(unchanged, node.obj.shape))
         if autograd and len(autograd) > 3:  # The loop left the flag alone. A frozen tensor has no gradient.
             role, was_trained, gradient, _ = autograd
             autograd = role, node.requires_grad, gradient if node.requires_grad or not was_trained else None

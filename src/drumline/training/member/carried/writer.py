@@ -15,6 +15,8 @@ from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, 
 from types import CellType, FrameType, FunctionType
 from typing import Any
 
+import numpy as np
+
 from drumline.runtime.serialization import ModulePickler
 from drumline.training.checkpoints import set_layouts
 from drumline.training.member.carried import arrays, buffers, by_value, caches, overlaps, random_states
@@ -145,8 +147,18 @@ class ChangeWriter(ModulePickler):
         for name, buffer in self._bytes:
             if any(overlaps.lies_in(array, buffer) for array in self._made.values()):
                 self._obstruct(name, "bytes that an array of the loop's lies in, which")
+        self._check_replaced_arrays()
         if self._made and (placed := overlaps.placements(self._made, self._changing_arrays())):
             self.streams[OVERLAPS] = pickle.dumps(placed)
+
+    def _check_replaced_arrays(self) -> None:
+        """An array of records or objects comes back as a copy, which would part it from its views."""
+        replaced = (self._nodes[key] for key in self._replaced)
+        for node in (each for each in replaced if isinstance(each.obj, np.ndarray)):
+            older = (each.obj for each in self._nodes.values() if issubclass(each.cls, np.ndarray))
+            others = (each for each in (*older, *self._made.values()) if each is not node.obj)
+            if any(overlaps.share_memory(node.obj, each) for each in others):
+                self._obstruct(node.path[0], "an array of records or objects that has a view, which")
 
     def _constants_in_replaced(self) -> list[Change]:
         """The plain attributes that the loop left alone, in library objects that are saved by value."""

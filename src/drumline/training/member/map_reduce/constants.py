@@ -1,11 +1,14 @@
 """The numbers and strings that a function names. The ranks compare them in every call, at almost no cost."""
 
+from collections.abc import Mapping
 from functools import partial
 from types import CodeType, FunctionType, MethodType
 from typing import Any
 
+import numpy as np
+
 from drumline.training.member.carried.bytecode import global_names
-from drumline.training.member.carried.kinds import PLAIN
+from drumline.training.member.carried.kinds import PLAIN, contents, kind_of
 
 
 def code_of(fn: Any) -> CodeType | None:
@@ -29,13 +32,34 @@ def constants_of(fn: Any) -> dict[str, Any]:
         variables[f"default {number}"] = default
     found = {}
     for name, value in (variables | (function.__kwdefaults__ or {})).items():
-        if type(value) in PLAIN:
-            found[name] = value
-        elif attributes := getattr(value, "__dict__", None):
+        if _is_single(value):
+            found[name] = _plain(value)
+        elif attributes := _attributes_of(value):
             for attribute in code.co_names:
-                if attribute in attributes and type(each := attributes[attribute]) in PLAIN:
-                    found[f"{name}.{attribute}"] = each
+                if attribute in attributes and _is_single(each := attributes[attribute]):
+                    found[f"{name}.{attribute}"] = _plain(each)
     return found
+
+
+def _is_single(value: Any) -> bool:
+    """One number or string, of any width."""
+    return (
+        type(value) in PLAIN
+        or isinstance(value, np.generic)
+        or (kind_of(value) == "array" and not value.ndim)
+    )
+
+
+def _plain(value: Any) -> Any:
+    return value if type(value) in PLAIN else value.item()
+
+
+def _attributes_of(value: Any) -> Mapping[str, Any] | None:
+    if isinstance(value, tuple):
+        return dict(zip(getattr(value, "_fields", ()), value, strict=False))
+    if hasattr(type(value), "__slots__") and kind_of(value) == "attributes":
+        return contents(value, "attributes")
+    return getattr(value, "__dict__", None)
 
 
 def _unwrapped(fn: Any, variables: dict[str, Any]) -> Any:

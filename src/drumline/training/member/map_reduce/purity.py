@@ -31,6 +31,7 @@ class Findings:
     """What the checks of one function have shown. A process that takes this one's place needs them too."""
 
     calls: int = 0
+    epoch: int = -1  # Of the last call.
     scratch_constants: set[str] = field(default_factory=set)
     # What the first check changed alike for both pieces. Ranks agree on a cache, but not on a maximum.
     settled: list[str] = field(default_factory=list)

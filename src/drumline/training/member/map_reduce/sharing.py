@@ -35,7 +35,7 @@ from drumline.training.member.map_reduce.seeds import PieceSeeds
 Function = Callable[[Rows], Any]
 Place = tuple[int, int, bool]  # The step, the epoch, and whether it is in a batch.
 STEP_SHELVES = 4  # For the loader's batches, which are shelved a step early. The rest are for other rows.
-# A function is checked in its first calls, and from then on in one of this many.
+# A function is checked in its first calls, in its first of each epoch, and in one of this many.
 FIRST_CHECKS, CHECK_EVERY = 3, 1021
 _PIECE = struct.Struct("<qq")
 
@@ -119,7 +119,9 @@ class MapReduce:
         digest, form, rows = shelved
         count, length = cut(rows, piece_rows)
         calls, scratch = found.calls, None
-        if (calls < FIRST_CHECKS or calls % CHECK_EVERY == 0) and not group.is_replaying:
+        is_due = calls < FIRST_CHECKS or calls % CHECK_EVERY == 0 or found.epoch != place[1]
+        found.epoch = place[1]
+        if is_due and not group.is_replaying:
             piece = {column: values[:length] for column, values in batch.items()}
             with self._seeds:
                 scratch = self.purity.check(fn, partial(self._try_out, fn), piece, found)

@@ -11,6 +11,8 @@ from drumline.training.member.tracking import Tracker
 from drumline.training.messages import Resumption
 from drumline.training.repeats import some_of
 
+LEAST_LENGTH = 100  # A smaller constant is as likely to equal a run's length by chance.
+
 
 def stepped_schedulers(leaves: Mapping[str, Leaf], epoch: int) -> list[str]:
     """PyTorch's that have been stepped more than once in an epoch."""
@@ -31,6 +33,7 @@ class StepChange:
     rows: int  # In a step, over all ranks.
     epochs: int
     count: Callable[[], list[int]]  # The steps in this epoch and in a later one. It waits for all rows.
+    count_rows: Callable[[], int]  # Of an epoch. So does this.
 
     @property
     def rows_before(self) -> int:
@@ -48,7 +51,7 @@ class StepChange:
             if marks[name] in saved:
                 is_length = (
                     asked and leaf.value == self.epochs * asked and not _is_constant(tracker, name, leaf)
-                )
+                ) or (leaf.value >= LEAST_LENGTH and leaf.value in self._lengths_before)
             else:
                 is_length = bool(saved) and self._follows_length(name, leaf.value, saved)
             names += [name] if is_length else []
@@ -70,11 +73,23 @@ class StepChange:
         return any(marks_of({name: Leaf(self.epochs * each, None)})[name] in saved for each in before)
 
     @cached_property
+    def _lengths_before(self) -> set[int]:
+        """As a program works it out beforehand, rounded either way for each epoch or for all."""
+        rows, step = self.count_rows(), self.rows_before
+        in_all = self.epochs * rows
+        return {
+            self.epochs * (rows // step),
+            self.epochs * -(-rows // step),
+            in_all // step,
+            -(-in_all // step),
+        }
+
+    @cached_property
     def _counts(self) -> list[int]:
         return self.count()
 
 
 def _is_constant(tracker: Tracker, name: str, leaf: Leaf) -> bool:
-    """Set-up cannot ask for the number of batches, so its constant can equal the length only by chance."""
+    """Set-up cannot ask for the number of batches, so its constant does not come from that answer."""
     holder, key = leaf.slot or (None, name)
     return tracker.carrier.baseline.held(None if key == name else holder, key) is leaf.value

@@ -76,6 +76,7 @@ def _has_nans(value: Any) -> bool:
 def _fill_with_nans(array: Any, bits: bytes | None) -> None:
     mask = arrays.mask_of(bits, array.shape) if bits else np.ones(array.shape, bool)
     if isinstance(array, np.ndarray):
-        array[mask] = math.nan
+        with arrays.writing(array):
+            array[mask] = math.nan
     else:
         array.data.masked_fill_(sys.modules["torch"].from_numpy(mask), math.nan)
