@@ -83,6 +83,8 @@ LOOPS = {
     "while": "batches, i = BATCHES, 0\nwhile (batch := next(batches, None)) is not None:\n    i += 1",
     "try next": "batches, i = iter(BATCHES), 0\nwhile True:\n    try:\n        batch = next(batches)\n"
     "    except StopIteration:\n        break\n    i += 1",
+    "operand": "batches, i = BATCHES, 0\nwhile True:\n    try:\n        i, batch = i + 1, next(batches)\n"
+    "    except StopIteration:\n        break",
     "expression": "for i, batch in enumerate(dict(each) for each in BATCHES):",
     "jitter": "for i, batch in enumerate(jittered(BATCHES)):",
 }
@@ -98,6 +100,7 @@ EPOCH_LOOPS = [
     "for epoch in gang.epochs(EPOCHS):\n    $turn = epoch.index",
     "for $turn, epoch in enumerate(gang.epochs(EPOCHS), 1):",
     "for epoch in progress(gang.epochs(EPOCHS)):\n    $turn = 1",
+    "epochs = gang.epochs(EPOCHS)\nfor epoch in epochs:\n    $turn = epoch.index",
 ]
 PRELUDE = """\
 import argparse, array, collections, contextlib, contextvars, copy, csv, dataclasses, datetime, decimal, enum
@@ -218,6 +221,20 @@ def fit(gang):
         i, x, inputs = run_epoch(epoch)
         BOTTOM
     BELOW""",
+    "appending": """\
+def fit(gang):
+    SET_UP
+    ends = defaultdict(list)
+    def run_epoch(epoch):
+        SHARED
+        BATCH_LOOP
+        return i, x, inputs
+    EPOCH_LOOP
+        TOP
+        ends['epochs'].append(run_epoch(epoch))
+        i, x, inputs = ends['epochs'][-1]
+        BOTTOM
+    BELOW""",
     "class": """\
 class Trainer:
     def __init__(self, gang):
@@ -266,7 +283,8 @@ def program(seed, alone=False):
     batch_loop = f"{header}\n{_indented(body, '    ')}"
     for statement in filter(None, (habit.around for habit in every)):
         batch_loop = f"{statement}\n{_indented([batch_loop], '    ')}"
-    holders = "self.state = {}" if layout == "class" else "self = types.SimpleNamespace(state={})"
+    namespace = "argparse.Namespace" if seed % 2 else "types.SimpleNamespace"
+    holders = "self.state = {}" if layout == "class" else f"self = {namespace}(state={{}})"
     parts = {
         "SET_UP": [holders, *(habit.set_up for habit in every), track, *(h.below_track for h in every)],
         "EPOCH_LOOP": [rng.choice(EPOCH_LOOPS)],
