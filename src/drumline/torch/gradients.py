@@ -16,6 +16,8 @@ from drumline.training.member.torch_seeds import end_set_up
 
 _compared: WeakSet[torch.nn.Module] = WeakSet()
 _held: list[tuple[torch.Tensor, torch.futures.Future[torch.Tensor]]] = []  # Buckets of this backward pass.
+# The ids of static graphs' parameters. In the first step, such a reducer waits before any last bucket comes.
+never_held: set[int] = set()
 
 
 def average_gradients(gang: Gang, module: torch.nn.Module) -> None:
@@ -61,7 +63,7 @@ def _average_bucket(gang: Gang, bucket: GradBucket, weight: int) -> torch.future
     # DDP gives each table a bucket of its own. They wait for the last, as do those too small to overlap.
     if use and (gradients.is_sparse or (use.touched and gradients.nbytes < OVERLAP_FROM_BYTES)):
         _held.append((gradients, future := torch.futures.Future[torch.Tensor]()))
-        if bucket.is_last():
+        if bucket.is_last() or id(bucket.parameters()[0]) in never_held:
             _average_held(gang, weight)
         elif len(_held) == 1 and torch._C._current_graph_task_id() != -1:
             # With `skip_all_reduce_unused_params`, the last bucket may never come.

@@ -92,7 +92,9 @@ class GangProcessGroup(dist.ProcessGroup):
             [total] = weighted_means(self._gang, [Term(values, values, is_table=True)], None)
             values.copy_(cast(Tensor, total))
             return work.complete()
-        if tensor.is_sparse or kind not in _GANG_OPS:
+        if values.is_complex() and not values.is_sparse and kind in (_Kind.SUM, _Kind.AVG):
+            values = torch.view_as_real(values)
+        if tensor.is_sparse or values.is_complex() or kind not in _GANG_OPS:
             self._reduce_gathered(tensor, kind)
             return work.complete()
         is_whole_mean = kind == _Kind.AVG and not values.is_floating_point()

@@ -4,18 +4,22 @@ A reducer is native, and cannot be saved. Two things in it reach the gradients, 
 calls. All are dealt with here.
 """
 
+import contextlib
 from collections.abc import Iterator
 from functools import cache, partial
-from weakref import WeakSet, ref
+from weakref import WeakKeyDictionary, WeakSet, ref
 
 import torch
 import torch.distributed as dist
 from torch.nn.parallel import DistributedDataParallel
 
-from drumline.torch.gradients import weigh_equally
+from drumline.torch.gradients import never_held, weigh_equally
 from drumline.training.member.handle import Gang
 
 _prepared: WeakSet[DistributedDataParallel] = WeakSet()
+_first_flags: WeakKeyDictionary[DistributedDataParallel, list[tuple[torch.Tensor, bool]]] = (
+    WeakKeyDictionary()
+)
 known_broadcasts: list[list[int]] = []  # The next ones' results, which need no other rank.
 
 
@@ -24,10 +28,11 @@ def watch_new_wrappers(gang: Gang) -> None:
     torch.nn.modules.module.register_module_module_registration_hook(partial(_on_submodule, gang))
 
 
-def _on_submodule(gang: Gang, parent: torch.nn.Module, name: str, _: object) -> None:
+def _on_submodule(gang: Gang, parent: torch.nn.Module, name: str, module: torch.nn.Module) -> None:
     if isinstance(parent, DistributedDataParallel) and name == "module":
         # As an attribute, it is carried across a restart.
         vars(parent)["_used_unsynced"] = set()
+        _first_flags[parent] = [(each, each.requires_grad) for each in module.parameters()]
         parent.register_forward_pre_hook(_before_forward)
         gang._one_model.share(parent, _replicated)
 
@@ -40,10 +45,12 @@ def _replicated(ddp: DistributedDataParallel) -> Iterator[tuple[str, torch.Tenso
 def _before_forward(ddp: DistributedDataParallel, _: object) -> None:
     if ddp not in _prepared:
         _prepared.add(ddp)
-        _prepare(ddp)
+        with _as_wrapped(ddp):
+            _prepare(ddp)
     if (used := vars(ddp)["_used_unsynced"]) and ddp.require_backward_grad_sync and torch.is_grad_enabled():
         # Tell the reducer which parameters were used under `no_sync`, in case that was before a restart.
-        parameters = _parameters_of(ddp)
+        with _as_wrapped(ddp):
+            parameters = _parameters_of(ddp)
         for index in used:
             gradient = parameters[index].grad
             if gradient is None:  # It was dropped since, and the reducer would pass over the parameter.
@@ -53,7 +60,22 @@ def _before_forward(ddp: DistributedDataParallel, _: object) -> None:
         used.clear()
 
 
+@contextlib.contextmanager
+def _as_wrapped(ddp: DistributedDataParallel) -> Iterator[None]:
+    """The reducer has the parameters that were trainable then, while PyTorch lists those that are now."""
+    switched = [each for each, was_trained in _first_flags.get(ddp, ()) if each.requires_grad != was_trained]
+    for each in switched:
+        each.requires_grad_(not each.requires_grad)
+    try:
+        yield
+    finally:
+        for each in switched:
+            each.requires_grad_(not each.requires_grad)
+
+
 def _prepare(ddp: DistributedDataParallel) -> None:
+    if ddp.static_graph:
+        never_held.update(map(id, _parameters_of(ddp)))
     if hasattr(ddp, "reducer") and not (ddp.find_unused_parameters or ddp.static_graph):
         _fix_buckets(ddp)
     if ddp.find_unused_parameters and not ddp.static_graph:

@@ -3,10 +3,10 @@
 import copy
 from time import monotonic
 from types import FunctionType
-from typing import Any
+from typing import Any, NamedTuple
 
 from drumline.errors import ResumeError
-from drumline.training.member.carried import arrays
+from drumline.training.member.carried import arrays, instances
 from drumline.training.member.carried.kinds import CONTAINERS, contents, kind_of, put_back
 from drumline.training.member.carried.marks import Leaf, Marks, is_flat, leaves_of, marks_of
 from drumline.training.member.snapshots import Snapshots
@@ -77,6 +77,11 @@ class EpochValues:
         carrier.assign(variables)
 
 
+class _Instance(NamedTuple):
+    obj: Any
+    attributes: dict[str, Any]
+
+
 def _copy_of(leaf: Leaf) -> tuple[Any, Any]:
     """The value, which the restore may overwrite in place, and what is in its slot."""
     value, kind = leaf.value, kind_of(leaf.value)
@@ -85,6 +90,8 @@ def _copy_of(leaf: Leaf) -> tuple[Any, Any]:
         value = arrays.copy_of(value)
     elif kind in CONTAINERS and type(value) is not FunctionType:
         value = contents(value, kind)
+    elif kind == "whole" and (attributes := instances.attributes_of(value)) is not None:
+        return _Instance(value, attributes), in_slot
     elif kind == "generator":
         value = copy.deepcopy(value)
     return value, value if in_slot is leaf.value else in_slot
@@ -94,6 +101,9 @@ def _replace(leaf: Leaf, made: Any, in_slot: Any) -> bool:
     """Put what `_copy_of` kept in the leaf's place. Returns False if that cannot be done."""
     value, slot = leaf
     kind = kind_of(value)
+    if type(made) is _Instance and made.obj is value:
+        put_back(value, "attributes", made.attributes)
+        return True
     if type(value) is FunctionType is type(made) and value.__code__.co_freevars == made.__code__.co_freevars:
         value.__code__ = made.__code__  # Wherever it is held, as in a `partial`.
         return True

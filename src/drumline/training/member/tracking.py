@@ -60,6 +60,8 @@ class Tracker:
         self.began_in = saved.began_in if saved else VERSION
         # Whether `track` restores at once, as it does in runs that 0.3.0 began and in those with no loop.
         self._fills_at_track = bool(saved and saved.fills_at_track)
+        # Whether what set-up does to an object below the call to `track` counts as the loop's change.
+        self._sees_tracked_early = self._fills_at_track or self.began_in < 4
         self.carrier.baseline.is_made_alike = not self._fills_at_track
         # What set-up made, as the loop began: by tracked name, and of the schedulers.
         self._constants: dict[str, tracked_constants.Constants] = {}
@@ -123,9 +125,9 @@ class Tracker:
             if name in new and isinstance(obj, dict | list) and not self._has_looped:
                 self._given[name] = tracked_constants.figures_in(obj)
             if not self._has_looped:
-                found = dict(arrays_in(in_place.state_of(obj)))
-                self.carrier.baseline.add({name: obj}, set(map(memory_of, found.values())))
-                self._note_shapes(name, found)
+                self._note_shapes(name, dict(arrays_in(in_place.state_of(obj))))
+                if self._sees_tracked_early:
+                    self._add_to_baseline(name, obj)
         if initial := self.initial:
             kept = unpack(initial.anchors, initial.pieces)
             new = [name for name in new if name not in self._filled]
@@ -166,6 +168,9 @@ class Tracker:
             self.carrier.enter_batches(source)
             return
         self._settings = Settings()
+        if not self._sees_tracked_early:
+            for name, holders in self._holders.items():
+                self._add_to_baseline(name, holders.first)
         carried = self._saved.carried if self._saved else None
         self.carrier.enter_epochs(source, carried.functions if carried else [])
         if self._fills_at_track:
@@ -246,6 +251,10 @@ class Tracker:
 
     def _marks_by_name(self) -> dict[str, object]:
         return {name: marks_below({name: in_place.state_of(obj)}) for name, obj in self.objects.items()}
+
+    def _add_to_baseline(self, name: str, obj: object) -> None:
+        found = arrays_in(in_place.state_of(obj))
+        self.carrier.baseline.add({name: obj}, {memory_of(array) for _, array in found})
 
     def _follow(self, name: str, obj: object) -> None:
         self.objects[name], self._holders[name] = obj, Holders(self.carrier.top, name, obj)

@@ -10,7 +10,7 @@ from typing import Any, NoReturn
 import numpy as np
 
 from drumline.training.checkpoints.packing import pack
-from drumline.training.member.carried.kinds import PLAIN, are_plain, contents, kind_of
+from drumline.training.member.carried.kinds import PLAIN, are_plain, contents, kind_of, users_hooks
 from drumline.training.member.carried.walk import Path as Path
 
 
@@ -132,12 +132,7 @@ def autograd_of(array: Any) -> tuple[str, bool, Any] | None:
 
 def hooks_of(array: Any) -> int:
     """Changes when a hook on a tensor's gradient is added or removed. PyTorch pickles none."""
-    if isinstance(array, np.ndarray) or not (array._backward_hooks or array._post_accumulate_grad_hooks):
-        return 0
-    hooks = {**(array._backward_hooks or {}), **(array._post_accumulate_grad_hooks or {})}
-    functions = {key: getattr(hook, "func", hook) for key, hook in hooks.items()}
-    modules = {key: str(getattr(function, "__module__", "")) for key, function in functions.items()}
-    return sum(key + 1 for key, module in modules.items() if not module.startswith("drumline."))
+    return sum(key + 1 for key in users_hooks(array))
 
 
 def next_hook_id(at_least: int = 0) -> int:

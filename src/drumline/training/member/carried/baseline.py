@@ -19,7 +19,7 @@ from drumline.runtime.ownership import is_users
 from drumline.runtime.serialization import ModulePickler
 from drumline.training.checkpoints.packing import pack
 from drumline.training.checkpoints.set_layouts import Layout, layout_of
-from drumline.training.member.carried import arrays, buffers, caches, random_states
+from drumline.training.member.carried import arrays, buffers, caches, instances, random_states
 from drumline.training.member.carried.bytecode import imported_names
 from drumline.training.member.carried.exempt import is_exempt, is_progress_bar, read_position, runs_elsewhere
 from drumline.training.member.carried.kinds import (
@@ -29,7 +29,6 @@ from drumline.training.member.carried.kinds import (
     Globals,
     Kind,
     are_plain,
-    contents,
     extras,
     has_extras,
     kind_of,
@@ -57,7 +56,7 @@ class SeenObject:
     digest: Hashable = None  # Of a whole object or an array. Else, what `progress_of` said.
     hooks: int = 0  # Of a tensor.
     requires_grad: bool = False
-    constants: dict[str, Any] = field(default_factory=dict)  # The plain attributes of a whole object.
+    attributes: dict[str, Any] | None = None  # Of a whole object that is restored in place.
     storage: Hashable = None  # Of an array. Assigning to a tensor's `data` gives it another.
     copy: Any = None  # Of a small array, a Polars table, a buffer or a cache's entries.
     layout: Layout | None = None  # Of a set.
@@ -102,7 +101,7 @@ class Baseline:
             elif kind == "whole" and (state := buffers.state_of(obj)) is not None:
                 node.copy = state
             elif kind == "whole" and self._digest:
-                node.digest, node.constants = self._digest, constants_of(obj)
+                node.digest, node.attributes = self._digest, instances.attributes_of(obj)
                 edges |= {("<code>", index): code for index, code in enumerate(_users_code_in(obj))}
             elif cls is CACHE and kind == "link" and (entries := caches.entries_of(obj)) is not None:
                 node.copy = entries
@@ -158,13 +157,6 @@ class Baseline:
         for key in path[1:]:
             obj = node.edges.get(key, MISSING) if (node := self.nodes.get(id(obj))) else MISSING
         return obj
-
-
-def constants_of(obj: Any) -> dict[str, Any]:
-    """The plain attributes of an instance that has all its state in attributes, as an estimator has."""
-    cls: Any = type(obj)
-    held = contents(obj, "attributes") if native_base(cls) is object else {}
-    return {name: each for name, each in held.items() if type(each) in PLAIN}
 
 
 def is_same(now: Mapping[Any, Any], then: Mapping[Any, Any]) -> bool:

@@ -225,7 +225,20 @@ def behind(obj: Any, kind: Kind) -> dict[Any, Any]:
         methods = {name: each for name, each in vars(obj).items() if isinstance(each, types.FunctionType)}
         return methods | {"<bases>": obj.__bases__}
     found = {f"<attribute {name}>": each for name, each in extras(obj).items()}
+    if kind == "array" and (hooks := users_hooks(obj)):
+        found |= {f"<hook {number}>": each for number, each in enumerate(hooks.values())}
     return found | {"<class>": cls} if native_base(cls) is not cls and is_users(cls.__module__) else found
+
+
+def users_hooks(array: Any) -> dict[int, Any]:
+    """Those on a tensor's gradient, apart from Drumline's own."""
+    if isinstance(array, np.ndarray) or not (array._backward_hooks or array._post_accumulate_grad_hooks):
+        return {}
+    hooks = {**(array._backward_hooks or {}), **(array._post_accumulate_grad_hooks or {})}
+    modules = {
+        key: str(getattr(getattr(hook, "func", hook), "__module__", "")) for key, hook in hooks.items()
+    }
+    return {key: hook for key, hook in hooks.items() if not modules[key].startswith("drumline.")}
 
 
 def put_back(obj: Any, kind: Kind, wanted: Mapping[Any, Any], natively: bool = False) -> None:

@@ -13,7 +13,15 @@ from drumline.errors import ResumeError
 from drumline.pickled import StoredUnpickler
 from drumline.training.checkpoints import set_layouts
 from drumline.training.member import in_place
-from drumline.training.member.carried import arrays, buffers, by_value, caches, overlaps, random_states
+from drumline.training.member.carried import (
+    arrays,
+    buffers,
+    by_value,
+    caches,
+    instances,
+    overlaps,
+    random_states,
+)
 from drumline.training.member.carried.baseline import (
     MISSING,
     Baseline,
@@ -30,7 +38,7 @@ from drumline.training.member.carried.kinds import (
     kind_of,
     put_back,
 )
-from drumline.training.member.carried.writer import CONSTANTS, EXTRAS, HOOKS, OVERLAPS, SETS, VARIABLE
+from drumline.training.member.carried.writer import EXTRAS, HOOKS, OVERLAPS, SETS, VARIABLE
 from drumline.training.member.generators import global_generators
 
 
@@ -66,11 +74,6 @@ class ChangeReader(StoredUnpickler):
             elif kind == EXTRAS and not path:
                 obj, saved = change
                 put_back(obj, "attributes", contents(obj, "attributes") | _without_gaps(saved))
-            elif kind == CONSTANTS:
-                (obj, names), node = change, nodes.get(id(self._baseline.find(path)))
-                if node and node.cls is type(obj):
-                    made = {name: node.constants[name] for name in names if name in node.constants}
-                    put_back(obj, "attributes", contents(obj, "attributes") | made)
             elif kind == HOOKS:
                 arrays.next_hook_id(at_least=change[0])
             elif kind == EXTRAS:
@@ -80,7 +83,10 @@ class ChangeReader(StoredUnpickler):
             elif (node := nodes.get(id(self._baseline.find(path)))) and node.kind == kind:
                 changes[id(node.obj)] = change
         # The unchanged go first, since one may be a view of memory that has changed.
-        for node in sorted(nodes.values(), key=lambda node: id(node.obj) in changes):
+        # An instance's `__setstate__` may read other objects, so those go last.
+        for node in sorted(
+            nodes.values(), key=lambda node: (id(node.obj) in changes) * (1 + (node.kind == "whole"))
+        ):
             change, of_extras = changes.get(id(node.obj)), changed_extras.get(id(node.obj))
             # Up to 0.3.0, a subclass's own methods had to keep its attributes in step with its contents.
             is_exact = bool(of_extras or not change or node.kind not in ("mapping", "sequence"))
@@ -120,6 +126,8 @@ class ChangeReader(StoredUnpickler):
     def _restore(self, node: SeenObject, change: list[Any] | None, natively: bool) -> None:
         if node.kind == "array":
             self._restore_array(node, *(change or ()))
+        elif node.attributes is not None:
+            self._restore_instance(node.obj, node.attributes, change)
         elif node.kind == "generator" and change:
             saved = pickle.loads(change[-1])  # Up to 0.3.0, it is the generator itself.
             random_states.set_state(node.obj, random_states.state_of(saved) if change[0] else saved)
@@ -141,6 +149,14 @@ class ChangeReader(StoredUnpickler):
                 put_back(node.obj, node.kind, _without_gaps(wanted), natively)
             if node.layout and layout:
                 set_layouts.arrange(node.obj, list(wanted.values()), *layout)
+
+    def _restore_instance(self, obj: Any, made: dict[str, Any], change: list[Any] | None) -> None:
+        """The plain attributes that the loop left alone are as set-up `made` them."""
+        if change:
+            state, kept = change
+            instances.set_state(obj, state)
+            made = contents(obj, "attributes") | {name: made[name] for name in kept if name in made}
+        put_back(obj, "attributes", made)
 
     def _restore_extras(
         self, node: SeenObject, changed: dict[str, Any], removed: list[str], cls: Any

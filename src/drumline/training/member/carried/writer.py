@@ -19,12 +19,19 @@ import numpy as np
 
 from drumline.runtime.serialization import ModulePickler
 from drumline.training.checkpoints import set_layouts
-from drumline.training.member.carried import arrays, buffers, by_value, caches, overlaps, random_states
+from drumline.training.member.carried import (
+    arrays,
+    buffers,
+    by_value,
+    caches,
+    instances,
+    overlaps,
+    random_states,
+)
 from drumline.training.member.carried.baseline import (
     MISSING,
     Baseline,
     SeenObject,
-    constants_of,
     has_keys_of,
     is_same,
     is_same_table,
@@ -55,7 +62,6 @@ from drumline.training.member.generators import global_generators
 Change = tuple[Any, ...]  # A path, a kind, and then what that kind needs.
 # Kinds of change beside those of objects, and names of streams beside those of variables.
 VARIABLE, SETS, EXTRAS, OVERLAPS, HOOKS = "variable", "<sets>", "<extras>", "<overlaps>", "<hooks>"
-CONSTANTS = "<constants>"
 _EMPTY_IF_FALSE = frozenset({dict, list, set, OrderedDict})
 
 
@@ -81,6 +87,7 @@ class ChangeWriter(ModulePickler):
         self._name, self._frames = "", frames
         self._namespaces: dict[int, Globals] = {}
         self._replaced: set[int] = set()  # Objects of the baseline that cannot be restored in place.
+        self._refilled: set[int] = set()  # Whole ones that have changed, and can be.
         self._owners: dict[Hashable, Any] = {}  # By storage: the array of which others are saved as views.
         self._seen: dict[int, tuple[Any, Any]] = {}  # New objects, with their persistent ids.
         self._sets: dict[int, set_layouts.AnySet] = {}  # Those pickled by value.
@@ -134,8 +141,6 @@ class ChangeWriter(ModulePickler):
             self._add_stream(f"{EXTRAS}{number or ''}", [((), EXTRAS, *each) for each in found])
         if (hook_id := arrays.next_hook_id()) > self._baseline.hook_id:
             self._add_stream(HOOKS, [((), HOOKS, hook_id)])
-        if constants := self._constants_in_replaced():
-            self._add_stream(CONSTANTS, constants)
         if orders := set_layouts.orders_of(self._sets.values()):
             self._add_stream(SETS, [((), SETS, *order) for order in orders])
         for node in self._numbered.values():
@@ -159,15 +164,6 @@ class ChangeWriter(ModulePickler):
             others = (each for each in (*older, *self._made.values()) if each is not node.obj)
             if any(overlaps.share_memory(node.obj, each) for each in others):
                 self._obstruct(node.path[0], "an array of records or objects that has a view, which")
-
-    def _constants_in_replaced(self) -> list[Change]:
-        """The plain attributes that the loop left alone, in library objects that are saved by value."""
-        found = []
-        for node in (self._nodes[key] for key in self._seen if key in self._replaced):
-            now = constants_of(node.obj) if node.constants else {}
-            if names := [name for name, each in node.constants.items() if now.get(name, MISSING) is each]:
-                found.append((node.path, CONSTANTS, node.obj, names))
-        return found
 
     def _note_keys(self, name: Hashable, keys: Iterable[Any]) -> None:
         self._keys |= {key: name for key in keys if type(key) is int}
@@ -241,7 +237,8 @@ class ChangeWriter(ModulePickler):
             if node.kind == "array":
                 self._note_owner(node.obj, node)
             elif node.kind == "whole" and self._has_changed(node):
-                self._replaced.add(id(node.obj))
+                is_in_place = node.attributes is not None and type(node.obj) is node.cls
+                (self._refilled if is_in_place else self._replaced).add(id(node.obj))
             elif node.cls is Globals:
                 self._namespaces.setdefault(id(node.obj.namespace), node.obj)
             elif node.kind == "link":
@@ -290,6 +287,12 @@ class ChangeWriter(ModulePickler):
         obj, then = node.obj, node.held
         if node.kind == "array":
             return self._array_change(node)
+        if id(obj) in self._refilled:
+            now, made = contents(obj, "attributes"), node.attributes or {}
+            kept = [
+                name for name, each in made.items() if type(each) in PLAIN and now.get(name, MISSING) is each
+            ]
+            return instances.state_of(obj), kept
         if node.kind == "generator":
             return None, pickle.dumps(random_states.state_of(obj))
         if node.kind == "fixed" and node.digest is not None:
