@@ -289,10 +289,10 @@ class ChangeWriter(ModulePickler):
             return self._array_change(node)
         if id(obj) in self._refilled:
             now, made = contents(obj, "attributes"), node.attributes or {}
-            kept = [
+            names = [
                 name for name, each in made.items() if type(each) in PLAIN and now.get(name, MISSING) is each
             ]
-            return instances.state_of(obj), kept
+            return instances.state_of(obj), names
         if node.kind == "generator":
             return None, pickle.dumps(random_states.state_of(obj))
         if node.kind == "fixed" and node.digest is not None:
