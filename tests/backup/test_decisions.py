@@ -19,10 +19,10 @@ from tests.control.harness import Bench
 class Backup:
     def __init__(self):
         self.claims, self.copies, self.runs, self._numbers = [], {}, {}, itertools.count()
-        self.damaged = set()
+        self.damaged, self.deleted = set(), []
 
     def listing(self):
-        return BackupListing(sorted(self.claims), list(self.copies.values()))
+        return BackupListing(sorted(self.claims), list(self.copies.values()), self.deleted)
 
     def write(self, order, is_whole=True):
         folder, number = f"folder{next(self._numbers)}", int(order.run.id[1:])
@@ -62,7 +62,8 @@ class Cluster(Bench):
                     self.send(messages.AdoptRuns({folder: self.backup.runs[folder] for folder in folders}))
                 case messages.WriteCopy():
                     self.backup.write(order)
-                case messages.DeleteCopies(folders):
+                case messages.DeleteCopies(folders, deleted):
+                    self.backup.deleted += deleted
                     for folder in folders:
                         del self.backup.copies[folder]
                 case messages.CheckCopy(folder) if folder in self.backup.damaged:

@@ -217,3 +217,14 @@ def test_a_new_place_gets_each_names_newest_run_first(cluster):
     cluster.backup.claims.append((claim.number, claim.cluster))
     assert cluster.next_order().run.id == "r2"
     assert "not yet hold r1, r2" in cluster.send(CheckBackup()).result().notes[0]
+
+
+def test_a_reader_follows_what_the_backups_owner_deletes_and_adds(cluster):
+    reader = Cluster(cluster.backup)
+    assert step(reader) == 2
+    cluster.answer(cluster.send(DeleteCheckpoint("r2")))
+    reader.wait(1)
+    assert step(reader) == 1
+    cluster.answer(cluster.await_backup(cluster.train(3)))
+    reader.wait(1)
+    assert step(reader) == 3

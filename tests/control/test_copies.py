@@ -2,9 +2,11 @@
 
 import contextlib
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
+from drumline.control import schema
 from drumline.errors import Error
 from drumline.protocol import control_messages as messages
 from drumline.protocol.control_messages import NotRecordedError
@@ -174,3 +176,24 @@ def test_a_drained_node_counts_for_a_commit_only_if_the_others_are_too_few(nodes
         bench.send(Drain(id, "asked")).result()
     with pytest.raises(NotRecordedError) if nodes == 4 else contextlib.nullcontext():
         program.commit(run, 1, final=True, holders=drained).result()
+
+
+def test_a_program_is_accepted_while_one_host_of_two_is_away():
+    bench = Bench(nodes=4, hosts=2)
+    bench.kill("n1"), bench.kill("n3")
+    bench.nodes = {id: bench.nodes[id] for id in ("n0", "n2")}
+    bench.submit().result()
+    bench.wait(0.2)
+    assert any(node.drivers for node in bench.nodes.values())
+
+
+@pytest.mark.xfail(strict=True, reason="0.4.0 did not record that a host had booted again")
+def test_a_node_that_an_earlier_release_last_saw_before_a_reboot_is_no_second_host():
+    bench = Bench(nodes=3)
+    bench.kill("n2")
+    [dead] = [node for node in schema.load(bench.records, schema.NodeRecord) if node.id == "n2"]
+    dead.info = replace(dead.info, host="before the boot")
+    bench.restart_controller(bench.records | {"node/n2": msgspec.msgpack.encode((1, dead))}, ["n0", "n1"])
+    bench.wait(4)
+    program = bench.program()
+    assert program.admit(program.open_run(1)).done

@@ -63,7 +63,6 @@ def test_a_copy_that_lacks_a_file_or_some_bytes_is_not_whole(folder):
 def test_a_lost_folder_is_noticed_and_an_unfinished_one_is_not_damage(folder):
     backup = Backup(Folder(str(folder)))
     shutil.rmtree(lost := next(folder.glob("runs/r1.*")))
-    backup.begin(next(folder.glob("runs/r2.*")).name)
     for last in next(folder.glob("completed/r2.*")), next(folder.glob("runs/r2.*/run-*")):
         last.unlink()
     assert sorted((copy.run, copy.was_completed) for copy in backup.listing().copies) == [
@@ -74,10 +73,18 @@ def test_a_lost_folder_is_noticed_and_an_unfinished_one_is_not_damage(folder):
         backup.description(lost.name)
 
 
-def test_an_ended_copy_that_has_lost_its_description_and_its_receipt_is_noticed(folder):
-    for last in next(folder.glob("completed/r1.*")), next(folder.glob("runs/r1.*/run-*")):
+@pytest.mark.parametrize("was_completed", [False, True])
+def test_a_copy_that_has_lost_its_description_and_receipt_is_told_from_an_unfinished_one(
+    folder, was_completed
+):
+    backup, name = Backup(Folder(str(folder))), next(folder.glob("runs/r1.*")).name
+    backup.begin(name)
+    if was_completed:
+        backup.describe(name, backup.description(name))
+    for last in folder / "completed" / name, *folder.glob("runs/r1.*/run-*"):
         last.unlink()
-    assert all(copy.was_completed for copy in Backup(Folder(str(folder))).listing().copies)
+    [copy] = [copy for copy in backup.listing().copies if copy.run == 1]
+    assert (copy.was_completed, copy.is_abandoned) == (was_completed, not was_completed)
 
 
 def test_other_files_in_a_runs_folder_outlast_it(folder):

@@ -72,7 +72,9 @@ class Agent:
                 await leader.call(await self._restore(backup, order))
             case messages.CheckCopy(folder):
                 await self._read(backup, folder, lambda _: None)
-            case messages.DeleteCopies(folders):
+            case messages.DeleteCopies(folders, deleted):
+                for run, claim in deleted:
+                    await self._do(backup.note_deleted, run, claim)
                 for folder in folders:
                     await self._do(backup.delete, folder)
 

@@ -22,8 +22,9 @@ _CLAIM = re.compile(r"(\d+)-(\w+)\.v(\d+)")
 _FOLDER = re.compile(r"r(\d+)\.cluster(\d+)\.generation(-?\d+)\.step(-?\d+)\.(running|ended)\.[0-9a-f]{8}")
 _DESCRIPTION = re.compile(r"run-(\d+)")
 _PACK = re.compile(r"pack-\d+")
-_UNFINISHED = "unfinished"
-_OWN_FILE = re.compile(rf"(pack-\d+|run-\d+|{_UNFINISHED})(\.new)?")
+_DELETED = re.compile(r"r(\d+)\.cluster(\d+)")
+_BEGUN, _UNFINISHED = "begun", "unfinished"
+_OWN_FILE = re.compile(rf"(pack-\d+|run-\d+|{_BEGUN}|{_UNFINISHED})(\.new)?")
 
 
 class DamagedCopyError(DataLostError):
@@ -75,17 +76,23 @@ class Backup:
                     folder in receipts,
                     bool({_UNFINISHED, f"{_UNFINISHED}.new"} & set(files)),
                 )
-                was_completed = bool(
-                    stated or has_receipt or (packed and version.has_ended and not is_marked)
-                )
+                was_completed = bool(stated or has_receipt or (_BEGUN in files and not is_marked))
                 is_whole, is_abandoned = has_receipt and stated == [packed], is_marked and not was_completed
                 copies.append(RunCopy(folder, run, version, claim, was_completed, is_whole, is_abandoned))
+        deleted = [
+            (int(m[1]), int(m[2])) for name in self._place.sizes("deleted") if (m := _DELETED.fullmatch(name))
+        ]
         # Claims are read last, so that they include the writer of every listed copy.
-        return BackupListing(self.claims(), copies)
+        return BackupListing(self.claims(), copies, deleted)
 
     def begin(self, folder: str) -> None:
-        """Marks the folder, so that what an interruption leaves is not taken for a copy that lost files."""
-        self._place.write(f"runs/{folder}/{_UNFINISHED}", b"")
+        """A folder with only the second mark was completed, whatever else it has lost. 0.4.0 wrote none."""
+        for mark in _UNFINISHED, _BEGUN:
+            self._place.write(f"runs/{folder}/{mark}", b"")
+
+    def note_deleted(self, run: int, claim: int) -> None:
+        with contextlib.suppress(OSError):  # A full disk must not keep it from making room.
+            self._place.write(f"deleted/r{run}.cluster{claim}", b"")
 
     def write_pack(self, folder: str, number: int, data: bytes) -> None:
         self._place.write(f"runs/{folder}/pack-{number}", data)
@@ -133,10 +140,10 @@ class Backup:
     def delete(self, folder: str) -> None:
         """In the reverse order of writing, so that what an interruption leaves is not taken for damage."""
         with contextlib.suppress(OSError):  # A full disk must not keep it from making room.
-            self.begin(folder)
+            self._place.write(f"runs/{folder}/{_UNFINISHED}", b"")
         self._place.delete(f"completed/{folder}")
         names = filter(_OWN_FILE.fullmatch, self._place.sizes(f"runs/{folder}"))
-        for name in sorted(names, key=lambda name: (not _DESCRIPTION.match(name), name)):
+        for name in sorted(names, key=lambda name: (name != _BEGUN, not _DESCRIPTION.match(name), name)):
             self._place.delete(f"runs/{folder}/{name}")
 
     def damage(self, folder: str, how: str) -> DamagedCopyError:

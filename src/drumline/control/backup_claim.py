@@ -24,7 +24,8 @@ class Claim:
             {record.claim, *(n for n in listed if n < record.claim)} if record.was_claimed else set()
         )
         completed = (copy.claim for copy in listing.copies if copy.was_completed)
-        self._highest = max([0, *(number for number, _ in listing.claims), *completed])
+        spent = (number for _, number in listing.deleted)
+        self._highest = max([0, *(number for number, _ in listing.claims), *completed, *spent])
         self._is_highest = listing.claims[-1:] == [self.own] and self._highest == record.claim
 
     @property

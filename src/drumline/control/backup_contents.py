@@ -92,6 +92,10 @@ class Contents:
         known = self._record.adopted.get(copy.run, (copy.claim, copy.version))
         return not _is_original(copy, gang.record) and (copy.claim, copy.version) >= known
 
+    def of_deleted_runs(self) -> list[tuple[int, int]]:
+        copies = (copy for id, copies in self.known.items() if self._runs.is_deleted(id) for copy in copies)
+        return sorted({(copy.run, copy.claim) for copy in copies})
+
     def is_listed(self, run: str) -> bool:
         return any(copy.run == number_of(run) for copy in self.copies)
 

@@ -1,5 +1,6 @@
 """Decides what the backup holds, and when a run comes back from it. The backup agent does the copying."""
 
+import math
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -21,6 +22,7 @@ from drumline.protocol.status_messages import GetMetrics
 COPY_INTERVAL_S = 300.0  # Of a running run, and of looking at an idle backup.
 CHECK_INTERVAL_S = 24 * 3600.0  # Of reading a copy back.
 PATIENCE_S = 300.0
+FRESH_S = 0.5
 SILENCE_S = 60.0  # Longer than any one request of the agent to the backup should take.
 RETRY_S, LONGEST_RETRY_S = 2.0, 30.0
 NO_JOB = "-"
@@ -59,8 +61,8 @@ class Backups:
         self._record = next(iter(schema.load(stored, BackupRecord)), None)
         self._view: _View | None = None
         self._refusal: str | None = None  # Why this cluster must not use the backup.
-        self._wants_claim = False
-        self._listed_at = self._heard_at = state.outbox.now
+        self._wants_claim = self._wants_listing = False
+        self._listed_at, self._heard_at = -math.inf, state.outbox.now
         self._checked = 0, 0
         self._copied_at: dict[str, float] = {}
         self._verified_at: dict[str, float] = {}  # By folder.
@@ -122,6 +124,11 @@ class Backups:
             is_listed = self._view and not self._view.claim.absence
             is_checked = bool(is_listed) or self._record.epoch == self._state.cluster.epoch
             self._check_usable(is_known=self._record.was_read and is_checked and not self._to_adopt())
+            # Until it is claimed, another cluster may still be adding and deleting runs.
+            is_fresh = self._record.is_closed or self._outbox.now - self._listed_at <= FRESH_S
+            if not is_fresh and not self._problem("", SILENCE_S):
+                self._wants_listing = True
+                raise NotYet
         runs, gang, record = self._runs.all, None, None
         if isinstance(request, GetRun | GetMetrics):
             gang = runs.get(request.run)
@@ -247,6 +254,7 @@ class Backups:
         if not (record := self._record):
             return None
         self._heard_at = self._listed_at = self._outbox.now
+        self._wants_listing = False
         view = self._take_in(record, request.listing)
         self._check_last_order(view)
         self._state.copies.spare(None)
@@ -281,6 +289,9 @@ class Backups:
         copies = [
             replace(each, is_whole=False) if each.folder in self._damaged else each for each in listing.copies
         ]
+        for run, (number, _) in () if record.is_closed else record.adopted.items():
+            if (run, number) in listing.deleted and f"r{run}" in self._runs.all:  # By the backup's owner.
+                self._runs.delete_checkpoint(f"r{run}")
         claim = Claim(self._state, record, listing)
         self._view = _View(listing, claim, Contents(self._state, record, copies, claim.numbers))
         return self._view
@@ -302,6 +313,7 @@ class Backups:
         last, self._checked = self._checked, (self._outbox.revision, int(now))
         is_unchanged = last == self._checked and not (self._requested or self._wants_claim)
         interval_s = RETRY_S if self._view and self._view.claim.absence else COPY_INTERVAL_S
+        interval_s = 0 if self._wants_listing else interval_s
         if now - self._listed_at < interval_s and (is_unchanged or not next(self._orders(), None)):
             raise NotYet
 
@@ -391,7 +403,7 @@ class Backups:
         contents, now = view.contents, self._outbox.now
         wanted = {name: wanted_of(runs) for name, runs in by_name(self._runs.all).items()}
         if (folders := contents.surplus(wanted)) and self._may_try(OLD_COPIES):
-            yield OLD_COPIES, messages.DeleteCopies(folders)
+            yield OLD_COPIES, messages.DeleteCopies(folders, contents.of_deleted_runs())
         records = [record for records in wanted.values() for record in records]
         # Newest first, or a cluster that is lost meanwhile would leave a name with only its older run.
         due = [record for record in reversed(records) if self._is_due(record, contents)]

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from drumline.control.effects import Notify, Order, Refuse, Reply, RequestId
 from drumline.control.membership import MemberNode, Membership
 from drumline.control.outbox import Outbox
+from drumline.control.schema import is_run_id
 from drumline.control.slots import SlotTable
 from drumline.errors import DataLostError
 from drumline.protocol.control_messages import Replica
@@ -65,9 +66,9 @@ class Copies:
             else []
         )
 
-    def are_enough(self, nodes: Collection[str]) -> bool:
+    def are_enough(self, nodes: Collection[str], for_program: bool = False) -> bool:
         live = self._membership.live
-        return self._are_apart({node: live[node].info.host for node in nodes if node in live})
+        return self._will_do({node: live[node].info.host for node in nodes if node in live}, for_program)
 
     def depending_on(self, node: str) -> list[str]:
         """The owners whose artifacts would lack a copy without this draining node. Has those copied."""
@@ -77,9 +78,9 @@ class Copies:
             staying = self._staying(replicas)
             noted = {id: host for id, host in replicas.noted.items() if id in staying}
             # A running gang's third copy may never catch up with its commits.
-            if not self._are_apart(noted):
+            if not (is_safe := self._will_do(noted, not is_run_id(owner))):
                 owners.append(owner)
-            if len(staying) < COPIES_WANTED or not self._are_apart(noted):
+            if len(staying) < COPIES_WANTED or not is_safe:
                 self._unfinished[owner] = None
         return owners
 
@@ -279,6 +280,12 @@ class Copies:
     def _staying(self, replicas: ReplicaSet) -> set[str]:
         return replicas.holders.keys() - self._membership.draining
 
+    def _will_do(self, host_by_node: dict[str, str], for_program: bool) -> bool:
+        """A program can be submitted again, so it does not wait for a host that is away."""
+        if for_program and len(self._membership.hosts) < 2:
+            return len(host_by_node) >= self._membership.copies_required
+        return self._are_apart(host_by_node)
+
     def _are_apart(self, host_by_node: dict[str, str]) -> bool:
         if len(host_by_node) < self._membership.copies_required:
             return False
@@ -297,7 +304,9 @@ class Copies:
             )
 
     def _acknowledge(self, replicas: ReplicaSet) -> None:
-        if not replicas.acknowledged and self._are_apart(replicas.noted):
+        if not replicas.acknowledged and self._will_do(
+            replicas.noted, not is_run_id(replicas.artifact.owner)
+        ):
             replicas.acknowledged = True
             for reply, _ in replicas.waiters:
                 self._outbox.at_once(reply)

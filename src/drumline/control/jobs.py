@@ -261,7 +261,7 @@ class Jobs:
                 self._outbox.save(job.record)
             if not job.record.may_go_on:
                 return job
-        if not self._copies.are_enough(request.holders):
+        if not self._copies.are_enough(request.holders, for_program=True):
             raise ClusterUnavailableError("the program could not be stored on two live machines")
         if job:
             self.on_retry(job.record.id)

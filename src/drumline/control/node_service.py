@@ -7,7 +7,7 @@ from typing import Any, NoReturn
 from drumline.control import staleness
 from drumline.control.effects import HangUp, Notify, Order, RequestId
 from drumline.control.membership import MemberNode
-from drumline.control.runs import is_run_id
+from drumline.control.schema import is_run_id
 from drumline.control.slots import HeldLease, Machine
 from drumline.control.state import ClusterState
 from drumline.errors import ClusterUnavailableError

@@ -15,7 +15,7 @@ from drumline.control.history import CHECKPOINT_SAVED, EventLog, shortened, summ
 from drumline.control.jobs import Jobs
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
-from drumline.control.schema import ForgottenRecord, JobRecord, RunRecord, number_of
+from drumline.control.schema import ForgottenRecord, JobRecord, RunRecord, is_run_id, number_of
 from drumline.errors import Error, GangRefusedError
 from drumline.protocol.control_messages import (
     Commit,
@@ -311,7 +311,3 @@ class Runs:
         del self.all[record.id], self._by_job[record.job][record.index]
         if not self._by_job[record.job]:
             del self._by_job[record.job]
-
-
-def is_run_id(owner: str) -> bool:
-    return owner.startswith("r") and owner[1:].isdecimal()

@@ -221,6 +221,10 @@ def number_of(id: str) -> int:
     return int(id[1:])
 
 
+def is_run_id(owner: str) -> bool:
+    return owner.startswith("r") and owner[1:].isdecimal()
+
+
 def load(stored: Mapping[str, bytes], kind: type[R]) -> list[R]:
     """Decode the records of one kind, oldest first where their ids are counted."""
     records = []

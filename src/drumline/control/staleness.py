@@ -6,8 +6,7 @@ else that they lack, such as a restart, only puts them in doubt.
 
 from collections.abc import Iterator
 
-from drumline.control.runs import is_run_id
-from drumline.control.schema import Doubt, number_of
+from drumline.control.schema import Doubt, is_run_id, number_of
 from drumline.control.state import ClusterState
 from drumline.protocol.control_messages import Register
 

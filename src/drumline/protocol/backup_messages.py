@@ -30,6 +30,9 @@ class RunCopy(Struct, frozen=True):
 class BackupListing(Struct, frozen=True):
     claims: list[tuple[int, str]]  # Numbers and clusters' ids, in order. The last cluster has the backup.
     copies: list[RunCopy]
+    deleted: list[
+        tuple[int, int]
+    ] = []  # Runs that were deleted, each with a claim under which it was copied.
 
 
 class RunDescription(Struct, frozen=True):
@@ -80,6 +83,7 @@ class RestoreCopy(Struct, tag=True):
 
 class DeleteCopies(Struct, tag=True):
     folders: list[str]
+    deleted: list[tuple[int, int]] = []  # To note first, for clusters that only read the backup.
 
 
 class CheckCopy(Struct, tag=True):
