@@ -197,3 +197,14 @@ def test_up_refuses_a_backup_that_cannot_work(make_cluster, place, message):
     place = place.format(cluster=cluster.dir, file=cluster.write(""))
     refused = cluster.cli("up", "--nodes=1", f"--backup={place}", check=False)
     assert refused.returncode and message in refused.stderr and "secret" not in refused.output
+
+
+def test_a_finished_key_does_nothing_on_a_new_cluster(make_cluster, tmp_path):
+    (backup := tmp_path / "backup").mkdir()
+    (script := tmp_path / "bill.py").write_text(f"open({str(tmp_path / 'bills')!r}, 'a').write('x')")
+    for _ in range(2):
+        cluster = make_cluster(backup=backup)
+        cluster.cli("submit", "--key=tuesday", script)
+        cluster.close()
+    assert (tmp_path / "bills").read_text() == "x"
+    assert not any("tuesday" in path.name for path in backup.rglob("*"))

@@ -5,7 +5,7 @@ import pytest
 from drumline.control.jobs import ENDED_JOBS_KEPT
 from drumline.errors import Error
 from drumline.protocol import control_messages as messages
-from drumline.protocol.call_messages import ListCalls, NoteCall
+from drumline.protocol.call_messages import KeyFinishedError, ListCalls, NoteCall
 from drumline.rpc.frames import FencedError
 from tests.control.harness import Bench
 
@@ -55,7 +55,7 @@ def test_a_retry_does_not_prune_a_checkpoint_from_under_another_run():
     with pytest.raises(Error, match=f"run {resumed.id} is going on from its checkpoint"):
         bench.submit(key="night").result()
     other.call(messages.CloseJob(other.caller, "failed"))
-    bench.submitted(key="night")
+    bench.submitted(key="night").open_run(2, name="model")
     assert [(gang.state, gang.saved_step) for gang in bench.status().gangs] == [
         ("queued", 7),
         ("failed", None),
@@ -154,3 +154,30 @@ def test_an_id_that_an_earlier_release_took_for_a_name_is_not_mixed_up():
     assert bench.send(messages.FindCheckpoint("r1", is_id=True)).result().artifact.owner == "r1"
     with pytest.raises(Error, match="is the id of one run"):
         bench.send(messages.FindCheckpoint("r1")).result()
+
+
+def test_a_key_outlasts_the_record_of_its_job():
+    bench = Bench()
+    saved_and_cancelled(bench)
+    done = bench.submitted(key="done")
+    bench.send(messages.DriverEnded(done.caller, 0), bench.nodes[bench.status().jobs[-1].node].peer)
+    for key in range(ENDED_JOBS_KEPT + 1):
+        bench.send(messages.CancelJob(bench.submit(key=str(key)).result()))
+    bench.restart_controller()
+    with pytest.raises(KeyFinishedError):
+        bench.submit(key="done").result()
+    with pytest.raises(Error, match="other arguments"):
+        bench.submit(key="done", arguments=["tuesday"]).result()
+    with pytest.raises(Error, match="did a part of its work"):
+        bench.submit(key="night").result()
+    assert bench.submit(key="0").result()  # It had done nothing.
+
+
+def test_a_failed_run_stays_failed_until_the_retry_comes_back_to_it():
+    other = (bench := Bench()).program()
+    other.admit(good := other.open_run(2, name="model")).result()
+    other.commit(good, 9, final=True).result()
+    saved_and_cancelled(bench)
+    retry = bench.submitted(key="night")
+    assert bench.send(messages.FindCheckpoint("model")).result().artifact.owner == good.id
+    assert retry.open_run(2, name="model").state == "open"

@@ -7,7 +7,9 @@ from msgspec.structs import replace
 
 from drumline.control import schema
 from drumline.data.reruns.clock_readings import Interval, Reading
+from drumline.data.reruns.program_code import Code
 from drumline.data.reruns.queries import KeptQuery, QueriesNote
+from drumline.data.reruns.rounds import Round
 from drumline.data.reruns.write_history import FolderVersion, WriteNote
 from drumline.protocol.types import Artifact
 from drumline.runtime.reruns.once import OnceNote
@@ -16,6 +18,7 @@ from drumline.training.repeats import StepRecord
 from drumline.training.reruns.loads import LoadNote
 from drumline.training.reruns.notes import OldPlanNote, TrainNote
 from drumline.training.reruns.trials import FirstStepsNote
+from drumline.training.reruns.uses import UsesNote
 
 FIXTURE = Path(__file__).with_name("controller-records-1.bin")
 RUN = schema.RunRecord(
@@ -79,6 +82,30 @@ NEWEST_NOTES = [
     replace(TRAIN, variables={"RATE": "digest"}, retried_at=170.0),
     replace(WRITE, variables={"DAY": "digest"}),
 ]
+
+
+ADDED_IN_0_5 = [
+    UsesNote(5, Code({"model": "digest"}, "included"), {"<program>/rates.csv": "digest"}, ["model.bin"]),
+    replace(TRAIN, steady="steady", in_round=Round("values", is_named=True), after=3),
+    replace(WRITE, frames="rows", code=Code({"model": "digest"}, "included")),
+]
+RECORDS_OF_0_5 = [
+    schema.JobRecord("j1", "owner", "night.py", None, nonce="nonce"),
+    schema.KeyRecord("digest", "work", has_finished=True),
+    replace(RUN, ranked_at=150.0, may_reopen=True, may_replace=True),
+]
+
+
+def test_the_notes_of_uses_and_rounds_open_whole():
+    notes = FIXTURE.with_name("call-notes-4.bin").read_bytes()
+    assert msgspec.msgpack.decode(notes, type=list[UsesNote | TrainNote | WriteNote]) == ADDED_IN_0_5
+
+
+def test_nonces_keys_and_ranks_open_whole():
+    records = msgspec.msgpack.decode(FIXTURE.with_name("job-records-1.bin").read_bytes())
+    assert [
+        each for kind in map(type, RECORDS_OF_0_5) for each in schema.load(records, kind)
+    ] == RECORDS_OF_0_5
 
 
 def stored(kind):

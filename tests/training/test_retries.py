@@ -125,3 +125,28 @@ dl.train(fit, dl.range(100), workers=1, name="night", checkpoint_every=4)
 lose_machine(), answer(np.load(out / "0.npy").item())
 """
     assert answer_of(cluster, program) == [20]
+
+
+def test_files_that_an_unfinished_run_wrote_come_back(cluster):
+    program = """
+from drumline.protocol.call_messages import ListCalls
+shutil.rmtree(out := top / "out", ignore_errors=True), out.mkdir()
+
+def fit(gang):
+    gang.track(total=(total := np.zeros(1)))
+    for epoch in gang.epochs(3):
+        for batch in epoch.batches(25):
+            while gang.step == 5 and (top / "hold").exists():
+                time.sleep(0.02)
+            total += 1
+        np.save(out / f"{epoch.index}.npy", total)
+
+def until_it_is_noted():
+    session = dl.connect()
+    while "0.npy" not in str(session.run(session.leader.call(ListCalls(session.caller)))):
+        time.sleep(0.02)
+
+train_and_lose_machine(dl.range(75), fit, before_loss=until_it_is_noted)
+answer(*(np.load(out / f"{epoch}.npy").item() for epoch in range(3)))
+"""
+    assert answer_of(cluster, program, "starts anew") == [3, 6, 9]

@@ -182,6 +182,15 @@ def test_a_retry_finds_a_checkpoint_that_came_late(submit, call):
     assert submit(program) == [True]
 
 
+def test_a_retry_asks_again_for_a_name_whose_run_was_deleted(cluster, submit):
+    for rate in "12":
+        submit(LOADING.replace("RATE", rate) + "answer()", key=rate)
+    program = "answer(dl.load_checkpoint('night').run)"
+    assert submit(program) == ["r2"]
+    cluster.cli("checkpoints", "delete", "r2")
+    assert submit(program) == ["r1"]
+
+
 def test_a_new_run_may_not_be_named_like_an_id(connected):
     with pytest.raises(ValueError, match="looks like a run's id"):
         dl.train(lambda gang: 0, workers=1, name="r2")

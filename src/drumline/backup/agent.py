@@ -66,6 +66,9 @@ class Agent:
             case messages.DescribeRuns(folders):
                 runs = {folder: (await self._do(backup.description, folder)).run for folder in folders}
                 await leader.call(messages.AdoptRuns(runs))
+            case messages.WriteKeys(keys):
+                for key in keys:
+                    await self._do(backup.write_key, key)
             case messages.WriteCopy():
                 await self._write(backup, order)
             case messages.RestoreCopy():

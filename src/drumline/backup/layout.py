@@ -20,6 +20,7 @@ VERSION = 1
 PACK_BYTES = 16 * 2**20
 _CLAIM = re.compile(r"(\d+)-(\w+)\.v(\d+)")
 _FOLDER = re.compile(r"r(\d+)\.cluster(\d+)\.generation(-?\d+)\.step(-?\d+)\.(running|ended)\.[0-9a-f]{8}")
+_KEY = re.compile(r"[0-9a-f]{24}-[0-9a-f]{24}")
 _DESCRIPTION = re.compile(r"run-(\d+)")
 _PACK = re.compile(r"pack-\d+")
 _DELETED = re.compile(r"r(\d+)\.cluster(\d+)")
@@ -82,8 +83,12 @@ class Backup:
         deleted = [
             (int(m[1]), int(m[2])) for name in self._place.sizes("deleted") if (m := _DELETED.fullmatch(name))
         ]
+        keys = set(filter(_KEY.fullmatch, self._place.sizes("keys")))
         # Claims are read last, so that they include the writer of every listed copy.
-        return BackupListing(self.claims(), copies, deleted)
+        return BackupListing(self.claims(), copies, deleted, keys)
+
+    def write_key(self, name: str) -> None:
+        self._place.write(f"keys/{name}", b"")
 
     def begin(self, folder: str) -> None:
         """A folder with only the second mark was completed, whatever else it has lost. 0.4.0 wrote none."""

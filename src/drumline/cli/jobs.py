@@ -24,6 +24,8 @@ from drumline.cli.follow import find_job, relay_output
 from drumline.cli.output import note, print_error, print_json, print_table
 from drumline.cli.status import show_jobs
 from drumline.errors import ClusterUnavailableError, Error, InputError
+from drumline.protocol.backup_messages import AwaitKeys
+from drumline.protocol.call_messages import KeyFinishedError
 from drumline.protocol.control_messages import DATASET_VERSION_VARIABLE, CancelJob, ListNodes, Submit
 from drumline.protocol.leader_link import LEADER_TIMEOUT_S
 from drumline.protocol.node_messages import ArtifactPart
@@ -138,7 +140,13 @@ async def _submit(dir: Path | None, request: Submit, packed: bytes, detach: bool
                 print(id)
                 return 0
             note(f"drumline: {_describe_earlier(earlier) if earlier else f'submitted job {id}'}")
-            return await _follow(client, id, is_whole=False)
+            code = await _follow(client, id, is_whole=False)
+            if request.key and not code:
+                await _await_key_in_backup(client)
+            return code
+        except KeyFinishedError as error:
+            note(f"drumline: {error}")
+            return 0
         except asyncio.CancelledError:  # A second Ctrl-C leaves at once.
             id = await submitting
             await client.ask(CancelJob(id))
@@ -146,6 +154,13 @@ async def _submit(dir: Path | None, request: Submit, packed: bytes, detach: bool
             if is_terminated:
                 return TERMINATED
             raise
+
+
+async def _await_key_in_backup(client: ClusterClient) -> None:
+    try:
+        await client.ask(AwaitKeys(), LEADER_TIMEOUT_S)
+    except ClusterUnavailableError as error:
+        note(f"drumline: the job has finished, but a new cluster may not know that from the backup: {error}")
 
 
 def _describe_earlier(job: JobStatus) -> str:

@@ -16,17 +16,24 @@ from drumline.control.state import ClusterState
 from drumline.errors import ClusterUnavailableError, DataLostError
 from drumline.protocol import backup_messages as messages
 from drumline.protocol.backup_messages import BackupListing, BackupOrder, BackupState, RunDescription
-from drumline.protocol.control_messages import DeleteCheckpoint, FindCheckpoint, GetRun, OpenRun, has_raised
+from drumline.protocol.control_messages import (
+    DeleteCheckpoint,
+    FindCheckpoint,
+    GetRun,
+    OpenRun,
+    Submit,
+    has_raised,
+)
 from drumline.protocol.status_messages import GetMetrics
 
 COPY_INTERVAL_S = 300.0  # Of a running run, and of looking at an idle backup.
 CHECK_INTERVAL_S = 24 * 3600.0  # Of reading a copy back.
-PATIENCE_S = 300.0
 FRESH_S = 0.5
+PATIENCE_S, KEYS_PATIENCE_S = 300.0, 10.0
 SILENCE_S = 60.0  # Longer than any one request of the agent to the backup should take.
 RETRY_S, LONGEST_RETRY_S = 2.0, 30.0
 NO_JOB = "-"
-OLD_COPIES = "old copies"
+OLD_COPIES, KEYS = "old copies", "keys"
 _STRAY = "is of no run that this cluster knows, and is left alone"
 
 
@@ -84,6 +91,7 @@ class Backups:
             messages.CopyRestored: answering(self._restored),
             messages.BackupProgress: answering(self._progress),
             messages.AwaitBackup: answering(self._await_copy),
+            messages.AwaitKeys: answering(self._await_keys),
             messages.AwaitRemoval: answering(self._await_removal),
             messages.CheckBackup: answering(self._describe),
         }
@@ -115,6 +123,8 @@ class Backups:
 
     def prepare_for(self, request: object) -> None:
         """Hold a request for a run until the backup's runs are known, and its checkpoint is on nodes."""
+        if isinstance(request, Submit) and request.key and self._record and not self._record.was_read:
+            self._check_usable(is_known=False)  # It may hold that key.
         if not isinstance(request, OpenRun | FindCheckpoint | GetRun | GetMetrics | DeleteCheckpoint):
             return
         if self._record and isinstance(request, OpenRun | DeleteCheckpoint):
@@ -228,6 +238,19 @@ class Backups:
                     )
                 raise NotYet
 
+    def _await_keys(self, _: object) -> None:
+        """A cluster that only reads another's backup writes none."""
+        if not (self._record and self._record.is_closed) or (
+            self._view and not self._missing_keys(self._view)
+        ):
+            return
+        if problem := self._refusal or self._problem(KEYS, SILENCE_S, for_s=KEYS_PATIENCE_S):
+            raise ClusterUnavailableError(problem)
+        raise NotYet
+
+    def _missing_keys(self, view: _View) -> list[str]:
+        return sorted(self._state.keys.finished - view.listing.keys)
+
     def _await_removal(self, request: messages.AwaitRemoval) -> None:
         view, run = self._view, request.run
         is_gone = view and not view.claim.absence and run not in view.contents.known and self._subject != run
@@ -265,6 +288,8 @@ class Backups:
         if refusal and refusal != self._refusal:
             self._state.events.add("backup refused", self._state.cluster.id, refusal)
         self._refusal = refusal
+        if not refusal:
+            self._state.keys.adopt(request.listing.keys)
         self._subject, order = next(self._orders(), ("", None))
         if view.claim.absence:
             self._note_failure("", view.claim.absence)
@@ -300,6 +325,8 @@ class Backups:
         copy, order = view.contents.whole.get(self._subject), self._order
         if isinstance(order, messages.WriteCopy) and not (copy and copy.version >= order.version):
             self._note_failure(self._subject, "its copy was written, but the backup does not list it whole")
+        elif isinstance(order, messages.WriteKeys) and not view.listing.keys.issuperset(order.keys):
+            self._note_failure(KEYS, "jobs' keys were written, but the backup does not list them")
         elif order:
             self._failures.pop(self._subject, None)
             if isinstance(order, messages.CheckCopy | messages.RestoreCopy):
@@ -402,6 +429,8 @@ class Backups:
     def _changes(self, view: _View) -> Iterator[tuple[str, BackupOrder]]:
         contents, now = view.contents, self._outbox.now
         wanted = {name: wanted_of(runs) for name, runs in by_name(self._runs.all).items()}
+        if (keys := self._missing_keys(view)) and self._may_try(KEYS):
+            yield KEYS, messages.WriteKeys(keys)
         if (folders := contents.surplus(wanted)) and self._may_try(OLD_COPIES):
             yield OLD_COPIES, messages.DeleteCopies(folders, contents.of_deleted_runs())
         records = [record for records in wanted.values() for record in records]

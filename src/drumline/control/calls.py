@@ -27,7 +27,8 @@ class CallNotes:
         notes = {index: record.note for index, record in self._by_job.get(request.caller.job, {}).items()}
         calls = {index: LoggedCall(index, note) for index, note in notes.items()}
         for run in (gang.record for gang in self._runs.of_job(request.caller.job)):
-            calls[run.index] = LoggedCall(run.index, notes.get(run.index), run.id, run.name, run.state)
+            state = "open" if run.may_reopen else run.state
+            calls[run.index] = LoggedCall(run.index, notes.get(run.index), run.id, run.name, state)
         listed, size = [], 0
         for index in sorted(calls):
             if index >= request.start and size < LISTED_BYTES:

@@ -55,7 +55,8 @@ class Jobs:
         self._cluster = outbox.cluster
         self.on_attempt_over: Callable[[JobRecord, str], None] = lambda record, reason: None
         self.on_retry: Callable[[str], None] = lambda job: None  # It may refuse, by raising.
-        self.on_forgotten: Callable[[str], None] = lambda job: None
+        self.on_new_key: Callable[[str, Program], None] = lambda key, program: None  # So may this.
+        self.on_forgotten: Callable[[JobRecord], None] = lambda job: None
         self.all = {record.id: Job(record, outbox.now) for record in records}
         self.running = {id: job for id, job in self.all.items() if job.record.state == "running"}
         ended = (record for record in records if record.id not in self.running)
@@ -233,7 +234,7 @@ class Jobs:
             self._ended.remove(id)
             old = self.all.pop(id).record
             del self._by_key[old.key]
-            self.on_forgotten(old.id)
+            self.on_forgotten(old)
             self._outbox.delete(JobRecord, old.id)
 
     def _alive(self) -> Iterator[NodeRecord]:
@@ -250,6 +251,8 @@ class Jobs:
         program, key = request.program, request.key
         deadline = None if request.timeout_s is None else self._events.wall_clock() + request.timeout_s
         job = next((job for job in self.all.values() if job.record.user_key == key), None) if key else None
+        if key and not job:
+            self.on_new_key(key, program)
         if job and (old := job.record.program):
             if (old.script, old.arguments) != (program.script, program.arguments):
                 raise Error(

@@ -100,6 +100,8 @@ class Runs:
 
     def open(self, request: OpenRun) -> GangRun:
         job = self._jobs.current(request.caller).record.id
+        if (gang := self._by_job.get(job, {}).get(request.index)) and gang.record.may_reopen:
+            self._reopen(gang)
         if gang := self._by_job.get(job, {}).get(request.index):
             resuming.check_reopening(gang.record, request)
             if not gang.record.saved and gang.record.terms != request.terms:
@@ -212,11 +214,20 @@ class Runs:
                 self._generations.leave_queue(gang.record.id, FencedError(reason))
                 self._generations.abort(gang, gang.record.current, reason)
 
-    def reopen(self, job: str, calls: Collection[int]) -> None:
-        """For a retry, which finds the failed runs of these calls as a lost machine would have left them."""
+    def prepare_retry(self, job: str, calls: Collection[int]) -> None:
+        """The failed runs of these calls may go on. Until one does, it stays failed for all who ask."""
         failed = [each for each in self.of_job(job) if each.record.state == "failed"]
         failed = [each for each in failed if each.record.index in calls]
-        # Their next commits will prune the checkpoints from which runs of other calls have resumed.
+        self._users_of(failed, job)
+        for gang in self.of_job(job):
+            if gang.record.deleted and (gang in failed or gang.record.state == "finished"):
+                self._forget(gang)  # The call begins a new run.
+            elif gang in failed:
+                gang.record.may_reopen = True
+                self._outbox.save(gang.record)
+
+    def _users_of(self, failed: list[GangRun], job: str) -> list[GangRun]:
+        """The runs that have resumed from these, whose next commits would prune that checkpoint."""
         owners = {each.record.id for each in failed}
         resumed = [each for each in self.all.values() if each.record.saved and not each.owns_checkpoint]
         users = [each for each in resumed if each.checkpoint_owner in owners]
@@ -225,21 +236,21 @@ class Runs:
                 raise Error(
                     f"job {job} cannot be retried now: run {user.record.id} is going on from its checkpoint"
                 )
-        for user in users:
+        return users
+
+    def _reopen(self, gang: GangRun) -> None:
+        """As a lost machine would have left it."""
+        record = gang.record
+        for user in self._users_of([gang], record.job):
             self._lose_checkpoint(user)
-        for gang in self.of_job(job):
-            if gang.record.state == "finished" and gang.record.deleted:  # The call begins a new run.
-                self._forget(gang)
-        for gang in failed:
-            record = gang.record
-            if record.deleted:  # The call begins a new run.
-                self._forget(gang)
-                continue
-            record.state, record.error, record.cancelled, record.ended_at = "open", None, False, None
-            if record.ended_by == "loss":
-                record.ended_by = "retry"
-            self._outbox.save(record)
-            self._outbox.when_durable(partial(self._copies.reopen, record.id))
+        if record.deleted:
+            return self._forget(gang)
+        record.state, record.error, record.cancelled, record.ended_at = "open", None, False, None
+        record.may_reopen = False
+        if record.ended_by == "loss":
+            record.ended_by = "retry"
+        self._outbox.save(record)
+        self._outbox.when_durable(partial(self._copies.reopen, record.id))
 
     def forget_job(self, job: str) -> None:
         self._archive.forget_job(job)

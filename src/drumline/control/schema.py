@@ -95,6 +95,14 @@ class JobRecord(Record):
         return None if self.incarnation is None else self.attempt_nodes[-1]
 
 
+class KeyRecord(Record):
+    """Its id is a digest of a job's key."""
+
+    folder = "key"
+    work: str  # A digest of the script's name and its arguments.
+    has_finished: bool
+
+
 class Restored(Struct):
     """Where a run came from, if an earlier cluster left it in the backup."""
 
@@ -119,6 +127,7 @@ class RunRecord(Record):
     live: bool = False  # Whether the current generation may still commit.
     error: str | None = None
     ranked_at: float = 0  # When it was last opened, saved or returned. No two are equal, unless they are 0.
+    may_reopen: bool = False  # It has failed, and goes on if a call of its job's retry comes back to it.
     may_replace: bool = False  # Its job was started again, and has a finished run of its name.
     processor: str | None = None  # The kind that it began on, if all of its members had the same.
     running: int | None = None  # Set by 0.3.0, if the generations after this one were only on trial.

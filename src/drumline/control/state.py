@@ -10,6 +10,7 @@ from drumline.control.copies import Copies
 from drumline.control.generations import Generations
 from drumline.control.history import EventLog
 from drumline.control.jobs import Jobs
+from drumline.control.keys import Keys
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
 from drumline.control.runs import Runs
@@ -37,6 +38,8 @@ class ClusterState:
         self.allocator = Allocator(outbox, nodes, lease_prefix=f"{term}.{nonce[:6]}")
         self.copies = copies = Copies(outbox, nodes, self.allocator.table, term)
         self.jobs = jobs = Jobs(outbox, events, nodes, copies, schema.load(stored, schema.JobRecord))
+        self.keys = Keys(outbox, schema.load(stored, schema.KeyRecord))
+        jobs.on_new_key = self.keys.check_new
         self.archive = Archive(outbox, stored)
         self.generations = Generations(outbox, events, nodes, self.allocator, copies, jobs)
         runs = schema.load(stored, schema.RunRecord)
@@ -45,7 +48,7 @@ class ClusterState:
         self.calls = CallNotes(outbox, jobs, self.runs, schema.load(stored, schema.CallRecord))
         jobs.on_attempt_over, jobs.on_forgotten = self._attempt_over, self._forget_job
         self.allocator.pools.priority_of = jobs.priority_of
-        jobs.on_retry = lambda job: self.runs.reopen(job, self.calls.indices(job))
+        jobs.on_retry = lambda job: self.runs.prepare_retry(job, self.calls.indices(job))
 
     def skip_term(self, seen: int) -> None:
         """Go on under a higher number than this one, once that is durable."""
@@ -68,9 +71,12 @@ class ClusterState:
         self.runs.attempt_over(job, reason)
         if job.state != "running":
             if not job.may_go_on:
+                self.keys.keep(job)
                 self.calls.forget(job.id)
             self.archive.store_stages(job.id)
 
-    def _forget_job(self, job: str) -> None:
-        self.calls.forget(job)
-        self.runs.forget_job(job)
+    def _forget_job(self, job: schema.JobRecord) -> None:
+        if not job.may_go_on or self.calls.indices(job.id):  # Else it had done nothing that is kept.
+            self.keys.keep(job)
+        self.calls.forget(job.id)
+        self.runs.forget_job(job.id)

@@ -5,6 +5,7 @@ import contextlib
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 
+from drumline.data import origins
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.pinning import Pinned, pin
 from drumline.data.logical.plan import Plan, walk
@@ -39,7 +40,11 @@ async def open_block_stream(
     """
     known = None if saved is None else await asyncio.to_thread(record.decode, saved)
     pinned = await asyncio.to_thread(pin, plan, None if known is None else known.pins)
-    return BlockStream(session, pinned, partial(WriteEncoded, encode, compress), name, known)
+    origin = None if known else await asyncio.to_thread(origins.origin_of, pinned)
+    stream = BlockStream(session, pinned, partial(WriteEncoded, encode, compress), name, known)
+    if origin:
+        stream.choose(origins.CHOICE, origin)
+    return stream
 
 
 class BlockStream(Query):

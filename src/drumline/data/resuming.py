@@ -7,6 +7,7 @@ from contextlib import closing, suppress
 from dataclasses import replace
 from functools import cache
 
+from drumline.data import origins
 from drumline.data.actions import materialize_pinned
 from drumline.data.io.files import FileSource
 from drumline.data.io.folders import is_leftover, is_partition
@@ -28,6 +29,7 @@ from drumline.data.planner.query import Query
 from drumline.data.versions import Version
 from drumline.errors import PlanError
 from drumline.protocol.control_messages import DATA_TERM, FILES_TERM, FINGERPRINT_TERM
+from drumline.runtime.reruns.retries import last_end
 from drumline.runtime.session import Session
 
 _NO_DATA = {DATA_TERM: "none"}
@@ -58,6 +60,13 @@ def old_terms(plan: Plan | None) -> dict[str, str]:
     with suppress(PlanError):  # Then the program has changed, and so have the terms.
         plan = _with_sources(plan, with_old_types)
     return {DATA_TERM: old_fingerprint(plan, ()), FILES_TERM: old_fingerprint(plan, pins)}
+
+
+def has_other_origin(plan: Plan, saved: bytes, is_resumed: bool) -> bool:
+    """Whether a resume or a retry finds other libraries, modules or files than the run began with."""
+    if not (is_resumed or last_end()) or origins.CHOICE not in (run := record.decode(saved)).choices:
+        return False
+    return bool(run.choices[origins.CHOICE] != origins.origin_of(pin(plan, run.pins)))
 
 
 def reads_files(plan: Plan) -> bool:

@@ -33,6 +33,7 @@ class BackupListing(Struct, frozen=True):
     deleted: list[
         tuple[int, int]
     ] = []  # Runs that were deleted, each with a claim under which it was copied.
+    keys: set[str] = set()  # Digests that stand for the keys of finished jobs.
 
 
 class RunDescription(Struct, frozen=True):
@@ -90,7 +91,11 @@ class CheckCopy(Struct, tag=True):
     folder: str
 
 
-BackupOrder = ClaimBackup | DescribeRuns | WriteCopy | RestoreCopy | DeleteCopies | CheckCopy
+class WriteKeys(Struct, tag=True):
+    keys: list[str]
+
+
+BackupOrder = WriteKeys | ClaimBackup | DescribeRuns | WriteCopy | RestoreCopy | DeleteCopies | CheckCopy
 
 
 class NextBackupOrder(Request[BackupOrder | None], id=1501):
@@ -150,3 +155,7 @@ class AwaitRemoval(Request[None], id=1509):
     """Answers once a deleted run has left the backup. Raises `ClusterUnavailableError` if that fails."""
 
     run: str
+
+
+class AwaitKeys(Request[None], id=1510):
+    """Answers once the keys of finished jobs are in the backup. Raises if writing them keeps failing."""

@@ -5,12 +5,17 @@ from typing import Literal
 
 from msgspec import Struct
 
+from drumline.errors import Error
 from drumline.protocol.types import Caller
 from drumline.rpc.frames import Request
 
 # No new run may have such a name. Private clusters add their folder, since each counts from r1.
 RUN_ID = re.compile(r"(?P<id>r\d+)(?:@(?P<folder>cluster-\w+))?")
 LISTED_BYTES = 16 << 20
+
+
+class KeyFinishedError(Error):
+    """Answers a `Submit` whose key's job finished long ago, or on the cluster that wrote the backup."""
 
 
 class LoggedCall(Struct, frozen=True):

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import os
 import socket
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from functools import partial
@@ -124,6 +125,12 @@ class Connection(asyncio.Protocol):
             self._write(frames.request_frame(request, call_id))
             self._calls[call_id] = type(request), future
         return future
+
+    def leave_to_parent(self) -> None:
+        """In a forked child, whose copy of the socket would keep it open after the parent's end."""
+        if not self.closed:
+            with open(os.devnull) as nowhere:
+                os.dup2(nowhere.fileno(), self._transport.get_extra_info("socket").fileno(), False)
 
     def notify(self, request: Request[Any]) -> None:
         """Send now, in order, with no reply. Does nothing on a closed connection."""

@@ -84,6 +84,11 @@ def _watch_exit() -> None:
         for session in reversed(list(sessions)):
             session.close(fatal_error())
 
+    def leave_to_parent() -> None:
+        """A forked child has no loop thread, and must neither end its parent's job nor keep it alive."""
+        while sessions:
+            if connection := sessions.pop().leader.connection:
+                connection.leave_to_parent()
+
     atexit.register(close_sessions)
-    # A forked child has no loop thread, and must not end its parent's job.
-    os.register_at_fork(after_in_child=sessions.clear)
+    os.register_at_fork(after_in_child=leave_to_parent)

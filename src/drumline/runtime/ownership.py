@@ -40,6 +40,11 @@ def is_users(module: str | None) -> bool:
     return package not in sys.stdlib_module_names
 
 
+def installed_releases() -> set[str]:
+    """The name and version of each distribution on the path."""
+    return {folder for root in sys.path for _, folder in _distributions(os.path.join(root, ""))}
+
+
 def adopt(module: str) -> None:
     """Count a module's package as the user's in this process, though it is installed."""
     _adopted.add(module.partition(".")[0])

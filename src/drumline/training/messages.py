@@ -169,7 +169,7 @@ class StepSummary(FromMember[None], id=1007):
 
 
 class FilesUsed(FromMember[None], id=1012):
-    """By the function, which has ended."""
+    """By the function, since the last such message."""
 
     read: list[str]
     written: list[str]

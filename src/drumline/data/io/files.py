@@ -9,6 +9,7 @@ from functools import partial
 from itertools import chain, groupby, islice
 from typing import Any, Protocol, Self
 
+import msgspec
 import polars as pl
 import polars.selectors as cs
 
@@ -150,6 +151,10 @@ class FileSource:
     def named_paths(self) -> Sequence[str]:
         """The paths, folders and globs that the reader was given. Executors lack them."""
         return self._listing.named
+
+    def versions_in(self, pinned: bytes) -> bytes:
+        """The inodes or ETags of those files, as this process last listed them."""
+        return msgspec.msgpack.encode([file.version for file in self._listing.pinned_files(pinned)])
 
     def listed_files(self) -> list[File]:
         return self._listing.files()[0]

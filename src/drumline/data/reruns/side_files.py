@@ -15,7 +15,7 @@ LARGEST_DIGESTED_BYTES = 16 << 20  # A larger file counts by its size and time.
 CLOCK_LAG_S = 1.0  # Files get their times from a coarse clock, so a change may seem to be this much earlier.
 _MOST_TEXTS = 4096  # As with files, any more are data.
 _MOST_FOLDERS = 16
-_ANY_CONTENT = "any"
+ANY_CONTENT = "any"
 _PROGRAM = "<program>/"  # Stands for its folder, which is another in each attempt.
 UNSEEN = "unseen://"  # Stands for reads that cannot be checked later, as those of a URL cannot.
 
@@ -78,10 +78,20 @@ def outputs_of(texts: Set[str], written: Set[str], named: Set[str], since: float
 
     A named file that has changed unseen may be a model from native code, or a log. It need only be there.
     """
-    places = {Path(text).absolute() for text in texts if text.strip("/.")}
-    below = (path for path in written if places.intersection(Path(path, "below").absolute().parents))
+    below = at_named_places(texts, written)
     unseen = sorted(path for path in named if _changed_at(path) >= since)[:MOST_FILES]
-    return dict.fromkeys(unseen, _ANY_CONTENT) | digests_of(filter(os.path.isfile, below), math.inf)
+    return dict.fromkeys(unseen, ANY_CONTENT) | digests_of(filter(os.path.isfile, below), math.inf)
+
+
+def at_named_places(texts: Set[str], paths: Iterable[str]) -> list[str]:
+    places = {Path(text).absolute() for text in texts if text.strip("/.")}
+    return [path for path in paths if places.intersection(Path(path, "below").absolute().parents)]
+
+
+def was_cleared(path: str, since: float) -> bool:
+    """Whether a file is gone, and the nearest folder above it has changed since then."""
+    folder = next(each for each in Path(path).absolute().parents if os.path.isdir(each))
+    return not os.path.exists(path) and _changed_at(str(folder)) >= since - CLOCK_LAG_S
 
 
 def missing_outputs(digests: Mapping[str, str], written_since: float) -> list[str]:
@@ -99,7 +109,7 @@ def changes(digests: Mapping[str, str]) -> dict[str, float]:
 
 
 def _holds(path: str, digest: str) -> bool:
-    return os.path.isfile(path) if digest == _ANY_CONTENT else _digest(path) == digest
+    return os.path.isfile(path) if digest == ANY_CONTENT else _digest(path) == digest
 
 
 def _changed_at(name: str) -> float:

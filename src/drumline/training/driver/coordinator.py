@@ -31,7 +31,7 @@ from drumline.training.checkpoints.format import Packed, Position
 from drumline.training.checkpoints.reader import CheckpointReader, open_checkpoint, read_with_retries
 from drumline.training.driver.generation import Generation
 from drumline.training.driver.inputs import Inputs
-from drumline.training.driver.old_runs import check_rows, old_terms
+from drumline.training.driver.old_runs import check_origin, check_rows, old_terms
 from drumline.training.driver.run_state import RunState, TrainCall, TrainSpec
 from drumline.training.failures import (
     AlreadyFinishedError,
@@ -80,6 +80,7 @@ class Coordinator:
         self._state = state = RunState(session, call, spec)
         self._inputs, self._progress = state.inputs, state.progress
         self.check = state.check
+        self._opening: OpenRun | None = None  # Until it begins to train.
         self._is_old = False  # Release 0.1.0 or 0.2.0 began the run.
         self._workers = spec.workers  # Of the newest generation.
 
@@ -93,8 +94,19 @@ class Coordinator:
             if run.state == "open":
                 await self._train_or_fail(run)
             return await self._read_newest(self._read_finished)
+        except asyncio.CancelledError:
+            if self._opening:
+                self._session.spawn_unchecked(self._give_up(self._opening))
+            raise
         finally:
             await self._inputs.close()
+
+    async def _give_up(self, opening: OpenRun) -> None:
+        """The request may have opened a run, though its answer was never seen."""
+        leader, cause = self._session.leader, GangFailedError("train was interrupted")
+        await leader.call(
+            FailRun(opening.caller, (await leader.call(opening)).id, describe_error(cause), True)
+        )
 
     async def _find_run(self) -> Run:
         if self._call.ended_run:  # The inputs are not opened, since their files may have been deleted.
@@ -125,7 +137,7 @@ class Coordinator:
         options = {"seed": str(spec.seed), "shuffle": str(spec.shuffle)}
         size, terms = (spec.workers, spec.slots_per_worker), await self._inputs.terms() | options
         request = OpenRun(session.caller, self._call.index, spec.name, *size, terms, spec.resume)
-        request.min_workers = spec.min_workers
+        request.min_workers, self._opening = spec.min_workers, request
         try:
             return await session.leader.call(request)
         except OldRunError:
@@ -134,6 +146,7 @@ class Coordinator:
 
     async def _train_or_fail(self, run: Run) -> None:
         session = self._session
+        self._opening = None
         session.progress.gangs.append(self._progress)
         session.on_new_leader.append(self._state.tell_new_leader)
         try:
@@ -148,7 +161,10 @@ class Coordinator:
             with contextlib.suppress(Error, TimeoutError):
                 cancelled = isinstance(error, asyncio.CancelledError)
                 failing = FailRun(session.caller, run.id, describe_error(cause), cancelled)
-                await asyncio.wait_for(session.leader.call(failing), FAIL_RUN_TIMEOUT_S)
+                # It is sent on in the background, since the program may outlast a time with no leader.
+                await asyncio.wait(
+                    [session.spawn_unchecked(session.leader.call(failing))], timeout=FAIL_RUN_TIMEOUT_S
+                )
             raise
         finally:
             session.leader.notify(ReportProgress(session.caller, session.progress))
@@ -211,6 +227,7 @@ class Coordinator:
                 rules = Rules(self._spec.workers, self._spec.seed, self._spec.shuffle)
                 name = f"check{self._call.index}"
                 await check_rows(self._session, plan, name, rules, records["data"], self._is_old)
+                await check_origin(self._session, plan, name, rules, records["data"], self._spec.resume)
             await self._inputs.open(records)
             self._state.show_position(position, is_saved=True)
         if self.confirm:

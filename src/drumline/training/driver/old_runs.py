@@ -1,4 +1,4 @@
-"""What resuming needs for a run of an earlier release: its terms, and a check of the rows that it read."""
+"""What resuming needs for a run that began long ago: its terms, and a check of the rows that it read."""
 
 import asyncio
 import contextlib
@@ -39,17 +39,35 @@ async def check_rows(
         raise ResumeError(f"cannot resume the run: {cause}. {_ADVICE_FOR_0_3}")
     if not has_old_terms and not resuming.may_be_misread_by_0_3(plan, record):
         return
+    if cause := await _other_rows(session, plan, name, rules, saved):
+        advice = MISREAD_ADVICE if has_old_terms else _ADVICE_FOR_0_3
+        raise ResumeError(f"cannot resume the run on {resuming.file_labels(plan)}: {cause}. {advice}")
+
+
+async def check_origin(
+    session: Session, plan: Plan, name: str, rules: Rules, saved: bytes, resume: bool
+) -> None:
+    """Refuse to mix the rows that a run has consumed with those of other code or files."""
+    record = read_header(saved, rules)[1]
+    if record is None or not await asyncio.to_thread(resuming.has_other_origin, plan, record, resume):
+        return
+    if cause := await _other_rows(session, plan, name, rules, saved):
+        raise ResumeError(
+            f"cannot resume the run, since a file, a module or a package has changed its rows: {cause}. "
+            "Put back what it began with, or start a new run, with init_from if its model is worth keeping"
+        )
+
+
+async def _other_rows(session: Session, plan: Plan, name: str, rules: Rules, saved: bytes) -> str | None:
     stream, _ = await open_blocks(session, plan, name, rules, saved)
     try:
-        with session.waiting_for("a check of the rows that an earlier release read"):
+        with session.waiting_for("a check of the rows that the run has already read"):
             await stream.check_saved()
     except DataLostError as error:
-        cause, advice = str(error).partition(". ")[0], MISREAD_ADVICE if has_old_terms else _ADVICE_FOR_0_3
-        raise ResumeError(
-            f"cannot resume the run on {resuming.file_labels(plan)}: {cause}. {advice}"
-        ) from None
+        return str(error).partition(". ")[0]
     finally:
         stream.close()
+    return None
 
 
 @contextlib.asynccontextmanager

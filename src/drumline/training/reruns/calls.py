@@ -1,7 +1,8 @@
 """Makes a `train` call, which in a submitted program may go on with an earlier attempt's run."""
 
+import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 
 from msgspec import structs
@@ -83,7 +84,9 @@ class _Call:
                     return self._go_on(match)
                 except _NotShownError as error:
                     log.release(match.call, last_run)
-                    self._reject(replace(match, differs=error.what or match.differs), error.verdict)
+                    if error.what:  # The run has finished, but lacks a file.
+                        match = replace(match, differs=error.what, is_only_run=False)
+                    self._reject(match, error.verdict)
                 except _OtherStepsError as error:
                     self._reject(match, error.verdict)
         return self._begin()
@@ -166,7 +169,11 @@ class _Call:
         if is_main_thread():
             loads_of(log).check_new_run(name, present.note)
         reason = self._reason or (evidence.changed_file and f"{evidence.changed_file} has changed")
-        if not reason and any(call.state == "open" and call.name == name for call in log.unclaimed):
+        rounds = {
+            call.index for call, old in log.notes(TrainNote) if name and present.note.is_in_round_of(old)
+        }
+        left = (call for call in log.unclaimed if call.name == name)
+        if not reason and any(call.state == "open" or call.index in rounds for call in left):
             reason = "its code, data or options are not the same, or several runs have its name"
         if reason and not present.spec.resume:
             run = f"run {name}" if name else "a run with no name"
@@ -228,10 +235,16 @@ class _Call:
             self._note_end(index, note, used, began)
             raise
         self._log.finished[index] = finished.artifact.owner
-        self._note_end(index, note, used, began)
+        outputs = side_files.at_named_places(self._evidence.texts, used.cleared)
+        lost = [path for path in outputs if not (os.path.exists(path) or note.has_fresh_name_in([path]))]
+        self._note_end(index, note, used, began, lost)
+        if lost:
+            raise _NotShownError(NotCompared("the steps that were left did not write it again"), lost[0])
         return finished
 
-    def _note_end(self, index: int, note: TrainNote, used: UsesWatch | None, began: float) -> None:
+    def _note_end(
+        self, index: int, note: TrainNote, used: UsesWatch | None, began: float, lost: Sequence[str] = ()
+    ) -> None:
         self._log.unfinished.discard(index)
         texts, now = self._evidence.texts, self._matcher.present.note
         if used:
@@ -241,6 +254,7 @@ class _Call:
             read, written, also_read = set(), set(), set(uses.files if uses else ())
         named = side_files.named_by(texts) - read
         outputs = side_files.outputs_of(texts, written, named, began)
+        outputs |= dict.fromkeys(lost, side_files.ANY_CONTENT)
         ended = structs.replace(
             note,
             files=side_files.digests_of(read, began),

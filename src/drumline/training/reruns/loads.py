@@ -11,7 +11,7 @@ from msgspec import Struct
 from drumline.data.reruns.description import digest_of
 from drumline.data.reruns.queries import QueriesNote
 from drumline.data.reruns.rounds import current_round
-from drumline.errors import ResumeError
+from drumline.errors import DataLostError, ResumeError
 from drumline.protocol.control_messages import FindCheckpoint
 from drumline.runtime.ownership import is_users
 from drumline.runtime.reruns.job_log import JobLog, current_keys
@@ -63,6 +63,12 @@ class Loads:
             left = self._asked[fresh.question]
             if self._may_ask_again(index, note):
                 note.answers.clear()
+            passed_over: list[str] = []
+            if deleted := self._deleted_answer(note):
+                if not last_end():
+                    raise DataLostError(f"{name!r} gave this job run {deleted}, whose checkpoint is deleted")
+                note.answers.clear()
+                passed_over = [call.run for call in log.unclaimed if call.run and call.index > index]
             for run, times in note.answers:
                 if (left := left - times) <= 0:
                     is_elsewhere = note.places and note.places.isdisjoint((place, lines))
@@ -75,7 +81,7 @@ class Loads:
             if (own := log.own_run(name)) and not is_followed(log, name):
                 question = FindCheckpoint(own, is_id=True)
             else:
-                question = FindCheckpoint(name, ahead, is_warm_start)
+                question = FindCheckpoint(name, [*ahead, *passed_over], is_warm_start)
             saved = log.session.run(log.session.leader.call(question))
             run = saved.artifact.owner if saved else ""
             self._given_anew.add(run)
@@ -87,6 +93,15 @@ class Loads:
             self._noted[fresh.question] = index, note
             log.note(index, note)
             return run
+
+    def _deleted_answer(self, note: LoadNote) -> str | None:
+        """An earlier attempt's. A run that has started from it can do without it."""
+        log = self._log
+        if self._asked[note.question] > 1 or not (run := next((run for run, _ in note.answers if run), None)):
+            return None
+        if note.is_warm_start and any(old.start == run for _, old in log.notes(TrainNote)):
+            return None
+        return None if log.session.run(log.session.leader.call(FindCheckpoint(run, is_id=True))) else run
 
     def _may_ask_again(self, index: int, note: LoadNote) -> bool:
         """In a retry, whether there was no run, and nothing that the job keeps was done with that answer."""

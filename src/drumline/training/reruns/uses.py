@@ -1,24 +1,30 @@
 """Notes what a run uses while it goes, since one that is cancelled or loses its program has no end."""
 
 import contextlib
+import itertools
 import math
+import os
 import threading
 
 from msgspec import Struct
 
 from drumline.data.reruns import opened_files, side_files
+from drumline.data.reruns.clock_readings import Interval
 from drumline.data.reruns.program_code import Code
+from drumline.data.reruns.side_files import was_cleared
 from drumline.errors import Error
 from drumline.runtime.reruns.job_log import JobLog
 from drumline.training.messages import FilesUsed
 
 POLL_S = 0.05
+LOOKS_PER_SURVEY = 10
 
 
 class UsesNote(Struct, frozen=True, tag="uses 1"):
     run: int  # The index of its call.
     code: Code
     files: dict[str, str]  # A digest of each that was read and not written, from when it was opened.
+    outputs: list[str] = []  # The files that were written, and were there to stay.
 
 
 def uses_of(log: JobLog, run: int) -> tuple[int | None, UsesNote | None]:
@@ -35,6 +41,12 @@ class UsesWatch:
         index, self._note = uses_of(log, run)
         self._index = log.new_index() if index is None else index
         self._seen: set[str] = set()
+        self._present: set[str] = set()  # Of the written files, at the last look.
+        # Those that this attempt has cleared away, as a program does that empties a folder at its top.
+        began_at = Interval.until_now().start
+        self.cleared = [
+            path for path in (self._note.outputs if self._note else ()) if was_cleared(path, began_at)
+        ]
         self._is_over = threading.Event()
         self._thread = threading.Thread(target=self._poll, daemon=True)
 
@@ -64,13 +76,16 @@ class UsesWatch:
             self._thread.join()
 
     def _poll(self) -> None:
-        count, is_over = -1, False
+        count = -1
         with contextlib.suppress(Error):  # The attempt is over.
-            while not is_over:
+            for look in itertools.count():
                 is_over, before = self._is_over.wait(POLL_S), count
                 code = Code.used_so_far(self._log.session)
-                if (count := len(self.reports) + len(self.read_for_rows) + len(code.modules)) != before:
+                count = len(self.reports) + len(self.read_for_rows) + len(code.modules)
+                if count != before or (look % LOOKS_PER_SURVEY == 0 and self.written):
                     self._update(code)
+                if is_over:
+                    return
 
     def _update(self, code: Code) -> None:
         old = self._note
@@ -79,6 +94,11 @@ class UsesWatch:
         written = side_files.names_of(self.written)
         kept = dict([each for each in files.items() if each[0] not in written][: side_files.MOST_FILES])
         modules = (old.code.modules if old else {}) | code.modules
-        if (note := UsesNote(self._run, Code(modules, code.included), kept)) != old:
+        before, self._present = self._present, set(filter(os.path.isfile, self.written))
+        earlier = (
+            path for path in (old.outputs if old else ()) if path in self.cleared or os.path.isfile(path)
+        )
+        outputs = sorted({*earlier, *(before & self._present)})[: side_files.MOST_FILES]
+        if (note := UsesNote(self._run, Code(modules, code.included), kept, outputs)) != old:
             self._log.note(self._index, note)
             self._note = note
