@@ -1,0 +1,13 @@
+# A restarted program lacked the files of earlier epochs
+
+**Found by** an independent check of the limits that the manual listed (a model).
+
+**How it showed.** A program that empties its output folder at its top ended with two of five models, and exit code 0.
+
+**Cause.** An unfinished run went on without a look at the files that it had written.
+
+**Fix.** The program notes those files twice a second. If it has cleared one away, and the rest of the run does not
+write it again, the whole run is trained again, with a message. Deciding before the run goes on was rejected, since most
+such files are written over anyway.
+
+**Test.** `test_files_that_an_unfinished_run_wrote_come_back` in `tests/training/test_retries.py`.

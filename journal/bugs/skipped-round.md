@@ -1,0 +1,17 @@
+# A round got the result or checkpoint of one that was skipped
+
+**Found by** an independent check of the limits that the manual listed (a model).
+
+**How it showed.** A program that skips finished trials recorded trial 1's score for trial 2, which differed only in a
+database. Another scored day 2 with the model from before day 1.
+
+**Cause.** Equal calls and loads at one place were taken for the same, whatever the round.
+
+**Fix.** The plain values of the enclosing `for` variables are part of a call and of a load. A finished run in a loop
+with no such variable repeats its first steps. A load in another round is refused if a run of that name has finished
+since: asking anew could give an unfinished round its own half-trained model. A load in a `while` loop still gets the
+first answer.
+
+**Test.** `test_a_round_does_not_get_the_result_of_an_equal_one_that_was_skipped` in
+`tests/training/test_rerun_values.py`, and `test_a_later_round_does_not_get_the_checkpoint_that_a_skipped_one_loaded` in
+`tests/training/test_rerun_inputs.py`.

@@ -1,0 +1,15 @@
+# A restarted run mixed two values
+
+**Found by** an independent check of the limits that the manual listed (a model).
+
+**How it showed.** A random search drew a new decay after its machine was lost, and reported it beside a model that had
+been trained with both.
+
+**Cause.** Any value of an unfinished named run could differ if a few repeated steps agreed, and the decay mattered only
+at an epoch's end.
+
+**Fix.** Only fresh names, readings of clocks, long ids and the process's id get that trial. Any other value raises
+`ResumeError` with its name, and the checkpoint is kept. So does a failed trial, where 0.4.0 began again at step 0. A
+finished run is still trained anew, with a message: that mixes nothing, and the call may be a program's next round.
+
+**Test.** `test_an_unfinished_named_run_goes_on_or_is_refused` in `tests/training/test_rerun_values.py`.
