@@ -12,7 +12,7 @@ DEFECTS = {
     "no gang is asked": ("progress", Preemption, "review", lambda _: None),
     "only gangs ask": ("progress", Preemption, "_for_batch_work", lambda *_: {}),
     "equals are asked": ("priority", Preemption, "_priority", lambda *_: -1),
-    "runs stay failed": ("progress", Runs, "reopen", lambda *_: None),
+    "runs stay failed": ("progress", Runs, "prepare_retry", lambda *_: None),
     "a finished job is retried": (
         "one job",
         JobRecord,
