@@ -152,3 +152,29 @@ def test_what_cannot_move_is_named(make_cluster):
     said = "".join(c.cli("drain", node, check=False).stderr for node in ("n0", "n1", "n7"))
     assert "an actor of job j1" in said and "no node n7" in said
     assert "values of job j1, for which no other node has room" in said
+
+
+def test_rows_outlast_two_drains_in_a_row_whose_nodes_stop_together(make_cluster):
+    c = make_cluster(nodes=1, slots=1)
+    program = """
+        import os, time, numpy as np, drumline as dl
+        rows = dl.range(60_000, blocks=6).map_batches(lambda frame: frame.with_columns(x=os.getpid()))
+        rows = rows.materialize()
+        pool = dl.connect().pool
+        async def slowly(address, request, call=pool.call):
+            if type(request).__name__ == "CopyObjects" and os.path.exists("slow"):
+                await __import__("asyncio").sleep(4)
+            return await call(address, request)
+        pool.call = slowly
+        print("ready", flush=True)
+        while not os.path.exists("go"):
+            time.sleep(0.05)
+        print(rows.collect()["x"].n_unique(), rows.count())
+    """
+    run = c.start(program).wait_for_output("ready")
+    c.up(nodes=3).cli("drain", "n0")
+    (c.work / "slow").touch()
+    c.cli("drain", "n1")
+    c.kill("n0", "n1")
+    (c.work / "go").touch()
+    assert run.wait().stdout == "ready\n1 60000\n"

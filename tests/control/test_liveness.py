@@ -122,3 +122,19 @@ def test_a_long_task_ends_beside_a_stream_of_gangs(task_s):
             admission, gangs = ask(sweep, 8), gangs + 1
     assert held_s >= task_s and gangs
     assert bench.status().gangs[-1].slots_held == 0
+
+
+def test_a_job_with_an_actor_gets_a_turn_for_its_task_between_gangs():
+    bench = Bench()
+    batch, sweeps = bench.program(), [bench.program(), bench.program()]
+    batch.want(1, "actor", "actor")
+    admissions = [ask(sweep, 7) for sweep in sweeps]
+    batch.want(1)
+    for turn in range(10):
+        bench.wait(2)
+        if batch.pool().leases:
+            break
+        assert admissions[turn % 2].done
+        release(sweep := sweeps[turn % 2], sweep.run)
+        admissions[turn % 2] = ask(sweep, 7)
+    assert batch.pool().leases

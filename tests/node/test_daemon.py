@@ -106,7 +106,7 @@ async def test_superseded_attempts_and_ended_jobs_are_fenced_and_scratch_goes_wi
     node = await rig.start()
     await node.new_worker()
     scratch = node.dir / "scratch" / CALLER.job
-    assert scratch.is_dir()
+    scratch.mkdir(parents=True)  # As its workers do, when they need it.
     await node.assign([node.lease("l2")], attempts={CALLER.job: 2})
     with pytest.raises(FencedError, match="superseded"):
         await node.call(StartWorker(CALLER, "l2"))

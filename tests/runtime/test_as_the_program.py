@@ -214,3 +214,34 @@ def test_a_forked_child_keeps_its_arrays_and_is_refused_refs(shared_cluster):
     os.waitpid(child, 0)
     """
     assert run(shared_cluster, program) == ["1.0 1.0", "True"]
+
+
+CELLS = """
+    import sys, types
+    shell = types.SimpleNamespace(execution_count=1)
+    import drumline as dl
+    dl.connect()
+    sys.modules["IPython"] = types.SimpleNamespace(get_ipython=lambda: shell)
+"""
+
+
+def test_a_task_gets_a_helper_that_a_later_cell_has_defined_anew(shared_cluster):
+    program = """
+    task = dl.remote(lambda: minutes())
+    for shell.execution_count in 2, 3:
+        minutes = lambda value=shell.execution_count: value
+        print(dl.get(task.remote()))
+    """
+    assert run(shared_cluster, CELLS + program) == ["2", "3"]
+
+
+def test_functions_that_autoreload_has_patched_reach_workers(shared_cluster):
+    program = """
+    import pathlib, patched
+    task = dl.remote(lambda: patched.minutes())
+    print(dl.get(task.remote()))
+    pathlib.Path("patched.py").write_text("def minutes(): return 60")
+    patched.minutes.__code__, shell.execution_count = (lambda: 60).__code__, 2
+    print(dl.get(task.remote()))
+    """
+    assert run(shared_cluster, CELLS + program, patched="def minutes(): return 1") == ["1", "60"]

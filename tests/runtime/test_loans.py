@@ -12,7 +12,8 @@ def test_a_lease_stays_lent_until_its_last_wait_ends():
     loans.mark(["a", "b"], "rows", False)
     loans.tell_again()
     loans.mark(["a"], "ref", False)
-    assert told == [(["a"], True), (["b"], True), (["b"], False), (["a"], True), (["a"], False)]
+    again = [(["b"], False), (["a"], True)]
+    assert told == [(["a"], True), (["b"], True), (["b"], False), *again, (["a"], False)]
 
 
 def test_a_full_gang_may_wait_for_a_task_and_a_query_while_a_rank_starts_validation(

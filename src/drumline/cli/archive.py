@@ -11,6 +11,8 @@ from drumline.errors import InputError
 
 MAX_BYTES = 64 * 2**20
 MAX_FILES = 10_000
+TOOLS_FOLDERS = {"__pycache__", ".git", ".hg", ".svn", ".ipynb_checkpoints"}
+TOOLS_MARKERS = {"pyvenv.cfg", "CACHEDIR.TAG"}  # Of environments and caches.
 
 
 def pack(script: Path, extras: Sequence[Path]) -> bytes:
@@ -28,7 +30,10 @@ def pack(script: Path, extras: Sequence[Path]) -> bytes:
                     f"the program and its files in {root} pass the limit of {MAX_BYTES // 2**20} MB or "
                     f"{MAX_FILES:,} files at {name}: give it a folder of its own, and read data by its path"
                 )
-            archive.write(path, name)
+            try:
+                archive.write(path, name)
+            except OSError as error:
+                raise InputError(f"cannot include {path}: {error.strerror}") from None
     return buffer.getvalue()
 
 
@@ -39,7 +44,7 @@ def _files(script: Path, extras: Sequence[Path]) -> Iterator[Path]:
         path = path.parent.resolve() / path.name
         if not path.exists() or not path.is_relative_to(root):
             raise InputError(f"cannot include {extra}: it must be a file or folder inside {root}")
-        yield from _walk(path) if path.is_dir() else [path]
+        yield from _walk(path, is_included=True) if path.is_dir() else [path]
 
     # A folder without __init__.py may be a package or a million data files, so it needs an import naming it.
     folders = {path.name: path for path in root.iterdir() if path.name.isidentifier() and os.path.isdir(path)}
@@ -61,11 +66,23 @@ def _is_readable(path: Path) -> bool:
     return path.is_file() and os.access(path, os.R_OK)
 
 
-def _walk(folder: Path) -> Iterator[Path]:
-    for parent, children, names in os.walk(folder, followlinks=True):
+def _walk(folder: Path, is_included: bool = False) -> Iterator[Path]:
+    """An included folder is sent whole, but for what tools keep in it, or else refused."""
+
+    def refuse(error: OSError) -> None:
+        if is_included:
+            raise InputError(f"cannot include {error.filename}: {error.strerror}")
+
+    for parent, children, names in os.walk(folder, onerror=refuse, followlinks=True):
         above = (each for each in Path(parent).parents if each.is_relative_to(folder))
-        if "pyvenv.cfg" in names or any(each.samefile(parent) for each in above):  # A link in a circle.
+        is_circle = any(each.samefile(parent) for each in above)
+        if is_circle or (parent != str(folder) and TOOLS_MARKERS.intersection(names)):
             children.clear()
             continue
-        children[:] = sorted(name for name in children if not name.startswith(".") and name != "__pycache__")
-        yield from (path for name in sorted(names) if _is_readable(path := Path(parent, name)))
+        children[:] = sorted(
+            name
+            for name in children
+            if name not in TOOLS_FOLDERS and (is_included or not name.startswith("."))
+        )
+        paths = (Path(parent, name) for name in sorted(names))
+        yield from filter(Path.is_file if is_included else _is_readable, paths)

@@ -39,7 +39,7 @@ def drain(
 async def _drain(dir: Path | None, node: str, timeout_s: float | None) -> None:
     deadline, polls = time.monotonic() + (timeout_s or math.inf), Counter[str]()
     async with connected(dir) as client:
-        while remainders := await client.ask(Drain(node, "asked")):
+        while remainders := await client.ask(Drain(node, "asked", only_asks=bool(polls))):
             texts = [each.text for each in remainders]
             if time.monotonic() > deadline or (not timeout_s and all(each.is_stuck for each in remainders)):
                 raise Error(

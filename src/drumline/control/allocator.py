@@ -5,10 +5,8 @@ import math
 from drumline.control.gang_queue import GANG_GRACE_S, GangQueue
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
-from drumline.control.pools import Pools
+from drumline.control.pools import UNCLAIMED_S, Pools
 from drumline.control.slots import HeldLease, Machine, SlotTable
-
-UNCLAIMED_S = 10.0
 
 
 class Allocator:
@@ -19,7 +17,7 @@ class Allocator:
         self.pools = Pools(outbox, self.table)
         self.queue = GangQueue(outbox, membership, self.table, self.pools)
         self.table.on_room = self.pools.note_room
-        self._has_unclaimed = True
+        self._awaits_loans = True
 
     def lend(self, held: HeldLease, lent: bool) -> None:
         if held.lease.kind == "gang":
@@ -36,11 +34,10 @@ class Allocator:
             )
             self.pools.make_room(machine, GANG_GRACE_S if for_gang else math.inf)
 
-    def drop_unclaimed(self, waited_s: float) -> None:
-        """End the leases of an earlier term that no program has claimed in time."""
-        if self._has_unclaimed and waited_s > UNCLAIMED_S:
-            self._has_unclaimed = False
-            self.pools.close_peer(None)
+    def fit_adopted(self, waited_s: float) -> None:
+        """Once programs have had time to say which of an earlier term's leases are lent."""
+        if self._awaits_loans and waited_s > UNCLAIMED_S:
+            self._awaits_loans = False
             for machine in self.table.machines.values():
                 self.fit(machine)
 

@@ -201,7 +201,7 @@ class Controller:
         if member := self._membership.by_peer.get(peer):
             self._nodes.node_died(member.info.id, "its connection closed")
         self._waiting = [event for event in self._waiting if event.call.peer != peer]
-        self._allocator.pools.close_peer(peer)
+        self._allocator.pools.disown(peer)
         self._state.jobs.detach(peer)
 
     def _tick(self, elapsed_s: float) -> None:
@@ -213,8 +213,9 @@ class Controller:
         self._retry_waiting()
         pools = self._allocator.pools
         pools.take_overdue()
-        self._allocator.drop_unclaimed(waited_s=self._outbox.now - self._rebuilt_at)
-        self._state.jobs.end_overdue(since=self._rebuilt_at)
+        pools.close_unclaimed(elapsed_s, self._state.jobs.is_attached)
+        self._allocator.fit_adopted(waited_s=self._outbox.now - self._rebuilt_at)
+        self._state.jobs.end_overdue(self._rebuilt_at, pools.has_actors)
         self._state.generations.refuse_overdue()
         self._moves.give_way()
         if self._is_current:

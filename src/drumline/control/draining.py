@@ -44,6 +44,8 @@ class Draining:
         if node not in self._machines:
             raise Error(f"node {node} is not alive")
         record = self._membership.records[node]
+        if request.only_asks and not record.drain:
+            raise Error(f"the drain of node {node} has been cancelled")
         if record.drain not in (mode, "stopping"):
             self._membership.set_drain(node, mode)
             self._next_at = 0

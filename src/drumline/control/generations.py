@@ -252,5 +252,7 @@ class Generations:
         self.tell_driver(gang, GenerationAborted(gang.record.id, generation, reason))
 
     def tell_driver(self, gang: GangRun, notice: Request[None]) -> None:
-        if (job := self._jobs.running.get(gang.record.job)) and job.driver is not None:
-            self._outbox.notify(job.driver, notice)
+        """A task or an actor may be the one that trains. The job's other sessions ignore the notice."""
+        job = self._jobs.running.get(gang.record.job)
+        for peer in job.peers if job else ():
+            self._outbox.notify(peer, notice)

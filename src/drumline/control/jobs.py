@@ -11,11 +11,12 @@ from drumline.control.copies import Copies
 from drumline.control.effects import RequestId
 from drumline.control.gang_queue import NODE_RETURN_S
 from drumline.control.history import EventLog
-from drumline.control.membership import Membership
+from drumline.control.membership import MemberNode, Membership
 from drumline.control.outbox import Outbox
 from drumline.control.schema import JobRecord, NodeRecord
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol.control_messages import Attach, DriverEnded, JobEnded, OpenJob, Submit
+from drumline.protocol.leader_link import LEADER_TIMEOUT_S
 from drumline.protocol.node_messages import DriverOrder
 from drumline.protocol.types import LAST_END_VARIABLE, NONCE_VARIABLE, Caller, Program
 from drumline.rpc.frames import FencedError, Request
@@ -25,6 +26,7 @@ MAX_FRUITLESS_ATTEMPTS = 10
 ATTACH_WAIT_S = 10.0
 SUBMIT_WAIT_S = 300.0
 MAX_UNSUBMITTED = 1000
+PASSED_OVER_S = 300.0  # A node that could not start a program, while there is another.
 
 EndState = Literal["finished", "failed", "cancelled"]
 
@@ -35,6 +37,7 @@ class Job:
     waiting_since: float  # For its driver to attach, or for a machine to run it on.
     starts_after: float = 0.0  # Until then, its program on a silent node may still wake.
     driver: int | None = None
+    has_hung_up: bool = False  # On this leader.
     peers: dict[int, None] = field(default_factory=dict)
     waiting_for: str | None = None  # As its driver says.
     kept_out: set[str] = field(default_factory=set)  # Nodes with other versions, which keep asking.
@@ -95,6 +98,9 @@ class Jobs:
     def is_current(self, caller: Caller) -> bool:
         return caller.job in self.running and self.running[caller.job].record.attempt == caller.attempt
 
+    def is_attached(self, job: str) -> bool:
+        return job in self.running and self.running[job].driver is not None
+
     def is_abandoned(self, program_key: str, noted: bool) -> bool:
         """Whether a stored program is of no use. One that is not noted may be about to be submitted."""
         if job := self._by_key.get(program_key):
@@ -154,9 +160,7 @@ class Jobs:
             return
         job.peers.pop(peer, None)
         if job.driver == peer:
-            job.driver = None
-            if not job.record.program:
-                self.end(job, "failed", "its program ended or lost its connection")
+            job.driver, job.waiting_since, job.has_hung_up = None, self._outbox.now, True  # It may return.
 
     def detach_driver(self, job: Job) -> None:
         """A program that ends its own job needs no notice of that."""
@@ -178,7 +182,9 @@ class Jobs:
             return
         job = self.running[request.caller.job]
         if request.exit_code is None:
-            self.start_again(job, "its program was killed or stopped")
+            if request.problem and (member := self._membership.live.get(job.record.node or "")):
+                member.failed_at = self._outbox.now
+            self.start_again(job, request.problem or "its program was killed or stopped")
         else:
             job.record.exit_code = request.exit_code
             state: EndState = "failed" if request.exit_code else "finished"
@@ -205,12 +211,15 @@ class Jobs:
             elif self._outbox.now - job.waiting_since > NODE_RETURN_S:
                 self.end(job, "failed", "no machine that holds its program has returned")
 
-    def end_overdue(self, since: float) -> None:
+    def end_overdue(self, since: float, has_actors: Callable[[str], bool]) -> None:
         """End those past their timeouts, and those whose programs went unseen or never attached."""
         for job in list(self.running.values()):
             waited_s = self._outbox.now - max(since, job.waiting_since)
-            if not job.record.program and job.driver is None and waited_s > ATTACH_WAIT_S:
-                self.end(job, "failed", "its program did not report to the controller")
+            is_unseen = not job.has_hung_up  # Then it may only be busy. Actors end with their program.
+            limit_s = LEADER_TIMEOUT_S if is_unseen and has_actors(job.record.id) else ATTACH_WAIT_S
+            if not job.record.program and job.driver is None and waited_s > limit_s:
+                how = "did not report to the controller" if is_unseen else "ended or lost its connection"
+                self.end(job, "failed", f"its program {how}")
             elif job.record.deadline is not None and self._events.wall_clock() >= job.record.deadline:
                 job.record.timed_out = True
                 self.end(job, "cancelled", "its timeout passed")
@@ -300,7 +309,14 @@ class Jobs:
 
     def _place(self, record: JobRecord) -> None:
         taken = {job.record.node for job in self.running.values()}
-        node = next((member for member in self._membership.rotate() if member.info.id not in taken), None)
+        failed_since = self._outbox.now - PASSED_OVER_S
+
+        def sound() -> Iterator[MemberNode]:
+            return (each for each in self._membership.rotate() if each.failed_at < failed_since)
+
+        node = next((member for member in sound() if member.info.id not in taken), None) or next(
+            sound(), None
+        )
         if not (node := node or next(self._membership.rotate(), None)):
             return  # All are draining.
         info = node.info

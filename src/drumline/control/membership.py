@@ -1,5 +1,6 @@
 """Which nodes are alive, and under which incarnation."""
 
+import math
 from collections import OrderedDict
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
@@ -48,6 +49,7 @@ class MemberNode:
     store_bytes: int = 0
     spilled_bytes: int = 0
     shortages: dict[str, Shortage] = field(default_factory=dict)
+    failed_at: float = -math.inf  # When it last could not start a program.
 
 
 class Membership:

@@ -45,6 +45,14 @@ class NodeService:
         membership, id = self._membership, request.node.id
         if member := membership.by_peer.get(call.peer):
             return self._outbox.reply(call, member.info.incarnation)
+        holder = membership.live.get(id)
+        if (
+            holder
+            and request.node.address != holder.info.address
+            and 0 < request.node.incarnation < holder.info.incarnation
+        ):
+            where = f"at {holder.info.address}, which took it while this one was away"
+            raise ClusterUnavailableError(f"another node has the id {id}, {where}. Stop one of the two")
         self._check_records(request)
         is_continuing = membership.is_continuing(request.node)
         if previous := membership.live.get(id):

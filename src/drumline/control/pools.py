@@ -17,6 +17,7 @@ from drumline.protocol.types import Lease
 SHARING_GRACE_S = 10.0
 MAX_GRACE_DOUBLINGS = 10
 LARGE_POOL = 64
+UNCLAIMED_S = 10.0
 TURN_S = 2.0  # With fewer slots than pools, a pool with none waits this long for a turn.
 
 
@@ -49,6 +50,7 @@ class Pool:
     peer: int | None  # None while its holder has not reported to this leader.
     served_at: float  # When it last held something, or began to ask.
     published_at: float = -1
+    unclaimed_s: float = 0
     unserved_since: float | None = None  # Since then, it has lacked slots that nothing has been revoked for.
     leases: dict[str, HeldLease] = field(default_factory=dict)
     revocable: dict[str, HeldLease] = field(default_factory=dict)  # Would free a slot. Oldest first.
@@ -123,10 +125,24 @@ class Pools:
             held.take_at, self._changed[pool] = None, None
         self._count(pool, held)
 
-    def close_peer(self, peer: int | None) -> None:
+    def disown(self, peer: int) -> None:
+        """Its pools get no more leases, and keep those that they have for when it connects again."""
         for pool in list(self._by_peer.get(peer, ())):
-            self._close(pool)
+            self._connect(pool, None)
+            pool.want, pool.unclaimed_s = replace(pool.want, count=0), 0
+            self._review(pool)
         self._by_peer.pop(peer, None)
+
+    def close_unclaimed(self, elapsed_s: float, is_attached: Callable[[str], bool]) -> None:
+        """Time counts only while a job's program is attached. Until then, it may be busy or paused."""
+        for pool in list(self._by_peer.get(None, ())):
+            pool.unclaimed_s += elapsed_s * is_attached(pool.want.caller.job)
+            if pool.unclaimed_s > UNCLAIMED_S:
+                self._close(pool)
+
+    def has_actors(self, job: str) -> bool:
+        pools = self._shares[job].pools.values() if job in self._shares else ()
+        return any(pool.leases and pool.want.kind == "actor" for pool in pools)
 
     def close_job(self, job: str) -> None:
         if job in self._shares:

@@ -32,6 +32,7 @@ log = logging.getLogger(__name__)
 
 LAST_OUTPUT_WAIT_S = 10.0
 FAILED_START_PAUSE_S = 1.0
+HUNG_DISK_S, LONGEST_UNPACKING_S = 10.0, 120.0
 _STARTER = "drumline.runtime.reruns.start"
 _OUTSIDE_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGHUP)
 
@@ -108,25 +109,29 @@ class Drivers:
         return disk.off_loop(program_log.read, self._log_of(request.caller), request.offset)
 
     async def _run(self, order: DriverOrder, driver: _Driver) -> None:
+        problem = None
         try:
             code = await self._run_process(order, driver)
         except (Error, OSError, ValueError) as error:
-            problem = f"node {self._config.id} could not start {order.program.script}: {error}"
+            why = str(error) or "its disk does not answer"
+            problem = f"node {self._config.id} could not start {order.program.script}: {why}"
             log.error("%s", problem)
             with contextlib.suppress(OSError):
-                await disk.off_loop(self._log_of(order.caller).write_text, f"drumline: {problem}\n")
+                writing = disk.off_loop(self._log_of(order.caller).write_text, f"drumline: {problem}\n")
+                await asyncio.wait_for(writing, FAILED_START_PAUSE_S)
             await asyncio.sleep(FAILED_START_PAUSE_S)
             code = None
         with contextlib.suppress(Error):  # A refusal means that the attempt was over already.
-            await self._report(DriverEnded(order.caller, code))
+            await self._report(DriverEnded(order.caller, code, problem))
         driver.reported = True
 
     async def _run_process(self, order: DriverOrder, driver: _Driver) -> int | None:
         caller, program, log_path = order.caller, order.program, self._log_of(order.caller)
         unpacked = self._folder.scratch_of(caller.job) / f"program.{caller.attempt}"
-        await disk.off_loop(program_log.begin, log_path, set(map(self._log_of, self._assigned)))
+        async with asyncio.timeout(HUNG_DISK_S):
+            await disk.off_loop(program_log.begin, log_path, set(map(self._log_of, self._assigned)))
         archive = await read_part(self._pool, order.holders, program.artifact, program.artifact.root)
-        await disk.off_loop(_unpack, archive, unpacked)
+        await asyncio.wait_for(disk.off_loop(_unpack, archive, unpacked), LONGEST_UNPACKING_S)
         if self._assigned.get(caller) is not driver:
             await disk.off_loop(shutil.rmtree, unpacked, True)
             return None

@@ -94,7 +94,7 @@ def serve(node: socket.socket, key: bytes, libraries: list[str], ahead: Sequence
             with contextlib.closing(Gate(key, site.host, advertise=site.advertise)) as gate:
                 if (pid := os.fork()) == 0:
                     node.close()
-                    _be_worker(partial(main, site, key, gate), site.scratch_dir, outputs)
+                    _be_worker(partial(main, site, key, gate), outputs)
                 answer = WorkerInfo(gate.address, pid)
         except OSError as error:
             answer = str(error)
@@ -103,7 +103,7 @@ def serve(node: socket.socket, key: bytes, libraries: list[str], ahead: Sequence
         node.send(msgspec.msgpack.encode(answer))
 
 
-def _be_worker(main: Callable[[], object], scratch: str, outputs: list[int]) -> NoReturn:
+def _be_worker(main: Callable[[], object], outputs: list[int]) -> NoReturn:
     code = 1
     try:
         for output, target in zip(outputs, (1, 2), strict=True):
@@ -115,7 +115,6 @@ def _be_worker(main: Callable[[], object], scratch: str, outputs: list[int]) -> 
             numpy_random.seed()  # Or every worker would draw the same numbers.
         if torch := sys.modules.get("torch"):
             torch.default_generator.seed()
-        os.makedirs(scratch, exist_ok=True)
         main()
         code = 0
     except SystemExit as leaving:

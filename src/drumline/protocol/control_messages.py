@@ -122,6 +122,7 @@ class LeaseEnded(Request[None], id=103):
 class DriverEnded(Request[None], id=104):
     caller: Caller
     exit_code: int | None  # None if it was killed or stopped from outside: it starts again.
+    problem: str | None = None  # Why its node could not start it.
 
 
 class CopyLost(Request[None], id=105):

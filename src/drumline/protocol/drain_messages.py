@@ -23,6 +23,7 @@ class Drain(Request[list[Remainder]], id=320):
 
     node: str
     mode: DrainMode | None  # None ends the drain.
+    only_asks: bool = False  # About a drain that has begun. It is refused if that has been ended.
 
 
 class Vacate(Request[None], id=321):

@@ -12,11 +12,12 @@ from msgspec import Struct
 
 from drumline.errors import Error
 from drumline.protocol.types import Caller
-from drumline.rpc.frames import Request
+from drumline.rpc.frames import FencedError, Request
 
 T = TypeVar("T")
 
 SILENT_SOURCE_S = 3.0
+FULL_DISK_TIMEOUT_S, FULL_DISK_RETRY_S = 20.0, 0.25
 
 
 class Keep(IntEnum):
@@ -40,6 +41,10 @@ class UnreadableError(Error):
 
 class MissingObjectError(UnreadableError):
     """The store has answered, and lacks the object."""
+
+
+class ClientGoneError(FencedError):
+    """The connection that owned a client's pins has closed, so it must open the store again."""
 
 
 class ObjectInfo(Struct, array_like=True, frozen=True):

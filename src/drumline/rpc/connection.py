@@ -89,6 +89,7 @@ class Connection(asyncio.Protocol):
 
     def __init__(self, routes: Routes | None) -> None:
         self.closed = False
+        self.received_bytes = 0
         self._routes = routes or Routes()
         self._cipher: Cipher | None = None
         self._unparsed = bytearray()
@@ -99,6 +100,10 @@ class Connection(asyncio.Protocol):
     @property
     def idle(self) -> bool:
         return all(future.done() for _, future in self._calls.values())
+
+    @property
+    def is_within_frame(self) -> bool:
+        return bool(self._unparsed)
 
     @property
     def local_host(self) -> str:
@@ -179,6 +184,7 @@ class Connection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         unparsed, at = self._unparsed, 0
+        self.received_bytes += len(data)
         try:
             unparsed += self._cipher.decrypt(data) if self._cipher else data
             while len(unparsed) - at >= HEADER.size and not self.closed:

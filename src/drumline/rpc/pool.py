@@ -29,13 +29,29 @@ class ConnectionPool:
 
     async def ask(self, address: str, request: Request[R], timeout_s: float) -> R:
         """Like `call`, but a peer that is silent for this long counts as lost."""
+        loop = asyncio.get_running_loop()
+
+        def received() -> int:
+            return link.received_bytes if (link := self._open.get(address)) else 0
+
+        def check(before: int) -> None:
+            link = self._open.get(address)
+            if link and link.is_within_frame and received() != before:  # A long answer is arriving.
+                timers[0] = loop.call_later(timeout_s, check, received())
+            else:
+                deadline.reschedule(0)
+
         try:
-            async with asyncio.timeout(timeout_s):
-                return await self.call(address, request)
+            async with asyncio.timeout(None) as deadline:
+                timers = [loop.call_later(timeout_s, check, received())]
+                try:
+                    return await self.call(address, request)
+                finally:
+                    timers[0].cancel()
         except TimeoutError:
             # TCP may wait minutes to try it again, so later calls get a new connection.
             if silent := self._open.pop(address, None):
-                asyncio.get_running_loop().call_later(0 if silent.idle else RETIRED_S, silent.abort)
+                loop.call_later(0 if silent.idle else RETIRED_S, silent.abort)
             raise ConnectionLostError(f"{address} did not answer") from None
 
     def drop(self, address: str) -> None:

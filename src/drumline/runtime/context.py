@@ -1,9 +1,10 @@
 """What code can know about where it runs: in a worker, or in a submitted program."""
 
+import contextlib
 import os
 from functools import cached_property
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NoReturn
 
 from msgspec import field
 
@@ -26,7 +27,9 @@ class WorkerContext(WorkerSite, dict=True):
 
     @property
     def scratch(self) -> Path:
-        return Path(self.scratch_dir)
+        """Made on demand, so that a disk that is full or hangs holds up only work that needs it."""
+        (folder := Path(self.scratch_dir)).mkdir(parents=True, exist_ok=True)
+        return folder
 
     @cached_property
     def store(self) -> "Store":
@@ -68,3 +71,10 @@ def current_worker() -> WorkerContext:
     if _current is None:
         raise Error("this code runs only inside a worker")
     return _current
+
+
+def end_worker(lost: str) -> NoReturn:
+    """An error would be the call's result, with no second attempt."""
+    with contextlib.suppress(OSError):
+        os.write(2, f"drumline: this worker ends, since it lost {lost}\n".encode())
+    os._exit(1)

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from drumline.errors import ClusterUnavailableError
+from drumline.protocol.store_messages import ClientGoneError
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.frames import ConnectionLostError
 from drumline.rpc.retry import attempts
@@ -54,6 +55,10 @@ class LocalStore:
                 self._in_use.append(node.id)
                 try:
                     return action(node, store)
+                except ClientGoneError as error:
+                    if self._open == (node, store):
+                        self._leave()
+                    problem = str(error)
                 finally:
                     self._used.add(node.id)
                     self._in_use.remove(node.id)

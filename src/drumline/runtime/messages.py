@@ -34,3 +34,5 @@ class FindModule(Request[Module | None], id=702):
     """The user's own module of this name, or None if it is installed or unknown."""
 
     name: str
+    node: str
+    version: str | None  # Of the library of this name that the worker has.

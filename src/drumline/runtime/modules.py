@@ -10,6 +10,7 @@ import pickle
 import sys
 import time
 from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from importlib.abc import MetaPathFinder
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from importlib.util import decode_source, find_spec
@@ -21,19 +22,21 @@ from msgspec.structs import replace
 
 from drumline.errors import Error
 from drumline.protocol.types import SENT_VARIABLES
+from drumline.runtime.context import current_worker
 from drumline.runtime.imports.following import follower
 from drumline.runtime.imports.recording import record
 from drumline.runtime.imports.unwatched import was_edited
+from drumline.runtime.library_versions import LibraryVersions
 from drumline.runtime.messages import Environment, FindModule, Module
-from drumline.runtime.ownership import PYTHONS_FOLDERS, is_installed
-from drumline.runtime.session_calls import session_sockets
+from drumline.runtime.ownership import PYTHONS_FOLDERS, installed_version, is_installed
+from drumline.runtime.session_calls import call_patiently
 
 
 class ModuleLibrary(MetaPathFinder):
     """The driver's side. It serves each source as the program imported it, whatever is on disk later."""
 
     def __init__(self, on_reload: Callable[[], None]) -> None:
-        self._on_reload = on_reload
+        self._on_reload, self._versions = on_reload, LibraryVersions()
         # A program that is itself installed, as the demo is, still owns the modules beside it.
         beside = os.path.join(sys.path[0], "")
         is_inside = is_installed(beside) and beside not in PYTHONS_FOLDERS
@@ -73,9 +76,11 @@ class ModuleLibrary(MetaPathFinder):
             self._modules[name] = module
         return self._modules.get(name)
 
-    def serve(self, name: str) -> Module | None:
-        if digest := self.digest(name):
+    def serve(self, request: FindModule) -> Module | None:
+        if digest := self.digest(name := request.name):
             self.served[name] = digest
+        elif request.version and (objection := self._versions.objection(name, request.version, request.node)):
+            return Module(None, b"", None, refusal=objection)
         if (module := self.find(name)) is None or name not in sys.modules:
             return module
         if (imported := record.modules.get(name)) and imported.before is not None:
@@ -97,9 +102,11 @@ class ModuleLibrary(MetaPathFinder):
     @contextlib.contextmanager
     def watching_reloads(self) -> Iterator[None]:
         sys.meta_path.insert(0, self)
+        record.on_patched.append(on_patched := partial(self.find_spec, path=None))
         try:
             yield
         finally:
+            record.on_patched.remove(on_patched)
             with contextlib.suppress(ValueError):
                 sys.meta_path.remove(self)
 
@@ -183,8 +190,7 @@ class _ShippedLoader(SourceFileLoader):
 
 
 class _DriverFinder(MetaPathFinder):
-    def __init__(self, environment: Environment, key: bytes) -> None:
-        self._driver, self._key = environment.driver, key
+    def __init__(self, environment: Environment) -> None:
         self._standard = sys.stdlib_module_names - set(environment.shadowing)
         self._shipped: set[str] = set()
 
@@ -194,7 +200,10 @@ class _DriverFinder(MetaPathFinder):
         parent = fullname.rpartition(".")[0]
         if fullname in self._standard or (parent and parent not in self._shipped):
             return None
-        if (module := session_sockets.call(self._driver, self._key, FindModule(fullname))) is None:
+        request = FindModule(
+            fullname, current_worker().node.id, None if parent else installed_version(fullname)
+        )
+        if (module := call_patiently(None, request)) is None:
             return None
         if module.refusal:
             raise Error(module.refusal)
@@ -206,7 +215,7 @@ class _DriverFinder(MetaPathFinder):
         return spec
 
 
-def adopt_environment(environment: Environment, key: bytes) -> None:
+def adopt_environment(environment: Environment) -> None:
     """The worker's side."""
     sys.argv = [os.fsdecode(word) for word in environment.argv] or [""]
     if environment.variables:
@@ -215,4 +224,4 @@ def adopt_environment(environment: Environment, key: bytes) -> None:
     if environment.script:
         _remember_lines(*environment.script)
     sys.path += [entry for entry in environment.import_path if entry not in sys.path]
-    sys.meta_path.insert(0, _DriverFinder(environment, key))
+    sys.meta_path.insert(0, _DriverFinder(environment))

@@ -91,10 +91,13 @@ class NodeLinks:
 
         while not connection.closed:
             (answer := connection.call(Echo())).add_done_callback(on_answer)
-            for _ in range(SILENT_PROBES):
+            silent = 0
+            while silent < SILENT_PROBES:
+                before = connection.received_bytes  # The answer may queue behind workers' output.
                 await asyncio.sleep(PROBE_INTERVAL_S)
                 if answer.done():
                     break
+                silent = silent + 1 if connection.received_bytes == before else 0
             else:
                 connection.abort()
 

@@ -10,6 +10,7 @@ import re
 import site
 import sys
 import sysconfig
+from importlib.machinery import PathFinder
 from pathlib import Path
 
 # System package managers install here without leaving a record.
@@ -60,14 +61,27 @@ def is_installed(path: str) -> bool:
     except OSError:  # The working folder is gone.
         roots = [os.path.join(entry, "") for entry in sys.path]
     below = ((root, path.removeprefix(root)) for root in roots if path.startswith(root))
-    return any(_is_recorded(root, re.split(r"[/.]", rest)[0]) for root, rest in below)
+    return any(_metadata_of(root, re.split(r"[/.]", rest)[0]) for root, rest in below)
+
+
+def installed_version(package: str) -> str | None:
+    """Of the distribution from which this process would import a top-level module, without its build."""
+    spec = PathFinder.find_spec(package)
+    if spec is None or spec.origin is None:
+        return None
+    root = Path(spec.origin).parents[spec.submodule_search_locations is not None]
+    metadata = _metadata_of(str(root), package)
+    return metadata and re.split(r"[-+]", metadata.rpartition(".")[0])[1]
 
 
 @functools.cache
-def _is_recorded(root: str, package: str) -> bool:
+def _metadata_of(root: str, package: str) -> str | None:
     """Reads one record if the distribution is named like the package. `importlib.metadata` parses all."""
     named_alike_first = sorted(_distributions(root), key=lambda each: each[0] != package.lower())
-    return any(package in _packages(name, os.path.join(root, folder)) for name, folder in named_alike_first)
+    found = (
+        folder for name, folder in named_alike_first if package in _packages(name, os.path.join(root, folder))
+    )
+    return next(found, None)
 
 
 @functools.cache

@@ -169,7 +169,7 @@ class Session(ClusterLink):
             )
             library = self.modules = ModuleLibrary(lambda: self.client.post(ModulesReloaded()))
             self.workers.environment = library.environment(gate.address)
-            self.routes.add(FindModule, lambda _, request: library.serve(request.name))
+            self.routes.add(FindModule, lambda _, request: library.serve(request))
             self.at_close.enter_context(library.watching_reloads())
             self.spawn(self._report_progress())
         self._server, self.address = serve(gate, self.routes), gate.address

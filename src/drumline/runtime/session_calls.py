@@ -8,7 +8,7 @@ from typing import Any, TypeVar, TypeVarTuple
 
 from drumline.errors import ClusterUnavailableError
 from drumline.rpc.connection import Connection
-from drumline.rpc.frames import ConnectionLostError, Request
+from drumline.rpc.frames import ConnectionLostError, R, Request
 from drumline.rpc.idle import IdleSockets
 from drumline.rpc.retry import attempts
 from drumline.runtime.context import current_worker
@@ -29,12 +29,16 @@ class CallInSession(Request[bytes], id=801):
 
 def call_in_session(address: str | None, function: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
     """Blocks. No address means the driver's. `function` is sent by name, and must be safe to repeat."""
-    worker, request = current_worker(), CallInSession(pickle.dumps((function, arguments)))
+    result: T = pickle.loads(call_patiently(address, CallInSession(pickle.dumps((function, arguments)))))
+    return result
+
+
+def call_patiently(address: str | None, request: Request[R]) -> R:
+    worker = current_worker()
     address = address or worker.environment.driver
     for _ in attempts(_RECONNECT_FOR_S, _RECONNECT_PAUSE_S):
         try:
-            result: T = pickle.loads(session_sockets.call(address, worker.key, request))
-            return result
+            return session_sockets.call(address, worker.key, request)
         except ConnectionLostError as error:
             problem = str(error)
     raise ClusterUnavailableError(f"node {worker.node.id} cannot reach the program at {address}: {problem}")

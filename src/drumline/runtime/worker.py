@@ -30,8 +30,8 @@ def main(site: WorkerSite, key: bytes, gate: Gate) -> None:
     signal.signal(signal.SIGINT, signal.default_int_handler)  # How a running task is cancelled.
     with contextlib.suppress(frames.ConnectionLostError, KeyboardInterrupt):
         environment = channel.receive(Setup).environment
-        adopt_environment(environment, key)
         enter_worker(WorkerContext(*astuple(site), key, environment))  # type: ignore[call-arg]
+        adopt_environment(environment)
         runner = Runner(channel, site.lease.id)
         while True:
             request = channel.receive(RunCalls, Define)

@@ -13,7 +13,7 @@ import numpy as np
 
 from drumline.errors import Error, OutOfSpaceError
 from drumline.protocol import store_messages as m
-from drumline.protocol.store_messages import Keep, ObjectInfo, Range
+from drumline.protocol.store_messages import FULL_DISK_RETRY_S, FULL_DISK_TIMEOUT_S, Keep, ObjectInfo, Range
 from drumline.protocol.types import Caller, NodeInfo
 from drumline.rpc.channel import Channel
 from drumline.rpc.frames import ConnectionLostError, R, Request
@@ -29,8 +29,6 @@ from drumline.storage.pieces import pack
 Buffer: TypeAlias = Any
 
 OPEN_TIMEOUT_S = 15.0  # `close` cannot interrupt a connection that is still being made.
-FULL_DISK_TIMEOUT_S = 20.0
-FULL_DISK_RETRY_S = 0.25
 REMOTE_CHUNK_BYTES = 4 * 2**20
 MAX_READS_IN_PLACE = 4  # Each costs a call to the node, so many small pieces are cheaper as one copy.
 

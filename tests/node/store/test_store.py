@@ -291,10 +291,25 @@ def test_a_gather_that_lost_its_connection_can_be_tried_again(start_node, is_not
     assert node.store.gather([Range(node.store.address, "j1/g/0", 0, 8)]).result() == b"the rows"
 
 
+def test_a_read_that_needs_the_disk_waits_for_it_as_a_producer_does(start_node, monkeypatch):
+    holder, reader, write, refusals = start_node("a"), start_node("b"), Space.write, [OSError("no space")] * 2
+    holder.store.put("j1/g/0", [b"x" * 6 * MB], Keep.ROWS)  # More than a store's memory.
+
+    def full_at_first(*arguments):
+        if refusals:
+            raise refusals.pop()
+        write(*arguments)
+
+    monkeypatch.setattr(Space, "write", full_at_first)
+    assert reader.store.get("j1/g/0", [holder.store.address]) == b"x" * 6 * MB
+    assert not refusals
+
+
 def test_a_full_store_and_an_unwritable_disk_lose_nothing(start_node, monkeypatch):
     monkeypatch.setattr(client_module, "FULL_DISK_TIMEOUT_S", 0.3)
     node = start_node("a")
     shutil.rmtree(node.dir / "spill")
+    (node.dir / "spill").touch()  # So that it cannot be made again.
     node.store.put("j1/g/0", [b"x" * 2 * MB], Keep.INTERMEDIATE)
     with pytest.raises(dl.OutOfSpaceError, match="node a"):
         node.store.put("j1/g/1", [bytes(2 * MB)], Keep.ROWS)

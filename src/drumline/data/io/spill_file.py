@@ -19,8 +19,7 @@ def spill_file() -> Iterator["SpillFile"]:
     """It has no name, so it also goes if the process is killed."""
     with contextlib.ExitStack() as cleanup:
         with _using_disk():
-            if folder := current_worker().scratch if in_worker() else None:
-                folder.mkdir(parents=True, exist_ok=True)
+            folder = current_worker().scratch if in_worker() else None
             file = cleanup.enter_context(tempfile.TemporaryFile(dir=folder, buffering=0))
         yield SpillFile(file)
 

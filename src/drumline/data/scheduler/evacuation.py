@@ -26,14 +26,17 @@ class Evacuation:
             self._stores.drop_seconds(node)
         self._full = {node: full for node, full in self._full.items() if node in session.drains.nodes}
         for node in session.drains.nodes:
-            if not (
-                tasks := [each for each in self._scheduler.held_by(node) if each[1] not in each[0].seconds]
-            ):
+            seconds = {
+                (stage, task): stage.seconds.get(task) for stage, task in self._scheduler.held_by(node)
+            }
+            unsafe = None, *session.drains.nodes
+            if not (tasks := [each for each, second in seconds.items() if second in unsafe]):
                 continue
             text = f"rows of job {session.caller.job}"
             is_stuck = self._full.get(node, set()).issuperset(self._targets())
             text += ", for which no other node has room" if is_stuck else ""
-            report.remainders.append(Remainder(node, text, is_stuck))
+            needed = {node} | session.drains.nodes.intersection(seconds.values())
+            report.remainders += [Remainder(each, text, is_stuck) for each in needed]
             if node not in self._busy:
                 self._busy.add(node)
                 session.spawn(self._copy_all(node, tasks))

@@ -2,7 +2,7 @@
 
 import statistics
 from collections import Counter, defaultdict
-from collections.abc import Hashable, Iterable, Mapping, Sequence
+from collections.abc import Collection, Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -235,11 +235,12 @@ class Scheduler:
             self._stop(executor)
         self._queue = None
 
-    def seconds_lost(self, node: str) -> None:
+    def seconds_lost(self, node: str, unless_held_by: Collection[str] = ()) -> None:
         for stage in self._stages:
             for task in [task for task, second in stage.seconds.items() if second == node]:
-                del stage.seconds[task]
-                self._changed[stage].append(task)
+                if stage.holders[task] not in unless_held_by:
+                    del stage.seconds[task]
+                    self._changed[stage].append(task)
 
     def outputs_lost(self, node: str, tasks: Iterable[TaskId]) -> None:
         for stage, task in tasks:
@@ -254,12 +255,15 @@ class Scheduler:
             self._move(stage, task, node)
             self._queue = None
 
-    def copied(self, node: str, stage: Stage, task: int, output: Output) -> None:
+    def copied(
+        self, node: str, stage: Stage, task: int, output: Output, instead_of: str | None = None
+    ) -> None:
         """The node has fetched the objects of `output`, which may since have been released or made again."""
         is_open = stage in self._stages
         if is_open and node in (stage.holders[task], stage.seconds.get(task)):
             return
-        if is_open and stage.holders[task] and task not in stage.seconds and stage.outputs[task] == output:
+        is_wanted = stage.seconds.get(task) in (None, instead_of)
+        if is_open and stage.holders[task] and is_wanted and stage.outputs[task] == output:
             stage.seconds[task] = node
             self._changed[stage].append(task)
         elif not any(self._executors[each].node == node for each in self._attempts.get((stage, task), ())):

@@ -69,21 +69,22 @@ class Stores:
             self._session.spawn_unchecked(self.ask(node, request))
 
     async def copy(self, stage: Stage, task: int, holder: str, node: str, is_paced: bool = False) -> int:
-        """Give an output a second copy on `node`, if it lacks one. Returns the bytes that were sent."""
-        output = stage.outputs[task]
-        if not output or stage.holders[task] != holder or task in stage.seconds:
+        """Give an output a second copy on `node`, if it lacks one that stays. Returns the bytes sent."""
+        output, second = stage.outputs[task], stage.seconds.get(task)
+        if not output or stage.holders[task] != holder or second not in (None, *self._session.drains.nodes):
             return 0
         names, note = object_names(stage.group, task, output), msgspec.msgpack.encode(Receipt(task, output))
         stage.visited.add(node)
         request = CopyObjects(self._session.caller, self.address(holder), names, note, is_paced)
         size = await self._session.pool.call(self._session.nodes[node].address, request)
         if self.is_in_use(node):
-            self._scheduler.copied(node, stage, task, output)
+            self._scheduler.copied(node, stage, task, output, second)
             self._changed()
         return size
 
     def drop_seconds(self, node: str) -> None:
-        self._scheduler.seconds_lost(node)
+        """Not those of another draining node, which may have been told that it can stop."""
+        self._scheduler.seconds_lost(node, unless_held_by=self._session.drains.nodes)
         self._changed()
 
     def on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:

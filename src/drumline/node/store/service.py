@@ -24,7 +24,6 @@ from drumline.protocol import store_messages as m
 from drumline.protocol.types import Caller
 from drumline.rpc.auth import Gate
 from drumline.rpc.connection import Connection, Routes, Server
-from drumline.rpc.frames import FencedError
 from drumline.rpc.sockets import scatter_async
 
 # Well below a reader's timeout, so that it gets a refusal and does not blame this store.
@@ -117,7 +116,7 @@ class StoreService:
 
     def _client(self, id: int) -> _Client:
         if id not in self._clients:
-            raise FencedError("the store's client has gone")
+            raise m.ClientGoneError("the store's client has gone")
         return self._clients[id]
 
     def _forget_client(self, client: int) -> None:
@@ -129,7 +128,7 @@ class StoreService:
         """Pass one pin to the client, which may have gone while the extent was being filled."""
         if connection.closed or client not in self._clients:
             self._space.unpin(extent)
-            raise FencedError("the store's client has gone")
+            raise m.ClientGoneError("the store's client has gone")
         self._clients[client].pinned[handle := next(self._ids)] = extent
         if extent.on_disk:
             return m.Place(handle, extent.size, 0, self._space.file_of(extent))
@@ -145,7 +144,7 @@ class StoreService:
         return self._hand_over(connection, request.client, extent)
 
     def _seal(self, _: Connection, request: m.Seal) -> m.ObjectInfo:
-        client = self._clients[request.client]
+        client = self._client(request.client)
         extent = client.pinned.pop(request.handle)
         try:
             self._check_caller(client.caller)
@@ -237,7 +236,7 @@ class StoreService:
         return self._hand_over(connection, request.client, extent)
 
     async def _write(self, _: Connection, request: m.WritePlace) -> bool:
-        extent = self._clients[request.client].pinned[request.handle]
+        extent = self._client(request.client).pinned[request.handle]
         try:
             await self._space.off_loop(
                 [extent], partial(self._space.write, extent, request.offset, request.data)
@@ -247,7 +246,7 @@ class StoreService:
         return True
 
     async def _read(self, _: Connection, request: m.ReadPlace) -> bytes:
-        extent = self._clients[request.client].pinned[request.handle]
+        extent = self._client(request.client).pinned[request.handle]
         return await self._space.off_loop(
             [extent], partial(self._space.read, extent, request.offset, request.length)
         )

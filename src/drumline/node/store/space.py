@@ -15,8 +15,9 @@ from typing import TypeVar
 from drumline import linux
 from drumline.errors import OutOfSpaceError
 from drumline.node.store.budget import Budget, Do, Effect, Extent
-from drumline.protocol.store_messages import Keep, UnreadableError
+from drumline.protocol.store_messages import FULL_DISK_RETRY_S, FULL_DISK_TIMEOUT_S, Keep, UnreadableError
 from drumline.rpc.background import BackgroundTasks
+from drumline.rpc.retry import attempts_async
 from drumline.storage import spill_files
 
 T = TypeVar("T")
@@ -138,12 +139,14 @@ class Space:
         staging = memoryview(bytearray(min(extent.size, STAGING_BYTES)))
         for offset in range(0, max(extent.size, 1), STAGING_BYTES):
             await fetch(offset, part := staging[: extent.size - offset])
-            try:
-                await self.off_loop([extent], partial(self.write, extent, offset, part))
-            except OSError as error:
-                raise OutOfSpaceError(
-                    f"no room for {extent.size:,} bytes in the store or on disk: {error}"
-                ) from None
+            async for _ in attempts_async(FULL_DISK_TIMEOUT_S, FULL_DISK_RETRY_S):
+                try:
+                    await self.off_loop([extent], partial(self.write, extent, offset, part))
+                    break
+                except OSError as error:
+                    problem = str(error)
+            else:
+                raise OutOfSpaceError(f"no room for {extent.size:,} bytes in the store or on disk: {problem}")
 
     def _perform(self, effects: list[Effect]) -> None:
         for do, extent in effects:

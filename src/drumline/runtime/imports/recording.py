@@ -3,13 +3,14 @@
 import contextlib
 import sys
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import ModuleType
 
 from drumline.runtime.imports import variables
 from drumline.runtime.imports.edits import Edit, Edits, edits_of
 from drumline.runtime.imports.variables import Snapshot, Watch
+from drumline.runtime.notebooks import present_cell
 from drumline.runtime.ownership import is_installed
 
 _UNKNOWN = object()  # Differs from any value.
@@ -24,6 +25,17 @@ class Imported:
         self._watch: Watch | None = None
         self._edits: tuple[Edit, ...] = ()
         self._changed: set[str] = set()
+        self._codes = [(function, function.__code__) for function in variables.functions_of(module)]
+
+    def was_patched(self) -> bool:
+        """IPython's autoreload gives functions new code, and imports nothing."""
+        return any(function.__code__ is not code for function, code in self._codes)
+
+    def reread(self) -> None:
+        """Its variables are still compared with the first import's, so the program's own edits stay."""
+        with contextlib.suppress(OSError), open(self.module.__file__ or "", "rb") as file:
+            self.source = file.read()
+        self._codes = [(function, function.__code__) for function in variables.functions_of(self.module)]
 
     def edits(self, within_import: bool) -> tuple[Edit, ...]:
         if self._watch and not self._watch.has_changed():
@@ -57,6 +69,8 @@ class Record:
     def __init__(self) -> None:
         self.modules: dict[str, Imported] = {}
         self._thread = threading.local()
+        self.on_patched: list[Callable[[str], object]] = []  # Given the module's name.
+        self._cell = 0
         self._seen: set[str] = set()
         self._count = 0  # Of `sys.modules`, when it was last looked through.
 
@@ -70,6 +84,9 @@ class Record:
         if getattr(thread, "is_busy", False):  # Pickling has imported a module.
             return {}
         self.add_unwatched()
+        if self._cell != (cell := present_cell()):
+            self._cell = cell
+            self._follow_patches()
         within_import, thread.is_busy = bool(getattr(thread, "depth", 0)), True
         try:
             modules = [
@@ -91,6 +108,13 @@ class Record:
             self.modules[name] = Imported(module, source, before)
         finally:
             self._thread.depth = depth
+
+    def _follow_patches(self) -> None:
+        for name, imported in self.modules.copy().items():
+            if imported.was_patched():
+                imported.reread()
+                for callback in self.on_patched:
+                    callback(name)
 
     def add_unwatched(self) -> None:
         """Those that were imported before Drumline was, or by another loader than Python's."""

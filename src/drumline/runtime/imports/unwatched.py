@@ -6,9 +6,10 @@ import os
 import time
 from importlib.machinery import SourceFileLoader
 from pathlib import Path
-from types import FunctionType, ModuleType
+from types import ModuleType
 
 from drumline.runtime.code_names import nested_code
+from drumline.runtime.imports.variables import functions_of
 
 
 def literals(source: bytes) -> dict[str, object]:
@@ -36,9 +37,7 @@ def was_edited(module: ModuleType, source: bytes) -> bool:
         return False
     except (SyntaxError, ValueError):
         return True
-    values = list(vars(module).values())
-    values += [each for value in values if issubclass(type(value), type) for each in vars(value).values()]
-    running = (value.__code__ for value in values if type(value) is FunctionType)
+    running = (function.__code__ for function in functions_of(module))
     return any(code.co_filename == path and code not in codes for code in running)
 
 

@@ -121,6 +121,22 @@ def variables_of(module: types.ModuleType) -> dict[str, Any]:
     }
 
 
+def functions_of(module: types.ModuleType) -> list[types.FunctionType]:
+    """With the methods of its classes, and what decorators wrap."""
+    values = list(vars(module).values())
+    values += [each for value in values if issubclass(type(value), type) for each in vars(value).values()]
+    functions: dict[types.FunctionType, None] = {}
+    for value in values:
+        if type(value) in (staticmethod, classmethod):
+            value = value.__func__
+        elif type(value) is property:
+            value = value.fget
+        while type(value) is types.FunctionType and value not in functions:
+            functions[value] = None
+            value = vars(value).get("__wrapped__")
+    return list(functions)
+
+
 def differences(old: Mapping[Any, Snapshot], new: Mapping[Any, Any], path: Path = ()) -> Iterator[Change]:
     for key, value in new.items():
         if key in old:

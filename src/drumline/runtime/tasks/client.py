@@ -10,9 +10,9 @@ from collections import deque
 from collections.abc import Callable
 from functools import partial
 
-from drumline.errors import ClusterUnavailableError, Error
+from drumline.errors import Error
 from drumline.rpc.connection import Connection, Routes, connect
-from drumline.runtime.context import WorkerContext, current_worker
+from drumline.runtime.context import WorkerContext, current_worker, end_worker
 from drumline.runtime.local_store import LocalStore
 from drumline.runtime.loop_thread import FORKED, WAKE_INTERVAL_S, LoopThread
 from drumline.runtime.tasks import messages as m
@@ -90,6 +90,11 @@ class Client:
             self._pending.pop(question.ticket, None)
         return self._unless_failed(answers[0])
 
+    def catch_up(self) -> None:
+        """Wait until the task manager has taken every order so far."""
+        if not (self._thread.is_current or self._thread.failure):
+            self.ask(m.Wait(0, [], 0, None, False))
+
     async def ask_async(self, question: Question) -> Values:
         loop = asyncio.get_running_loop()
         answer: asyncio.Future[Values | None] = loop.create_future()
@@ -157,7 +162,7 @@ def _join_driver(worker: WorkerContext) -> Client:
     async def join() -> Client:
         routes = Routes()
         connection = await connect(driver, worker.key, routes, timeout_s=None)
-        connection.on_close(lambda: thread.fail(ClusterUnavailableError("the job's program has gone")))
+        connection.on_close(lambda: end_worker("its connection to the program"))
         first_id = await connection.call(m.RegisterWorker(worker.lease))
         client = Client(driver, worker.caller.job, thread, first_id, partial(_send, connection))
         routes.add(m.Answer, lambda _, answer: client.on_answer(answer))

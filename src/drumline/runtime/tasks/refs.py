@@ -51,6 +51,8 @@ class ObjectRef(Generic[T]):
     def __reduce__(self) -> tuple[Callable[[str, int], "ObjectRef[Any]"], tuple[str, int]]:
         if (found := getattr(_packing, "found", None)) is None:
             self.client.post(Hold(self.id, for_good=True))
+            if in_worker():  # Another worker may get the bytes before the driver has heard of the ref.
+                self.client.catch_up()
         else:
             found.append(self)
         return _restore, (self.client.driver, self.id)

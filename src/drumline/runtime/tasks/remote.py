@@ -12,6 +12,7 @@ from drumline.errors import Error
 from drumline.protocol.types import Lease, Preload
 from drumline.runtime.connecting import current_client
 from drumline.runtime.imports.following import Setting, follower
+from drumline.runtime.notebooks import present_cell
 from drumline.runtime.serialization import dumps, is_plain
 from drumline.runtime.tasks import runner, values
 from drumline.runtime.tasks.client import Client
@@ -60,17 +61,20 @@ class _Options:
 
 
 class _Definable:
-    """A function or class. It is pickled at its first call, and reaches each worker once."""
+    """A function or class. It is pickled at its first call, in a notebook at its first in each cell."""
 
     def __init__(self, target: Callable[..., Any]) -> None:
         self.target, self.key = target, secrets.token_hex(8)
         self.name: str = getattr(target, "__name__", type(target).__name__)
         self._hold: ObjectRef[None] | None = None
+        self._cell = 0
 
     def __getstate__(self) -> dict[str, Any]:
-        return vars(self) | {"_hold": None}
+        return vars(self) | {"_hold": None, "_cell": 0}
 
     def define(self, client: Client) -> None:
+        if self._cell != (cell := present_cell()):  # A cell may have defined anew what it refers to.
+            self._cell, self.key, self._hold = cell, secrets.token_hex(8), None
         if self._hold and self._hold.client is client:
             return
         code = dumps(self.target, f"{self.name}, or something that it refers to,")

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import os
 import pickle
 import time
 from collections.abc import Callable
@@ -12,11 +11,11 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from drumline.errors import Error, GetTimeoutError, TaskError
-from drumline.protocol.store_messages import UnreadableError
+from drumline.protocol.store_messages import ClientGoneError, UnreadableError
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.failure import Failure
 from drumline.rpc.frames import ConnectionLostError
-from drumline.runtime.context import current_worker
+from drumline.runtime.context import current_worker, end_worker
 from drumline.runtime.failures import passed_through_user_code, sendable, task_error
 from drumline.runtime.serialization import dumps, unpack
 from drumline.runtime.tasks.client import Client, worker_client
@@ -37,11 +36,8 @@ def with_store(client: Client | None, use: Callable[[NodeInfo, Store], T]) -> T:
         return client.local_store.use(use)
     try:
         return use(current_worker().node, current_worker().store)
-    except ConnectionLostError as error:
-        # It may outlive its node for a moment. An error would be the call's result, with no second attempt.
-        with contextlib.suppress(OSError):
-            os.write(2, f"drumline: this worker ends, since it lost its node's store: {error}\n".encode())
-        os._exit(1)
+    except (ConnectionLostError, ClientGoneError) as error:  # It may outlive its node for a moment.
+        end_worker(f"its node's store: {error}")
 
 
 def fetch(client: Client, ids: list[int], timeout_s: float | None = None) -> list[Any]:

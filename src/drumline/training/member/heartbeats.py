@@ -1,6 +1,7 @@
 """A member's thread that tells the driver what the training function is doing, at no cost to a step."""
 
 import contextlib
+import math
 import os
 import select
 import sys
@@ -13,6 +14,8 @@ from itertools import dropwhile
 import drumline
 from drumline.errors import Error
 from drumline.rpc.channel import Channel
+from drumline.rpc.frames import ConnectionLostError
+from drumline.rpc.retry import attempts
 from drumline.training import collectives
 from drumline.training.member.map_reduce import sharing
 from drumline.training.member.reporter import until_next_tick_s
@@ -42,17 +45,24 @@ def send_heartbeats(
     outer_frames = len(traceback.extract_stack()) - 1
 
     def beat() -> None:
-        nonlocal last
         time.sleep(min(HEARTBEAT_S, CONNECT_AFTER_S_PER_RANK * (sender.rank + 1)))
-        with contextlib.suppress(Error):  # The member's own connection to the driver reports a loss.
-            channel = Channel.open(driver, key, timeout_s=None)
-            roll_call = channel.begin(AwaitRollCall(sender))
-            (answer := select.poll()).register(channel, select.POLLIN)
-            while not answer.poll(1000 * until_next_tick_s(HEARTBEAT_S) + 1):
-                activity, line = _look_at(watched, outer_frames, is_in_step())
-                channel.notify(MemberHeartbeat(sender, activity, line, last != (last := progress())))
-            channel.finish(AwaitRollCall, roll_call)
-            channel.notify(MemberPresent(sender))
+        with contextlib.suppress(Error):  # The generation is over.
+            for _ in attempts(math.inf, HEARTBEAT_S):
+                with (
+                    contextlib.suppress(ConnectionLostError),
+                    contextlib.closing(Channel.open(driver, key, timeout_s=None)) as channel,
+                ):
+                    return beat_on(channel)
+
+    def beat_on(channel: Channel) -> None:
+        nonlocal last
+        roll_call = channel.begin(AwaitRollCall(sender))
+        (answer := select.poll()).register(channel, select.POLLIN)
+        while not answer.poll(1000 * until_next_tick_s(HEARTBEAT_S) + 1):
+            activity, line = _look_at(watched, outer_frames, is_in_step())
+            channel.notify(MemberHeartbeat(sender, activity, line, last != (last := progress())))
+        channel.finish(AwaitRollCall, roll_call)
+        channel.notify(MemberPresent(sender))
 
     threading.Thread(target=beat, name="drumline-heartbeats", daemon=True).start()
 

@@ -60,7 +60,6 @@ class SavedPieces(Mapping[str, bytes]):
         """The lock only saves reads, so a disk that refuses its file stops nothing."""
         with contextlib.ExitStack() as stack:
             with contextlib.suppress(OSError):
-                self._worker.scratch.mkdir(parents=True, exist_ok=True)
                 file = stack.enter_context((self._worker.scratch / "saved-pieces.lock").open("ab"))
                 fcntl.lockf(file, fcntl.LOCK_EX, 1, zlib.crc32(name.encode()))
             yield

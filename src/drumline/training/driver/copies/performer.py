@@ -39,6 +39,7 @@ LEADER_TIMEOUT_S = 5.0  # Training goes on while no controller leads, and a new 
 END_WAIT_S = 2.0  # For the last output of muted members.
 REPORTS_KEPT = 64  # Of a member that does not lead, to fill the gap if it comes to.
 _PRINTED_ONCE = "gang moved", "gang stays", "replica missing", "copy took over"
+_OF_THE_MOMENT = "gang stays", "copy started", "copy ended"  # `status` shows these only while they hold.
 
 
 class Host(Protocol):
@@ -99,7 +100,7 @@ class Copies:
         self._steps: dict[Sender, int] = {}
         self._relays: asyncio.Future[dict[int, str]] = asyncio.get_running_loop().create_future()
         self._lifting: dict[tuple[int, ...], asyncio.Task[None]] = {}  # Each team's latest, by its ranks.
-        self._is_lent = False
+        self._is_lent = self._shows_trouble = False
         self._muted: set[str] = set()
         self._loan = f"generation {host.number} of {self._name}"
         self._hubs = SpareHubs(host, run, self._name, lambda: self._state.new_id(), self._rearrange)
@@ -165,6 +166,7 @@ class Copies:
         self._host.saver.close({*self._nodes.values(), *(lease.node for lease in self._first_leases)})
         self._relays.cancel()
         self._hubs.stop()
+        self._forget_trouble()
         loop, workers = asyncio.get_running_loop(), self._session.workers
         loop.call_later(END_WAIT_S, workers.muted.difference_update, self._muted)
 
@@ -266,6 +268,8 @@ class Copies:
             if progress.epochs > 1:
                 epochs_left = 0 if self._run.inputs.is_making_rows else progress.epochs - progress.epoch - 1
             self.handle(m.Ticked(progress.left_s, self._is_lent, rows_need_slots, epochs_left))
+            if self._state.is_calm:
+                self._forget_trouble()
 
     # Messages.
 
@@ -527,9 +531,13 @@ class Copies:
         if names := sorted({name for each in handed for name in each.objects}):
             self._session.collector.delete(node, names)
 
+    def _forget_trouble(self) -> None:
+        if self._shows_trouble:
+            self._run.progress.move, self._shows_trouble = None, False
+
     def _note(self, kind: str, text: str, slowness: dict[str, float]) -> None:
         self._session.leader.notify(NoteMove(self._session.caller, self._name, kind, text, slowness))
-        self._run.progress.move = text
+        self._run.progress.move, self._shows_trouble = text, kind in _OF_THE_MOMENT
         if kind in _PRINTED_ONCE:
             self._run.warn_once(kind, text)
 

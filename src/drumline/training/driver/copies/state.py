@@ -20,6 +20,7 @@ from drumline.training.repeats import Differs, Judge, RepeatAgainError, Undecide
 
 LONGEST_TRIAL_S = 600.0
 MOST_BACKLOG_BYTES = 2**30
+CALM_S = 15.0
 # A missed result is a doubt at first. It is certain once a silent link would have been reported.
 STRANDED_S, SURELY_STRANDED_S = 1.0, 6.0
 WANTED = "another gang is waiting for the free slots"
@@ -51,7 +52,7 @@ class CopiesState:
         self._ids, self._watch = count(len(teams)), choosing.Watch()
         self._shunned: dict[str, float] = {}  # Until when.
         self._losing_turns_s: dict[str, float] = {}  # Of the nodes that are shunned for a lost race.
-        self._now_s = self._no_room_until_s = self._waited_s = 0.0
+        self._now_s = self._no_room_until_s = self._waited_s = self._troubled_s = 0.0
         self._received = 0  # By the relay that is furthest ahead.
         self._keeps_rows = False  # Whether a node will read again the rows that it fetches now.
         self._has_stepped = self._is_ending = self._wants_relays = self._spans_machines = False
@@ -64,6 +65,11 @@ class CopiesState:
         """A lost replica may not have compared all that counted, and its survivor goes on alone."""
         may_get_copies = not self._is_ending and self._now_s >= self._no_room_until_s
         return may_get_copies and any(self._now_s < team.unchecked_until_s for team in self.teams)
+
+    @property
+    def is_calm(self) -> bool:
+        """Whether no node has been slow, or had to be left, for a while."""
+        return self._now_s - self._troubled_s > CALM_S
 
     def new_id(self) -> int:
         """For a relay, or for a second set of members."""
@@ -147,6 +153,8 @@ class CopiesState:
         if not self._keeps_replicas:
             self._watch.add(self._now_s, {team.leader.id: team.leader.times for team in self.teams})
             suspects = self._watch.suspects(self.teams[0].leader.id if self._spans_machines else None)
+        if suspects or any(team.second or team.must_leave for team in self.teams):
+            self._troubled_s = self._now_s
         if self._is_ending or self._now_s < self._no_room_until_s:
             return
         free = [team for team in self.teams if not team.second and self._now_s >= team.backoff.until_s]

@@ -1,0 +1,150 @@
+"""A connection that is reset or slow, or a disk that refuses writes, costs a program only time."""
+
+import asyncio
+import shutil
+from unittest.mock import Mock
+
+from drumline.protocol.node_messages import Echo
+from drumline.rpc import frames
+from drumline.rpc.auth import Gate
+from drumline.rpc.connection import Routes, connect, serve
+from drumline.rpc.pool import ConnectionPool
+from drumline.runtime import node_links
+
+HEAD = """
+    import socket, threading, time, numpy as np, drumline as dl
+"""
+
+
+def test_an_import_outlasts_a_reset(shared_cluster):
+    shared_cluster.write("VALUE = 3", "late.py")
+    program = """
+    def task():
+        from drumline.rpc.channel import Channel
+        from drumline.rpc.frames import ConnectionLostError
+        call = Channel.call
+        def reset_once(channel, request):
+            Channel.call = call
+            raise ConnectionLostError("reset")
+        Channel.call = reset_once
+        import late
+        return late.VALUE
+    print(dl.get(dl.remote(task).remote()))
+    """
+    assert shared_cluster.run(HEAD + program).stdout == "3\n"
+
+
+def test_a_member_that_loses_its_link_for_refs_costs_a_restart(shared_cluster):
+    program = """
+    def fit(gang):
+        from drumline.runtime.tasks.client import worker_client
+        dl.get(ref := dl.put(1))
+        if gang.generation == 0 and gang.rank == 1:
+            client = worker_client()
+            client._thread.call_soon(client._deliver.args[0].abort)
+        return gang.all_reduce(np.array([dl.get(ref) + dl.get(ref)]))[0]
+    print(dl.train(fit, workers=2).values[0])
+    """
+    assert shared_cluster.run(HEAD + program).stdout == "4\n"
+
+
+def test_a_members_heartbeats_outlast_a_reset(shared_cluster):
+    program = """
+    def fit(gang):
+        from drumline.rpc.channel import Channel
+        from drumline.rpc.frames import ConnectionLostError
+        notify, beats = Channel.notify, threading.Semaphore(0)
+        def reset_once(channel, request):
+            if type(request).__name__ == "MemberHeartbeat":
+                beats.release()
+                if not resets:
+                    resets.append(channel)
+                    raise ConnectionLostError("reset")
+            notify(channel, request)
+        Channel.notify, resets = reset_once, []
+        return beats.acquire(timeout=30) and beats.acquire(timeout=30)
+    print(dl.train(fit, workers=1).values[0])
+    """
+    assert shared_cluster.run(HEAD + program).stdout == "True\n"
+
+
+def test_a_program_opens_its_store_again_after_a_reset(shared_cluster):
+    program = """
+    ref = dl.put(np.full(20_000, 7))
+    dl.connect().client.local_store.use(lambda _, store: store._pins._channel.sock.shutdown(socket.SHUT_RDWR))
+    print({int(dl.get(each)[0]) for _ in range(20) for each in (ref, dl.put(np.full(20_000, 8)))})
+    """
+    assert shared_cluster.run(HEAD + program).stdout == "{8, 7}\n"
+
+
+def test_a_ref_that_a_rank_sends_to_another_is_known_by_then(shared_cluster):
+    program = """
+    def fit(gang):
+        from drumline.runtime.tasks.client import worker_client
+        if gang.rank == 0:  # Its link to the program is slow.
+            client = worker_client()
+            deliver = client._deliver
+            client._deliver = lambda orders: (time.sleep(0.3), deliver(orders))
+        return [dl.get(gang.broadcast(dl.put(turn) if gang.rank == 0 else None)) for turn in range(3)]
+    print(dl.train(fit, workers=2).values[1])
+    """
+    assert shared_cluster.run(HEAD + program).stdout == "[0, 1, 2]\n"
+
+
+def test_workers_run_on_nodes_that_cannot_make_folders(make_cluster):
+    c = make_cluster(nodes=2, slots=1)
+    for node in "n0", "n1":
+        shutil.rmtree(c.disk(node) / "scratch", ignore_errors=True)
+        (c.disk(node) / "scratch").touch()
+    program = "print(dl.get(dl.remote(abs).remote(-1)), dl.train(lambda gang: 2, workers=2).values)"
+    assert c.run(f"import drumline as dl; {program}").stdout == "1 [2, 2]\n"
+
+
+def test_two_versions_of_a_library_on_nodes_are_refused_by_name(make_cluster):
+    c = make_cluster(up=False)
+    for version in 1, 2:
+        c.write("units.py,,", f"site{version}/units-{version}.0.dist-info/RECORD")
+        site = c.write(f"FACTOR = {version}", f"site{version}/units.py").parent
+        c.cli("up", f"--nodes={version}", "--slots=1", "--memory=64MB", env={"PYTHONPATH": str(site)})
+    program = "import drumline as dl; print(dl.train(lambda _: __import__('units').FACTOR, workers=2).values)"
+    assert "the library units is version" in c.run(program, check=False).stderr
+    assert c.run(program, env={"DRUMLINE_MIXED_LIBRARIES": "units"}).stdout in ("[1, 2]\n", "[2, 1]\n")
+
+
+async def dribbling(seconds):
+    """A server whose answers take this long to arrive."""
+
+    async def answer(connection, _):
+        frame = frames.reply_frame(1, bytes(100))
+        for at in range(len(frame)):
+            connection._write(frame[at : at + 1])
+            await asyncio.sleep(seconds / len(frame))
+        await asyncio.Event().wait()
+
+    routes, gate = Routes(), Gate(b"key", "127.0.0.1")
+    routes.add(Echo, answer)
+    return serve(gate, routes), gate.address
+
+
+def test_an_answer_that_keeps_arriving_is_no_silence():
+    async def main():
+        (server, address), pool = await dribbling(3), ConnectionPool(b"key")
+        assert await pool.ask(address, Echo(), timeout_s=1) == bytes(100)
+        pool.close()
+        server.close()
+
+    asyncio.run(main())
+
+
+def test_a_node_whose_bytes_keep_arriving_is_within_reach(monkeypatch):
+    monkeypatch.setattr(node_links, "PROBE_INTERVAL_S", 0.2)
+
+    async def main():
+        server, address = await dribbling(3)
+        connection, health = await connect(address, b"key"), Mock()
+        health.set_reachable.side_effect = lambda *_: connection.close()
+        await node_links.NodeLinks(Mock(), health)._probe("n0", connection)
+        health.set_reachable.assert_called_once_with("n0", True)
+        server.close()
+
+    asyncio.run(main())
