@@ -339,3 +339,19 @@ What was outside them went in, and what was not theirs went out. The hook that w
 | Repeat | A step that runs again, and the comparison of its bits: `training/repeats.py` judges, and `driver/repeat_check.py` keeps the records |
 | Trial | Repeats that are run only for their verdict: of a rerun's first steps and end, or of a new copy |
 | Replay | Collectives that a new copy answers from its twin's log |
+
+## Stated identity
+
+Each rule above that inferred a call's identity had holes, which [`bugs/`](bugs) records. Where it conflicts with this section, this one is today's design.
+
+| What | Was inferred from | Is now stated by |
+|---|---|---|
+| A block's form | The live nodes of each attempt | Its name |
+| A query whose blocks may be adopted | A counter | A run's call, or a plan with no function, within one try |
+| The job's program | An inherited variable | The process that the node started |
+| The newest run | Its id | The time at which it was saved or returned |
+| The code that a run used | Statements chosen from modules | The whole modules that workers imported, and all included files |
+| The files that it read | Its strings, and changes in time | What workers opened. The strings remain, for native readers |
+
+Two inferences were added, since nothing states these facts: the round, from the variables of enclosing `for` loops, and
+the values that each process gets anew, such as its id. A mistake in the first trains a finished run again. The second only admits a value to the trial.

@@ -10,6 +10,7 @@ from drumline.control.controller import Controller
 from drumline.errors import ClusterUnavailableError, DataLostError, Error
 from drumline.protocol import backup_messages as messages
 from drumline.protocol.backup_messages import AwaitBackup, BackupListing, BackupProgress, RunCopy, RunHistory
+from drumline.protocol.call_messages import ReturnRun
 from drumline.protocol.control_messages import DeleteCheckpoint, FailRun, FindCheckpoint, OpenRun, RemoveNode
 from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.status_messages import GetEvents
@@ -318,3 +319,13 @@ def test_a_copy_that_keeps_failing_is_one_event_and_is_forgiven_once_it_works(cl
     program.commit(run, 30, final=True).result()
     cluster.answer(cluster.await_backup(run))
     assert cluster.backup.steps() == [(1, 30)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy keeps the rank that its run had then")
+def test_a_run_that_a_retry_returned_is_the_newest_on_a_new_cluster_too(cluster):
+    program = cluster.program()
+    first = cluster.answer(program.send(OpenRun(program.caller, 0, "model", 1, 1, {}, False)))
+    program.admit(first).result(), program.commit(first, 1, final=True).result()
+    cluster.train(2), cluster.work()
+    program.call(ReturnRun(program.caller, first.id)), cluster.work()
+    assert Cluster(cluster.backup).meaning("model")[0].owner == first.id

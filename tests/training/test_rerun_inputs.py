@@ -136,6 +136,47 @@ lose_machine(), (top / "loaded").write_text(str(first + dl.load_checkpoint("base
     assert (cluster.work / "loaded").read_text() == "[1, 2]"
 
 
+@pytest.mark.parametrize(
+    "load",
+    [
+        "dl.get(dl.remote(total).remote())",
+        "dl.range(1).map_batches(lambda rows: rows + total()).collect().item()",
+    ],
+    ids=["task", "query"],
+)
+def test_a_worker_does_not_get_a_run_that_the_program_has_yet_to_come_to(cluster, load):
+    program = f"""
+total = lambda: dl.load_checkpoint("daily").state["total"][0]
+code = "import drumline as dl; dl.train(lambda gang: gang.track(total=[1]), workers=1, name='daily')"
+again or subprocess.run([sys.executable, "-c", code], check=True)
+before = {load}
+dl.train(summing(2), dl.range(3), workers=1, name="daily")
+lose_machine(), answer(before, {load})
+"""
+    assert answer_of(cluster, "import subprocess" + program) == [1, 6]
+
+
+def test_the_functions_of_one_query_all_get_the_same_run(cluster):
+    program = """
+import subprocess
+
+def in_another_job(number):
+    code = f"import drumline as dl; dl.train(lambda gang: gang.track(n=[{number}]), workers=1, name='base')"
+    subprocess.run([sys.executable, "-c", code], env=environment, check=True)
+
+def load_twice(rows):
+    first = dl.load_checkpoint("base").state["n"]
+    in_another_job(2)
+    return pl.DataFrame({"n": first + dl.load_checkpoint("base").state["n"]})
+
+environment = dict(os.environ)
+in_another_job(1)
+answer(*dl.range(1).map_batches(load_twice).collect()["n"], dl.load_checkpoint("base").state["n"])
+"""
+    cluster.cli("submit", cluster.write(PRELUDE + program), "--", cluster.work)
+    assert (cluster.work / "answer").read_text() == "[1, 1, [2]]"
+
+
 def test_what_a_thread_saw_of_a_running_run_is_not_given_again(cluster):
     program = 'train_and_lose_machine(dl.range(100)), answer(dl.load_checkpoint("held").step)'
     assert answer_of(cluster, program) == [10]

@@ -125,3 +125,21 @@ time.sleep(600)
 """
     cluster.start(HELD + program).wait_for_output("interrupted")
     until_ended(cluster)
+
+
+def test_a_task_that_runs_again_can_resume_its_run(cluster):
+    program = """
+@dl.remote
+def trial():
+    if is_retry := os.path.exists("pid"):
+        open("go", "w").close()
+    with open("pid", "w") as file:
+        file.write(str(os.getpid()))
+    return train(resume=is_retry)
+
+print(dl.get(trial.remote()))
+"""
+    running = cluster.start(HELD + program)
+    until_saved(cluster)
+    os.kill(int((cluster.work / "pid").read_text()), signal.SIGKILL)
+    assert running.wait().stdout == "6\n"

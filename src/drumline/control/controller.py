@@ -249,6 +249,7 @@ class Controller:
             self._retry_waiting()
         if self._is_current:
             self._nodes.drop_unowned()
+        self._state.runs.end_orphans(self._allocator.table.leases)
         self._state.generations.start_ready(self._state.runs.all)
         self._allocator.pools.grant()
         self._nodes.send_assignments()

@@ -1,6 +1,6 @@
 """Runs and their commits. A commit and an abort change one record, so they have one order."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Container
 from functools import partial
 
 from msgspec.structs import replace
@@ -48,6 +48,7 @@ class Runs:
         self._cluster, self._forgotten = outbox.cluster, forgotten
         self._generations, self._copies, self._jobs, self._archive = generations, copies, jobs, archive
         self.all = {record.id: GangRun(record) for record in records}
+        self._of_workers = [gang for gang in self.all.values() if gang.record.opener]
         self._last_rank = max((record.ranked_at for record in records), default=0.0)
         self._by_job: dict[str, dict[int, GangRun]] = {}
         for gang in self.all.values():
@@ -123,6 +124,9 @@ class Runs:
         record.may_replace = request.caller.attempt > 0 and (request.name, "finished") in earlier
         self._rank(record)
         gang = self.all[record.id] = self._by_job.setdefault(job, {})[request.index] = GangRun(record)
+        if request.opener:
+            record.opener = request.opener
+            self._of_workers.append(gang)
         self._outbox.save(self._cluster)
         self._outbox.save(record)
         start = f"resumes {saved.owner} at step {saved.step}" if saved else "starts at step 0"
@@ -200,6 +204,13 @@ class Runs:
                 self.fail(gang, f"job {record.job} has ended")
             elif len(gang.members) < record.size:
                 self._generations.abort(gang, record.current, "a member was lost while no controller led")
+
+    def end_orphans(self, leases: Container[str | None]) -> None:
+        """Fail the runs whose task or actor has gone. A task that runs again begins or resumes its own."""
+        self._of_workers = [gang for gang in self._of_workers if gang.record.state == "open"]
+        for gang in self._of_workers:
+            if gang.record.opener not in leases:
+                self.fail(gang, "the task or actor that called train was lost")
 
     def driver_attached(self, job: str) -> None:
         for gang in self.of_job(job):

@@ -275,6 +275,7 @@ class OpenRun(Request[Run], id=115):
     resume: bool
     old_terms: dict[str, str] | None = None  # The same terms, as the first releases wrote them.
     min_workers: int | None = None
+    opener: str | None = None  # The lease of the task or actor that asks. The run does not outlast it.
 
 
 class Placement(Struct, frozen=True):

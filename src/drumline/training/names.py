@@ -4,11 +4,11 @@ import contextlib
 from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TypeVar
+from typing import Literal, TypeVar
 
 from msgspec import structs
 
-from drumline.data.reruns import opened_files
+from drumline.data.reruns import opened_files, side_files
 from drumline.errors import ResumeError
 from drumline.protocol.call_messages import RUN_ID
 from drumline.protocol.control_messages import FindCheckpoint, GetRun, Run, SavedCheckpoint
@@ -22,6 +22,7 @@ from drumline.training.reruns.loads import loads_of
 
 T = TypeVar("T")
 Read = Callable[[CheckpointReader], Awaitable[T]]
+_Asker = Literal["program", "query", "worker"]
 
 
 @dataclass(frozen=True)
@@ -39,7 +40,7 @@ def read_named(name: str, read: Read[T], is_warm_start: bool = False) -> tuple[T
     session, question = current_session(), FindCheckpoint(name, [], is_warm_start)
     if not in_worker():
         return _read(session, _place_of(session, question), read)
-    place = call_in_session(None, _place_for_worker, question)
+    place = call_in_session(None, _place_for_worker, question, opened_files.is_executor)
     # Only the program starts the cluster of another folder, or each worker would try to.
     return (
         call_in_session(None, _read_for_worker, place, read)
@@ -65,7 +66,7 @@ def session_to_train(name: str | None, resume: bool) -> Iterator[Session]:
             yield found
 
 
-def _place_of(session: Session, question: FindCheckpoint, is_for_worker: bool = False) -> _Place:
+def _place_of(session: Session, question: FindCheckpoint, asker: _Asker = "program") -> _Place:
     name, log = question.name, job_log_of(session)
     if session.keeps_runs or ((found := RUN_ID.fullmatch(name)) and found["folder"]):
         from drumline.runtime import private_sessions
@@ -74,9 +75,12 @@ def _place_of(session: Session, question: FindCheckpoint, is_for_worker: bool = 
         return _Place(question, run, folder, folder is not None and folder != session.dir)
     if not log.is_kept or log.last_run.get(name) in log.unfinished:  # A run that is going is followed.
         return _Place(question)
-    if is_for_worker:
-        opened_files.note_checkpoint_read(is_own=bool(own := log.own_run(name)))
-        return _Place(question, own or None)
+    if asker != "program":
+        if own := log.own_run(name):
+            return _Place(question, own)
+        if asker == "query":  # A later attempt knows only whether the job's own runs are new.
+            opened_files.note_read(side_files.UNSEEN)
+        return _Place(question, loads_of(log).run_for_worker(question, is_for_query=asker == "query"))
     return _Place(question, loads_of(log).run_of(name, question.prefers_finished))
 
 
@@ -108,8 +112,8 @@ async def _read_here(session: Session, place: _Place, read: Read[T]) -> tuple[T,
 # In the program, for a worker.
 
 
-def _place_for_worker(question: FindCheckpoint) -> _Place:
-    return _place_of(answering_session.get(), question, is_for_worker=True)
+def _place_for_worker(question: FindCheckpoint, is_executor: bool) -> _Place:
+    return _place_of(answering_session.get(), question, "query" if is_executor else "worker")
 
 
 def _read_for_worker(place: _Place, read: Read[T]) -> tuple[T, Run]:

@@ -33,6 +33,7 @@ _NOT_DATA = (
 
 # In a submitted program: what the functions of all its queries have read, since they may cache it.
 read_by_queries: set[str] = set()
+is_executor = False  # Of a submitted job.
 
 
 def watch_native_readers() -> None:
@@ -77,7 +78,8 @@ def data_path(name: Any, folder: str) -> str | None:
 
 def report_reads() -> None:
     """In an executor of a submitted job: from now on, the program hears of each read before it is made."""
-    if NONCE_VARIABLE not in current_worker().environment.variables:
+    global is_executor
+    if not (is_executor := NONCE_VARIABLE in current_worker().environment.variables):
         return
     reported, folder, executor = set[str](), os.getcwd(), os.getpid()
 
@@ -96,12 +98,6 @@ def report_reads() -> None:
 def note_read(path: str) -> None:
     if path not in read_by_queries:
         read_by_queries.add(path if len(read_by_queries) < MOST_FILES else UNSEEN)
-
-
-def note_checkpoint_read(is_own: bool) -> None:
-    """For a worker's `load_checkpoint`. A later attempt knows only whether the job's own runs are new."""
-    if not is_own:
-        read_by_queries.add(UNSEEN)
 
 
 def _is_for_user(frame: FrameType | None) -> bool:

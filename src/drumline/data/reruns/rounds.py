@@ -31,9 +31,12 @@ class Round(Struct, frozen=True):
 
 def current_round() -> Round:
     """A key of `once` names its round itself, so the loops around that call do not count."""
+    return round_at(sys._getframe(), stops_at_keys=True)
+
+
+def round_at(frame: FrameType | None, stops_at_keys: bool) -> Round:
     loops: list[list[Any]] = []
-    frame: FrameType | None = sys._getframe()
-    while frame and frame.f_globals is not vars(once):
+    while frame and not (stops_at_keys and frame.f_globals is vars(once)):
         if is_users(frame.f_globals.get("__name__")):
             for names in _loops_at(frame):
                 variables = frame.f_globals | dict(frame.f_locals)

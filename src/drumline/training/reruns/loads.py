@@ -2,15 +2,18 @@
 
 import functools
 import linecache
+import sys
 import threading
 import traceback
 from collections import Counter
+from types import FrameType
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from drumline.data.reruns.description import digest_of
 from drumline.data.reruns.queries import QueriesNote
-from drumline.data.reruns.rounds import current_round
+from drumline.data.reruns.rounds import current_round, round_at
 from drumline.errors import DataLostError, ResumeError
 from drumline.protocol.control_messages import FindCheckpoint
 from drumline.runtime.ownership import is_users
@@ -55,7 +58,7 @@ class Loads:
         """The id of a run, or an empty string."""
         log = self._log
         fresh = LoadNote(name, log.last_run.get(name, -1), is_warm_start, current_keys.get())
-        lines = _calling_place()  # Release 0.4.0 kept only these.
+        lines = _calling_place(sys._getframe())  # Release 0.4.0 kept only these.
         place = f"{lines} {current_round().values[:12]}"
         with self._lock:
             index, note = self._noted.get(fresh.question) or (log.new_index(), fresh)
@@ -82,8 +85,7 @@ class Loads:
                 question = FindCheckpoint(own, is_id=True)
             else:
                 question = FindCheckpoint(name, [*ahead, *passed_over], is_warm_start)
-            saved = log.session.run(log.session.leader.call(question))
-            run = saved.artifact.owner if saved else ""
+            run = self._find(question)
             self._given_anew.add(run)
             note.places.add(place)
             if note.answers and note.answers[-1][0] == run:
@@ -94,6 +96,38 @@ class Loads:
             log.note(index, note)
             return run
 
+    def run_for_worker(self, question: FindCheckpoint, is_for_query: bool) -> str | None:
+        """Workers ask in any order and number, so a question goes by the place at which the program waits.
+
+        Its first answer stands for all of a query's functions, and while a run of that name lies ahead.
+        """
+        log, name = self._log, question.name
+        if name in log.trained_by_workers:
+            return None
+        frame = sys._current_frames().get(threading.main_thread().ident or 0)
+        now = round_at(frame, stops_at_keys=False)
+        place = f"a worker at {_calling_place(frame)} {now.values[:12]}"
+        fresh = LoadNote(name, log.last_run.get(name, -1), question.prefers_finished, (place,))
+        ahead = [call for call in log.unclaimed if call.run and call.name == name]
+        with self._lock:
+            index, note = self._noted.get(fresh.question) or (None, fresh)
+            first = note.answers[0][0] if note.answers and now.is_named else None
+            if first == "" and ahead:
+                return first
+            if first and (is_for_query or ahead) and self._find(FindCheckpoint(first, is_id=True)):
+                return first
+            without = [call.run for call in ahead if call.run and (call.state == "open" or first)]
+            run = self._find(replace(question, without=without))
+            if now.is_named and run != first and (is_for_query or first is None):
+                index, note = log.new_index() if index is None else index, replace(note, answers=[(run, 1)])
+                self._noted[fresh.question] = index, note
+                log.note(index, note)
+            return run
+
+    def _find(self, question: FindCheckpoint) -> str:
+        saved = self._log.session.run(self._log.session.leader.call(question))
+        return saved.artifact.owner if saved else ""
+
     def _deleted_answer(self, note: LoadNote) -> str | None:
         """An earlier attempt's. A run that has started from it can do without it."""
         log = self._log
@@ -101,7 +135,7 @@ class Loads:
             return None
         if note.is_warm_start and any(old.start == run for _, old in log.notes(TrainNote)):
             return None
-        return None if log.session.run(log.session.leader.call(FindCheckpoint(run, is_id=True))) else run
+        return None if self._find(FindCheckpoint(run, is_id=True)) else run
 
     def _may_ask_again(self, index: int, note: LoadNote) -> bool:
         """In a retry, whether there was no run, and nothing that the job keeps was done with that answer."""
@@ -179,9 +213,9 @@ def _passed_over(name: str, doubt: str) -> ResumeError:
     )
 
 
-def _calling_place() -> str:
+def _calling_place(innermost: FrameType | None) -> str:
     """A digest of the user's lines that are running. Their numbers would change with any edit above them."""
-    stack = traceback.walk_stack(None)
+    stack = traceback.walk_stack(innermost)
     own = [(frame.f_code, line) for frame, line in stack if is_users(frame.f_globals.get("__name__"))]
     return digest_of([(code.co_qualname, linecache.getline(code.co_filename, line)) for code, line in own])[
         :12
