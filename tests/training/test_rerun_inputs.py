@@ -1,5 +1,7 @@
 """The rules that make a submitted program's attempts alike: listings, seeds, refs, names and `once`."""
 
+import json
+
 import pytest
 
 import drumline as dl
@@ -153,7 +155,8 @@ before = {load}
 dl.train(summing(2), dl.range(3), workers=1, name="daily")
 lose_machine(), answer(before, {load})
 """
-    assert answer_of(cluster, "import subprocess" + program) == [1, 6]
+    cluster.cli("submit", cluster.write(f"{PRELUDE}import subprocess{program}"), "--", cluster.work)
+    assert json.loads((cluster.work / "answer").read_text()) == [1, 6]
 
 
 def test_the_functions_of_one_query_all_get_the_same_run(cluster):
