@@ -80,7 +80,7 @@ def test_a_file_that_stayed_on_another_machine_is_named(connected, tmp_path):
         train(tmp_path / "best.npy", by_numpy, {2}, (), loses_file=True)
 
 
-def test_logs_and_a_librarys_own_files_are_not_compared(connected, tmp_path):
+def test_logs_may_be_written_and_a_librarys_own_files_are_not_compared(connected, tmp_path):
     def fit(gang):
         import shutil
 
@@ -88,7 +88,7 @@ def test_logs_and_a_librarys_own_files_are_not_compared(connected, tmp_path):
             for _ in epoch.batches(1):
                 crash_once_saved(gang, tmp_path.name, 10, at=19)
                 if gang.step == 15:
-                    (tmp_path / "log").read_text(), (tmp_path / "copy" / "step").read_text()
+                    (tmp_path / "copy" / "step").read_text()
                 with open(tmp_path / "log", "a" if gang.step else "w") as log:
                     log.write(".")
                 if gang.step in (2, 17):
@@ -97,3 +97,28 @@ def test_logs_and_a_librarys_own_files_are_not_compared(connected, tmp_path):
                     shutil.copytree(tmp_path / "new", tmp_path / "copy", dirs_exist_ok=True)
 
     assert dl.train(fit, dl.range(24), workers=1, name=tmp_path.name, checkpoint_every=10).generations == 2
+
+
+@pytest.mark.parametrize(("last_line", "is_spoilt"), [(9, False), (12, True)])
+def test_a_log_is_read_back_only_if_no_lost_step_wrote_to_it(connected, tmp_path, last_line, is_spoilt):
+    def fit(gang):
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(1):
+                if gang.generation < 2:
+                    lose_twice(gang)
+                if gang.step <= last_line:
+                    with open(tmp_path / "log", "a") as log:
+                        log.write(".")
+        return len((tmp_path / "log").read_text())
+
+    def lose_twice(gang):
+        crash_once_saved(gang, tmp_path.name, 10, at=19)
+        if gang.step == 22:
+            os._exit(1)
+
+    options = {"workers": 1, "name": tmp_path.name, "checkpoint_every": 10}
+    if is_spoilt:
+        with pytest.raises(dl.GangFailedError, match=r"reads back \S*log, to which its loop appends"):
+            dl.train(fit, dl.range(24), **options)
+    else:
+        assert dl.train(fit, dl.range(24), **options).values == [10]

@@ -30,6 +30,8 @@ class OwnFiles:
         self._files: dict[str, tuple[_Version, int | None]] = {}
         self._unchecked: set[str] = set()
         self.writes = 0
+        # The files that the loop appends to, and whether each has other lines than a run with no restart.
+        self._logs: dict[str, bool] = {}
 
     def watch(self, halt_for: Callable[[GangFailedError], object]) -> None:
         def hook(event: str, arguments: tuple[Any, ...]) -> None:
@@ -50,6 +52,20 @@ class OwnFiles:
                 self._files[name] = version, _digest_of(path)
         return {name: digest for name, (_, digest) in list(self._files.items()) if digest is not None}
 
+    def log_sizes(self) -> dict[str, int | None]:
+        """None for one that has lines twice, or lacks some."""
+        return {
+            name: None if is_spoilt else self._size_of(name) for name, is_spoilt in list(self._logs.items())
+        }
+
+    def restore_logs(self, sizes: Mapping[str, int | None], has_lost_steps: bool) -> None:
+        for name, size in sizes.items():
+            has_changed = has_lost_steps and size != self._size_of(name)
+            self._logs[name] = size is None or has_changed
+
+    def _size_of(self, name: str) -> int:
+        return version[1] if (version := _version_of(os.path.join(self._folder, name))) else 0
+
     def restore(self, digests: Mapping[str, int]) -> None:
         self._files = {
             name: (_version_of(os.path.join(self._folder, name)), digest) for name, digest in digests.items()
@@ -64,11 +80,17 @@ class OwnFiles:
             self._check(path)
             self._forget(path)
             self._on_write(arguments[1], caller)
-        elif event == "os.remove" or (flags := arguments[2]) & os.O_APPEND:  # That makes it a log.
+        elif event == "os.remove":
             self._forget(path)
+        elif (flags := arguments[2]) & os.O_APPEND:  # That makes it a log.
+            is_spoilt = self._logs.get(name := self._name_of(path), False)
+            self._forget(path)
+            if len(self._logs) < MOST_FILES and (is_spoilt or _is_named_by_user(os.fsdecode(path), caller)):
+                self._logs[name] = is_spoilt
         else:
             if flags & os.O_ACCMODE != os.O_WRONLY and not flags & os.O_TRUNC:
                 self._check(path)
+                self._check_log(path)
             if flags & os.O_ACCMODE != os.O_RDONLY:
                 self._on_write(path, caller)
 
@@ -82,6 +104,15 @@ class OwnFiles:
     def _forget(self, path: Any) -> None:
         self._unchecked.discard(name := self._name_of(path))
         self._files.pop(name, None)
+        self._logs.pop(name, None)
+
+    def _check_log(self, path: Any) -> None:
+        if self._logs and self._logs.get(name := self._name_of(path)):
+            raise GangFailedError(
+                f"the training function reads back {name}, to which its loop appends, but since a restart "
+                "that file has the lines of lost steps too, or lacks some. Keep what you read in a variable, "
+                "or read the file in the program. To go on regardless, resume with deterministic=False"
+            )
 
     def _check(self, path: Any) -> None:
         if not self._unchecked or (name := self._name_of(path)) not in self._unchecked:

@@ -115,6 +115,7 @@ class StepController:
             self.resizer = Resizer(resumption, spec.seed, link, group, tracker, snapshots.tell)
             tracker.resize = self.resizer.restore
 
+        tracker.has_lost_steps = not (handed or self._had_finished)
         self.one_model.piece_inputs = self.pieces.inputs
         self._summariser.begin_at(start.step)
         if handed:

@@ -27,6 +27,7 @@ MOST_NAMES = 32  # For one tracked object. Past that, neighbouring arrays share 
 # Rank 0's later summaries take this share of the time, of which so much may be saved up. Each counts as
 # taking some time at least, which spares the driver.
 LATE_SHARE, MOST_SAVED_UP_S, LEAST_COST_S = 0.005, 0.05, 0.00025
+MOST_SHARE = 0.05  # For a loop that keeps writing files.
 
 
 class Summariser:
@@ -49,7 +50,7 @@ class Summariser:
         self.until = self._all_until = 0
         self._goes_on = is_wanted and not group.rank
         self.repeats_until = spec.last_recorded if self._goes_on else 0
-        self._affordable_at, self._writes = -math.inf, 0
+        self._affordable_at, self._rested_at, self._writes = -math.inf, -math.inf, 0
         self.digests_sums = True
         self._link, self._tracker, self._snapshots, self._is_wanted = link, tracker, snapshots, is_wanted
         self._largest = 0, ""  # The size and digest of the step's largest sum, which is its gradient.
@@ -62,8 +63,9 @@ class Summariser:
 
     def before_step(self, step: int) -> None:
         if self._goes_on and self.until <= step >= self.repeats_until - 1:
-            writes = self._tracker.files.writes
-            if step < self.repeats_until or writes != self._writes or monotonic() >= self._affordable_at:
+            writes, now = self._tracker.files.writes, monotonic()
+            has_written = writes != self._writes and now >= self._rested_at
+            if step < self.repeats_until or has_written or now >= self._affordable_at:
                 self.until, self._writes = step + 1, writes
         self._largest, self._sums_s = (0, ""), 0.0  # A batch that was left by `break` may have set them.
 
@@ -96,6 +98,7 @@ class Summariser:
         cost_s = monotonic() - began + self._sums_s
         if is_of_all:
             self._snapshots.summaries_s += cost_s
+        self._rested_at = began + cost_s / MOST_SHARE
         paid_until = max(self._affordable_at, began - MOST_SAVED_UP_S / LATE_SHARE)
         self._affordable_at = paid_until + (0 if is_of_all else max(cost_s, LEAST_COST_S) / LATE_SHARE)
 

@@ -49,6 +49,9 @@ class Tracker:
         self.table_use = None if saved and saved.touched is None else TableUse()
         self.carrier = Carrier()
         self.files = OwnFiles()
+        self.has_lost_steps = (
+            False  # Whether a lost process may have run past the checkpoint.
+        )
         self.unsaved: list[str] = []  # The files, locks and the like that the last capture left out.
         # After a change of size it restores in this class's place, since it compares several ranks' states.
         self.resize: Callable[[Callable[[RankState], None]], None] | None = None
@@ -224,6 +227,7 @@ class Tracker:
             if self._settings and "settings" in states:
                 self._settings.restore(states["settings"], self._tracked_wins)
             self.files.restore(states.get("files", {}))
+            self.files.restore_logs(states.get("logs", {}), self.has_lost_steps)
             self.gradient_weights.restore(states.get("gradient weights"))
             if self.table_use:
                 self.table_use.restore(saved.touched or {})
@@ -275,7 +279,8 @@ class Tracker:
     def _process_state(self) -> dict[str, Any]:
         if not self._settings:
             return generator_states()
-        return generator_states() | {"settings": self._settings.changes(), "files": self.files.digests()}
+        files = {"files": self.files.digests(), "logs": self.files.log_sizes()}
+        return generator_states() | {"settings": self._settings.changes()} | files
 
     def _find_anchors(self, point: Point) -> None:
         for name, obj in self.objects.items():

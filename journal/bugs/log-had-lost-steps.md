@@ -1,0 +1,14 @@
+# A log that was read back had the lines of lost steps
+
+**Found by** an independent check of the limits that the manual listed (a model).
+
+**How it showed.** A loop that added up its own log counted 2,800 of 2,000 rows after a restart.
+
+**Cause.** Files that the loop appends to were not checked.
+
+**Fix.** A checkpoint holds each one's size. If that differs at a restart, reading the file stops the run by name, also after
+later restarts. Cutting the file back was rejected, since other ranks and programs may append to it too. A log that was first
+written after the checkpoint is not noticed. It costs one `stat` for each log and snapshot.
+
+**Test.** `tests/training/test_own_files.py`. Its earlier test that such a log may be read back stated the bug, and no longer
+reads it.
