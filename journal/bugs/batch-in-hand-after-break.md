@@ -11,5 +11,7 @@ generator, so `break` did not close it.
 **Fix.** The epoch refers to its generator weakly. The training batch and each validation pass have their own entry, from which
 `batch_rows` follows. Taking a training batch, or ending an epoch or the loop, ends every validation pass. `len` no longer counts
 as reading. It costs nothing.
+At first a batch from `next(epoch.batches(n))` lost its weight, since its generator was closed at once. Only a `for` loop now
+gives its batch up, and the weight lasts until the next batch or epoch.
 
 **Test.** `tests/training/test_leaving_the_loop.py`.

@@ -11,5 +11,6 @@ worker's rows three times.
 step, the new ranks are compared as old ones would be, and the second step tests whether what differs is scratch. Refusing every
 changed integer was rejected, since that includes counts of steps. State that comes to differ only later, as at an epoch's end, is
 still copied.
+What the code above the batch loop resets, and a gradient that was replaced, are passed over.
 
 **Test.** `tests/training/test_edited_constants.py`.

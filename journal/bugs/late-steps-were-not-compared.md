@@ -11,5 +11,6 @@ weights after a restart, with exit code 0.
 compares the last of them, and takes no checkpoint by the clock before that. A file that each repeat rewrites looked like a timing
 at first, so an array that changed and repeated in the first steps is never taken for one. A running hash of the sums was
 rejected, since the weights can differ while the sums do not. The run stops and is not put right: such state cannot be rewound.
+Rank 0's own records call no `state_dict` that the user wrote, since one with an effect parted the ranks.
 
 **Test.** `tests/training/test_lost_steps.py`.

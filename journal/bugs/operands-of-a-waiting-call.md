@@ -14,5 +14,6 @@ standard library under Python 3.11 to 3.14. A frame that waits in anything but a
 construction, are obstacles. An edited expression, or one that 0.4.0 saved, is refused only if an operand would need restoring.
 Calling every operand an obstacle was rejected, since that would save these common loops only once an epoch. The cost is one more
 file that is specific to CPython.
+At first, native methods such as a CSV writer's were saved too, and could not be loaded. They are now left out.
 
 **Test.** `tests/training/test_operands.py`, and the `operand` loop and `appending` layout of `tests/training/loops`.

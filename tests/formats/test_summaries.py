@@ -47,7 +47,7 @@ def repeat_old_step(weights, code="digest"):
     tracker.track({"weights": np.array(weights)})
     tracker._fills_at_track = True
     snapshots = Mock(summaries_s=0, one_model=Mock(parameters=list, arithmetic="a1"))
-    summariser = Summariser(link, Mock(rank=1), tracker, snapshots, Mock(deterministic=True))
+    summariser = Summariser(link, 1, tracker, snapshots, Mock(deterministic=True))
     summariser.begin_at(STEP.position.step - 1)
     summariser.on_step(STEP.position)
     session, warn = Mock(modules=None, leader=AsyncMock()), Mock()

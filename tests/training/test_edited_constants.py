@@ -220,3 +220,39 @@ def test_a_warm_start_does_not_replace_a_figure_that_the_other_run_never_changed
     for _ in range(2):
         values = dl.train(night(3.0, True), workers=1, name="figures", init_from="figures").values
         assert values == [{"best": 2.0, "mean": 3.0}]
+
+
+def test_a_tracked_table_whose_codes_changed_places_stays_with_the_weights():
+    def fit(gang, epochs, modes):
+        gang.track(codes=(codes := {mode: code for code, mode in enumerate(modes)}))
+        for _ in gang.epochs(epochs):
+            pass
+        return codes
+
+    assert resumed(fit, "codes", (1, "abc"), (2, "cab"))[0] == {"a": 0, "b": 1, "c": 2}
+
+
+def test_a_list_that_set_up_reloads_is_not_doubled():
+    def fit(gang, epochs, history):
+        for epoch in gang.epochs(epochs):
+            history.append(epoch.index)
+        return history
+
+    assert resumed(fit, "reloaded", (2, []), (3, [0, 1]))[0] == [0, 1, 2]
+
+
+def test_a_single_ranks_state_that_is_reset_before_it_is_read_lets_the_gang_grow():
+    torch = pytest.importorskip("torch")
+
+    def fit(gang, epochs):
+        meter, weight = {"total": 0}, torch.zeros(1, requires_grad=True)
+        for epoch in gang.epochs(epochs):
+            meter["total"] = 0
+            for i, batch in enumerate(epoch.batches(30 // gang.size)):
+                if i % 2 == 0:
+                    weight.grad = None
+                (weight * batch["id"].sum()).backward()
+                meter["total"] += int(batch["id"].sum())
+        return sum(gang.all_gather(meter["total"]))
+
+    assert resumed(fit, "reset", (1,), (2,), (1, 2)) == [7140] * 2

@@ -120,3 +120,48 @@ def test_a_half_read_validation_pass_does_not_weigh_later_gradients():
 
     (mean, first, _), (_, second, _) = dl.train(fit, dl.range(13), validation=dl.range(20), workers=2).values
     assert first != second and mean == pytest.approx(second / 13)
+
+
+@pytest.mark.parametrize("stops_first", [False, True])
+def test_with_no_data_an_epoch_that_was_left_counts_once_it_has_made_a_call(stops_first):
+    def fit(gang, epochs, last):
+        done = []
+        for epoch in gang.epochs(epochs):
+            if stops_first and epoch.index == last:
+                break
+            done += gang.all_gather(epoch.index)[:1]
+            if epoch.index == last:
+                break
+        return done
+
+    dl.train(lambda gang: fit(gang, 3, 1), workers=2, name="no data")
+    assert dl.train(lambda gang: fit(gang, 4, 9), workers=2, name="no data", resume=True).values[0] == [
+        0,
+        1,
+        2,
+        3,
+    ]
+
+
+@pytest.mark.parametrize("way", ["next", "iter", "break"])
+def test_a_single_batch_weighs_every_gradient_that_is_taken_from_it(way):
+    torch = pytest.importorskip("torch")
+
+    def fit(gang):
+        from drumline.torch import average_gradients
+
+        model, means = torch.nn.Linear(1, 1), []
+        for epoch in gang.epochs(1):
+            if way == "break":
+                for batch in epoch.batches(99):  # noqa: B007
+                    break
+            else:
+                batch = next(iter(epoch.batches(99)) if way == "iter" else epoch.batches(99))
+                assert gang.batch_rows == len(batch["id"])
+            for _ in range(2):
+                model.weight.grad = torch.tensor([[batch["id"].mean()]]).float()
+                average_gradients(gang, model)
+                means.append(model.weight.grad.item())
+        return means
+
+    assert dl.train(fit, dl.range(11), workers=2).values[0] == pytest.approx([5, 5])

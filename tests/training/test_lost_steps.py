@@ -90,3 +90,24 @@ def test_a_comment_in_a_module_does_not_turn_the_check_off():
         return check._has_code_of(stored)
 
     assert has_code(b"RATE = 1", b"RATE = 1  # A comment.") and not has_code(b"RATE = 1", b"RATE = 2")
+
+
+def test_no_rank_calls_the_users_state_dict_more_often_than_another(connected):
+    class Counted:
+        calls = 0
+
+        def state_dict(self):
+            self.calls += 1
+            return {}
+
+        def load_state_dict(self, state):
+            pass
+
+    def fit(gang):
+        gang.track(counted=(counted := Counted()))
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(1):
+                pass
+        return counted.calls
+
+    assert len(set(dl.train(fit, dl.range(80), workers=2, checkpoint_every=1000).values)) == 1

@@ -2,6 +2,8 @@
 
 import argparse
 import contextlib
+import csv
+import os
 import sys
 from collections import defaultdict
 
@@ -49,6 +51,14 @@ def value_before_next(gang, _, step):
     return weights.tolist(), total
 
 
+def written_to_a_file(gang, train_epoch, _):
+    with open(os.devnull, "a") as file:
+        log, lengths = csv.writer(file), []
+        for epoch in gang.epochs(3):
+            lengths.append(log.writerow([epoch.index, train_epoch(epoch)]))
+    return lengths
+
+
 def in_a_constructor(gang, _, step):
     class Totals:
         def __init__(self, epoch):
@@ -87,6 +97,7 @@ def train(program, name, saved_at=None):
         (appended_to_a_new_list, 14),
         (method_of_what_the_loop_changes, 14),
         (value_before_next, 14),
+        (written_to_a_file, 14),
         (in_a_constructor, 10),  # At the end of an epoch.
     ],
 )
@@ -112,3 +123,29 @@ def test_the_operands_of_a_frame_are_read_and_replaced():
                     yield dict(first=old, second=inner(), closed=lambda: old)["first"], old, inner()  # noqa: C408
 
     assert next(outer()) == ("new", "new", ["new", "old"])
+
+
+@pytest.mark.parametrize("is_literal", [True, False])
+def test_an_edited_expression_goes_on_only_if_its_operands_need_no_restore(connected, is_literal):
+    def fit(gang, is_edited):
+        total = 0
+        for epoch in gang.epochs(1):
+            batches = epoch.batches(5)
+            while gang.step < 9:
+                if not is_edited:
+                    total += (next(batches), crash_once_saved(gang, f"edited {is_literal}", 4, at=6), 1)[2]
+                elif is_literal:
+                    total = {"step": 1, "batch": next(batches)}["step"] + total
+                else:
+                    total += len(next(batches))
+        return total
+
+    options = {"workers": 2, "name": f"edited {is_literal}", "checkpoint_every": 4, "max_restarts": 0}
+    with pytest.raises(dl.GangFailedError):
+        dl.train(lambda gang: fit(gang, False), dl.range(100), resume=False, **options)
+    with (
+        contextlib.nullcontext()
+        if is_literal
+        else pytest.raises(dl.ResumeError, match="middle of an expression")
+    ):
+        assert dl.train(lambda gang: fit(gang, True), dl.range(100), resume=True, **options).values[0] == 10

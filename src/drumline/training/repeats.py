@@ -181,8 +181,9 @@ class LastStep:
             return NOT_RECORDED
         (earlier := Repeats([self.record] if self.record else [])).judge = judge
         verdict = earlier.compare(record, self._first_repeat)
+        steady = (moving - judge.volatile) & record.digests.keys()
         # Those came out right, so they hold no timing. A file that each repeat writes anew would act as one.
-        if isinstance(verdict, Undecided) and set() < moving - judge.volatile <= set(verdict.names):
+        if isinstance(verdict, Undecided) and set() < steady <= set(verdict.names):
             verdict = Differs(verdict.names)
         self._first_repeat = record if isinstance(verdict, Undecided) else None
         if not isinstance(verdict, Undecided | Differs):

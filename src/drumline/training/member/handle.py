@@ -165,7 +165,8 @@ class Gang:
 
     def _gradient_weight(self, module: object) -> tuple[int, bool]:
         """Return this rank's weight in an averaging of gradients, and whether no earlier step had one."""
-        weights, rows = self._tracker.gradient_weights, self.batch_rows
+        weights, steps = self._tracker.gradient_weights, self._steps
+        rows = self.batch_rows if steps.is_validating else steps.weighed_rows
         if self._steps.is_validating or self._weighs_last_batch:
             return 1 if rows is None else rows, False
         return weights.take(id(module), in_batch=rows is not None), weights.is_first(self.step)

@@ -1,5 +1,6 @@
 """A member's step controller: where its loop stands, and what happens between two steps."""
 
+import sys
 import weakref
 from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import Future
@@ -17,6 +18,7 @@ from drumline.training.loader.arrays import join
 from drumline.training.loader.batches import Loader
 from drumline.training.loader.resizing import Resize, Resizes
 from drumline.training.member.awaited_order import AwaitedOrder
+from drumline.training.member.carried.bytecode import site_at
 from drumline.training.member.copying import Copying
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.epoch import Batch, Epoch, Epochs, Pending
@@ -34,6 +36,7 @@ from drumline.training.member.torch_seeds import end_set_up
 from drumline.training.member.tracking import Tracker
 from drumline.training.messages import Launch, NoEpochsLeft
 from drumline.training.relay_messages import HAND_OVER_FLAG
+from drumline.training.repeats import some_of
 
 T = TypeVar("T")
 
@@ -74,7 +77,7 @@ class StepController:
         self.reporter = Reporter(link, group)
         self.loaders = {name: Loader(ticket, group.rank) for name, ticket in spec.tickets.items()}
         self.pieces = MapReduce(group, Purity(group, tracker, self.one_model.arithmetic), spec.seed)
-        self._summariser = Summariser(link, group, tracker, snapshots, spec)
+        self._summariser = Summariser(link, group.rank, tracker, snapshots, spec)
         self._values = EpochValues(tracker, snapshots, resumption)
 
         # Where this generation began. None of these changes.
@@ -99,10 +102,14 @@ class StepController:
         self._stage: Stage = "set-up"
         self._is_open = False  # Whether the loop is a trainer's.
         self._index, self._began = start.epoch, (0.0, 0)  # Of the epoch, with its first time and step.
+        self._calls_before = 0  # The collective calls before that epoch.
         self._epochs_iterator: Callable[[], object] = lambda: None  # A weak reference.
         self._epoch: Epoch | None = None  # None outside the epoch loop's body.
         self._has_batched = False  # Whether a batch loop has begun in this generation.
         self._training_rows: int | None = None  # Of the training batch in hand, even during validation.
+        self.weighed_rows: int | None = (
+            None  # The same, but also after `break`, which leaves the batch bound.
+        )
         self._validating: dict[object, int] = {}  # The rows in hand of each pass, the innermost last.
         # While the code above the batch loop runs again, `gang.step` is this: the epoch's first step.
         self.shown_step: int | None = None
@@ -230,6 +237,10 @@ class StepController:
     def batches(self, epoch: Epoch, size: int) -> Iterator[Batch]:
         group = self._group
         self._check_current(epoch)
+        # A `for` loop drops this generator by `break`. After `next`, it may go while its batch is in use.
+        reader = sys._getframe(1)
+        is_looped_over = site_at(reader.f_code, reader.f_lasti).own_loop is not None
+        del reader
         resizes = self._resizes_for(epoch, size)
         if self._next_batch is None or resizes != self._resizes:
             self.epoch_rows = 0
@@ -247,10 +258,12 @@ class StepController:
             group.meanwhile = self._prepare_batch
             try:
                 yield batch
-            finally:
-                if self._epoch is epoch:
+            except GeneratorExit:
+                if self._epoch is epoch and is_looped_over:
                     self._training_rows = None
+                raise
             self._check_current(epoch)
+            self._training_rows = None
             if self.pieces.purity.is_poisoned:
                 self.guarded(self.pieces.purity.check_step)
             if group.calls == calls:
@@ -310,7 +323,7 @@ class StepController:
         is_resized = bool(self.resizer) or (is_here and size != start.batch_size)
         leaves, marks = values.note(is_needed=True)
         if self.resizer:
-            self.resizer.older, self.resizer.made = marks.keys() - values.remade.keys(), marks
+            self.resizer.note_batches(marks, values.remade.keys())
         if is_here:
             values.restore(resumption, leaves, marks, is_resized, self.is_resumed)
         self.shown_step = None
@@ -368,7 +381,7 @@ class StepController:
 
     def _hold(self, rows: int | None) -> None:
         """Training goes on or ends, so a pass over the validation rows that was left half read is over."""
-        self._training_rows = rows
+        self._training_rows = self.weighed_rows = rows
         self._validating.clear()
 
     def _leave_epochs(self, stage: Stage, is_late: bool = False) -> None:
@@ -376,10 +389,14 @@ class StepController:
         if self._stage != "in the loop":
             return
         self._stage, carrier = stage, self._tracker.carrier
-        self._hold(None)
+        self._training_rows = None
+        self._validating.clear()
         # No checkpoint holds the variables of an epoch that was left, so a longer run takes the next one.
         # A trainer keeps those in its own state.
-        if self._epoch and not self._is_open and (self._next_batch is not None or "data" not in self.loaders):
+        has_begun = self._next_batch is not None
+        if "data" not in self.loaders:
+            has_begun = self._group.calls != self._calls_before
+        if self._epoch and not self._is_open and has_begun:
             self._next_epoch, self._next_batch = self._index + 1, None
         carrier.epochs_done, carrier.was_left_early = self._next_epoch - self._start.epoch, stage == "left"
         self.one_model.at_loop_end(is_late)
@@ -462,6 +479,8 @@ class StepController:
         self.guarded(tracker.restore, "epochs", was_saved_here)
         if self._resumption and not was_saved_here and (start := self._resumption.state.epoch_start):
             self.shown_step = start.step
+        if tracker.renewed:
+            self._snapshots.tell(f"takes other values for the tracked {some_of(tracker.renewed)} from set-up")
         if was_saved_here:
             self._join()
 
@@ -477,6 +496,7 @@ class StepController:
             self._snapshots.keep_start(self.step if self.shown_step is None else self.shown_step)
         if self._survey or self.resizer:
             self._values.watch_epoch()
+        self._calls_before = self._group.calls
         return self._epoch
 
     def _end_epoch(self) -> None:

@@ -9,7 +9,6 @@ from time import monotonic
 import numpy as np
 
 from drumline.training.checkpoints.format import Position
-from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.carried.arrays import Path, arrays_in, is_dense
 from drumline.training.member.carried.digests import (
     ArrayDigests,
@@ -41,14 +40,14 @@ class Summariser:
     def __init__(
         self,
         link: DriverLink,
-        group: CollectiveGroup,
+        rank: int,
         tracker: Tracker,
         snapshots: Snapshots,
         spec: MemberSpec,
     ) -> None:
-        is_wanted, self._group = spec.deterministic, group
+        is_wanted = spec.deterministic
         self.until = self._all_until = 0
-        self._goes_on = is_wanted and not group.rank
+        self._goes_on = is_wanted and not rank
         self.repeats_until = spec.last_recorded if self._goes_on else 0
         self._affordable_at, self._rested_at, self._writes = -math.inf, -math.inf, 0
         self.digests_sums = True
@@ -78,29 +77,34 @@ class Summariser:
             self._sums_s += monotonic() - began
 
     def on_step(self, position: Position) -> None:
-        began, tracker, one_model = monotonic(), self._tracker, self._snapshots.one_model
-        calls, is_of_all = self._group.calls, position.step <= self._all_until
-        digest, (size, of_sum) = ArrayDigests().of, self._largest
-        digests: dict[str, str] = {}
-        for name, state in (tracker.watch() if tracker.watch else tracker.states()).items():
-            found = {path: digest(array) for path, array in numbers_in(state, (name,))}
-            digests |= {name: digest_of_parts(found.values())} if tracker.watch else _by_name(found)
-        parts = [digest(each) for each in one_model.parameters()] + [of_sum] * bool(size)
-        model = digest_of_parts(parts) if parts else ""
-        if model and not digests:
-            digests[f"an all_reduce of {size} numbers" if size else "the model's parameters"] = model
-        summary = self._link.sender, position, one_model.arithmetic, digests, model, tracker.unsaved
+        began, is_of_all = monotonic(), position.step <= self._all_until
         if is_of_all:
-            self._link.notify(StepSummary(*summary, self._samples() if self._sampled_steps else {}))
+            self._send(position, is_alone=False)
         if not is_of_all or position.step == self.repeats_until:
-            self._link.notify(StepSummary(*summary, is_alone=True))
-        self._goes_on &= self._group.calls == calls  # A `state_dict` that calls a collective needs all ranks.
+            self._send(position, is_alone=True)
         cost_s = monotonic() - began + self._sums_s
         if is_of_all:
             self._snapshots.summaries_s += cost_s
         self._rested_at = began + cost_s / MOST_SHARE
         paid_until = max(self._affordable_at, began - MOST_SAVED_UP_S / LATE_SHARE)
         self._affordable_at = paid_until + (0 if is_of_all else max(cost_s, LEAST_COST_S) / LATE_SHARE)
+
+    def _send(self, position: Position, is_alone: bool) -> None:
+        tracker, one_model = self._tracker, self._snapshots.one_model
+        digest, (size, of_sum) = ArrayDigests().of, self._largest
+        digests: dict[str, str] = {}
+        for name, state in (tracker.watch or (tracker.followed if is_alone else tracker.states))().items():
+            found = {path: digest(array) for path, array in numbers_in(state, (name,), is_quiet=is_alone)}
+            digests |= {name: digest_of_parts(found.values())} if tracker.watch else _by_name(found)
+        parts = [digest(each) for each in one_model.parameters()] + [of_sum] * bool(size)
+        model = digest_of_parts(parts) if parts else ""
+        if model and not digests:
+            digests[f"an all_reduce of {size} numbers" if size else "the model's parameters"] = model
+        samples = self._samples() if self._sampled_steps and not is_alone else {}
+        sender, unsaved = self._link.sender, tracker.unsaved
+        self._link.notify(
+            StepSummary(sender, position, one_model.arithmetic, digests, model, unsaved, samples, is_alone)
+        )
 
     def _samples(self) -> dict[str, list[list[float]]]:
         """0.3.0 did not follow every rebound name, so it may have sampled the first object instead."""

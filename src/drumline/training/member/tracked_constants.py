@@ -39,16 +39,21 @@ def figures_in(state: Any) -> Constants:
     }
 
 
-def renew(saved: Any, then: Constants, now: Constants) -> None:
+def renew(saved: Any, then: Constants, now: Constants) -> list[Path]:
     """Where a checkpoint's state is as set-up made it `then`, give it what set-up makes `now`."""
-    if not (edited := {path: each for path, each in now.items() if repr(then.get(path, ...)) != repr(each)}):
-        return
-    for path, held, _ in _containers(saved):
-        for key, value in ((at[-1], each) for at, each in edited.items() if at[:-1] == path):
+    renewed: list[Path] = []
+    edited = {path: each for path, each in now.items() if repr(then.get(path, ...)) != repr(each)}
+    for path, held, _ in _containers(saved) if edited else ():
+        new = {at[-1]: each for at, each in edited.items() if at[:-1] == path}
+        if sorted(repr(then.get((*path, key), ...)) for key in new) == sorted(map(repr, new.values())):
+            continue  # Its values have only changed places, as codes do. The weights go by the saved ones.
+        for key, value in new.items():
             is_there = key in held if isinstance(held, dict) else type(key) is int and key < len(held)
             is_as_made = repr(held[key] if is_there else ...) == repr(then.get((*path, key), ...))
             if is_as_made and (is_there or isinstance(held, dict)):
                 held[key] = value
+                renewed.append((*path, key))
+    return renewed
 
 
 def _containers(obj: Any, path: Path = ()) -> Iterator[tuple[Path, Any, list[Hashable]]]:

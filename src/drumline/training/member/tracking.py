@@ -49,9 +49,7 @@ class Tracker:
         self.table_use = None if saved and saved.touched is None else TableUse()
         self.carrier = Carrier()
         self.files = OwnFiles()
-        self.has_lost_steps = (
-            False  # Whether a lost process may have run past the checkpoint.
-        )
+        self.has_lost_steps = False  # Whether a lost process may have run past the checkpoint.
         self.unsaved: list[str] = []  # The files, locks and the like that the last capture left out.
         # After a change of size it restores in this class's place, since it compares several ranks' states.
         self.resize: Callable[[Callable[[RankState], None]], None] | None = None
@@ -69,6 +67,7 @@ class Tracker:
         # What set-up made, as the loop began: by tracked name, and of the schedulers.
         self._constants: dict[str, tracked_constants.Constants] = {}
         self._schedulers: Schedulers | None = None
+        self.renewed: set[str] = set()  # Those that a resume took from set-up, though they were saved.
         self._given: dict[str, tracked_constants.Constants] = {}  # The floats, before `init_from` fills any.
         self._shapes: dict[str, dict[str, str]] = {}  # Of set-up's arrays, by tracked name and path.
         self._anchors: dict[tuple[str, Point], in_place.Anchors] = {}
@@ -234,6 +233,7 @@ class Tracker:
 
     def _restore_carried(self, saved: RankState, point: Point) -> None:
         if saved.carried:
+            self.carrier.baseline.may_be_edited = self._tracked_wins or bool(self.resize)
             states = {name: unpack(packed, self._pieces) for name, packed in saved.tracked.items()}
             self.carrier.restore(saved.carried, self._pieces, _arrays_in(states), in_epoch=point == "batches")
             for name, obj in self.carrier.late.items():
@@ -250,7 +250,8 @@ class Tracker:
             if name in saved.tracked and name not in rebound:
                 state = unpack(saved.tracked[name], self._pieces)
                 if name in constants and name in self._constants:
-                    tracked_constants.renew(state, constants[name], self._constants[name])
+                    renewed = tracked_constants.renew(state, constants[name], self._constants[name])
+                    self.renewed |= {".".join(map(str, (name, *path))) for path in renewed}
                 _load(name, self.objects[name], state, kept.get((name, point), {}))
 
     def _marks_by_name(self) -> dict[str, object]:
@@ -335,12 +336,17 @@ class Tracker:
 
     def states(self) -> dict[str, Any]:
         """What to save for each name, which is that of the new object if the function has rebound it."""
+        return {name: in_place.state_of(obj) for name, obj in self.followed().items()}
+
+    def followed(self) -> dict[str, Any]:
+        """The objects that the names now stand for."""
         tracked = set(map(id, self.objects.values()))
         for name, holders in self._holders.items():
             self.objects[name] = holders.current(self.objects[name], tracked)
         self.carrier.late = {name: self.objects[name] for name in self.carrier.late}
-        states = {name: in_place.state_of(obj) for name, obj in self.objects.items()}
-        return states | {name: each.as_tracked(states[name]) for name, each in self._holders.items()}
+        return self.objects | {
+            name: each.as_tracked(self.objects[name]) for name, each in self._holders.items()
+        }
 
     def watch_holders(self) -> None:
         """Call after each step and epoch. To see that an object goes on changing takes two looks at it."""

@@ -72,6 +72,7 @@ class Baseline:
         self.self_saving: set[Hashable] = set()  # Tracked names with a `state_dict` that the user wrote.
         self._imported: dict[str, None] = {}  # The modules that functions import in their bodies.
         self.hook_id = 0
+        self.may_be_edited = False  # Whether the checkpoint is of another run, or another size.
         self.is_made_alike = True  # False if `track` restores at once, so that set-up sees saved state.
         self._bytes_left = COPIED_BYTES
         self._digest: Hashable = None  # Of the object that was last classified.
@@ -80,7 +81,7 @@ class Baseline:
         """Note what the roots lead to. Arrays whose memory is `saved_anyway` need no digest."""
         self.roots.update(roots)
         self.hook_id = arrays.next_hook_id()
-        self.self_saving |= {name for name, obj in roots.items() if "." not in name and _saves_itself(obj)}
+        self.self_saving |= {name for name, obj in roots.items() if "." not in name and saves_itself(obj)}
         for path, obj, kind, held, edges, _ in walk(roots, self._classify):
             cls: Any = type(obj)
             node = self.nodes[id(obj)] = SeenObject(obj, kind, path, held, edges, cls)
@@ -202,7 +203,7 @@ def _own(modules: Collection[str]) -> list[Any]:
     return [sys.modules[name] for name in modules if sys.modules.get(name) and is_users(name)]
 
 
-def _saves_itself(obj: object) -> bool:
+def saves_itself(obj: object) -> bool:
     method = getattr(type(obj), "state_dict", None)
     return isinstance(method, FunctionType) and is_users(method.__module__)
 

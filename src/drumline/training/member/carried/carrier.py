@@ -202,6 +202,9 @@ class Carrier:
             value = value.__self__ if isinstance(value, MethodType | BuiltinMethodType) else value
             if id(value) in self.baseline.nodes or kind_of(value) == "fixed" or isroutine(value):
                 continue
+            is_literal = any(each is value for each in frame.f_code.co_consts)
+            if is_literal and not any(each is value for each in named.values()):
+                continue
             if frame in takers or id(value) in reached:
                 raise ResumeError(
                     f"{frame.f_code.co_qualname} (line {frame.f_lineno}) reads its batches in the middle of "

@@ -10,6 +10,7 @@ from drumline.storage.artifact_client import digest_of
 from drumline.training.checkpoints.packing import bytes_of
 from drumline.training.member.carried import arrays
 from drumline.training.member.carried.arrays import Path
+from drumline.training.member.carried.baseline import saves_itself
 from drumline.training.member.carried.kinds import PLAIN, are_plain, contents, kind_of
 from drumline.training.member.in_place import has_state_dict, state_of
 
@@ -17,9 +18,12 @@ MOST_NAMED_ENTRIES = 64  # A larger container of plain values is one value.
 
 
 def numbers_in(
-    obj: Any, path: Path = (), with_floats: bool = False, _above: tuple[int, ...] = ()
+    obj: Any, path: Path = (), with_floats: bool = False, is_quiet: bool = False, _above: tuple[int, ...] = ()
 ) -> Iterator[tuple[Path, Any]]:
-    """The arrays of numbers in tracked state, at any depth, and if asked for, its single floats."""
+    """The arrays of numbers in tracked state, at any depth, and if asked for, its single floats.
+
+    With `is_quiet`, no `state_dict` that the user wrote is called, since it may change something.
+    """
     kind = kind_of(obj)
     if isinstance(obj, np.ndarray):
         if obj.dtype.kind in "biufc":
@@ -29,6 +33,8 @@ def numbers_in(
     elif kind == "value":
         if with_floats and isinstance(obj, float | np.floating):
             yield path, float(obj)
+    elif is_quiet and saves_itself(obj):
+        return
     elif id(obj) not in _above and (has_state_dict(obj) or not callable(obj)):
         held = state_of(obj)
         children = {} if isinstance(held, set | frozenset | ModuleType) else contents(held, kind_of(held))
@@ -39,7 +45,7 @@ def numbers_in(
         elif with_floats or not is_plain:
             for index, (key, child) in enumerate(children.items()):
                 name = key if type(key) in PLAIN else index
-                yield from numbers_in(child, (*path, name), with_floats, (*_above, id(obj)))
+                yield from numbers_in(child, (*path, name), with_floats, is_quiet, (*_above, id(obj)))
 
 
 def is_float(number: Any) -> bool:

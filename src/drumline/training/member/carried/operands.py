@@ -8,10 +8,11 @@ import ctypes
 import functools
 import sys
 from collections.abc import Mapping
-from types import FrameType
+from types import BuiltinMethodType, FrameType, MethodDescriptorType, MethodType, WrapperDescriptorType
 from typing import Any
 
 from drumline.training.member.carried.bytecode import site_at
+from drumline.training.member.carried.exempt import is_exempt
 
 PREFIX = "<operand "
 _WORD = ctypes.sizeof(ctypes.c_void_p)
@@ -19,9 +20,16 @@ _TAGS = 0b11  # From Python 3.14, a slot's lowest bits say who owns the referenc
 
 
 def read(frame: FrameType) -> dict[str, Any]:
-    """The frame must be on the caller's stack."""
-    slots = _slots(frame)
-    return {name: ctypes.cast(slot.value & ~_TAGS, ctypes.py_object).value for name, slot in slots.items()}
+    """The frame must be on the caller's stack. Native methods and those of files need no saving."""
+    slots = _slots(frame).items()
+    found = {name: ctypes.cast(slot.value & ~_TAGS, ctypes.py_object).value for name, slot in slots}
+    return {name: each for name, each in found.items() if not _is_made_again(each)}
+
+
+def _is_made_again(value: Any) -> bool:
+    if type(value) in (MethodType, BuiltinMethodType):
+        return is_exempt(value.__self__)
+    return type(value) in (MethodDescriptorType, WrapperDescriptorType)
 
 
 def write(frame: FrameType, values: Mapping[str, Any]) -> None:

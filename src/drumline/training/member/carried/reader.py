@@ -144,7 +144,8 @@ class ChangeReader(StoredUnpickler):
             wanted = {} if removed is None else {k: v for k, v in node.held.items() if k not in removed}
             wanted |= {key: self._merged(value, now.get(key, MISSING)) for key, value in changed.items()}
             if not node.layout and layout and layout[0] and not isinstance(node.obj, set):
-                wanted = _with_constants(node, wanted, *layout[0])
+                keys: Any = layout[0]
+                wanted = _with_constants(node, wanted, keys[0], keys[1], self._baseline.may_be_edited)
             if not is_same(now, wanted):
                 put_back(node.obj, node.kind, _without_gaps(wanted), natively)
             if node.layout and layout:
@@ -231,17 +232,18 @@ class ChangeReader(StoredUnpickler):
 
 
 def _with_constants(
-    node: SeenObject, saved: dict[Any, Any], first: list[Any], kept: list[Any]
+    node: SeenObject, saved: dict[Any, Any], first: list[Any], kept: list[Any], may_be_edited: bool
 ) -> dict[Any, Any]:
     """`first` has the keys that the saving process's set-up made, of which its loop left `kept` alone."""
-    made, known, constant = node.held, set(first), set(kept)
+    made, known = node.held, set(first)
     if node.kind == "sequence" and len(made) != len(first):
-        if len(kept) < len(first):
-            return saved
-        return dict(enumerate([*made.values(), *list(saved.values())[len(first) :]]))  # It only appended.
+        return saved
+    if not may_be_edited:  # Equal values still give way to set-up's own, so that they count as left alone.
+        found = (key for key in kept if key in made and kind_of(made[key]) in ("value", "link"))
+        return saved | {key: made[key] for key in found if repr(made[key]) == repr(saved[key])}
     if known - made.keys() and any(type(key) is not str for key in made.keys() - known):
         return saved  # Set-up numbers its entries anew in each process, as PyTorch does a module's hooks.
-    merged = {key: made.get(key, MISSING) if key in constant else each for key, each in saved.items()}
+    merged = saved | {key: made.get(key, MISSING) for key in kept}
     return merged | {key: each for key, each in made.items() if key not in known and key not in saved}
 
 

@@ -42,9 +42,10 @@ class Resizer:
         self.has_poisoned = False  # On any rank.
         self._set_up: Marks = {}
         self.older: set[str] | None = None  # In mid-epoch, what the code above the batch loop did not make.
-        self.made: Marks = {}  # In mid-epoch, before the restore.
+        self._made: Marks = {}  # In mid-epoch, before the restore.
         # One old rank has no other to differ from, so the new ranks are compared after their first step.
         self._inherited: Marks | None = None  # Until then: what that rank's loop had changed.
+        self._gradients: dict[str, Any] = {}  # That rank's. One that is replaced was not added to.
         states = [resumption.state, *resumption.compared]
         # The names whose contents differ, for those that no comparison in place will see.
         self._uncompared = {
@@ -87,12 +88,20 @@ class Resizer:
                 for name, mark in marks.items()
                 if mark != self._set_up.get(name) and (name in (self.older or marks) or mark not in made)
             }
+            self._gradients = {name: leaf.value for name, leaf in leaves.items() if name.endswith(".grad")}
         self._tell_of(measured)
+
+    def note_batches(self, marks: Marks, remade: Collection[str]) -> None:
+        """Call before the first batch, with the marks that the code above it left, and what it changed."""
+        self.older, self._made = marks.keys() - set(remade), marks
+        for name in remade:
+            if self._inherited and marks[name] == self._set_up.get(name):  # It was reset.
+                self._inherited.pop(name, None)
 
     def _seeded_by_rank(self, generators: set[str]) -> set[str]:
         """Those that set-up, or the code above the batch loop, seeds otherwise on some rank."""
         ranks = self._group.all_gather(
-            {name: (self._set_up.get(name), self.made.get(name)) for name in generators}
+            {name: (self._set_up.get(name), self._made.get(name)) for name in generators}
         )
         return {name for name in generators if any(each.get(name) != ranks[0].get(name) for each in ranks)}
 
@@ -121,6 +130,9 @@ class Resizer:
         marks = marks_of({name: leaves[name] for name in inherited if name in leaves})
         first = group.broadcast(marks)
         own = {name for name, mark in marks.items() if mark not in (inherited[name], first.get(name))}
+        own -= {
+            name for name in own if self._gradients.get(name, leaves[name].value) is not leaves[name].value
+        }
         names = set().union(
             *group.all_gather(own - differences.generators(leaves) - differences.statistics(leaves))
         )
