@@ -74,17 +74,13 @@ dl.range(1).count(), (top / "again").touch(), time.sleep(600)
 
 def test_a_retry_adopts_nothing_from_a_node_that_missed_the_end(make_cluster):
     program = """
-def fit(gang):
-    (top / "made").touch()
-    while not again:
-        time.sleep(0.02)
-    return sorted(set(gang.share()["id"].tolist()))
-
 (top / "begun").write_text(os.environ["DRUMLINE_NODE"])
 while again and len(dl.connect().nodes) < 3:
     time.sleep(0.02)
 rows = dl.range(60, blocks=30).map_batches(lambda f: (time.sleep(0.1), f * 0 + int(os.environ["RATE"]))[1])
-answer(*dl.train(fit, rows, workers=1).values[0])
+rows = rows.materialize()
+(top / "made").touch(), time.sleep(0 if again else 600)
+answer(*rows.collect()["id"].unique().sort())
 """
     cluster = make_cluster()
     submit = "submit", "--key=night", cluster.write(PRELUDE + program)

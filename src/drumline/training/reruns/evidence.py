@@ -71,7 +71,9 @@ class Evidence:
         """Of code that the run used or, for a retry, of a file after the run had opened it."""
         is_kept_work = old.precedes_retry and call.state != "open"
         if not (uses := uses_of(self._log, call.index)[1]):
-            return "the release of Drumline" if is_kept_work and not self._log.nonce else ""
+            # Release 0.4.0 noted none. An unfinished run that came after this one may need it as it is.
+            is_needed = any(run > call.index for run in self._log.runs_ahead())
+            return "the release of Drumline" if is_kept_work and not (self._log.nonce or is_needed) else ""
         if (edit := uses.code.edit(self._log.session)) or not old.precedes_retry:
             return edit
         if is_kept_work and any(map(side_files.is_unseen, uses.files)):
