@@ -1,5 +1,7 @@
 """Integer arithmetic gives the right number in Polars' type, or is refused. Only hashing code wraps round."""
 
+import contextlib
+
 import polars as pl
 import polars.selectors as cs
 import pytest
@@ -39,6 +41,7 @@ def rows(request):
         big.sum() * 100,
         (cents + cents).max().over("key"),
         (sold - unsold).shift(),
+        pl.when(sold > 0).then(sold - unsold).otherwise(float("nan")),
     ],
     ids=str,
 )
@@ -77,6 +80,11 @@ def test_only_the_result_must_fit(rows, expression, expected):
         unsold.cum_prod(),
         unsold.product(),
         sold**2,
+        pl.when(sold > unsold).then(sold - unsold).otherwise(float("nan")),
+        (sold * 2).cast(pl.Float32).fill_null(float("-inf")),
+        pl.when(sold > 500).then((sold + 1).cast(pl.Float32)).otherwise(float("inf")),
+        ((sold + 1) / 0).replace(float("inf"), None),
+        ((sold + 1) / 0).is_in([float("inf")]),
         big.hash(1) * 31 + 7,
         big.hash(1) * unsold.rank("min"),
         (big * 6364136223846793005 + 1).cast(pl.Int64, wrap_numerical=True) % 10,
@@ -92,3 +100,18 @@ def test_a_check_sees_no_row_that_an_earlier_step_removes(rows):
     is_even = (sold - unsold) % 2 == 0
     assert rows.filter(sold > unsold).filter(is_even).count() == 1
     assert rows.join(dl.from_polars(ROWS[1:2, ["sold"]]), on="sold").filter(is_even).count() == 1
+
+
+@pytest.mark.xfail(strict=True, reason="these kinds of arithmetic are not checked")
+@pytest.mark.parametrize(
+    "expression",
+    [
+        pl.concat_list(cents).list.eval(pl.element() * 2).list.first(),
+        ((cents * 2) * 1.0).clip(float("-inf"), float("inf")),
+        big.cast(pl.Int128) * big * big,
+    ],
+    ids=["in a list", "beside two infinities", "128 bits"],
+)
+def test_any_other_arithmetic_is_right_or_refused(expression):
+    with contextlib.suppress(dl.PlanError):
+        assert dl.from_polars(ROWS).select(expression.cast(pl.Float64)).collect()[0, 0] in (3e9, 1e54)

@@ -1,9 +1,11 @@
 """A dataset has the same rows whatever else its query uses, and a function gets the frames it is promised."""
 
+import datetime as dt
 import pickle
 import random
 
 import numpy as np
+import pandas as pd
 import polars as pl
 import polars.selectors as cs
 import pytest
@@ -308,3 +310,44 @@ def test_an_asof_join_does_not_round_its_keys():
 def test_rare_types_pass_through_a_shuffle(column):
     rows = pl.DataFrame({"id": [0, 1], "value": column})
     assert_frame_equal(dl.from_polars(rows).unique("id").sort("id").collect(), rows)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a row's side goes by its place among the files that its own split found"
+)
+def test_two_programs_get_the_same_sides_though_a_file_arrives_between_them(tmp_path):
+    sides = []
+    for side, day in enumerate((1, 0)):
+        pl.select(trip=pl.int_range(day * 500, day * 500 + 500)).write_parquet(tmp_path / f"{day}.parquet")
+        sides.append(dl.read_parquet(tmp_path).random_split([0.8, 0.2])[side].collect())
+    assert sides[0].join(sides[1], on="trip").is_empty()
+
+
+@pytest.mark.xfail(strict=True, reason="a function's types are learned only for the steps that follow it")
+def test_the_batches_of_a_function_have_one_schema():
+    assert {each.schema["note"] for each in dl.range(20_000, 4).map_batches(annotate).iter_batches()} == {
+        pl.String()
+    }
+
+
+@pytest.mark.xfail(strict=True, reason="a number fills every numeric column, where Polars leaves Float16 out")
+def test_fill_null_fills_the_columns_that_polars_does():
+    rows = pl.DataFrame({"half": [None, 1.0]}, {"half": pl.Float16})
+    assert_frame_equal(dl.from_polars(rows).fill_null(0).collect(), rows.fill_null(0))
+
+
+@pytest.mark.xfail(strict=True, reason="PyArrow cannot read the standard name of a null partition for pandas")
+def test_pandas_reads_a_partition_whose_key_is_null(tmp_path):
+    dl.from_polars(pl.DataFrame({"city": ["Oslo", None], "n": 1})).write_parquet(
+        tmp_path, partition_by="city"
+    )
+    assert len(pd.read_parquet(tmp_path)) == 2
+
+
+@pytest.mark.xfail(
+    strict=True, reason="Polars drops the fraction of a second when it casts a time of day to text"
+)
+def test_a_partitions_folder_has_the_whole_time_of_day(tmp_path):
+    rows = pl.DataFrame({"at": [dt.time(1, 2, 3, 500_000)], "n": 1})
+    dl.from_polars(rows).write_parquet(tmp_path, partition_by="at")
+    assert [folder.name for folder in tmp_path.glob("at=*")] == ["at=01%3A02%3A03.500"]

@@ -36,6 +36,16 @@ answer(*result, dl.read_parquet(lake).count())
     assert answer_of(cluster, program) == [4, TOTAL + 1000 + 101 * 99, 102]
 
 
+def test_a_side_that_was_sent_to_a_task_has_the_files_of_the_unfinished_run(cluster):
+    program = f"""{LAKE}
+training, held_out = rows.random_split([0.5, 0.5])
+unseen = dl.get(dl.remote(lambda side: side.collect()["id"].sum()).remote(held_out))
+began_at, seen = train_and_lose_machine(training, before_loss=lambda: land("early", [5000]))
+answer(began_at, seen + unseen)
+"""
+    assert answer_of(cluster, program) == [4, TOTAL]
+
+
 def test_an_unfinished_run_keeps_what_was_fitted_on_its_times(cluster):
     program = """
 now = dt.datetime.now()

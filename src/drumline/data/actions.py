@@ -7,12 +7,13 @@ from typing import Any, TypeVar
 
 import polars as pl
 
+from drumline.data.io.files import FileSource
 from drumline.data.logical import pinning
 from drumline.data.logical.explain import explain
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.optimizer import rebuild
 from drumline.data.logical.pinning import Pinned
-from drumline.data.logical.plan import Plan, walk
+from drumline.data.logical.plan import Plan, RandomSplit, sources_of, walk
 from drumline.data.logical.properties import Properties
 from drumline.data.logical.regrouping import Grouping, pending_groupings
 from drumline.data.operators import codec
@@ -25,7 +26,7 @@ from drumline.data.planner.schemas import learn_schema
 from drumline.data.reruns.queries import settled
 from drumline.data.results import Results
 from drumline.protocol.store_messages import Keep
-from drumline.runtime.connecting import current_session
+from drumline.runtime.connecting import current_session, sessions
 from drumline.runtime.session import Session
 
 __all__ = ["collect", "count", "explain", "head", "iter_batches", "materialize", "schema", "write_parquet"]
@@ -36,6 +37,15 @@ T = TypeVar("T")
 def pin(plan: Plan, pins: Sequence[bytes] | None = None) -> Pinned:
     """Given `pins`, it belongs to a query that has been pinned before."""
     return pinning.pin(plan if pins else settled(current_session(), plan), pins)
+
+
+def pin_splits(plan: Plan) -> None:
+    """A side that goes to a task must agree with those that stay here, so its files are listed now."""
+    for node in walk(plan):
+        is_open = isinstance(node, RandomSplit) and node.inputs_seen.pins is None
+        if is_open and any(isinstance(source, FileSource) for source in sources_of(node)):
+            # As for a query, a restarted program gets the files that its unfinished run had.
+            (pin if sessions else pinning.pin)(node)
 
 
 def collect(plan: Plan, pins: Sequence[bytes] | None = None) -> pl.DataFrame:

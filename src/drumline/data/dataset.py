@@ -63,6 +63,10 @@ class Dataset:
         columns = ", ".join(f"{name}: {dtype}" for name, dtype in (self._schema or {}).items())
         return f"Dataset({columns or 'columns known once map_batches has run'})"
 
+    def __getstate__(self) -> dict[str, Any]:
+        engine.pin_splits(self.plan)
+        return vars(self)
+
     def __iter__(self) -> Iterator[Any]:
         raise TypeError("A Dataset is not iterable. Use iter_batches() or collect().")
 
@@ -348,7 +352,7 @@ class Dataset:
             sides = [subsets.KeySplit((keys.plan,), columns, low, high, int(seed)) for low, high in bounds]
             nested_splits.refuse_if_read_back(sides[0])
             return [Dataset(without_computed(side, keys)) for side in sides]
-        seen = nodes.SplitInputs(self.plan)
+        seen = nodes.SplitInputs()
         return [Dataset(nodes.RandomSplit((self.plan,), low, high, seed, seen)) for low, high in bounds]
 
     # Results

@@ -19,7 +19,15 @@ from drumline.data.logical.expressions import is_constant, narrowed, with_operan
 from drumline.data.logical.overflow import with_children
 from drumline.data.logical.plan import Plan, without_rows
 from drumline.data.logical.selectors import columns_of, has_several, with_kept_name
-from drumline.data.logical.trees import NOT_FINITE, Tree, deep_recursion, from_tree, rewrite, tagged, to_tree
+from drumline.data.logical.trees import (
+    Tree,
+    deep_recursion,
+    from_tree,
+    readable_tree,
+    rewrite,
+    tagged,
+    to_tree,
+)
 from drumline.data.logical.window_nodes import Totals, Window, name_of
 from drumline.errors import PlanError
 
@@ -80,8 +88,7 @@ def checked(
 
 
 def _checked(expression: pl.Expr, checker: "_Checker", is_window: bool = False) -> pl.Expr:
-    text = expression.meta.serialize(format="json")
-    if not _MAY_WRAP.search(text) or NOT_FINITE.search(text) or has_several(given := json.loads(text)):
+    if not may_wrap(expression) or (given := readable_tree(expression)) is None or has_several(given):
         return expression
     given = rewrite(given, with_kept_name)
     tree = with_operands(given, checker.window_call) if is_window else checker.exact(given)

@@ -301,15 +301,13 @@ class Concat(Plan):
 class SplitInputs:
     """The files that a split's first side to be used was made from. A late one would move the rows."""
 
-    def __init__(self, plan: Plan) -> None:
-        self._sources = sources_of(plan)
+    def __init__(self) -> None:
         self.pins: list[bytes] | None = None
         self.ways: set[tuple[float, bool]] = set()  # Each side that was made, and whether by values.
 
     def __getstate__(self) -> dict[str, Any]:
-        """A side that goes to a task must agree with those that stay here."""
-        self.pins = self.pins or [source.pin() for source in self._sources]
-        return vars(self)
+        """Without the ways, which would make the digest of a function that refers to a side change."""
+        return {"pins": self.pins, "ways": set()}
 
 
 class RandomSplit(Plan):

@@ -15,6 +15,7 @@ Tree = Any
 # Polars writes NaN and both infinities as JSON's null, and cannot read that back.
 NOT_FINITE = re.compile(r'(\{"Float\d*":)null')
 _NAMESPACES = ("ArrayExpr", "Boolean", "Categorical", "ListExpr", "Range", "StringExpr", "StructExpr")
+_TIMES_INFINITY = {"[nan]": 0.0, "[inf]": 1.0, "[-inf]": -1.0}
 _PROBE = "__drumline_probe"
 
 
@@ -25,6 +26,35 @@ def to_tree(expression: pl.Expr) -> Tree:
 def finite_tree(serialized: str) -> Tree:
     """For checks only: it has 0 for each NaN and infinity, so that Polars can read its parts back."""
     return json.loads(NOT_FINITE.sub(r"\g<1>0.0", serialized))
+
+
+def readable_tree(expression: pl.Expr) -> Tree | None:
+    """With a product that gives its NaNs or infinities. None if it has several kinds of them."""
+    text = expression.meta.serialize(format="json")
+    if not NOT_FINITE.search(text):
+        return json.loads(text)
+    values, pending = list[Any](), [expression]
+    while pending:
+        if NOT_FINITE.search((each := pending.pop()).meta.serialize(format="json")):
+            if each.meta.is_literal():
+                values.append(pl.select(each).to_series().to_list())
+            pending += each.meta.pop()
+    kinds = {str(each) for each in values}
+    if len(values) != len(NOT_FINITE.findall(text)) or len(kinds) != 1 or not kinds <= _TIMES_INFINITY.keys():
+        return None
+    # Unlike a quotient, a product of literals takes the type of its context, as the literal would.
+    product = pl.lit(sys.float_info.max) * pl.lit(2.0) * pl.lit(_TIMES_INFINITY[kinds.pop()])
+
+    def computed(node: Tree) -> Tree:
+        match node:
+            case {"Literal": {"Dyn": {"Float": None}}}:
+                return to_tree(product)
+            case {"Literal": {"Scalar": {"Float64": None}}}:
+                return to_tree(product.cast(pl.Float64))
+        return node
+
+    tree = rewrite(json.loads(text), computed)
+    return None if NOT_FINITE.search(json.dumps(tree, separators=(",", ":"))) else tree
 
 
 def from_tree(tree: Tree) -> pl.Expr:
