@@ -4,7 +4,8 @@ from itertools import pairwise
 
 import pytest
 
-from drumline.control.gang_queue import OVERTAKING_S
+from drumline.control.gang_queue import DEADLOCK_S, OVERTAKING_S
+from drumline.errors import GangRefusedError
 from drumline.protocol import control_messages as messages
 from tests.control.harness import Bench
 
@@ -138,3 +139,25 @@ def test_a_job_with_an_actor_gets_a_turn_for_its_task_between_gangs():
         release(sweep := sweeps[turn % 2], sweep.run)
         admissions[turn % 2] = ask(sweep, 7)
     assert batch.pool().leases
+
+
+def test_of_two_jobs_whose_groups_leave_neither_room_the_later_is_refused():
+    bench = Bench()
+    holders = bench.program(), bench.program()
+    groups = [(ask(holder, 4, {}), holder.run)[1] for holder in holders]
+    earlier, later = (ask(holder, 2) for holder in holders)
+    bench.wait(DEADLOCK_S + 1)
+    with pytest.raises(GangRefusedError, match="jobs j1 and j2 each hold a group"):
+        later.result()
+    release(holders[1], groups[1])
+    assert earlier.result()
+
+
+def test_jobs_with_groups_may_wait_long_for_a_gang_that_trains():
+    bench = Bench()
+    ask(bench.program(), 4)
+    holders = bench.program(), bench.program()
+    assert all(ask(holder, 2, {}).done for holder in holders)
+    waiting = [ask(holder, 2) for holder in holders]
+    bench.wait(DEADLOCK_S + 1)
+    assert not any(each.done for each in waiting)

@@ -47,3 +47,22 @@ def test_a_full_disk_is_reported_once_and_the_pipe_is_still_emptied(tmp_path, mo
     (path := tmp_path / "j1.0.log").symlink_to("/dev/full")
     record(path, bytes(25))
     assert caplog.text.count("No space left") == 1
+
+
+@pytest.mark.parametrize(
+    ("bound", "expected"), [(100, b"abcdefghi"), (4, b"abcdef\ndrumline: 3 bytes of output")]
+)
+def test_output_that_a_full_disk_refuses_is_written_later_or_counted(tmp_path, monkeypatch, bound, expected):
+    monkeypatch.setattr(program_log, "FILE_BYTES", 1000)
+    monkeypatch.setattr(program_log, "CHUNK_BYTES", 3)
+    monkeypatch.setattr(program_log, "MOST_UNWRITTEN_BYTES", bound)
+    append, refusals = program_log._append, [OSError("no space")] * 3
+
+    def full_at_first(*arguments):
+        if refusals:
+            raise refusals.pop()
+        return append(*arguments)
+
+    monkeypatch.setattr(program_log, "_append", full_at_first)
+    record(path := tmp_path / "j1.0.log", b"abcdefghi")
+    assert path.read_bytes().startswith(expected)

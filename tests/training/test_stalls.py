@@ -82,3 +82,14 @@ def test_ranks_that_all_wait_for_each_other_are_stalled_and_time_out():
     found = stalls(stepping(1, timeout_s=100), ["peers"] * 3, 110)
     assert found[0] is None and "all ranks" in found[59].description
     assert not found[59].is_overdue and found[-1].is_overdue
+
+
+def test_a_rank_that_waits_for_a_hung_task_is_named(connected):
+    def fit(gang):
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                if gang.rank == 1:
+                    dl.get(dl.remote(time.sleep).remote(90))
+
+    with pytest.raises(dl.GangFailedError, match=r"step_timeout passed waiting for rank 1 on node \w+ at"):
+        dl.train(fit, dl.range(20), workers=2, step_timeout=4, max_restarts=0)

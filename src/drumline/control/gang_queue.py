@@ -20,6 +20,7 @@ OVERTAKING_S = 15.0  # Smaller gangs may pass one that does not fit, until it ha
 PLACE_KEPT_S = 5.0
 LULL_S = 3.0  # A gang that has yielded does not start in a shorter one, as between a higher job's queries.
 NODE_RETURN_S = 300.0
+DEADLOCK_S = 300.0  # Jobs that wait for each other's groups get this long for another thread to release one.
 MAX_BATCH_TURN_S = 60.0
 LINKS_NAMED = 4
 
@@ -156,7 +157,32 @@ class GangQueue:
                 waited = f"queue_timeout passed after {ticket.request.queue_timeout_s:g} s"
                 refusals.append((ticket, f"{waited} of waiting for {self.waiting_for(ticket)}"))
         self._nodes_changed = False
-        return refusals
+        return refusals or self._deadlocked()
+
+    def _deadlocked(self) -> list[tuple[Ticket, str]]:
+        """The last ticket of jobs that cannot go on unless one of them releases a group."""
+        old = [each for each in self.in_order() if self._outbox.now - each.since > DEADLOCK_S]
+        jobs = {ticket.request.caller.job for ticket in old if not (ticket.lacking or ticket.machines)}
+        while len(jobs) > 1:
+            freed: Counter[Machine] = Counter()
+            holders = set()
+            for held in self._table.leases.values():
+                if held.in_group and held.lease.caller.job in jobs:
+                    holders.add(held.lease.caller.job)
+                elif held.lease.kind != "batch":
+                    freed[held.machine] += held.slots
+            for ticket in self.tickets.values():
+                if self.would_fit(ticket, freed + self._pools.held_above(ticket.priority)):
+                    holders.discard(ticket.request.caller.job)
+            if holders == jobs:
+                names = " and ".join(sorted(jobs))
+                why = (
+                    f"jobs {names} each hold a group, and have waited {DEADLOCK_S:g} s for the other's slots"
+                )
+                last = [ticket for ticket in old if ticket.request.caller.job in jobs][-1]
+                return [(last, f"{why}. Release the group first, or reserve all of the slots in one call")]
+            jobs = holders
+        return []
 
     def next_ready(self) -> tuple[Ticket, list[Machine]] | None:
         """A gang whose slots are all free now, and its machines by rank. It must take them at once."""

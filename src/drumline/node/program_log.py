@@ -6,6 +6,7 @@ A log is at most two files. The first has the log's name, and each later one add
 import contextlib
 import logging
 import os
+import select
 from pathlib import Path
 
 from drumline.protocol.node_messages import LogChunk
@@ -14,6 +15,7 @@ log = logging.getLogger(__name__)
 
 FILE_BYTES = 32 * 2**20
 CHUNK_BYTES = 2**20
+MOST_UNWRITTEN_BYTES, RETRY_S = 4 * 2**20, 0.25
 ENDED_FILES_KEPT = 200
 ENDED_BYTES_KEPT = 2**30
 
@@ -35,18 +37,30 @@ def begin(path: Path, in_use: set[Path]) -> None:
 
 
 def record(pipe: int, path: Path) -> None:
-    """Copy the pipe to the log until it ends, and close it. A full disk loses output, and no more."""
-    offset, has_warned = 0, False
+    """Copy the pipe to the log until it ends, and close it. A full disk never holds the program up.
+
+    What the disk refuses is kept for later, up to a bound. The log then says how much is missing.
+    """
+    offset, unwritten, missing, has_ended = 0, b"", 0, False
     with open(pipe, "rb", buffering=0) as source:
-        while data := source.read(CHUNK_BYTES):
+        (poller := select.poll()).register(source, select.POLLIN)
+        while not has_ended:
+            if not unwritten or poller.poll(RETRY_S * 1000):
+                has_ended = not (data := source.read(CHUNK_BYTES))
+                if missing or len(unwritten) >= MOST_UNWRITTEN_BYTES:
+                    missing += len(data)
+                else:
+                    unwritten += data
             try:
-                while data:
-                    written = _append(path, offset, data)
-                    offset, data = offset + written, data[written:]
+                while unwritten:
+                    written = _append(path, offset, unwritten)
+                    offset, unwritten = offset + written, unwritten[written:]
+                    if missing and not unwritten:
+                        note = f"\ndrumline: {missing:,} bytes of output are missing: the disk was full\n"
+                        unwritten, missing = note.encode(), 0
             except OSError as error:
-                if not has_warned:
-                    log.warning("output is missing from %s: %s", path, error)
-                has_warned = True
+                if has_ended:
+                    log.warning("the last output is missing from %s: %s", path, error)
 
 
 def read(path: Path, offset: int) -> LogChunk:

@@ -67,6 +67,10 @@ class LeasePool:
             self.release(lease)
         self._forget_if_finished()
 
+    @property
+    def lacks_slots(self) -> bool:
+        return bool(self._count) and not self._listed
+
     def tell(self, again: bool = False) -> None:
         avoid = self._pools.health.avoided
         # A lease that cannot be stopped yet still counts at the controller, but does no work.

@@ -12,7 +12,7 @@ from drumline.training.collectives.group import Peer
 from drumline.training.loader.messages import RowTicket
 
 HEARTBEAT_S = 2.0
-# A member waits for the other ranks, or for Drumline (rows, a ref, a checkpoint), or runs the user's code.
+# A member waits for the other ranks, or for Drumline (rows, a checkpoint), or runs the user's code.
 Activity = Literal["peers", "drumline", "step", "outside steps"]
 
 
@@ -126,6 +126,7 @@ class MemberHeartbeat(FromMember[None], id=1003):
     activity: Activity
     line: str
     has_advanced: bool  # Since the last heartbeat.
+    awaits_call: bool = False  # It is in `dl.get` or `dl.wait`.
 
 
 class AwaitSaveOrder(FromMember[None], id=1020):

@@ -245,6 +245,9 @@ class Generation:
                 self._on_summary(message)
             case messages.FilesUsed() if (reports := self._owner.call.files_used) is not None:
                 reports.append(message)
+            case messages.MemberHeartbeat(awaits_call=True):
+                if any(pool.lacks_slots for pool in self._session.lease_pools.open.values()):
+                    message.activity = "drumline"  # Its call may not have begun.
             case messages.MemberMetrics():
                 self._recorder.add(message.sender.rank, message.metrics)
             case MemberProgress():

@@ -16,6 +16,7 @@ from drumline.errors import Error
 from drumline.rpc.channel import Channel
 from drumline.rpc.frames import ConnectionLostError
 from drumline.rpc.retry import attempts
+from drumline.runtime.tasks import verbs
 from drumline.training import collectives
 from drumline.training.member.map_reduce import sharing
 from drumline.training.member.reporter import until_next_tick_s
@@ -59,16 +60,16 @@ def send_heartbeats(
         roll_call = channel.begin(AwaitRollCall(sender))
         (answer := select.poll()).register(channel, select.POLLIN)
         while not answer.poll(1000 * until_next_tick_s(HEARTBEAT_S) + 1):
-            activity, line = _look_at(watched, outer_frames, is_in_step())
-            channel.notify(MemberHeartbeat(sender, activity, line, last != (last := progress())))
+            activity, line, awaits_call = _look_at(watched, outer_frames, is_in_step())
+            channel.notify(MemberHeartbeat(sender, activity, line, last != (last := progress()), awaits_call))
         channel.finish(AwaitRollCall, roll_call)
         channel.notify(MemberPresent(sender))
 
     threading.Thread(target=beat, name="drumline-heartbeats", daemon=True).start()
 
 
-def _look_at(thread: int, outer_frames: int, is_in_step: bool) -> tuple[Activity, str]:
-    """The thread's activity, and if it is in the user's code, the line of the training function."""
+def _look_at(thread: int, outer_frames: int, is_in_step: bool) -> tuple[Activity, str, bool]:
+    """The thread's activity, its line of the training function, and whether it waits there for a call."""
     frames = traceback.walk_stack(sys._current_frames()[thread])
     places = [(frame.f_code.co_filename, line) for frame, line in frames][::-1][outer_frames:]
     places = [place for place in places if not place[0].startswith(_TRAINERS)]
@@ -76,8 +77,10 @@ def _look_at(thread: int, outer_frames: int, is_in_step: bool) -> tuple[Activity
     if ours and ours[-1] == sharing.__file__:  # It has called the user's function for a piece.
         places = [place for place in places if not place[0].startswith(_OURS)]
     if any(path.startswith(_COLLECTIVES) for path, _ in places):
-        return "peers", ""
+        return "peers", "", False
     places = list(dropwhile(lambda place: place[0].startswith(_OURS), places))  # Those that call `fn`.
-    if not places or any(path.startswith(_OURS) for path, _ in places):
-        return "drumline", ""
-    return "step" if is_in_step else "outside steps", f"{os.path.basename(places[0][0])}:{places[0][1]}"
+    called = next((path for path, _ in places if path.startswith(_OURS)), None)
+    if not places or called not in (None, verbs.__file__):  # A task's code is the user's too.
+        return "drumline", "", False
+    line = f"{os.path.basename(places[0][0])}:{places[0][1]}"
+    return "step" if is_in_step else "outside steps", line, called is not None
