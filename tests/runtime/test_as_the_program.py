@@ -245,3 +245,13 @@ def test_functions_that_autoreload_has_patched_reach_workers(shared_cluster):
     print(dl.get(task.remote()))
     """
     assert run(shared_cluster, CELLS + program, patched="def minutes(): return 1") == ["1", "60"]
+
+
+@pytest.mark.xfail(strict=True, reason="a change inside a library's object is not seen")
+def test_an_array_of_a_module_that_is_changed_in_place_reaches_workers(shared_cluster):
+    program = """
+    import drumline as dl, scales
+    scales.MEANS[:] = 3
+    print(dl.get(dl.remote(lambda: scales.MEANS.tolist()).remote()))
+    """
+    assert run(shared_cluster, program, scales="import numpy as np\nMEANS = np.zeros(2)") == ["[3.0, 3.0]"]
