@@ -91,17 +91,3 @@ def test_waiting_for_a_drain_does_not_begin_it_again():
     with pytest.raises(Error, match="cancelled"):
         bench.send(Drain("n0", "asked", only_asks=True)).result()
     assert not bench.status().nodes[0].draining
-
-
-@pytest.mark.xfail(strict=True, reason="nothing records that members keep dying on one node")
-def test_a_gang_leaves_a_node_on_which_its_members_keep_dying():
-    bench = Bench()
-    program = bench.program()
-    run = program.open_run(2, terms={"seed": "0"})
-    leases = program.admit(run).result().leases
-    sick = leases[0].node
-    for generation in range(5):
-        for lease in [lease for lease in leases if lease.node == sick][:1]:
-            bench.end_lease(lease)
-        leases = program.admit(run, after=generation).result().leases
-    assert sick not in [lease.node for lease in leases]

@@ -247,11 +247,15 @@ def test_functions_that_autoreload_has_patched_reach_workers(shared_cluster):
     assert run(shared_cluster, CELLS + program, patched="def minutes(): return 1") == ["1", "60"]
 
 
-@pytest.mark.xfail(strict=True, reason="a change inside a library's object is not seen")
-def test_an_array_of_a_module_that_is_changed_in_place_reaches_workers(shared_cluster):
+LARGE = pytest.mark.xfail(strict=True, reason="a change inside a large array is not seen")
+
+
+@pytest.mark.parametrize("length", [2, pytest.param(10**6, marks=LARGE)])
+def test_an_array_of_a_module_that_is_changed_in_place_reaches_workers(shared_cluster, length):
     program = """
     import drumline as dl, scales
-    scales.MEANS[:] = 3
-    print(dl.get(dl.remote(lambda: scales.MEANS.tolist()).remote()))
+    for scales.MEANS[-1] in 3, 4, 0:
+        print(dl.get(dl.remote(lambda: scales.MEANS[-1]).remote()))
     """
-    assert run(shared_cluster, program, scales="import numpy as np\nMEANS = np.zeros(2)") == ["[3.0, 3.0]"]
+    scales = f"import numpy as np\nMEANS = np.zeros({length})"
+    assert run(shared_cluster, program, scales=scales) == ["3.0", "4.0", "0.0"]

@@ -5,11 +5,13 @@ import shutil
 from unittest.mock import Mock
 
 from drumline.protocol.node_messages import Echo
+from drumline.protocol.types import Artifact, NodeInfo
 from drumline.rpc import frames
 from drumline.rpc.auth import Gate
 from drumline.rpc.connection import Routes, connect, serve
 from drumline.rpc.pool import ConnectionPool
 from drumline.runtime import node_links
+from drumline.storage import artifact_client
 
 HEAD = """
     import socket, threading, time, numpy as np, drumline as dl
@@ -148,3 +150,36 @@ def test_a_node_whose_bytes_keep_arriving_is_within_reach(monkeypatch):
         server.close()
 
     asyncio.run(main())
+
+
+def test_a_gang_leaves_a_node_on_which_its_members_keep_dying(shared_cluster):
+    program = """
+    import os, pathlib
+    from drumline.runtime.context import current_worker
+    def fit(gang):
+        sick, node = pathlib.Path("sick"), current_worker().node.id
+        if gang.generation == gang.rank == 0:
+            sick.write_text(node)
+        gang.all_reduce(np.ones(1))
+        if sick.read_text() == node:
+            os._exit(3)
+        return gang.all_reduce(np.ones(1))[0]
+    print(dl.train(fit, workers=2, max_restarts=5).values[0])
+    """
+    assert shared_cluster.run(HEAD + program).stdout == "2.0\n"
+
+
+def test_no_more_nodes_are_asked_to_store_a_program_while_its_bytes_are_leaving(monkeypatch):
+    monkeypatch.setattr(artifact_client, "HEDGE_AFTER_S", 0.02)
+    nodes, asked = [NodeInfo(f"n{index}", 1, f"n{index}", "", "host", 1, 0) for index in range(9)], []
+    unsent = iter(range(10**6, 0, -1))
+
+    async def call(address, _):
+        asked.append(address)
+        await asyncio.sleep(1)
+
+    pool = Mock(call=call, unsent_bytes=lambda _: next(unsent))
+    stored = asyncio.run(
+        artifact_client.store_artifact(pool, nodes, None, Artifact("zip", 0, 0, True, "zip"), [])
+    )
+    assert sorted(stored) == sorted(asked)

@@ -25,16 +25,20 @@ def events(cluster):
     return "\n".join(f"{each['kind']}: {each['text']}" for each in cluster.json("events"))
 
 
-@pytest.mark.xfail(strict=True, reason="only the program bounds the sums that a new copy's relay keeps")
-def test_a_new_copys_relay_gives_up_by_itself_when_sums_pile_up():
-    layout, told = Layout(((0,),), {0: RelayPeer("a", 0), 1: RelayPeer("b", 0, "follows")}, [[0]]), []
-    end = TeamEnd(1, layout, Trees(layout.teams), lambda *_: None, told.append)
-    payload = np.empty(4 * 2**20, np.uint8)
-    for call in range(300):
-        end.on_sum(0, Header(Kind.SUM, call, 0, slices=1, length=len(payload)), payload)
-    end.board.close()
-    os.close(end.pieces_fd)
-    assert told or end.backlog_bytes < 150 * 2**20
+PAST_A_NODES_BOUND = pytest.mark.xfail(strict=True, reason="a relay keeps up to 1.125 GiB of sums")
+
+
+@pytest.mark.parametrize("most_mib", [1200, pytest.param(150, marks=PAST_A_NODES_BOUND)])
+def test_a_new_copys_relay_gives_up_by_itself_when_sums_pile_up(most_mib):
+    layout = Layout(((0,),), {0: RelayPeer("a", 0), 1: RelayPeer("b", 0, "follows")}, [[0]])
+    end, payload = TeamEnd(1, layout, Trees(layout.teams), None, None), np.empty(2**20, np.uint8)
+    try:
+        with pytest.raises(MemoryError):
+            for call in range(most_mib):
+                end.on_sum(0, Header(Kind.SUM, call, 0, slices=1, length=len(payload)), payload)
+    finally:
+        end.board.close()
+        os.close(end.pieces_fd)
 
 
 @pytest.mark.xfail(strict=True, reason="a new copy's calls are compared with other calls of its twin")
@@ -52,21 +56,23 @@ def test_a_replica_is_not_dropped_for_the_time_of_calls_that_took_its_twin_as_lo
 
 @pytest.mark.xfail(strict=False, reason="a branch on the clock makes a new copy's variables differ")
 def test_a_loop_that_logs_by_the_clock_gets_its_replicas(make_cluster):
-    c = make_cluster(nodes=4, slots=2)
+    c = make_cluster(nodes=6, slots=2)
     c.start("""
         import time, numpy as np, drumline as dl
         def fit(gang):
             time.sleep(2)
-            last, losses = time.time(), []
-            for epoch in gang.epochs(1000):
+            w, last, losses = np.zeros(1), time.time(), []
+            gang.track(w=w)
+            for epoch in gang.epochs(25):
                 for batch in epoch.batches(50):
                     time.sleep(0.03)
-                    losses.append(gang.all_reduce(np.ones(1))[0] / (1 + gang.step))
+                    w += gang.all_reduce(np.ones(1))
+                    losses.append(1 / w[0])
                     if time.time() - last > 1:
                         last, losses = time.time(), []
         dl.train(fit, dl.range(4000), workers=2, replicas=2)
     """)
-    wait_for(lambda: "replica ready" in (seen := events(c)) or "got other values" in seen, timeout=40)
+    wait_for(lambda: (seen := events(c)).count("replica ready") > 1 or "got other values" in seen, timeout=40)
     assert "got other values" not in events(c)
 
 
@@ -78,12 +84,13 @@ def test_a_node_that_shares_one_core_with_a_busy_loop_is_noticed(make_cluster):
     c.start("""
         import numpy as np, drumline as dl
         def fit(gang):
-            for epoch in gang.epochs(10**7):
-                sum(range(10_000))
-                gang.all_reduce(np.ones(1))
-        dl.train(fit, workers=4)
+            for epoch in gang.epochs(1000):
+                for batch in epoch.batches(1):
+                    sum(range(10_000))
+                    gang.all_reduce(np.ones(1))
+        dl.train(fit, dl.range(400_000), workers=4)
     """)
-    [gang] = c.wait_for_status(lambda now: [each for each in now["gangs"] if each["saved_step"] is not None])
+    [gang] = c.wait_for_status(lambda now: [each for each in now["gangs"] if each["saved_step"]])
     node, core = gang["members"][0]["node"], {min(os.sched_getaffinity(0))}
     busy = subprocess.Popen([sys.executable, "-c", "while True: pass"])
     try:

@@ -54,6 +54,9 @@ class ConnectionPool:
                 loop.call_later(0 if silent.idle else RETIRED_S, silent.abort)
             raise ConnectionLostError(f"{address} did not answer") from None
 
+    def unsent_bytes(self, address: str) -> int:
+        return link.unsent_bytes if (link := self._open.get(address)) and not link.closed else 0
+
     def drop(self, address: str) -> None:
         """Fail the calls in flight to a peer that is known to be dead."""
         if connection := self._open.pop(address, None):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from typing import Self
 
 from msgspec.structs import replace
@@ -16,9 +17,8 @@ from drumline.runtime.session import Session
 def admission(session: Session, run: str, after: int, timeout_s: float | None, lent: bool) -> AdmitGang:
     """Asks for a place away from the nodes and links that have given trouble."""
     health = session.health
-    request = AdmitGang(
-        session.caller, run, after, timeout_s, health.broken_links, sorted(health.avoided), lent
-    )
+    avoided = health.avoided | health.crashing(time.monotonic())
+    request = AdmitGang(session.caller, run, after, timeout_s, health.broken_links, sorted(avoided), lent)
     return replace(request, unreachable=sorted(health.unreachable), links_down=sorted(health.links_down))
 
 

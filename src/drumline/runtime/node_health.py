@@ -8,6 +8,7 @@ T = TypeVar("T")
 # A read may fail once: a pause just short of being declared dead looks the same as a broken link.
 SAME_FAILURE_S = 1.0
 MEMORY_S = 120.0
+CRASHES_TO_PASS_OVER, CRASH_MEMORY_S = 2, 600.0
 
 
 class NodeHealth:
@@ -22,11 +23,22 @@ class NodeHealth:
         self.broken_links: list[tuple[str, str]] = []  # Pairs whose workers could not talk once.
         self.links_down: set[tuple[str, str]] = set()  # Those of them whose nodes still cannot.
         self.on_change: list[Callable[[], None]] = []  # Of the avoided nodes, or of the links that are down.
+        self._crashed_at: dict[str, list[float]] = {}
         self._read_failed_at: dict[tuple[str | None, str], float] = {}
 
     @property
     def avoided(self) -> set[str]:
         return self.unreachable | self.shunned
+
+    def note_crash(self, node: str, now: float) -> None:
+        self._crashed_at[node] = [*self._crashed_at.get(node, ()), now][-CRASHES_TO_PASS_OVER:]
+
+    def crashing(self, now: float) -> set[str]:
+        """The nodes on which members keep dying. A gang uses them only if it needs them."""
+        recent = (
+            (node, times) for node, times in self._crashed_at.items() if now - times[0] < CRASH_MEMORY_S
+        )
+        return {node for node, times in recent if len(times) == CRASHES_TO_PASS_OVER}
 
     def set_reachable(self, node: str, is_reachable: bool) -> None:
         self._set(self.unreachable, node, not is_reachable)
@@ -45,6 +57,7 @@ class NodeHealth:
         """A node that returns starts with a clean record."""
         self.set_reachable(node, True)
         self.set_shunned(node, False)
+        self._crashed_at.pop(node, None)
 
     def blame(self, reader: str | None, source: str, shunned: Collection[str], now: float) -> str | None:
         """Note a failed read, and return the node to avoid, if any. Only executors count as readers."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import zlib
 from collections.abc import AsyncIterator, Container, Iterator, Sequence
 
@@ -77,6 +78,7 @@ async def store_artifact(
     overdue: set[NodeInfo] = set()
     holders: dict[str, str] = {}  # By machine.
     failures: list[Error] = []
+    unsent = math.inf
     with BackgroundTasks() as tasks:
         while len(holders) < copies:
             covered = set(holders) | {machine(node) for node in asked.values() if node not in overdue}
@@ -91,7 +93,10 @@ async def store_artifact(
                 raise _first_cause(failures, copies)
             timeout_s = min(hedge_after_s, deadline - loop.time())
             done, _ = await asyncio.wait(asked, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
-            if not done:
+            before, unsent = unsent, sum(pool.unsent_bytes(node.address) for node in asked.values())
+            if not done and 0 < unsent < before:  # The link is slow, and more requests would only share it.
+                deadline += timeout_s
+            elif not done:
                 overdue.update(asked.values())
                 hedge_after_s *= 2  # If every disk is slow, more requests only slow them further.
             for task in done:

@@ -13,6 +13,7 @@ from drumline.runtime.ownership import is_users
 
 MOST_ENTRIES = 2000  # For each variable. Beyond them, only a container's length is watched.
 DEEPEST = 6
+MOST_ARRAY_BYTES = 2**18  # Each call reads the arrays that are watched.
 
 Path = tuple[Any, ...]  # A variable's name, and then keys, indexes or attributes.
 ABSENT = object()
@@ -55,6 +56,14 @@ def _contents(value: object) -> Collection[Any] | None:
     return _Slots(value) if dataclasses.is_dataclass(kind) else None
 
 
+def _bytes_of(value: Any) -> bytes | None:
+    """Of a small NumPy array."""
+    kind = type(value)
+    if (kind.__module__, kind.__name__) != ("numpy", "ndarray") or value.dtype.hasobject:
+        return None
+    return value.tobytes() if value.nbytes <= MOST_ARRAY_BYTES else None
+
+
 def _is_dunder(key: object) -> bool:
     return type(key) is str and key.startswith("__") and key.endswith("__")
 
@@ -68,11 +77,12 @@ def _entries(contents: Collection[Any]) -> list[tuple[Any, Any]]:
 class Snapshot:
     """A value as it was. It refers to the objects themselves, and copies none."""
 
-    __slots__ = ("contents", "length", "parts", "value")
+    __slots__ = ("bytes", "contents", "length", "parts", "value")
 
     def __init__(self, value: Any, room: list[int] | None = None, depth: int = 0) -> None:
         room = room or [MOST_ENTRIES]
         self.value, self.contents = value, _contents(value) if depth < DEEPEST else None
+        self.bytes = _bytes_of(value)
         self.length = 0 if self.contents is None else len(self.contents)
         self.parts: dict[Any, Snapshot] | None = None
         if self.contents is not None and self.length <= room[0]:
@@ -88,6 +98,8 @@ class Snapshot:
         if value is not self.value:
             if not (type(value) is type(self.value) in _SCALARS and repr(value) == repr(self.value)):
                 yield Change(path, value, self.value)
+        elif self.bytes is not None and self.bytes != _bytes_of(value):
+            yield Change(path, value, value, is_refill=True)
         elif self.contents is not None:
             yield from self._changes_within(path, self.contents)
 
@@ -163,6 +175,7 @@ class Watch:
         parts = [part for each in snapshot_of(module).values() for part in each.walk()]
         found = {id(part.value): part for part in parts if type(part.value) is not tuple}.values()
         self._large = [part.contents for part in found if part.contents is not None and part.parts is None]
+        self._arrays = [part for part in found if part.bytes is not None]
         self._views: list[Iterable[Any]] = [vars(module).values()]
         for contents in (part.contents for part in found if part.parts is not None):
             assert contents is not None
@@ -176,6 +189,8 @@ class Watch:
             return True
         if len(now) != len(self._seen) or any(map(operator.is_not, now, self._seen)):
             return True
+        if self._arrays and any(part.bytes != _bytes_of(part.value) for part in self._arrays):
+            return True
         return bool(self._large) and list(map(len, self._large)) != self._lengths
 
 
@@ -184,6 +199,9 @@ def swap(module: types.ModuleType, path: Path, value: Any, is_refill: bool) -> A
     holder: Any = module
     for key in path if is_refill else path[:-1]:
         holder = holder[key] if isinstance(holder, dict | list | tuple) else getattr(holder, key)
+    if is_refill and _bytes_of(holder) is not None:
+        before, holder[...] = holder.copy(), value
+        return before
     if is_refill:
         contents, new = (
             each if isinstance(each, dict | list | set) else vars(each) for each in (holder, value)

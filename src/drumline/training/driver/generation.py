@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import time
 
 from drumline.errors import ActorDiedError, Error, GangFailedError
 from drumline.protocol.control_messages import (
@@ -174,6 +175,8 @@ class Generation:
             peer, self._progress.members[rank].pid = await member.introduce.remote()
             self.handle(state.MemberStarted(rank, peer))
         exit = await exit_of(member)
+        if not self._outcome.done() and (exit.is_crash or exit.cause == "not started"):
+            self._session.health.note_crash(self._leases[rank].node, time.monotonic())
         self._copies.on_end(
             Sender(self._run, self.number, rank), exit.message, state.MemberExited(rank, exit)
         )

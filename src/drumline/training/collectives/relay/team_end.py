@@ -23,6 +23,7 @@ from drumline.training.collectives.relay.trees import Trees
 from drumline.training.collectives.stamp import describe, mismatch
 
 CALLS_KEPT = 2  # No team is further behind the newest call, so a new hub can finish any that is open.
+MOST_BACKLOG_BYTES = 2**30
 WIDTHS = 4, 8, 8  # By type, as `_loop` numbers them.
 
 
@@ -61,7 +62,7 @@ class TeamEnd:
         self._kept: deque[_Contribution] = deque(maxlen=CALLS_KEPT)
         self._results: dict[int, dict[int, tuple[Header, Bytes]]] = {}  # By call and post.
         self._answered: dict[tuple[int, int], int] = {}  # By post and relay, the newest call.
-        self._previous = 0
+        self._previous = self._replayable_bytes = 0
         # Until a new copy is accepted, its delivered results are kept for a second set of members.
         self.replayable: dict[int, dict[int, tuple[Header, Bytes]]] | None = None
         self.use(layout)
@@ -125,6 +126,10 @@ class TeamEnd:
         if header.post not in slices:
             slices[header.post] = header, payload
             self.backlog_bytes += len(payload)
+            # The driver drops such a copy sooner, unless it is paused.
+            replayable = self._replayable_bytes if self.replayable else 0
+            if self.backlog_bytes + replayable > MOST_BACKLOG_BYTES + MOST_BACKLOG_BYTES // 8:
+                raise MemoryError(f"this copy has fallen over {MOST_BACKLOG_BYTES >> 20} MiB of sums behind")
             if len(slices) == header.slices:
                 self.received = max(self.received, call + 1)
             self.advance()
@@ -213,6 +218,7 @@ class TeamEnd:
         result = self._results.pop(note.call)
         if self.replayable is not None:
             self.replayable[note.call] = result
+            self._replayable_bytes += note.size
         if note.size >= LONG_BYTES and not own.route.is_all_to_all:
             self._long_sums.count += 1
             self._long_sums.bytes += note.size

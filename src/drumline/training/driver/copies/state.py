@@ -9,7 +9,7 @@ from itertools import count
 from drumline.errors import GangFailedError
 from drumline.training.collectives.relay import reports
 from drumline.training.collectives.relay.layout import Layout, RelayPeer
-from drumline.training.collectives.relay.team_end import CALLS_KEPT
+from drumline.training.collectives.relay.team_end import CALLS_KEPT, MOST_BACKLOG_BYTES
 from drumline.training.driver.copies import choosing
 from drumline.training.driver.copies import messages as m
 from drumline.training.driver.copies.choosing import Backoff, Suspicion, Times
@@ -19,7 +19,6 @@ from drumline.training.messages import MemberCutOff, Sender
 from drumline.training.repeats import Differs, Judge, RepeatAgainError, Undecided, some_of
 
 LONGEST_TRIAL_S = 600.0
-MOST_BACKLOG_BYTES = 2**30
 CALM_S = 15.0
 # A missed result is a doubt at first. It is certain once a silent link would have been reported.
 STRANDED_S, SURELY_STRANDED_S = 1.0, 6.0
