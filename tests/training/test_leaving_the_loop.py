@@ -165,3 +165,17 @@ def test_a_single_batch_weighs_every_gradient_that_is_taken_from_it(way):
         return means
 
     assert dl.train(fit, dl.range(11), workers=2).values[0] == pytest.approx([5, 5])
+
+
+def test_closing_the_epochs_ends_a_loop_that_took_them_by_next():
+    def fit(gang, count, stops):
+        total, epochs = 0, gang.epochs(count)
+        while epoch := next(epochs, None):
+            for _ in epoch.batches(5):
+                total += 1
+            if stops:
+                break
+        epochs.close()
+        return total
+
+    assert first_then_resumed(fit, "closed") == 40

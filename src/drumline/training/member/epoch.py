@@ -2,7 +2,7 @@
 
 import sys
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import Future
 from typing import Protocol
 
@@ -55,9 +55,9 @@ class Epoch:
 class Epochs(Iterator[Epoch]):
     """The epochs that remain. Only a `for` loop holds its generator, so `break` closes that at once."""
 
-    def __init__(self, begin: Callable[[], Iterator[Epoch]]) -> None:
+    def __init__(self, begin: Callable[[], Generator[Epoch, None, None]]) -> None:
         self._begin = begin
-        self.under_way: Callable[[], Iterator[Epoch] | None] = lambda: None
+        self.under_way: Callable[[], Generator[Epoch, None, None] | None] = lambda: None
         self._held: Iterator[Epoch] | None = None
 
     def __iter__(self) -> Iterator[Epoch]:
@@ -68,6 +68,11 @@ class Epochs(Iterator[Epoch]):
     def __next__(self) -> Epoch:
         self._held = iter(self)
         return next(self._held)
+
+    def close(self) -> None:
+        """End the loop, as `break` does where no variable holds its iterator."""
+        if epochs := self.under_way():
+            epochs.close()
 
 
 class EpochBatches(Iterator[Batch]):

@@ -439,7 +439,7 @@ class StepController:
             self._leave_epochs("exhausted")
             carrier.top = outer
 
-    def _new_epochs(self) -> Iterator[Epoch]:
+    def _new_epochs(self) -> Generator[Epoch, None, None]:
         self._epochs_iterator = weakref.ref(epochs := self._epochs())
         return epochs
 
