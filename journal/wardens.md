@@ -3,7 +3,7 @@
 Members and submitted programs write the user's files directly. One that is paused, replaced and then woken must not run again. No code of ours can be relied on to run first when a machine wakes,
 so the kernel has to do it, as it does for [a dropped copy](copies.md#a-dropped-leader-and-files).
 
-A node that has such processes starts a warden. The warden holds one end of a pipe for each, and a timer that kills the warden. The node puts the timer off four times a second. If it does not, the warden
+A node starts a warden before it runs such a process. The warden holds one end of a pipe for each, and a timer that kills the warden. The node puts the timer off four times a second. If it does not, the warden
 ends, the pipes close, and the kernel kills their owners. The controller tells each node the lease's length, and after a silence holds back the next generation or attempt until the lease is over.
 
 | Design | Why not |

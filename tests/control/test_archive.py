@@ -166,3 +166,15 @@ def test_old_runs_lose_their_metrics_and_forgotten_ones_leave_no_record(monkeypa
 def test_only_a_clearly_slower_rank_is_named(compute_s, slowest):
     members = [MemberStatus(rank, "n0", None, StepTimes(0, s, 10 - s)) for rank, s in enumerate(compute_s)]
     assert slowest_rank(members) == slowest
+
+
+def test_the_pace_of_a_program_that_has_stopped_reporting_is_not_shown():
+    bench = Bench()
+    program, run = training(bench)
+    report = ReportProgress(program.caller, Progress(gangs=[GangProgress(run.id, rows_per_s=5, left_s=9)]))
+    for wait_s, pace in (1, (5, 9)), (8, (None, None)), (0, (5, 9)):
+        bench.send(report)
+        bench.wait(wait_s)
+        status = bench.status()
+        assert (status.gangs[0].rows_per_s, status.gangs[0].left_s) == pace
+        assert ("has not reported for" in (status.jobs[0].waiting_for or "")) == (wait_s == 8)

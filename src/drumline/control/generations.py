@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from drumline.control.allocator import Allocator
 from drumline.control.copies import Copies
 from drumline.control.effects import NotYet, Reply, RequestId
-from drumline.control.gang_queue import Ticket
+from drumline.control.gang_queue import ANSWER_WAIT_S, Ticket
 from drumline.control.history import EventLog
 from drumline.control.jobs import Jobs
 from drumline.control.membership import Membership
@@ -97,7 +97,7 @@ class Generations:
         if record.ended_by == "yield":  # A program that has started again does not know.
             request = replace(request, has_yielded=True, queue_timeout_s=None)
         if not (ticket := self._queue.tickets.get(record.id)):
-            if self._outbox.now < gang.starts_after:
+            if self._may_have_members_left(gang):
                 self._queue.keep_place(record.id, self._jobs.priority_of(record.job))
                 raise NotYet
             sizes = request.sizes or (record.workers, record.workers)
@@ -110,6 +110,12 @@ class Generations:
             self._queue.add(ticket)
         self._queue.update(ticket, request)
         ticket.calls.append(call)
+
+    def _may_have_members_left(self, gang: GangRun) -> bool:
+        """Until each of their nodes has answered the order to end them, or has lost its lease."""
+        machines, now = (self._table.machines.get(id) for id in gang.nodes), self._outbox.now
+        asked = (machine.asked_at for machine in machines if machine and machine.asked_at is not None)
+        return now < gang.starts_after or any(now - asked_at <= ANSWER_WAIT_S for asked_at in asked)
 
     def note_yield(self, gang: GangRun) -> None:
         """Its next generation waits for its full size, however long that takes."""
@@ -140,8 +146,9 @@ class Generations:
         for rank, machine in enumerate(machines):
             id = self._table.new_lease_id()
             lease = Lease(id, caller, record.id, machine.info.id, slots, "gang", generation, rank)
+            lease = replace(lease, in_group=not record.terms)
             held = members[rank] = self._table.add(lease, self._outbox.now)
-            held.visible, held.in_group = False, not record.terms
+            held.visible = False
             self._table.lend(held, lent)
 
         def publish() -> None:
@@ -182,6 +189,7 @@ class Generations:
             return
         for held in gang.leases:
             held.machine.abort_reasons[held.lease.id] = reason
+            self._table.ask_for_sign_of_life(held.machine, self._outbox.now)
         self.end(gang)
         gang.abort_reason = reason
         self._queue.keep_place(gang.record.id, self._jobs.priority_of(gang.record.job))
@@ -193,7 +201,6 @@ class Generations:
         if not gang.is_live(lease.generation):
             return
         held = self._table.add(lease, self._outbox.now)
-        held.in_group = not gang.record.terms
         if lease.rank < 0:
             gang.relays[lease.rank] = held
         elif (other := gang.members.setdefault(lease.rank, held)) is not held:

@@ -40,6 +40,7 @@ class Job:
     has_hung_up: bool = False  # On this leader.
     peers: dict[int, None] = field(default_factory=dict)
     waiting_for: str | None = None  # As its driver says.
+    reported_at: float | None = None
     kept_out: set[str] = field(default_factory=set)  # Nodes with other versions, which keep asking.
 
 

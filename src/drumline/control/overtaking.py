@@ -28,7 +28,7 @@ def coming_free(
         lease = held.lease
         if lease.kind == "actor":
             may_wait = True
-        elif held.in_group:
+        elif held.lease.in_group:
             may_wait = lease.caller.job in queued
         else:  # Training ends by itself, unless a member waits for a gang of its own.
             may_wait = queued.get(lease.caller.job, False) and lease.pool in lending

@@ -30,7 +30,6 @@ class HeldLease:
     granted_at: float
     visible: bool = True  # A gang's leases are not sent out until their generation is durable.
     lent: bool = False
-    in_group: bool = False  # From `reserve`, so it lasts until its job releases it.
     take_at: float | None = None  # Set once it is revoked.
 
     @property

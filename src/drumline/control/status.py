@@ -30,6 +30,7 @@ SHORTAGES = {
 }
 # The slowest rank is named if its rows and work exceed the median rank's by this share of a step.
 SLOWEST_MARGIN = 0.1
+OLD_REPORT_S = 5.0  # A program reports four times a second.
 
 
 class StatusBoard:
@@ -38,11 +39,13 @@ class StatusBoard:
     def __init__(self, state: ClusterState) -> None:
         self._membership, self._allocator, self._copies = state.membership, state.allocator, state.copies
         self._jobs, self._runs, self._archive = state.jobs, state.runs, state.archive
+        self._outbox = state.outbox
         self.controllers: Callable[[], list[ControllerStatus]] = list
         self.is_in_backup: Callable[[RunRecord], bool] = lambda _: False
 
     def report(self, request: ReportProgress) -> None:
-        self._jobs.current(request.caller).waiting_for = request.progress.waiting_for
+        job = self._jobs.current(request.caller)
+        job.waiting_for, job.reported_at = request.progress.waiting_for, self._outbox.now
         self._archive.note_stages(request.caller.job, request.progress.stages)
         for progress in request.progress.gangs:
             gang = self._runs.all.get(progress.run)
@@ -124,10 +127,18 @@ class StatusBoard:
         record, queue = job.record, self._allocator.queue
         if record.program and not record.node:
             return "a machine that holds its program"
+        if silence_s := self._silence_s(job):
+            return f"its program, which has not reported for {silence_s:.0f} s"
         for gang in self._runs.of_job(record.id):
             if ticket := queue.tickets.get(gang.record.id):
                 return queue.waiting_for(ticket)
         return self._allocator.pools.waiting_for(record.id) or job.waiting_for
+
+    def _silence_s(self, job: Job) -> float:
+        """0 while its reports are current, or it has no program that would send any."""
+        if job.driver is None or job.reported_at is None:
+            return 0
+        return age_s if (age_s := self._outbox.now - job.reported_at) > OLD_REPORT_S else 0
 
     def _gang(self, gang: GangRun) -> GangStatus:
         record, queue = gang.record, self._allocator.queue
@@ -146,6 +157,7 @@ class StatusBoard:
             state = "running" if record.live else "reserving" if ticket and ticket.machines else "queued"
         artifact = record.saved and (self._copies.recorded(record.id) or self._copies.recorded(gang.resumed))
         is_moving = state == "running" and is_fresh and not progress.stall
+        is_moving = is_moving and not self._silence_s(self._jobs.all[record.job])
         return GangStatus(
             run=record.id,
             job=record.job,

@@ -132,6 +132,7 @@ class Drivers:
             await disk.off_loop(program_log.begin, log_path, set(map(self._log_of, self._assigned)))
         archive = await read_part(self._pool, order.holders, program.artifact, program.artifact.root)
         await asyncio.wait_for(disk.off_loop(_unpack, archive, unpacked), LONGEST_UNPACKING_S)
+        await self._wards.prepare()
         if self._assigned.get(caller) is not driver:
             await disk.off_loop(shutil.rmtree, unpacked, True)
             return None

@@ -15,9 +15,11 @@ from drumline import linux
 MAX_MESSAGE_BYTES = 64
 
 
-def serve(node: socket.socket) -> None:
+def serve(node: socket.socket, first_lease_s: float) -> None:
     """Each message is a new moment of `boot_s` at which to end, and may come with a lifeline."""
     timer, poller = linux.KillTimer(), select.poll()
+    timer.set(linux.boot_s() + first_lease_s)
+    node.send(b"ready")
     node.setblocking(False)
     poller.register(node, select.POLLIN)
     while True:
@@ -38,4 +40,4 @@ def serve(node: socket.socket) -> None:
 
 
 if __name__ == "__main__":
-    serve(socket.socket(fileno=int(sys.argv[1])))
+    serve(socket.socket(fileno=int(sys.argv[1])), float(sys.argv[2]))

@@ -9,9 +9,11 @@ from collections.abc import Sequence
 
 from drumline import linux
 from drumline.node.processes import Process, Processes
+from drumline.node.warden import MAX_MESSAGE_BYTES
 from drumline.protocol.control_messages import MIN_WARD_LEASE_S, WARD_RENEWAL_S
 
 IDLE_WARDEN_S = 10.0
+_WARDEN = "drumline.node.warden"
 
 
 class Wards:
@@ -22,38 +24,41 @@ class Wards:
         self._processes, self._loop = processes, asyncio.get_running_loop()
         self._warden: tuple[Process, socket.socket] | None = None
         self._wards: set[Process] = set()
-        self._needed_at = 0.0
+        self._needed_at, self._turn = 0.0, asyncio.Lock()
+
+    async def prepare(self) -> None:
+        """Returns once a warden's timer runs, so that `guard` takes effect at once. Raises `OSError`."""
+        self._needed_at = self._loop.time()
+        async with self._turn:
+            if self._warden and not self._warden[0].ended.done():
+                return
+            ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+            ours.setblocking(False)
+            with theirs:
+                command = [sys.executable, "-P", "-m", _WARDEN, str(theirs.fileno()), str(self.lease_s)]
+                warden = self._processes.start(command, pass_fds=[theirs.fileno()])
+            if not await self._loop.sock_recv(ours, MAX_MESSAGE_BYTES):
+                raise OSError("its warden did not start; see the node's log")
+            self._warden, self._needed_at = (warden, ours), self._loop.time()
+            self._keep(warden, ours)
 
     def guard(self, process: Process) -> None:
-        """Raises `OSError`, having killed the process, if it cannot."""
-        try:
-            ours, theirs = os.pipe()
-            process.ended.add_done_callback(lambda _: self._release(process, ours))
-            try:
-                with contextlib.suppress(ProcessLookupError):
-                    linux.kill_when_closed(ours, process.pid)
-                self._renew(self._running_warden(), [theirs])
-            finally:
-                os.close(theirs)
-        except OSError:
-            process.kill()
-            raise
+        """Call it right after `prepare`. Raises `OSError` if the warden has just ended."""
+        assert self._warden
+        ours, theirs = os.pipe()
+        process.ended.add_done_callback(lambda _: self._release(process, ours))
         self._wards.add(process)
+        try:
+            with contextlib.suppress(ProcessLookupError):
+                linux.kill_when_closed(ours, process.pid)
+            self._renew(self._warden[1], [theirs])
+        finally:
+            os.close(theirs)  # If it was not sent, this kills the process.
 
     def _release(self, process: Process, lifeline: int) -> None:
         os.close(lifeline)
         self._wards.discard(process)
         self._needed_at = self._loop.time()
-
-    def _running_warden(self) -> socket.socket:
-        if not self._warden or self._warden[0].ended.done():
-            ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
-            ours.setblocking(False)
-            with theirs:
-                command = [sys.executable, "-P", "-m", "drumline.node.warden", str(theirs.fileno())]
-                self._warden = self._processes.start(command, pass_fds=[theirs.fileno()]), ours
-            self._loop.call_later(WARD_RENEWAL_S, self._keep, *self._warden)
-        return self._warden[1]
 
     def _keep(self, warden: Process, link: socket.socket) -> None:
         if warden.ended.done() or (not self._wards and self._loop.time() > self._needed_at + IDLE_WARDEN_S):

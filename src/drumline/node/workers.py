@@ -180,8 +180,12 @@ class Workers:
             finally:
                 for output in outputs:
                     os.close(output)
-            if worker.lease.kind == "gang":
-                self._wards.guard(worker.process)
+            if worker.lease.kind == "gang" and not worker.lease.in_group:
+                with contextlib.ExitStack() as on_failure:
+                    on_failure.callback(worker.process.kill)
+                    await self._wards.prepare()
+                    self._wards.guard(worker.process)
+                    on_failure.pop_all()
             worker.started.set_result(info)
             if worker.lease.id not in self._table.held:
                 worker.process.kill()

@@ -35,6 +35,7 @@ class Lease(Struct, frozen=True):
     generation: int = 0
     rank: int = 0
     copy: int = 0  # Above 0 if it was added to a running generation.
+    in_group: bool = False  # From `reserve`, so it lasts until its job releases it.
 
 
 class WorkerSite(Struct):

@@ -39,6 +39,25 @@ dl.train(fit, dl.range(20), workers=2) if sys.argv[2] == "member" else save()
 """
 
 
+HOLDS_A_GROUP = """
+import os, sys, time
+import drumline as dl
+
+@dl.remote
+class Counter:
+    def pid(self):
+        return os.getpid()
+
+with dl.reserve(1) as group:
+    actor = Counter.options(lease=group.leases[0]).remote()
+    first = dl.get(actor.pid.remote())
+    print("holding")
+    while not os.path.exists(sys.argv[1] + "/go"):
+        time.sleep(0.05)
+    assert dl.get(actor.pid.remote()) == first
+"""
+
+
 def start(cluster, who):
     """Returns the job, and the node of the process that is about to save."""
     path, first = cluster.write(PROGRAM), cluster.work / "first"
@@ -47,7 +66,7 @@ def start(cluster, who):
     else:
         job = cluster.start_cli("submit", path, "--", cluster.work, who)
     pid = int(wait_for(lambda: first.exists() and first.read_text(), "the first to save"))
-    return job, next(id for id in ("n0", "n1", "n2") if cluster.pid(id) == os.getpgid(pid))
+    return job, next(node["id"] for node in cluster.status()["nodes"] if node["pid"] == os.getpgid(pid))
 
 
 @pytest.mark.parametrize("who", ["member", "program"])
@@ -60,6 +79,25 @@ def test_it_has_ended_before_its_successor_runs(cluster, who):
     assert (cluster.work / "seen").read_text() == "zombie"
     cluster.wait_for_node(node, "alive")
     assert not (cluster.work / "saved").exists()
+
+
+def test_it_has_ended_though_the_gang_restarts_for_another_cause(make_cluster):
+    job, node = start(cluster := make_cluster(nodes=4, slots=1), "member")
+    other = cluster.wait_for_status(lambda status: status["gangs"][0]["members"][1]["pid"])
+    cluster.pause(node)
+    os.kill(other, signal.SIGKILL)
+    job.wait()
+    cluster.resume(node)
+    assert (cluster.work / "seen").read_text() == "zombie"
+
+
+def test_a_groups_actors_outlive_a_pause_of_the_whole_host(cluster):
+    program = cluster.start(HOLDS_A_GROUP, cluster.work).wait_for_output("holding")
+    cluster.pause(*(machines := ("c0", "n0", "n1", "n2")))
+    time.sleep(1.5 * MIN_WARD_LEASE_S)
+    cluster.resume(*reversed(machines))
+    (cluster.work / "go").touch()
+    program.wait()
 
 
 @pytest.mark.parametrize("who", ["member", "program"])
