@@ -11,6 +11,7 @@ from drumline.protocol.control_messages import DriverEnded
 from drumline.protocol.node_messages import DriverOrder, HoldArtifact, ReadLog
 from drumline.protocol.types import Caller, Program
 from tests.node.harness import CALLER, artifact_of, is_gone, until, with_rig
+from tests.support.processes import WARDEN
 
 WAITING = "import subprocess; subprocess.run(['sleep', '600'])"
 
@@ -27,9 +28,12 @@ async def order_for(node, source, *arguments):
 
 
 async def driver_and_child(node):
-    descendants = psutil.Process(node.process.pid).children
-    await until(lambda: len(descendants(recursive=True)) == 2)
-    return [process.pid for process in descendants(recursive=True)]
+    def descendants():
+        found = psutil.Process(node.process.pid).children(recursive=True)
+        return [process.pid for process in found if WARDEN not in process.cmdline()]
+
+    await until(lambda: len(descendants()) == 2)
+    return descendants()
 
 
 @with_rig
