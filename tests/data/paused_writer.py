@@ -11,7 +11,7 @@ OPERATIONS = ["entries", "make_folder", "write", "write_first", "move", "delete"
 IDS = list(range(100, 160))  # Of the successor's last write.
 
 PROGRAM = """
-import json, os, pathlib, signal, sys
+import json, os, pathlib, sys, time
 import polars as pl
 import drumline as dl
 from drumline.data.io.destination import Destination
@@ -23,7 +23,8 @@ perform = getattr(Destination, operation)
 def stop_first(*arguments, **keywords):
     if not note.exists():
         note.write_text(str(os.getpid()))
-        os.killpg(0, signal.SIGSTOP)
+        while not note.with_name("woken").exists():
+            time.sleep(0.01)
     return perform(*arguments, **keywords)
 
 setattr(Destination, operation, stop_first)
@@ -40,5 +41,7 @@ def run(cluster, folder, before, options=None):
     pid = int(wait_for(lambda: note.exists() and note.read_text(), "the first attempt to stop"))
     cluster.freeze(next(id for id in ("n0", "n1", "n2") if cluster.pid(id) == os.getpgid(pid)))
     job.wait()
+    assert is_running(pid)
+    note.with_name("woken").touch()
     os.kill(pid, signal.SIGCONT)  # Alone, or its node would end it at once.
     wait_for(lambda: not is_running(pid), "the first attempt to end")

@@ -96,8 +96,8 @@ class Cluster:
 
     def freeze(self, id):
         """Pause a node as a virtual machine whose clock stops too, so that all of its processes wake."""
-        self.pause(id)
         self._lifelines.enter_context(hold_lifelines(self.pid(id)))
+        self.pause(id)
 
     def resume(self, *ids):
         for id in ids:

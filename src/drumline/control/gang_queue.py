@@ -167,7 +167,7 @@ class GangQueue:
             freed: Counter[Machine] = Counter()
             holders = set()
             for held in self._table.leases.values():
-                if held.in_group and held.lease.caller.job in jobs:
+                if held.lease.in_group and held.lease.caller.job in jobs:
                     holders.add(held.lease.caller.job)
                 elif held.lease.kind != "batch":
                     freed[held.machine] += held.slots
