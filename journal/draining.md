@@ -30,7 +30,7 @@ Only the chosen ones were built, so the others have no figures.
 - **Shrink a gang that has no room.** That changes its bits, so a drain says that it is stuck instead. Only SIGTERM lets it happen, since the node goes anyway.
 - **Move each output, and delete it on the node.** Readers hold its address. With a second copy, the stop is a loss that they already ride out.
 - **Wait for a third checkpoint copy.** A gang that commits twice a second may never have one. The drain waits for the two that an acknowledgement needs.
-- **Move the values of `put`.** Workers hold their locations. They are named as an obstacle, like actors, and new ones go to another node.
+- **Leave the values of refs behind.** Results were to be made again, which [lost some](bugs/drain-left-values-behind.md). All values are now copied.
 
 ## Figures
 

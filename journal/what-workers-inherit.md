@@ -1,0 +1,20 @@
+# What workers inherit from the program
+
+Workers import the user's modules from their source. A program also changes its folder, and assigns to its modules, between calls.
+Each call therefore names a *setting*: the folder, and the differences between each module's variables and what its import left. A setting travels like a function,
+once to each worker, and the lineage keeps it, so a task that runs again sees what it first saw.
+
+| Option | Why it lost |
+|---|---|
+| Refuse a call after an assignment | The right answer can be known, and sweeps are written this way |
+| Send every variable of every module | It would replace what a module finds out about its own process, such as its host or a temporary folder |
+| Give modules a class with `__setattr__` | It misses `CONFIG["rate"] = x`, and a module's own `global` |
+| Read the values when a worker imports the module | Tasks that were queued in a loop would all see the last value |
+| **Compare by identity at each call** | Chosen |
+
+A module is imported on a worker under the differences that its import saw in the program, so `from settings import RATE` copies the same value in both.
+Flags with private names stay behind, because a worker that inherited `_is_ready = True` would skip its own set-up. Code that an import adds to a registry
+stays behind, because the worker's own import adds it again.
+
+The comparison reads every variable of the user's modules at each `remote` call of a function or class, and not at an actor's methods. It stops at 2,000 entries
+for a variable, at arrays of 256 KiB, and at libraries' objects. [The manual](../docs/tasks.md#variables-of-your-modules) lists what that misses.
