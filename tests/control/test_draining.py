@@ -121,6 +121,7 @@ def test_a_gang_that_gave_way_still_waits_for_its_full_size_after(how):
     bench.restart_controller()
     high.reconnect()
     again = Program(bench, "low", Caller(low.caller.job, 1))
+    assert again.open_run(4, terms={"seed": "0"}).id == run.id
     admission = again.send(replace(asking, caller=again.caller, after=0))
     bench.wait(20)
     assert not admission.done

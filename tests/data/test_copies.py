@@ -11,14 +11,14 @@ import pytest
 import drumline as dl
 from drumline.data.io import local
 
-# Workers stay in the folder in which the program connected, so one path names two files.
+# Workers are sent to another folder than the program's, so one path names two files.
 PROGRAM = """
     import os, sys
     import drumline as dl
+    from drumline.runtime.imports.following import Setting, follower
 
     format, nodes, program = sys.argv[1:]
-    os.chdir(nodes)
-    dl.connect()
+    follower.setting = lambda: Setting(nodes, {})
     os.chdir(program)
     print(getattr(dl, f"read_{format}")(f"/proc/self/cwd/a.{format}").collect()["n"].sum())
 """

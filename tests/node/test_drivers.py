@@ -2,6 +2,7 @@ import io
 import os
 import signal
 import zipfile
+from unittest.mock import ANY
 
 import psutil
 import pytest
@@ -127,5 +128,5 @@ async def test_a_program_that_cannot_be_fetched_says_so_in_its_log(rig):
     node = await rig.start()
     order = await order_for(node, "pass")
     await node.assign(drivers=[DriverOrder(CALLER, order.program, [])])
-    await node.hears(DriverEnded(CALLER, None))
+    await node.hears(DriverEnded(CALLER, None, ANY))
     assert b"no holder is alive" in (await node.call(ReadLog(CALLER, 0))).data

@@ -56,7 +56,7 @@ def test_a_replica_is_not_dropped_for_the_time_of_calls_that_took_its_twin_as_lo
 
 @pytest.mark.xfail(strict=False, reason="a branch on the clock makes a new copy's variables differ")
 def test_a_loop_that_logs_by_the_clock_gets_its_replicas(make_cluster):
-    c = make_cluster(nodes=6, slots=2)
+    c = make_cluster(nodes=6, slots=1)
     c.start("""
         import time, numpy as np, drumline as dl
         def fit(gang):
@@ -69,6 +69,7 @@ def test_a_loop_that_logs_by_the_clock_gets_its_replicas(make_cluster):
                     w += gang.all_reduce(np.ones(1))
                     losses.append(1 / w[0])
                     if time.time() - last > 1:
+                        print(np.mean(losses))
                         last, losses = time.time(), []
         dl.train(fit, dl.range(4000), workers=2, replicas=2)
     """)
