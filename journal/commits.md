@@ -18,7 +18,7 @@ current. It settles each rival: it proposes a refusal, and carries out the rival
 Of two writers, at least one sees the other. If both do, the one with the higher name waits up to 5 s, so that they do not stop each other. Only progress depends on that wait.
 
 A plan is carried out by anyone, any number of times: markers in, new files in, old files out, markers out. Markers and files come only by moves from the staging folder, so a
-late step finds no source. Deletions name files that the plan lists.
+late step finds no source. Deletions name files that the plan lists, with their sizes and times or ETags. A plan of which anything has gone is dropped, and its markers stay.
 
 ## Options that lost
 
@@ -41,5 +41,5 @@ A request that the store has accepted and applies much later is not fenced, and 
 
 ## Cost
 
-A write lists its folder five times where it did so twice or three times, lists its staging folder about five times, and writes three more small files, and a marker for each partition.
+A write lists its folder six times where it did so twice or three times, lists its staging folder about five times, and writes three more small files, and a marker for each partition.
 A writer that dies between `closing` and its verdict holds the next one up for 5 s. The time that this adds was not measured.

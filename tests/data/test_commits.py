@@ -177,11 +177,7 @@ def test_one_that_completes_a_dead_writers_commit_stops_at_each_step(new_table, 
     helper = Interruption(monkeypatch)
     for step in itertools.count():
         table = new_table()
-        with monkeypatch.context() as patch, pytest.raises(Killed):
-            write = table.begin("b0")
-            write.close([f"day={day}/{day}.staged" for day in DAYS["b0"]], None)
-            patch.setattr(Destination, "move", lambda *_: (_ for _ in ()).throw(Killed))
-            write.commit()
+        write = killed_after(0, table, monkeypatch)
         was_stopped = helper.start(write.staging.settle, step)
         table.check_no_mixture_shows()
         assert table.write("c0")
@@ -333,3 +329,58 @@ def test_a_reply_with_status_200_and_no_body_is_no_success(s3_store):
     s3_store.refuse = cut_every_other
     assert table.write("a0") and table.write("b0")
     assert table.read() == ["b0"] * 2
+
+
+def killed_after(moves, table, monkeypatch):
+    """Leaves the write b0 committed, with so many of its four markers and two files moved in."""
+    write, move, turns = table.begin("b0"), Destination.move, itertools.count()
+
+    def move_or_die(*arguments):
+        if next(turns) >= moves:
+            raise Killed
+        move(*arguments)
+
+    write.close([f"day={day}/{day}.staged" for day in DAYS["b0"]], None)
+    with monkeypatch.context() as patch, pytest.raises(Killed):
+        patch.setattr(Destination, "move", move_or_die)
+        write.commit()
+    return write
+
+
+@pytest.mark.parametrize("below", ["", "/day=1", "/*/*.parquet"])
+def test_a_write_that_has_committed_shows_before_its_first_marker(new_table, monkeypatch, below):
+    killed_after(0, table := new_table(), monkeypatch)
+    assert set(table.read(below)) == {"b0"}
+
+
+def test_a_dead_write_does_not_go_on_in_a_table_that_was_restored(new_table, monkeypatch):
+    backup = (table := new_table()).raw()
+    killed_after(5, table, monkeypatch)
+    for path in set(table.raw()).difference(backup):
+        table.folder.destination.delete(path)
+    assert table.read() == ["a0"] * 2 and table.raw() == backup
+
+
+def test_a_dead_write_deletes_no_newer_file_of_an_old_name(new_table, monkeypatch):
+    files = (table := new_table()).folder.destination
+    files.write(path := f"{table.folder.path}/data.parquet", b"old")
+    killed_after(5, table, monkeypatch)
+    files.write(path, b"repaired")
+    with pytest.raises(dl.InputError, match="unfinished-write"):
+        table.read()
+    assert files.read(path) == b"repaired"
+
+
+def test_a_partition_is_not_written_under_a_commit_that_it_cannot_see(s3_store, monkeypatch):
+    table = Table("s3://bucket/t", s3_store.options())
+    assert table.write("a0")
+    killed_after(4, table, monkeypatch)
+    s3_store.refuse = lambda request: None if request.key.startswith("t/day=1/") else (403, "AccessDenied")
+    with pytest.raises(dl.Error, match="unfinished-write"):
+        table.begin("c0", name="s3://bucket/t/day=1")
+
+
+def test_a_side_file_that_comes_during_the_write_does_no_harm(new_table):
+    write = (table := new_table()).begin("b0")
+    table.folder.destination.write(f"{table.folder.path}/rejects.txt", b"3 rows")
+    assert table.end(write, "b0")

@@ -3,16 +3,16 @@
 import contextlib
 import os
 import time
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any
 
 from drumline.data.io.destination import Destination, Entry
 from drumline.data.io.folders import is_leftover, is_partition
 from drumline.data.io.s3_client import SCHEME, S3Client
 from drumline.data.io.s3_errors import BadKeysError
-from drumline.data.io.staging import CLOSING, OPEN, VERDICT, Staging
+from drumline.data.io.staging import CLOSING, OPEN, VERDICT, Staging, finish_marked
 from drumline.data.io.storage import absolute_path
-from drumline.data.io.written_names import STAGING, are_whole, marked_by, tag_in
+from drumline.data.io.written_names import STAGING, marked_by, tag_in, writes_among
 from drumline.errors import Error, PlanError
 from drumline.runtime.context import goes_with_the_job
 
@@ -47,14 +47,27 @@ class Folder:
         entries = self.destination.entries(self.path, recursive=True)
         return [entry for entry in entries if f"/{STAGING}" not in entry.path[len(self.path) :]]
 
+    def settled_entries(self) -> list[Entry]:
+        """A marker may be that of a write to a folder above, which `stagings` does not show."""
+        entries = self.entries()
+        markers = {write: entry.path for entry in entries if (write := marked_by(entry.path))}
+        for marker in markers.values():
+            try:
+                finish_marked(self.destination, marker)
+            except OSError as error:
+                raise OSError(f"the write that left {marker} must be completed first: {error}") from None
+        return self.entries() if markers else entries
+
     def files(self) -> list[str]:
         return [entry.path for entry in self.before]
 
     def holds_finished(self, tag: str, since_attempt: int) -> bool:
         if any(map(marked_by, self.files())):
             return False
-        writes = are_whole(self.files()).items()
-        return any(whole and write.tag == tag and write.attempt >= since_attempt for write, whole in writes)
+        writes = writes_among(self.files()).items()
+        return any(
+            not lacks and write.tag == tag and write.attempt >= since_attempt for write, lacks in writes
+        )
 
     def stagings(self) -> list[Staging]:
         """Of the writes to this folder, to one below it, and to a table of which it is a partition."""
@@ -79,14 +92,20 @@ class Folder:
                 time.sleep(0.05)
         return rivals
 
-    def replaced(self, overwrite: bool, own_tags: Collection[str]) -> list[str]:
+    def replaced(self, overwrite: bool, own_tags: Collection[str]) -> list[Entry]:
         """The files that the write is to delete. `own_tags` are those of the call's earlier attempts."""
-        old = [path for path in self.files() if path.endswith(".parquet")]
-        if not overwrite and (len(old) < len(self.before) or any(tag_in(p) not in own_tags for p in old)):
+        old = _parquet_files(self.before)
+        if not overwrite and (
+            len(old) < len(self.before) or any(tag_in(e.path) not in own_tags for e in old)
+        ):
             raise PlanError(
                 f"write_parquet: {self.name} already has files. Pass overwrite=True to replace them."
             )
-        for entry in filter(self._is_read, self.before):
+        self._refuse_rows_that_stay(self.before)
+        return old
+
+    def _refuse_rows_that_stay(self, entries: Iterable[Entry]) -> None:
+        for entry in filter(self._is_read, entries):
             if self.destination.is_link_to_folder(entry):
                 raise PlanError(
                     f"write_parquet: {entry.path} is a link to a folder. Readers follow it, and "
@@ -97,19 +116,15 @@ class Folder:
                     f"write_parquet: {entry.path} is a Parquet file that would be read with the new rows, "
                     "since overwrite=True deletes only files that end in .parquet. Remove it, or rename it."
                 )
-        return old
 
     def check_unchanged(self) -> None:
-        before, now = self._table_of(self.before), self._table_of(self.entries())
-        if changed := sorted(path for path, _ in before ^ now):
+        before, now = set(self.before), set(self.entries())
+        if changed := sorted(entry.path for entry in _parquet_files(before ^ now)):
             raise Error(
                 f"write_parquet: {self.name} has changed since this write began, as {changed[0]} shows. "
                 "Another program may be writing there. Nothing was written."
             )
-
-    def _table_of(self, entries: list[Entry]) -> set[tuple[str, object]]:
-        parquet = {(each.path, each.version) for each in entries if each.path.endswith(".parquet")}
-        return parquet | {(each.path, None) for each in entries if self._is_read(each)}
+        self._refuse_rows_that_stay(now - before)
 
     def _is_read(self, entry: Entry) -> bool:
         *folders, name = entry.path[len(self.path) + 1 :].split("/")
@@ -123,3 +138,7 @@ class Folder:
             if isinstance(error, Error):
                 raise
             raise Error(f"write_parquet: {self.name}: {error}") from None
+
+
+def _parquet_files(entries: Iterable[Entry]) -> list[Entry]:
+    return [entry for entry in entries if entry.path.endswith(".parquet")]

@@ -14,7 +14,7 @@ from functools import partial
 
 import polars as pl
 
-from drumline.data.io.staging import OPEN, PLAN_FORMAT, CommitPlan, Staging, folders_of, for_each
+from drumline.data.io.staging import OPEN, PLAN_FORMAT, CommitPlan, Staging, folders_of, for_each, stamp_of
 from drumline.data.io.written_names import STAGING, WriteId
 from drumline.data.logical.nested_splits import footer_notes
 from drumline.data.operators.parquet import WriteParquet, encode
@@ -30,7 +30,6 @@ from drumline.runtime.context import current_worker, in_worker
 from drumline.runtime.session import Session
 
 FEW_KEYS = 16  # A task writes a file for each key that it sees, so more are sorted together first.
-WARNING = b"write_parquet has not finished, so this folder may lack rows or repeat them.\n"
 
 
 def prepare(session: Session, folder: Folder) -> None:
@@ -41,7 +40,7 @@ def prepare(session: Session, folder: Folder) -> None:
         for rival in rivals:
             rival.settle()
         folder.others = [each for each in stagings if each.table == folder.path and each not in rivals]
-        folder.before = folder.entries()
+        folder.before = folder.settled_entries()
 
 
 async def write_parquet(
@@ -101,7 +100,8 @@ class Write:
     def __init__(self, folder: Folder, id: WriteId, overwrite: bool, own_tags: Collection[str] = ()) -> None:
         self._folder, self._files, self._id = folder, folder.destination, id
         self.staging = Staging(self._files, f"{folder.path}/{id.staging}")
-        self._old = [path[len(folder.path) + 1 :] for path in folder.replaced(overwrite, own_tags)]
+        old = folder.replaced(overwrite, own_tags)
+        self._old = {entry.path[len(folder.path) + 1 :]: stamp_of(entry) for entry in old}
         self._abandoned = (STAGING,) if overwrite else tuple(f"{STAGING}{tag}-" for tag in own_tags)
         self._stagings: list[Staging] = []
         self._rivals: list[Staging] = []
@@ -125,9 +125,8 @@ class Write:
         folders = sorted({""} | folders_of([*parts.values(), *self._old]))
         markers = {f"marker-{at}": os.path.join(folder, self._id.marker) for at, folder in enumerate(folders)}
         self._plan = CommitPlan(PLAN_FORMAT, markers, parts, self._old)
-        for_each(
-            partial(self._files.write, data=WARNING), [f"{self.staging.path}/{name}" for name in markers]
-        )
+        paths = [f"{self.staging.path}/{name}" for name in markers]
+        for_each(self._files.write, paths, map(self.staging.marker_text, folders))
         self.staging.announce()
         if missing := {OPEN, *parts} - self.staging.names():
             raise Error(

@@ -8,7 +8,7 @@ from posixpath import basename, splitext
 from typing import Literal
 
 from drumline.data.io.storage import Contents, DeniedError, File, Storage
-from drumline.data.io.written_names import marked_by
+from drumline.data.io.written_names import STAGING, marked_by
 from drumline.errors import InputError
 
 Leftovers = Literal["auto", "skip", "read"]  # What to do with data files under doubtful names.
@@ -87,6 +87,7 @@ class FolderSearch:
         self._storage = storage
         self._listed: dict[str, Contents] = {}
         self.markers: list[str] = []  # Of unfinished writes, in the folders that `refuse_tables` has seen.
+        self.stagings: list[str] = []  # Likewise.
         self._takes_doubtful = self._met_doubtful = False
 
     def find(self, folder: str, pattern: list[str], leftovers: Leftovers) -> list[File]:
@@ -165,6 +166,7 @@ class FolderSearch:
     def _refuse_table(self, folder: str) -> None:
         contents = self._list_if_allowed(folder)
         self.markers += [file.path for file in contents.files if marked_by(file.path)]
+        self.stagings += [path for path in contents.folders if basename(path).startswith(STAGING)]
         for log in contents.folders:
             if (name := basename(log)) not in _TABLES:
                 continue

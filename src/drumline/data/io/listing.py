@@ -1,7 +1,7 @@
 """From the paths that a user names to a pinned list of files, and from that to splits."""
 
 import os
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple, get_args
 
 import msgspec
@@ -12,9 +12,9 @@ from drumline.data.io.local import LocalStorage
 from drumline.data.io.s3 import S3Storage
 from drumline.data.io.s3_client import SCHEME
 from drumline.data.io.source import Split
-from drumline.data.io.staging import finish_marked
+from drumline.data.io.staging import finish_committed, finish_marked
 from drumline.data.io.storage import File, Inode, Storage, absolute_path
-from drumline.data.io.written_names import are_whole
+from drumline.data.io.written_names import incomplete_writes
 from drumline.errors import InputError, PlanError, ResumeError
 
 Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
@@ -66,29 +66,31 @@ class Listing:
 
     def files(self) -> tuple[list[File], set[str]]:
         """The files in reading order, and the folders in which they were searched for."""
-        last = None
+        last: object = None
         for _ in range(_LOOKS):
             files, roots = self._search(search := FolderSearch(self.storage))
-            paths = [file.path for file in files]
+            doubts: object = search.markers
             if search.markers:
-                if paths == last:
+                if doubts == last:
                     break
-                self._finish_write(search.markers[0])
-            # Part of a write's files may be what was asked for, or what a commit had moved in by then.
-            elif paths == last or all(are_whole(paths if roots else ()).values()):
-                return files, roots
-            last = paths
+                self._finish_write(finish_marked, search.markers[0])
+            elif not any(self._finish_write(finish_committed, path) for path in search.stagings):
+                # Part of a write's files may be what was asked for, or what a commit had moved in by then.
+                doubts = incomplete_writes(file.path for file in files if roots)
+                if not doubts or doubts == last:
+                    return files, roots
+            last = doubts
         if search.markers:
             raise _unfinished(search.markers[0], "Write the folder again, with overwrite=True")
         raise InputError(f"{self.named[0]} keeps changing while it is listed.")
 
-    def _finish_write(self, marker: str) -> None:
+    def _finish_write(self, finish: Callable[[Destination, str], bool | None], path: str) -> bool | None:
         destination = Destination(self.storage.client if isinstance(self.storage, S3Storage) else None)
         try:
-            finish_marked(destination, marker.removeprefix(SCHEME))
+            return finish(destination, path.removeprefix(SCHEME))
         except OSError as error:
             advice = f"Read it once as a user who may write there, which completes it ({error})"
-            raise _unfinished(marker, advice) from None
+            raise _unfinished(path, advice) from None
 
     def _search(self, search: FolderSearch) -> tuple[list[File], set[str]]:
         files, roots = [], set()

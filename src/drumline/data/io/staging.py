@@ -7,6 +7,7 @@ from a process that was paused: files enter the table only from here, and only t
 
 import contextlib
 import os
+import re
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -15,8 +16,9 @@ from dataclasses import dataclass
 import msgspec
 from msgspec import Struct
 
-from drumline.data.io.destination import Destination
-from drumline.data.io.written_names import marked_by
+from drumline.data.io.destination import Destination, Entry
+from drumline.data.io.storage import absolute_path
+from drumline.data.io.written_names import STAGING, is_part
 from drumline.durable import Versioned
 
 PLAN_FORMAT = 1
@@ -25,6 +27,7 @@ OPEN = "open"  # Written once, before any other file, and deleted before any oth
 CLOSING = "closing"  # The writer is about to look for rivals, and then to commit.
 VERDICT = "verdict/plan.json"
 _REFUSAL = b"null"
+_WARNING = "write_parquet has not finished, so this folder may lack rows or repeat them.\n"
 
 
 class CommitPlan(Struct, frozen=True):
@@ -33,7 +36,21 @@ class CommitPlan(Struct, frozen=True):
     version: int
     markers: dict[str, str]  # By staged name. They keep all readers out while the table is a mixture.
     parts: dict[str, str]  # Likewise.
-    old: list[str]
+    old: dict[str, str]  # Each with its `stamp_of`.
+
+    def is_in(self, table: dict[str, str]) -> bool:
+        return all(name in table for name in self.parts.values())
+
+    def can_go_on(self, staged: set[str], table: dict[str, str]) -> bool:
+        """Whether nothing that it counts on is gone. `staged` was listed first, so no move hides a file."""
+        moves = (self.markers | self.parts).items()
+        has_all = all(source in staged or target in table for source, target in moves)
+        return has_all and self.old.items() <= table.items()
+
+
+def stamp_of(entry: Entry) -> str:
+    """Tells a file from a later one of its name. Our own names are never used again, and need none."""
+    return "" if is_part(entry.path) else str(entry.version)
 
 
 @dataclass(frozen=True)
@@ -51,6 +68,11 @@ class Staging:
     def open(self) -> None:
         self.files.make_folder(self.path)
         self.files.write(self._path_of(OPEN), b"")
+
+    def marker_text(self, folder: str) -> bytes:
+        """Its last line leads from the marker's folder, which is relative to the table, to the plan."""
+        way_up = "../" * len(folder.split("/")) if folder else ""
+        return f"{_WARNING}{way_up}{os.path.basename(self.path)}".encode()
 
     def announce(self) -> None:
         self.files.write(self._path_of(CLOSING), b"")
@@ -90,22 +112,28 @@ class Staging:
         # In S3 a verdict can also be stored after the folder has been removed. That one does not count.
         if not verdict or verdict == _REFUSAL or OPEN not in (staged := self.names()):
             return False
-        plan = self._decode(verdict)
-        for moves in plan.markers, plan.parts:
-            sources = {
-                f"{self.table}/{moves[name]}": f"{self.path}/{name}" for name in moves if name in staged
-            }
-            for_each(self.files.make_folder, folders_of(sources))
-            for_each(self.files.move, sources.values(), sources)
-            self._sync_folders_of(moves.values())
-        if not self._names_in(self.table).issuperset(plan.parts.values()):
-            if not self.names().isdisjoint(plan.parts):
+        plan, table = self._decode(verdict), self._stamps()
+        if not plan.is_in(table) and plan.can_go_on(staged, table):
+            for moves in plan.markers, plan.parts:
+                sources = {
+                    f"{self.table}/{moves[name]}": self._path_of(name) for name in moves if name in staged
+                }
+                for_each(self.files.make_folder, folders_of(sources))
+                for_each(self.files.move, sources.values(), sources)
+                self._sync_folders_of(moves.values())
+        if not plan.is_in(table := self._stamps()):
+            if plan.can_go_on(self.names(), table):
                 raise OSError(f"some files could not be moved out of {self.path}")
-            return False  # A later write has replaced them, or someone has deleted them.
-        for names in plan.old, list(plan.markers.values()):
+            return False  # A later write has replaced them, or someone has changed the table by hand.
+        old = [name for name, stamp in plan.old.items() if table.get(name) == stamp]
+        for names in old, list(plan.markers.values()):
             for_each(self.files.delete, [f"{self.table}/{name}" for name in names])
             self._sync_folders_of(names)
         return True
+
+    def _stamps(self) -> dict[str, str]:
+        entries = self.files.entries(self.table, recursive=True)
+        return {entry.path[len(self.table) + 1 :]: stamp_of(entry) for entry in entries}
 
     def _decode(self, verdict: bytes) -> CommitPlan:
         try:
@@ -129,11 +157,23 @@ class Staging:
 
 
 def finish_marked(files: Destination, marker: str) -> None:
-    """Finish the write that left this marker, if its plan is in the marker's folder or above it."""
-    folder, write = marker, marked_by(marker)
-    while write and (folder := folder.rpartition("/")[0]):
-        if VERDICT in (staging := Staging(files, f"{folder}/{write.staging}")).names():
-            return staging.settle()
+    """Finish the write that left this marker, if its plan is still there. Before 0.5.0 there were none."""
+    way = (files.read(marker) or b"").decode(errors="replace").removeprefix(_WARNING)
+    if re.fullmatch(rf"(\.\./)*{re.escape(STAGING)}[\w-]+", way):
+        path = f"{os.path.dirname(marker)}/{way}"
+        finish_committed(files, os.path.normpath(path) if files.s3 else absolute_path(path))
+
+
+def finish_committed(files: Destination, staging: str) -> bool:
+    """Whether that staging folder had a plan to carry out. Any other is left alone."""
+    verdict = f"{staging}/{VERDICT}"
+    try:
+        if not files.entries(os.path.dirname(verdict)) or files.read(verdict) in (None, _REFUSAL):
+            return False
+    except PermissionError:  # Its markers still keep this reader from a mixture.
+        return False
+    Staging(files, staging).settle()
+    return True
 
 
 def folders_of(paths: Iterable[str]) -> set[str]:

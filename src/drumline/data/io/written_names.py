@@ -33,14 +33,22 @@ def marked_by(path: str) -> WriteId | None:
     return WriteId(found[2], int(found[1])) if (found := _MARKER.search(path)) else None
 
 
+def is_part(path: str) -> bool:
+    return _PART.search(path) is not None
+
+
 def tag_in(path: str) -> str:
     return path.removesuffix(".parquet").rpartition("-")[2]
 
 
-def are_whole(paths: Iterable[str]) -> dict[WriteId, bool]:
-    """For each write that has files among these, whether it has all. Before 0.5.0, names had no count."""
+def writes_among(paths: Iterable[str]) -> dict[WriteId, int]:
+    """How many of each write's files are missing from these. Before 0.5.0, names had no count."""
     counts = Counter(found.groups() for found in map(_PART.search, paths) if found)
     return {
-        WriteId(tag, int(attempt)): parts is None or int(parts) == count
+        WriteId(tag, int(attempt)): int(parts or count) - count
         for (attempt, parts, tag), count in counts.items()
     }
+
+
+def incomplete_writes(paths: Iterable[str]) -> dict[WriteId, int]:
+    return {write: missing for write, missing in writes_among(paths).items() if missing}
