@@ -10,7 +10,8 @@ key's first name.
 
 **Fix.** `logical/regrouping.py` carries the keys forward through renames, aliases, both sides of a join and `materialize`, and
 refuses keys that are lost or disagree. A repartition that 0.4.0 did not add stays out of the fingerprint, so saved runs resume.
-It costs a shuffle.
+A sort beside a `materialize` is refused, since regrouping
+would silently undo it for functions that need no whole keys. It costs a shuffle.
 
 **Test.** `tests/data/test_one_value.py`: `test_a_function_gets_keys_whole` and
 `test_sides_that_were_repartitioned_by_other_keys_are_refused`.

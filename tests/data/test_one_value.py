@@ -149,8 +149,8 @@ def test_a_block_past_the_limit_is_refused():
 
 USERS = pl.DataFrame({"name": range(1000), "user": -1})
 DETOURS = {
-    "materialize, sort": (lambda rows: rows.materialize().sort("time"), "user"),
-    "sort, materialize": (lambda rows: rows.sort("time").materialize().materialize(), "user"),
+    "materialize, unique": (lambda rows: rows.materialize().unique("id"), "user"),
+    "unique, materialize": (lambda rows: rows.unique("id").materialize().materialize(), "user"),
     "right side": (lambda rows: dl.from_polars(USERS).join(rows, left_on="name", right_on="user"), "name"),
     "right join": (
         lambda rows: dl.from_polars(USERS).join(rows, left_on="name", right_on="user", how="right"),
@@ -170,6 +170,15 @@ def test_a_function_gets_keys_whole(detour):
     moved, key = DETOURS[detour]
     rows = dl.range(500_000).with_columns(user=c("id") % 1000, time=c("id").hash(1)).repartition(by="user")
     assert moved(rows).map_batches(lambda frame: frame.select(c(key).unique().sort())).count() == 1000
+
+
+def test_a_sort_beside_materialized_keys_must_say_which_of_the_two_it_keeps():
+    rows = dl.range(100).with_columns(key=c("id") % 10).repartition(by="key")
+    for ordered in rows.materialize().sort("id"), rows.sort("id").materialize():
+        with pytest.raises(dl.PlanError, match="both the keys whole and the order"):
+            ordered.map_batches(height)
+        assert ordered.repartition().map_batches(lambda frame: frame).head(3)["id"].to_list() == [0, 1, 2]
+    assert rows.materialize().sort("id").drop("key").map_batches(lambda frame: frame).head(1).item() == 0
 
 
 def test_sides_that_were_repartitioned_by_other_keys_are_refused():
@@ -197,10 +206,11 @@ def test_a_column_of_nulls_alone_is_no_error():
     assert rows.filter(c("id") > 49).collect().schema == rows.schema == {"id": pl.Int64, "nothing": pl.Null}
 
 
-def test_a_function_whose_types_change_is_refused_before_a_cast_can_hide_it():
+def test_a_function_whose_types_change_needs_a_cast_of_the_users_own():
     rows = dl.range(4, 2).map_batches(lambda frame: frame / 2 if frame["id"][0] else frame)
     with pytest.raises(dl.PlanError, match="is Int64 in one block and Float64 in another"):
         dl.concat([rows, dl.range(1)], how="diagonal").collect()
+    assert rows.cast(pl.Float64).collect()["id"].to_list() == [0, 1, 1, 1.5]
 
 
 @pytest.mark.parametrize("swaps", [False, True])
@@ -351,3 +361,24 @@ def test_a_partitions_folder_has_the_whole_time_of_day(tmp_path):
     rows = pl.DataFrame({"at": [dt.time(1, 2, 3, 500_000)], "n": 1})
     dl.from_polars(rows).write_parquet(tmp_path, partition_by="at")
     assert [folder.name for folder in tmp_path.glob("at=*")] == ["at=01%3A02%3A03.500"]
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a query reads a source once, with the files of the split that it uses"
+)
+def test_a_reader_beside_a_side_of_its_split_sees_later_files(tmp_path):
+    pl.DataFrame({"n": [1, 2]}).write_parquet(tmp_path / "a.parquet")
+    side = (rows := dl.read_parquet(tmp_path)).random_split([0.5, 0.5])[0]
+    side.count()
+    pl.DataFrame({"n": [3]}).write_parquet(tmp_path / "b.parquet")
+    assert rows.join(side, on="n", how="left").count() == 3
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a function before a fenced step runs again for its other uses, uncompared"
+)
+def test_a_function_that_is_not_deterministic_has_one_value_in_a_query():
+    rows = dl.range(100).map_batches(
+        lambda frame: frame.with_columns(u=np.random.default_rng().integers(2**62))
+    )
+    assert rows.join(rows.group_by("id", "u").len().unique("u"), on="u", how="semi").count() == 100

@@ -264,3 +264,17 @@ def test_a_file_may_get_another_mode_after_it_was_listed(tmp_path):
 def test_an_object_whose_name_has_brackets_is_read_as_a_file_would_be(s3_store):
     s3_store.objects |= {"x[1].csv": b"n\n1\n", "x1.csv": b"n\n2\n"}
     assert read(dl.read_csv("s3://bucket/x[1].csv", storage_options=s3_store.options())).rows() == [(1,)]
+
+
+@pytest.mark.parametrize("first", ['{"v":1,"city":null}', '{"v":1}'])
+def test_a_json_file_that_holds_a_key_keeps_its_nulls(tmp_path, first):
+    path = write(tmp_path / "city=Oslo/a.json", first + '\n{"v":2,"city":"Bergen"}\n')
+    for source in (tmp_path, path):
+        assert read(dl.read_ndjson(source))["city"].to_list() == [None, "Bergen"]
+
+
+@pytest.mark.parametrize("tail", ["# end", "\x1a", "  "])
+def test_a_last_line_that_is_no_record_needs_no_line_end(tmp_path, tail):
+    for name in "abc":
+        write(tmp_path / name, "x,y\n1,2\n" + tail * (name == "c"))
+    assert read(dl.read_csv(tmp_path, comment_prefix="#")).height == 3

@@ -3,6 +3,7 @@
 import math
 import os
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from dataclasses import replace
 from datetime import timedelta
 from functools import partial
 from itertools import accumulate, pairwise
@@ -481,6 +482,12 @@ def concat(items: Iterable[Dataset], *, how: ConcatKind = "vertical") -> Dataset
                 for name, dtype in common.items()
             )
             for dataset, schema in zip(datasets, schemas, strict=True)
+        ]
+        datasets = [
+            Dataset(replace(each.plan, trusts_first_frames=True))
+            if isinstance(each.plan, nodes.Select) and each.plan.schema is None
+            else each
+            for each in datasets
         ]
     return Dataset(nodes.Concat(tuple(dataset.plan for dataset in datasets)))
 

@@ -288,7 +288,12 @@ class CsvFormat:
             for start, data in text.chunks(syntax, stop):
                 if (end := syntax.last_end(data)) < len(data):
                     raise RecordError(start + end, syntax.unending())
-                if self.needs_line_end and text.lacks_line_end and text.is_plain:
+                if (
+                    self.needs_line_end
+                    and text.lacks_line_end
+                    and text.is_plain
+                    and _ends_in_record(data, layout)
+                ):
                     raise RecordError(start + len(data) - 1, advice.NO_LINE_END)
                 yield Chunk(piece.file, start, data, origin)
 
@@ -509,6 +514,12 @@ class CsvFormat:
 @lru_cache(maxsize=256)
 def _parsed_marks(texts: Names, dtype: Any, notation: Notation) -> pl.Series:
     return values.parse(pl.Series(texts, dtype=pl.String), dtype, notation)[0].drop_nulls()
+
+
+def _ends_in_record(data: bytes, layout: Layout) -> bool:
+    """Not in a comment, in spaces, or in the Ctrl-Z of old programs."""
+    last = data[:-1].rpartition(layout.syntax.eol)[2]
+    return bool(last.strip(b" \t\r\x1a")) and not last.startswith(layout.syntax.comment or ())
 
 
 def _ends_a_line(text: Text, file: File) -> bool | None:

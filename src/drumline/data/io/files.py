@@ -41,6 +41,7 @@ class ReadRequest:
     guessed: Collection[str] = ()  # The columns whose types the user did not choose.
     options: ScanOptions = PLAIN_SCAN
     folder_keys: Collection[str] = ()  # The columns that some files hold, and that folders name too.
+    reads_folders: bool = False  # Then even a folder above the input overrules a footer's note of its key.
 
     def keys_in_folder(self, file: File, held: Collection[str] = ()) -> dict[str, str | None]:
         """What the file's folder says of those columns, apart from the ones that the file holds."""
@@ -116,12 +117,12 @@ class FileSource:
             raise PlanError(f"{format.operator}: infer_schema_files must be at least 1.")
         declared = None if options.schema is None else dict(pl.Schema(options.schema))
         self.sampled_files: list[File] = []
-        named = {key for folder in folders for key in partition_of(folder)}
-        sampled, found = self._find_columns(files, declared, hive, named, options)
+        self._reads_folders = options.hive_partitioning is not False
+        sampled, found = self._find_columns(files, declared, hive, options)
         self._stored = {name: dtype for name, dtype in found.items() if dtype is not None}
         chosen = {**(options.overrides if isinstance(options.overrides, Mapping) else {}), **(declared or {})}
         chosen |= options.hive_schema or {}
-        self._folder_keys = named & self._stored.keys()
+        self._folder_keys = hive.keys() & self._stored.keys()
         retyped = {
             key: dtype
             for key, dtype in pl.Schema(options.hive_schema or {}).items()
@@ -164,7 +165,6 @@ class FileSource:
         files: list[File],
         declared: dict[str, Any] | None,
         hive: Mapping[str, Any],
-        named: Collection[str],  # The keys of all folders, also above the input.
         options: SchemaOptions,
     ) -> tuple[dict[str, Any], dict[str, Any]]:
         """The files' columns, by the samples and after any search for the types that those lack.
@@ -196,7 +196,7 @@ class FileSource:
             for path, own in samples.items()
         }
         samples = {path: {name: chosen.get(name, own[name]) for name in own} for path, own in samples.items()}
-        merged = self.format.rules.merge(_with_folder_keys(samples, named))
+        merged = self.format.rules.merge(_with_folder_keys(samples, hive))
         searched = {}
         for name in merged if self.is_columnar else ():
             by_path = {path: own[name] for path, own in samples.items() if name in own}
@@ -351,6 +351,7 @@ class FileSource:
                 self.guessed,
                 options,
                 self._folder_keys,
+                self._reads_folders,
             )
             yield from self.format.read(list(run), request)
 

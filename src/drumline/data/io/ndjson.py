@@ -48,7 +48,7 @@ class _Origin(NamedTuple):
 
     spellings: Spellings
     folder: str  # Only if there are `keys`.
-    keys: tuple[str, ...]  # The columns that the folder gives, since the file's first record lacks them.
+    keys: tuple[str, ...]  # The columns that the folder gives, since the file's first records lack them.
 
 
 @dataclass(frozen=True)
@@ -125,7 +125,9 @@ class NdjsonFormat:
             first = text.record(lines)
             text.unread(first)
             spellings = tuple(_spellings([first], request.schema).items())
-            keys = tuple(key for key in request.keys_in_folder(piece.file) if not _has_value(first, key))
+            named = request.keys_in_folder(piece.file)
+            head = first + text.ahead(lines) if named else b""
+            keys = tuple(key for key in named if not _mentions(head, key))
             origin = _Origin(spellings, folder_of(piece.file.path) if keys else "", keys)
             stop = text.enter(piece, lambda offset: text.next_line(offset - 1, lines.eol))
             # Parsing JSON takes several times its size in memory.
@@ -306,9 +308,12 @@ def _offset_of(text: str, data: bytes) -> int:
     return max(data.find(msgspec.json.encode(text)), 0)
 
 
-def _has_value(line: bytes, key: str) -> bool:
-    with suppress(msgspec.DecodeError, UnicodeDecodeError):
-        return bytes(_OBJECT.decode(line).get(key, b"null")) != b"null"
+def _mentions(lines: bytes, key: str) -> bool:
+    """Whether a record has the key, even with a null."""
+    for line in lines.splitlines():
+        with suppress(msgspec.DecodeError, UnicodeDecodeError):
+            if key in spelled_as(_OBJECT.decode(line), [key]):
+                return True
     return False
 
 

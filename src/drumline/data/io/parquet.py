@@ -21,7 +21,7 @@ import pyarrow as pa
 from drumline.data.io import parquet_arrow
 from drumline.data.io.drift import ColumnRules, FarTimes, OnlyNulls, convert, in_microseconds, spelled_as
 from drumline.data.io.files import ReadRequest
-from drumline.data.io.hive import folder_of, partition_values
+from drumline.data.io.hive import folder_of, partition_of, partition_values
 from drumline.data.io.listing import Piece
 from drumline.data.io.parquet_footer import POLARS_ERRORS, Columns, Footer, byte_range
 from drumline.data.io.parquet_groups import RowGroup, row_groups, runs
@@ -151,7 +151,11 @@ class _Reader:
     def _with_folder_keys(self, footer: Footer) -> Footer:
         """A folder gives the keys that the file lacks, and overrules a note from before it was renamed."""
         request, columns, folder = self._request, footer.columns, folder_of(footer.file.path)
-        if not (named := request.keys_in_folder(footer.file, spelled_as(columns.schema, request.schema))):
+        named = request.keys_in_folder(footer.file, spelled_as(columns.schema, request.schema))
+        if columns.keys and request.reads_folders:
+            noted_keys = columns.keys.keys() & request.schema.keys()
+            named |= {key: text for key, text in partition_of(folder).items() if key in noted_keys}
+        if not named:
             return footer
         if (columns, folder) not in self._keyed:
             noted = {name: key.cast(pl.String).item() for name, key in columns.keys.items()}

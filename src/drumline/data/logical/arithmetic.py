@@ -52,6 +52,7 @@ _TAKE_WIDE = (
     "TrueDivide",
     *_WRAPPING,
 )
+_GUARD_CHARACTERS = 20_000  # Each link of a chain of `&` repeats the ones before it, and so may double it.
 _WIDEST = pl.Int128, pl.UInt128
 _ADVICE = (
     "Cast an operand to a wider type first, as in pl.col(x).cast(pl.Int64) * y, or to pl.Float64. If it is "
@@ -171,6 +172,24 @@ class _Checker:
                 return {"Cast": cast | {"expr": to_tree(self._guarded(from_tree(wide)))}}
             case {"BinaryExpr": {"op": op}} if op in _TAKE_WIDE and self._takes_wide(node):
                 return with_operands(node, lambda each: self._wide(each) or self.exact(each))
+            case {"Function": {"function": {"Boolean": {"IsBetween": _}}, "input": inputs}} if all(
+                map(self._is_integer, inputs)
+            ):
+                return with_operands(node, lambda each: self._wide(each) or self.exact(each))
+            case {"Function": {"function": {"ListExpr": {"Get": _}}, "input": [lists, place]} as call}:
+                place = to_tree(from_tree(place).cast(pl.Int64)) if self._wide(place) else place
+                return {"Function": call | {"input": [self.exact(lists), self.exact(place)]}}
+            case {"BinaryExpr": {"op": "And" | "Or" as op} as both} if self._type(node) == pl.Boolean:
+                first, second = (
+                    ("left", "right") if _MAY_WRAP.search(json.dumps(both["right"])) else ("right", "left")
+                )
+                known = from_tree(tree := self.exact(both[first])).cast(pl.Boolean)
+                is_open = (known if op == "And" else ~known).fill_null(True)
+                later = self._within(is_open) if len(json.dumps(tree)) <= _GUARD_CHARACTERS else self
+                return {"BinaryExpr": both | {first: tree, second: later.exact(both[second])}}
+            case {"Filter": {"input": values, "by": by}}:
+                by = _Checker(self.schema).exact(by)
+                return {"Filter": {"input": _Checker(self.schema, from_tree(by)).exact(values), "by": by}}
             case {"Ternary": choice}:
                 return self._choice(choice, _Checker.exact)
             case {"Function": {"function": "Product" | {"CumProd": _} | {"Pow": "Generic"}}}:
@@ -214,13 +233,13 @@ class _Checker:
         return {"Function": call | {"input": [_Checker(self.schema)._widened(values), *others]}}
 
     def _choice(self, choice: Tree, change: Callable[["_Checker", Tree], Tree]) -> Tree:
-        chosen = from_tree(choice["predicate"]).fill_null(False)
-        truthy, falsy = (
-            replace(self, guard=each if self.guard is None else self.guard & each)
-            for each in (chosen, ~chosen)
-        )
+        chosen = from_tree(predicate := self.exact(choice["predicate"])).fill_null(False)
+        truthy, falsy = self._within(chosen), self._within(~chosen)
         branches = {"truthy": change(truthy, choice["truthy"]), "falsy": change(falsy, choice["falsy"])}
-        return {"Ternary": {"predicate": self.exact(choice["predicate"]), **branches}}
+        return {"Ternary": {"predicate": predicate, **branches}}
+
+    def _within(self, rows: pl.Expr) -> "_Checker":
+        return replace(self, guard=rows if self.guard is None else self.guard & rows)
 
     def _product(self, node: Tree) -> Tree:
         """A product can pass 128 bits, so it is compared with the same product of floats."""

@@ -148,6 +148,9 @@ class ComputedColumns(Computation):
 
 
 class Select(ComputedColumns):
+    # It was written for the schema that a function's first frames showed, so the others must have that too.
+    trusts_first_frames: bool = False
+
     operator = "select"
 
 

@@ -23,6 +23,8 @@ class Grouping:
     is_recut: bool = False  # A step has moved the rows since.
     # Release 0.4.0 repeated such a repartition in the plan itself, where saved runs' fingerprints have it.
     is_in_plan: bool = True
+    is_stored: bool = False  # Its rows were materialized, and may serve functions that need no whole keys.
+    is_sorted: bool = False
 
 
 def map_batches(plan: Plan, node: Callable[..., nodes.MapBatches]) -> Plan:
@@ -30,6 +32,12 @@ def map_batches(plan: Plan, node: Callable[..., nodes.MapBatches]) -> Plan:
     if not (moved := [each for each in pending_groupings(plan) if each.is_recut]):
         return node((plan,))
     first = moved[0]
+    if first.is_stored and first.is_sorted:
+        raise PlanError(
+            "map_batches: its input was repartitioned by keys, materialized and sorted, and its frames "
+            f"cannot keep both the keys whole and the order. For whole keys: {_ADVICE} For the order, "
+            "put repartition() there."
+        )
     if first.by is None:
         raise PlanError(
             "map_batches: a sort, join, window, unique or concat has moved the rows since "
@@ -72,15 +80,19 @@ def _after(node: Plan, before: Sequence[tuple[Grouping, ...]]) -> list[Grouping]
     if isinstance(node, nodes.Repartition) and node.by:
         return [Grouping(node.partitions, node.by)]
     if isinstance(node, Materialized):
-        return [replace(each, is_in_plan=False) for each in node.result.groupings]
+        return [replace(each, is_in_plan=False, is_stored=True) for each in node.result.groupings]
     recuts = isinstance(node, nodes.Sort | nodes.Join | nodes.Unique | nodes.Concat | AcrossRows)
-    after = []
+    after, sorts = [], isinstance(node, nodes.Sort)
     for side, groupings in enumerate(before):
         for each in groupings:
             names = list(map(partial(_name_after, node, side), each.by or ()))
             by = tuple(name for name in names if name is not None) if all(names) else ()
             is_in_plan = each.is_in_plan and not (side and isinstance(node, nodes.Join))
-            after.append(Grouping(each.partitions, by or None, each.is_recut or recuts, is_in_plan))
+            # A function cannot go by a column that was dropped, but it may compute a key again.
+            is_computed = each.by is None or any(name.startswith("__key_") for name in each.by)
+            if by or is_in_plan or is_computed:
+                moves = {"is_recut": each.is_recut or recuts, "is_sorted": each.is_sorted or sorts}
+                after.append(replace(each, by=by or None, is_in_plan=is_in_plan, **moves))
     return after
 
 

@@ -173,9 +173,9 @@ def common_schema(schemas: Iterable[pl.Schema], operator: str) -> pl.Schema:
         if other.keys() != common.keys():
             raise PlanError(f"{operator}: one block has the columns {list(common)}, another {list(other)}")
         for name, dtype in other.items():
-            if _can_stand_for(common[name], dtype):
+            if can_stand_for(common[name], dtype):
                 common[name] = dtype
-            elif not _can_stand_for(dtype, common[name]):
+            elif not can_stand_for(dtype, common[name]):
                 raise PlanError(
                     f"{operator}: the column {name!r} is {common[name]} in one block and {dtype} in "
                     "another. Cast it to one type."
@@ -196,12 +196,12 @@ def is_exact(schema: pl.Schema) -> bool:
     return pl.Null not in leaves
 
 
-def _can_stand_for(vague: DataType, exact: DataType) -> bool:
+def can_stand_for(vague: DataType, exact: DataType) -> bool:
     if isinstance(vague, pl.List) and isinstance(exact, pl.List):
-        return _can_stand_for(vague.inner, exact.inner)
+        return can_stand_for(vague.inner, exact.inner)
     if isinstance(vague, pl.Struct) and isinstance(exact, pl.Struct):
         return len(vague.fields) == len(exact.fields) and all(
-            a.name == b.name and _can_stand_for(a.dtype, b.dtype)
+            a.name == b.name and can_stand_for(a.dtype, b.dtype)
             for a, b in zip(vague.fields, exact.fields, strict=True)
         )
     return vague in (pl.Null, exact)

@@ -165,6 +165,7 @@ class HoldTo:
 
     label: str
     schema: pl.Schema  # Without columns of Python objects, which cannot be stored.
+    is_strict: bool  # Otherwise only columns without values are cast, and a later step may unify the rest.
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
         return transform(self._held, frames)
@@ -173,6 +174,10 @@ class HoldTo:
         if frame.is_empty():
             return frame
         own = frame.schema
+        if not self.is_strict:
+            known = {name: dtype for name, dtype in self.schema.items() if name in own}
+            exact = {name: dtype for name, dtype in known.items() if codec.can_stand_for(own[name], dtype)}
+            return codec.conform(frame, pl.Schema({**known, **own, **exact}))
         schema = pl.Schema(own | self.schema) if pl.Object in own.values() else self.schema
         return codec.conform(frame, codec.common_schema([schema, own], self.label))
 

@@ -78,6 +78,8 @@ async def plan_last_stage(
             limits[node.inputs[0]] = node.rows if isinstance(node, Limit) else limits.get(node)
     coarse = set() if query.version.is_old else _cut_coarsely(plan)
     fenced = {node.inputs[0] for node in walk(plan) if isinstance(node, Fence)}
+    trusting = (node for node in walk(plan) if isinstance(node, nodes.Select) and node.trusts_first_frames)
+    trusted = {each for node in trusting for each in walk(node)}
     needs_types = _feeding_steps(plan) if query.version.learns_schemas else set()
 
     async def build(node: Plan) -> Flow:
@@ -90,7 +92,7 @@ async def plan_last_stage(
         flow = flow if flow.keep_frames else flow.as_blocks(False)
         is_unknown = isinstance(node, nodes.MapBatches) and schema is None and node in needs_types
         if is_unknown and (learned := await learn_schema(query, keys[node], flow)):
-            flow = flow.then(None, steps.HoldTo(flow.labels[-1], learned))
+            flow = flow.then(None, steps.HoldTo(flow.labels[-1], learned, node in trusted))
         if uses[node] > 1 and node in fenced:  # Storing it for one part of the query would recut the others.
             partitions = (each for branch in flow.branches for each in branch.inputs)
             query.read_once -= {stage for each in partitions for stage, _ in each.tasks}
