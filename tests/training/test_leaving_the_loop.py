@@ -1,5 +1,7 @@
 """`break`, `return` and a held iterator end a loop as its normal end does."""
 
+import io
+
 import numpy as np
 import pytest
 
@@ -39,7 +41,7 @@ def test_code_below_a_loop_over_held_epochs_does_not_reach_a_resume(with_bar):
 
     def fit(gang, epochs, stops):
         total, weight = 0, 1
-        held = tqdm(gang.epochs(epochs), disable=True) if with_bar else gang.epochs(epochs)
+        held = tqdm(gang.epochs(epochs), file=io.StringIO()) if with_bar else gang.epochs(epochs)
         for epoch in held:
             for _ in epoch.batches(5):
                 total += weight

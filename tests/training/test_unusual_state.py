@@ -14,7 +14,7 @@ pytestmark = pytest.mark.usefixtures("connected")
 
 
 def restarted(make, name, saved_at=4):
-    """`make` returns a step. The result is that of the last of ten, after a restart in the seventh."""
+    """`make` returns a step. The result is that of the last of ten, after a restart."""
 
     def fit(gang):
         step = make()
@@ -22,7 +22,7 @@ def restarted(make, name, saved_at=4):
             for _ in epoch.batches(5):
                 if saved_at:
                     crash_once_saved(gang, name, saved_at, at=6)
-                elif (gang.generation, gang.step) == (0, 6):
+                elif (gang.generation, gang.step) == (0, 9):  # Any checkpoint of step 4 is saved by now.
                     os._exit(1)
                 result = step(gang.step)
         return result
