@@ -13,7 +13,8 @@ once to each worker, and the lineage keeps it, so a task that runs again sees wh
 | **Compare by identity at each call** | Chosen |
 
 A module is imported on a worker under the differences that its import saw in the program, so `from settings import RATE` copies the same value in both.
-Flags with private names stay behind, because a worker that inherited `_is_ready = True` would skip its own set-up. Code that an import adds to a registry
+State that a module keeps for its own process stays behind, because a worker that inherited `ready = True` would skip its own set-up, and one that inherited a counter would
+repeat ids. Telling that by private names alone [failed](bugs/process-state-was-cloned.md). It is now told by the module's code, which reads such state before it sets it, while a setter only sets. Code that an import adds to a registry
 stays behind, because the worker's own import adds it again.
 
 The comparison reads every variable of the user's modules at each `remote` call of a function or class, and not at an actor's methods. It stops at 2,000 entries

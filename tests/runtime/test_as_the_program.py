@@ -259,3 +259,97 @@ def test_an_array_of_a_module_that_is_changed_in_place_reaches_workers(shared_cl
     """
     scales = f"import numpy as np\nMEANS = np.zeros({length})"
     assert run(shared_cluster, program, scales=scales) == ["3.0", "4.0", "0.0"]
+
+
+def test_what_a_modules_own_code_keeps_for_its_process_stays_behind(shared_cluster):
+    own = """
+        import sqlite3, uuid
+        _prefix, count, RATE, _day = None, 0, 1, None
+        class Database:
+            is_open, _connection = False, None
+            def one(self):
+                if not self.is_open:
+                    self._connection, self.is_open = sqlite3.connect(":memory:"), True
+                return self._connection.execute("select 1").fetchone()[0]
+        db = Database()
+        def new_id():
+            global _prefix, count
+            _prefix, count = _prefix or uuid.uuid4().hex, count + 1
+            return _prefix, count
+        def configure(rate=None, day=None):
+            global RATE, _day
+            RATE, _day = rate or RATE, day
+    """
+    program = """
+    import datetime, drumline as dl, own
+    own.configure(5, datetime.date(2027, 1, 2))
+    prefix, _ = own.new_id() if own.db.one() else None
+    read = lambda: (own.new_id()[0] != prefix, own.count, own.db.one(), own.RATE, own._day.day)
+    print(dl.get(dl.remote(read).remote()))
+    """
+    assert run(shared_cluster, program, own=own) == ["(True, 1, 1, 5, 2)"]
+
+
+def test_shared_objects_keys_markers_and_reloads_follow_a_sweep(shared_cluster):
+    shared = "CONFIG, FEATURES, RATE = {'rate': 1}, {}, 1\nFAST, SLOW = object(), object()\nMODE = SLOW"
+    program = """
+    import importlib, drumline as dl, shared, user
+    @dl.remote
+    def read():
+        return user.CONFIG["rate"], *shared.FEATURES, shared.MODE is shared.FAST, user.RATE
+    def show():
+        print(*{each for each in dl.get([read.remote() for _ in range(12)])})
+    for rate, shared.MODE in (5, shared.FAST), (1, shared.SLOW):
+        shared.CONFIG["rate"] = rate
+        show()
+    for name in "ab":
+        shared.FEATURES.clear()
+        shared.FEATURES[name] = True
+        show()
+    shared.RATE = 2
+    importlib.reload(user)
+    show()
+    """
+    assert run(shared_cluster, program, shared=shared, user="from shared import CONFIG, RATE") == [
+        "(5, True, 1)",
+        "(1, False, 1)",
+        "(1, 'a', False, 1)",
+        "(1, 'b', False, 1)",
+        "(1, 'b', False, 2)",
+    ]
+
+
+def test_a_modules_variables_keep_no_actor_alive_and_no_table_twice(shared_cluster):
+    program = """
+    import drumline as dl, state
+    Model = dl.remote(type("Model", (), {"ready": lambda self: 1})).options(slots=2)
+    for _ in range(5):
+        state.model = Model.remote()
+        dl.get(state.model.ready.remote(), timeout=30)
+    state.model, state.TABLE, refs = None, bytes(10**6), []
+    for state.submitted in range(20):
+        refs.append(dl.remote(lambda: bytes(200_000)).remote())
+    dl.wait(refs, num_returns=20)
+    print((128 * 2**20 - dl.connect().client.references._lineage_room) // 10**6)
+    """
+    assert run(shared_cluster, program, state="model, TABLE, submitted = None, None, 0") == ["1"]
+
+
+@pytest.mark.xfail(
+    strict=True, reason="public state that one function tests and another sets looks like a setting"
+)
+def test_public_state_that_a_helper_sets_up_stays_behind(shared_cluster):
+    helped = """
+        import os
+        PID = None
+        def set_up():
+            global PID
+            PID = os.getpid()
+        def is_own():
+            return (PID or set_up() or PID) == os.getpid()
+    """
+    program = """
+    import drumline as dl, helped
+    print(helped.is_own(), dl.get(dl.remote(helped.is_own).remote()))
+    """
+    assert run(shared_cluster, program, helped=helped) == ["True True"]

@@ -93,11 +93,7 @@ class ModuleLibrary(MetaPathFinder):
         return replace(module, before=pickle.dumps({}))
 
     def digest(self, name: str) -> str | None:
-        """Of its source, and of what the program has set in it."""
-        if (module := self.find(name)) is None:
-            return None
-        edits = record.edits().get(name, ())
-        return xxhash.xxh3_64_hexdigest(module.source + b"".join(repr(edit).encode() for edit in edits))
+        return xxhash.xxh3_64_hexdigest(module.source) if (module := self.find(name)) else None
 
     @contextlib.contextmanager
     def watching_reloads(self) -> Iterator[None]:
@@ -114,7 +110,7 @@ class ModuleLibrary(MetaPathFinder):
         """Finds nothing, but sees the program import a module again, as `importlib.reload` does."""
         if (known := self._modules.get(fullname)) and known.path:
             with contextlib.suppress(OSError):
-                if (source := Path(known.path).read_bytes()) != known.source:
+                if (source := Path(known.path).read_bytes()) != known.source or target:
                     self._modules[fullname] = Module(known.path, source, known.package_path)
                     self._on_reload()
 

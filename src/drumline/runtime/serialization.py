@@ -8,8 +8,9 @@ import io
 import pickle
 import struct
 import sys
+import threading
 from collections import ChainMap
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from types import CodeType, ModuleType
 from typing import Any
 
@@ -72,6 +73,19 @@ class _CodePickler(ModulePickler):
         {CodeType: _reduce_code, functools._lru_cache_wrapper: _reduce_cached},
         *cloudpickle.Pickler.dispatch_table.maps,
     )
+
+
+packing = threading.local()  # While `packing.found` is a list, refs that are pickled add themselves to it.
+
+
+@contextlib.contextmanager
+def noting_refs() -> Iterator[list[Any]]:
+    outer = getattr(packing, "found", None)
+    found = packing.found = []
+    try:
+        yield found
+    finally:
+        packing.found = outer
 
 
 class _LimitedFile(io.BytesIO):

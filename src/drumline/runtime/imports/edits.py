@@ -1,11 +1,14 @@
 """A module's changed variables, in the form in which they travel."""
 
 import pickle
-from collections.abc import Iterable
+import sys
+from collections.abc import Iterable, Mapping
+from types import ModuleType
 from typing import Any, NamedTuple, NoReturn
 
 from drumline.errors import PicklingError
-from drumline.runtime.imports.variables import ABSENT, Change, Path, is_plain
+from drumline.runtime.imports.own_state import is_own_state
+from drumline.runtime.imports.variables import ABSENT, Change, Path
 
 MOST_BYTES = 64 * 2**20  # For each module.
 
@@ -44,23 +47,37 @@ for _name in "add", "sub", "mul", "truediv":
     setattr(Unsent, f"__r{_name}__", Unsent._refuse)
 
 
-def edits_of(module: str, changes: Iterable[Change]) -> tuple[Edit, ...]:
-    """Private names mostly hold what a module has set up for its own process: flags, caches and handles.
-
-    They depend on each other, so they travel only if all are plain data, and a flag never does.
-    """
-    public: list[Change] = []
-    private: list[Change] = []
+def edits_of(module: ModuleType, changes: Iterable[Change], imported: Mapping[int, str]) -> tuple[Edit, ...]:
+    """`imported` names the objects that the module's import made, by id. A worker has its own of each."""
+    edits, room, staying = [], MOST_BYTES, set()
     for change in changes:
-        (private if change.path[0].startswith("_") else public).append(change)
-    if all(change.value is ABSENT or is_plain(change.value) for change in private):
-        public += (change for change in private if len(change.path) > 1 or type(change.value) is not bool)
-    edits, room = [], MOST_BYTES
-    for change in public:
-        if edit := _edit(module, change, room):
+        if is_own_state(module, change):
+            continue
+        if id(change.value) in imported and not change.is_refill:
+            change = change._replace(value=_Variable(module.__name__, imported[id(change.value)]))
+        if edit := _edit(module.__name__, change, room):
             edits.append(edit)
             room -= len(edit.pickled or b"")
-    return tuple(edits)
+        else:
+            staying.add(_private_group(change.path))
+    # What was set up beside a handle that stays behind describes that handle.
+    return tuple(edit for edit in edits if _private_group(edit.path) not in staying - {None})
+
+
+def _private_group(path: Path) -> Path | None:
+    return path[:-1] if type(path[-1]) is str and path[-1].startswith("_") else None
+
+
+class _Variable:
+    def __init__(self, module: str, name: str) -> None:
+        self._module, self._name = module, name
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _variable, (self._module, self._name)
+
+
+def _variable(module: str, name: str) -> Any:
+    return getattr(sys.modules[module], name)
 
 
 def value_of(module: str, edit: Edit) -> Any:
@@ -73,12 +90,15 @@ def value_of(module: str, edit: Edit) -> Any:
 
 
 def _edit(module: str, change: Change, room: int) -> Edit | None:
-    from drumline.runtime.serialization import dumps  # Importing `drumline` must stay quick.
+    from drumline.runtime.serialization import dumps, noting_refs  # Importing `drumline` must stay quick.
 
     if change.value is ABSENT:
         return Edit(change.path, None, False)
     try:
-        pickled = dumps(change.value, _describe(module, change.path), most_bytes=room)
+        with noting_refs() as refs:
+            pickled = dumps(change.value, what := _describe(module, change.path), most_bytes=room)
+        if refs:  # Every later call would keep their values and actors alive.
+            raise PicklingError(f"{what} has refs or actors in it, which travel only as arguments")
     except PicklingError as error:
         if change.is_refill or change.before is None or change.before is ABSENT:
             return None  # A connection, a lock or the like, of which each process makes its own.

@@ -4,6 +4,7 @@ import contextlib
 import os
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from itertools import starmap
 from types import ModuleType
 from typing import Any, NamedTuple
 
@@ -11,12 +12,35 @@ from drumline.runtime.imports.edits import Edit, Edits, Unsent, value_of
 from drumline.runtime.imports.recording import record
 from drumline.runtime.imports.variables import swap
 
+LARGE_BYTES = 10_000
+
 
 class Setting(NamedTuple):
     """What a call takes along from the process that made it."""
 
     folder: str | None
     edits: Edits
+
+    def split(self) -> tuple[tuple[Any, ...], list[bytes]]:
+        """An outline in which each large value is its index among those that follow."""
+        large: dict[bytes, int] = {}
+
+        def outlined(edit: Edit) -> tuple[Any, ...]:
+            path, pickled, is_refill = edit
+            if pickled and len(pickled) > LARGE_BYTES:
+                return path, large.setdefault(pickled, len(large)), is_refill
+            return path, pickled, is_refill
+
+        return (self.folder, {name: list(map(outlined, each)) for name, each in self.edits.items()}), list(
+            large
+        )
+
+    @classmethod
+    def joined(cls, outline: tuple[Any, ...], large: list[bytes]) -> "Setting":
+        def whole(path: tuple[Any, ...], pickled: bytes | int | None, is_refill: bool) -> Edit:
+            return Edit(path, large[pickled] if isinstance(pickled, int) else pickled, is_refill)
+
+        return cls(outline[0], {name: tuple(starmap(whole, each)) for name, each in outline[1].items()})
 
 
 @dataclass
@@ -31,11 +55,12 @@ class _Layer:
             if name in record.modules and name not in self.made:
                 self.made[name] = []
                 values = [(edit, value_of(name, edit)) for edit in edits]  # This may import modules.
+                del self.made[name]  # So that the modules are in the order in which they were edited.
                 self.made[name] = _swap_all(name, values)
 
     def flip(self) -> None:
-        """Take the edits back, or make them again."""
-        self.made = {name: _swap_all(name, values) for name, values in self.made.items()}
+        """Take the edits back, or make them again. Two modules may share an object, so the order matters."""
+        self.made = {name: _swap_all(name, values) for name, values in reversed(self.made.items())}
 
 
 def _swap_all(name: str, values: list[tuple[Edit, Any]]) -> list[tuple[Edit, Any]]:

@@ -46,12 +46,19 @@ class Imported:
         changes = list(variables.differences(self._baseline, now))
         if within_import:
             # An import has added its code to a registry. The same import does so in a worker.
-            added = (each for each in changes if len(each.path) > 1 or each.is_refill)
-            names = {each.path[0] for each in added if not variables.is_plain(each.value)} - self._changed
+            added = [each for each in changes if len(each.path) > 1 or each.is_refill]
+            added = [each for each in added if each.path[0] not in self._changed]
+            is_code = not all(
+                each.value is variables.ABSENT or variables.is_plain(each.value) for each in added
+            )
+            names = {each.path[0] for each in added if is_code}
             self._baseline |= {name: Snapshot(now[name]) for name in names}
             changes = [each for each in changes if each.path[0] not in names]
         self._changed = {each.path[0] for each in changes}
-        self._edits = edits_of(self.module.__name__, changes)
+        chosen = {id(each.value) for each in changes}
+        made = ((name, old) for name, old in self._baseline.items() if id(old.value) in chosen)
+        imported = {id(old.value): name for name, old in made if old.is_marker}
+        self._edits = edits_of(self.module, changes, imported)
         return self._edits
 
     def _doubt_literals(self) -> None:

@@ -89,6 +89,11 @@ class Snapshot:
             room[0] -= self.length
             self.parts = {key: Snapshot(part, room, depth + 1) for key, part in _entries(self.contents)}
 
+    @property
+    def is_marker(self) -> bool:
+        """An object that may be told from others by identity, and in which every change is seen."""
+        return type(self.value) is object or (self.contents is not None and is_plain(self.value))
+
     def walk(self) -> Iterator["Snapshot"]:
         yield self
         for part in (self.parts or {}).values():
@@ -137,6 +142,10 @@ def functions_of(module: types.ModuleType) -> list[types.FunctionType]:
     """With the methods of its classes, and what decorators wrap."""
     values = list(vars(module).values())
     values += [each for value in values if issubclass(type(value), type) for each in vars(value).values()]
+    return functions_in(values)
+
+
+def functions_in(values: Iterable[Any]) -> list[types.FunctionType]:
     functions: dict[types.FunctionType, None] = {}
     for value in values:
         if type(value) in (staticmethod, classmethod):
@@ -176,10 +185,10 @@ class Watch:
         found = {id(part.value): part for part in parts if type(part.value) is not tuple}.values()
         self._large = [part.contents for part in found if part.contents is not None and part.parts is None]
         self._arrays = [part for part in found if part.bytes is not None]
-        self._views: list[Iterable[Any]] = [vars(module).values()]
+        self._views: list[Iterable[Any]] = [vars(module), vars(module).values()]
         for contents in (part.contents for part in found if part.parts is not None):
             assert contents is not None
-            self._views.append(contents.values() if isinstance(contents, Mapping) else contents)
+            self._views += [contents, contents.values()] if isinstance(contents, Mapping) else [contents]
         self._lengths, self._seen = list(map(len, self._large)), list(chain.from_iterable(self._views))
 
     def has_changed(self) -> bool:
@@ -194,11 +203,19 @@ class Watch:
         return bool(self._large) and list(map(len, self._large)) != self._lengths
 
 
+def part_of(holder: Any, key: Any) -> Any:
+    """`ABSENT` if it has none."""
+    if isinstance(holder, dict):
+        return holder.get(key, ABSENT)
+    return holder[key] if isinstance(holder, list | tuple) else getattr(holder, key, ABSENT)
+
+
 def swap(module: types.ModuleType, path: Path, value: Any, is_refill: bool) -> Any:
     """Put a value in a place, and return what to swap in to undo that."""
     holder: Any = module
     for key in path if is_refill else path[:-1]:
-        holder = holder[key] if isinstance(holder, dict | list | tuple) else getattr(holder, key)
+        if (holder := part_of(holder, key)) is ABSENT:
+            raise LookupError(key)
     if is_refill and _bytes_of(holder) is not None:
         before, holder[...] = holder.copy(), value
         return before

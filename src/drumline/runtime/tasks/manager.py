@@ -180,7 +180,7 @@ class TaskManager:
         else:
             task = TaskRecord(call, call.function)
         if call.setting:
-            task.setting = self._job.definitions[call.setting]
+            task.setting = self._job.setting_of(call)
         self.references.submit(task)
         if requester.lease:
             self._count_holds(requester, task.results)

@@ -62,7 +62,7 @@ class TaskSpec(_Compact, tag=1):
     depth: int = 0
     name: str = ""
     inline: bool = False  # Its result travels in a message, however large it is.
-    setting: str = ""  # The key of a definition that holds its caller's `Setting`. A method needs none.
+    setting: tuple[str, ...] = ()  # The definitions that hold its caller's `Setting`. A method needs none.
 
 
 class Definition(_Compact, tag=2, gc=True, weakref=True):

@@ -21,7 +21,7 @@ class TaskRecord(Struct, eq=False, gc=False):
     call: TaskSpec
     name: str
     definition: Definition | None = None  # A method has none.
-    setting: Definition | None = None
+    setting: tuple[Definition, ...] = ()
     pending: bool = False  # From its submission or resubmission until its results are in.
     missing: int = 0  # Inputs that it waits for.
     failure: Value | None = None  # An input's, which becomes its own.
@@ -352,7 +352,7 @@ class ReferenceTable:
     def _count_definitions(self, task: TaskRecord, count: int) -> int:
         """Return the bytes of those that no other task in the lineage has."""
         size, uses = 0, self._definition_uses
-        for definition in filter(None, (task.definition, task.setting)):
+        for definition in filter(None, (task.definition, *task.setting)):
             before = uses.pop(definition.key, 0)
             if after := before + count:
                 uses[definition.key] = after

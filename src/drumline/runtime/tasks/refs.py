@@ -1,19 +1,16 @@
 """Refs, and how they are counted as they are pickled and dropped."""
 
-import threading
 from collections.abc import Callable, Generator
 from typing import Any, Generic, TypeVar
 
 from drumline.errors import Error
 from drumline.runtime.context import in_worker
-from drumline.runtime.serialization import pack
+from drumline.runtime.serialization import noting_refs, pack, packing
 from drumline.runtime.tasks.client import Client, clients_by_driver, worker_client
 from drumline.runtime.tasks.messages import Hold
 from drumline.runtime.tasks.values import fetch_async
 
 T = TypeVar("T", covariant=True)
-
-_packing = threading.local()
 
 
 class ObjectRef(Generic[T]):
@@ -49,7 +46,7 @@ class ObjectRef(Generic[T]):
         return self
 
     def __reduce__(self) -> tuple[Callable[[str, int], "ObjectRef[Any]"], tuple[str, int]]:
-        if (found := getattr(_packing, "found", None)) is None:
+        if (found := getattr(packing, "found", None)) is None:
             self.client.post(Hold(self.id, for_good=True))
             if in_worker():  # Another worker may get the bytes before the driver has heard of the ref.
                 self.client.catch_up()
@@ -72,9 +69,5 @@ def foreign_ref() -> Error:
 
 def pack_with_refs(obj: object, what: str) -> tuple[list[bytes | memoryview], list[ObjectRef[Any]]]:
     """Also return the refs inside. Keep them until the task manager has been told what now holds them."""
-    outer = getattr(_packing, "found", None)
-    found = _packing.found = []
-    try:
+    with noting_refs() as found:
         return pack(obj, what), found
-    finally:
-        _packing.found = outer

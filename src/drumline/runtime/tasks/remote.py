@@ -92,22 +92,25 @@ class SentSetting:
 
     _newest: "SentSetting | None" = None
 
-    def __init__(self, client: Client, setting: Setting) -> None:
-        self.key, self._setting, code = secrets.token_hex(8), setting, pickle.dumps(setting, 5)
-        if len(code) > MAX_CODE_BYTES:
-            raise Error(
-                f"the variables that were set in {', '.join(setting.edits)} take {len(code):,} bytes, "
-                f"and the limit is {MAX_CODE_BYTES:,}: pass large data as an argument"
-            )
-        client.post(Definition(ref := client.new_ids(1), self.key, "", code))
-        self._hold: ObjectRef[None] = ObjectRef(client, ref)
+    def __init__(self, client: Client, setting: Setting, earlier: "SentSetting | None") -> None:
+        """A large value is a definition of its own, which later settings share while it stays the same."""
+        self._client, self._setting = client, setting
+        self._parts: dict[bytes, tuple[str, ObjectRef[None]]] = {}
+        outline, large = setting.split()
+        for code in pickle.dumps(outline, 5), *large:
+            if not (part := self._parts.get(code) or (earlier and earlier._parts.get(code))):
+                client.post(Definition(ref := client.new_ids(1), key := secrets.token_hex(8), "", code))
+                part = key, ObjectRef(client, ref)
+            self._parts[code] = part
+        self.keys = tuple(key for key, _ in self._parts.values())
 
     @classmethod
     def present(cls, client: Client) -> "SentSetting":
         """Keep it until the call has been posted."""
-        newest, setting = cls._newest, follower.setting()
-        if not (newest and newest._hold.client is client and newest._setting == setting):
-            newest = cls._newest = cls(client, setting)
+        setting = follower.setting()
+        newest = newest if (newest := cls._newest) and newest._client is client else None
+        if not (newest and newest._setting == setting):
+            newest = cls._newest = cls(client, setting, newest)
         return newest
 
 
@@ -188,7 +191,7 @@ class RemoteFunction(_RemoteCode):
         client, code, options = current_client(), self._code, self._options
         code.define(client)
         call, _refs = _new_call(client, code.key, "task", options, args, kwargs)
-        call.setting = (_setting := SentSetting.present(client)).key
+        call.setting = (_setting := SentSetting.present(client)).keys
         call.retry_exceptions, call.name = bool(options.retry_exceptions), options.name or ""
         return _submit(client, call)
 
@@ -218,7 +221,7 @@ class ActorClass(_RemoteCode):
             raise ValueError("an actor that is given a lease ends with it, so it cannot have max_restarts")
         if options.lease and options.lease.caller.job != client.job:
             raise Error("a lease can be used only in the job that holds it")
-        call.setting = (_setting := SentSetting.present(client)).key
+        call.setting = (_setting := SentSetting.present(client)).keys
         call.actor, call.name = client.new_ids(1), options.label or ""
         description = pickle.dumps((code.name, _methods(code.target), options.max_retries, options.inline))
         placement = options.lease, Preload(tuple(options.preload), options.threads)
@@ -271,13 +274,13 @@ class ActorMethod:
         return ActorMethod(self._actor, self._name, self._options.changed(self.OPTIONS, changes))
 
     def remote(self, /, *args: Any, **kwargs: Any) -> Any:
-        return self._remote("", args, kwargs)
+        return self._remote((), args, kwargs)
 
     def remote_in(self, setting: SentSetting, *args: Any) -> Any:
         """For Drumline's own actors that serve one caller after another."""
-        return self._remote(setting.key, args, {})
+        return self._remote(setting.keys, args, {})
 
-    def _remote(self, setting: str, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
+    def _remote(self, setting: tuple[str, ...], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
         client = self._actor.client
         call, _refs = _new_call(client, self._name, "method", self._options, args, kwargs)
         call.actor, call.setting = self._actor.id, setting

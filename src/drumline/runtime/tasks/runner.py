@@ -49,7 +49,8 @@ class Runner:
         self._definitions: dict[str, Definition] = {}
         self._functions: dict[str, Callable[..., Any]] = {}
         self._actor: Any = None
-        self._setting_key, self._setting = "", Setting(None, {})
+        self._setting_keys: tuple[str, ...] = ()
+        self._setting = Setting(None, {})
         self._queue: deque[TaskSpec] = deque()
         self._done: deque[tuple[Outcome, list[ObjectRef[Any]], float]] = deque()
         self._reporting = threading.Lock()
@@ -101,11 +102,9 @@ class Runner:
             return Outcome(call.id, [Value(failure=failure)]), []
 
     def _follow_caller(self, call: TaskSpec) -> None:
-        if is_new := call.setting != self._setting_key:
-            self._setting_key, self._setting = (
-                call.setting,
-                pickle.loads(self._definitions[call.setting].code),
-            )
+        if is_new := call.setting != self._setting_keys:
+            outline, *large = (self._definitions[key].code for key in call.setting)
+            self._setting_keys, self._setting = call.setting, Setting.joined(pickle.loads(outline), large)
         if is_new or call.role == "task":  # The last task may have left the folder.
             follower.enter(self._setting.folder)
         if is_new:

@@ -16,7 +16,16 @@ from drumline.runtime.tasks import dispatch
 from drumline.runtime.tasks.actor_calls import ActorCalls
 from drumline.runtime.tasks.dispatch import Dispatcher, Fault
 from drumline.runtime.tasks.exits import ActorExit
-from drumline.runtime.tasks.messages import CreateActor, Define, Definition, Report, RunCalls, Value, failed
+from drumline.runtime.tasks.messages import (
+    CreateActor,
+    Define,
+    Definition,
+    Report,
+    RunCalls,
+    TaskSpec,
+    Value,
+    failed,
+)
 from drumline.runtime.tasks.references import ReferenceTable, TaskRecord
 from drumline.runtime.worker_links import WorkerLink
 
@@ -31,6 +40,9 @@ class JobState:
         self.owners: dict[str, WorkerOwner] = {}  # By lease.
         self.readers: defaultdict[str, set[str]] = defaultdict(set)  # The nodes with a copy of each object.
         self.cluster_slots = self.waiting_workers = 0
+
+    def setting_of(self, call: TaskSpec) -> tuple[Definition, ...]:
+        return tuple(map(self.definitions.__getitem__, call.setting))
 
     def note_reader(self, node_id: str, values: Iterable[Value | None]) -> None:
         for value in values:
@@ -52,7 +64,7 @@ class _StartedWorker:
     def send(self, tasks: list[TaskRecord]) -> None:
         assert self.link.connection
         for task in tasks:
-            for definition in task.definition, task.setting:
+            for definition in task.definition, *task.setting:
                 if definition and definition.key not in self._knows:
                     unused = self._knows.difference(self._job.definitions)
                     self._knows ^= {*unused, definition.key}
@@ -167,7 +179,7 @@ class ActorSupervisor:
     ) -> None:
         self._job, self.order, self._on_exit = job, order, on_exit
         self._definition = job.definitions[order.constructor.function]
-        self._setting = job.definitions[order.constructor.setting]
+        self._setting = job.setting_of(order.constructor)
         self.name = order.constructor.name or self._definition.name
         self._processes = 0  # Those that were given up on count until they are gone.
         self.calls = ActorCalls(order.max_restarts)
