@@ -1,0 +1,56 @@
+"""Known issues of queries and readers, each expected to fail until it is mended."""
+
+import datetime as dt
+
+import polars as pl
+import pytest
+
+import drumline as dl
+from drumline.data.planner import sizes
+from tests.data.reading import read, write
+
+c = pl.col
+
+
+def known(reason, raises=AssertionError):
+    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
+
+
+@known("a time now counts in microseconds, where 0.4.0 hashed its ticks")
+def test_a_key_in_nanoseconds_is_on_the_side_that_it_had_in_0_4(connected, monkeypatch):
+    days = dl.range(100).with_columns(day=(c("id") * 86_400 * 10**9).cast(pl.Datetime("ns")))
+    side = days.random_split([0.5, 0.5], by="day")[0]
+    now = side.collect()
+    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "4")
+    assert now.equals(side.collect())
+
+
+@known("nothing says that a function needs no whole blocks", dl.OutOfSpaceError)
+def test_a_row_wise_function_takes_blocks_of_any_size(connected):
+    rows = sizes.KEY_BYTES // 7
+    assert dl.range(rows, blocks=1).map_batches(lambda frame: frame).count() == rows
+
+
+@known("nothing says that a function needs no whole keys", dl.PlanError)
+def test_a_row_wise_function_keeps_the_order_of_materialized_keys(connected):
+    rows = dl.range(100).repartition(by="id").materialize().sort("id")
+    assert rows.map_batches(lambda frame: frame).head(3)["id"].to_list() == [0, 1, 2]
+
+
+@known("the guess is nanoseconds, which do not reach the year 9999", dl.InputError)
+def test_times_with_seven_digits_may_stand_beside_the_last_day(tmp_path):
+    path = write(tmp_path / "a.csv", "t,n\n2027-01-04T10:00:00.1234567,1\n9999-12-31T00:00:00.0000000,2\n")
+    assert read(dl.read_csv(path, try_parse_dates=True)).height == 2
+
+
+@known("hive_schema also applies to a column that the files hold", dl.InputError)
+def test_hive_schema_leaves_a_stored_column_alone(tmp_path):
+    rows = pl.DataFrame({"day": [dt.datetime(2027, 1, 4, 10)]})
+    rows.write_parquet(tmp_path / "day=2027-01-04/a.parquet", mkdir=True)
+    assert read(dl.read_parquet(tmp_path, hive_schema={"day": pl.Date})).equals(rows)
+
+
+@known("the slash is stripped, and an object with bytes is taken for the input")
+def test_a_trailing_slash_names_the_folder_beside_an_object(s3_store):
+    s3_store.objects |= {"days": b"n\n1\n", "days/a.csv": b"n\n2\n"}
+    assert read(dl.read_csv("s3://bucket/days/", storage_options=s3_store.options())).rows() == [(2,)]
