@@ -168,6 +168,13 @@ def test_the_backup_outlasts_a_missing_mount_and_a_lost_setting(make_cluster, tm
     assert make_cluster(backup=backup).run(LOAD, "monday").stdout == "r1 finished\n"
 
 
+def test_up_reports_its_own_clusters_backup(make_cluster, tmp_path):
+    other, cluster = make_cluster(nodes=1, backup=tmp_path / "other"), make_cluster(up=False)
+    variables = {"DRUMLINE_ADDRESS": other.address, "DRUMLINE_TOKEN": other.token}
+    said = cluster.cli("up", "--nodes=1", f"--backup={tmp_path / 'own'}", env=variables).stdout
+    assert f"{tmp_path / 'own'} holds 0 runs" in said
+
+
 def test_the_next_leader_goes_on_copying_and_an_agent_ends_with_its_controller(make_cluster, tmp_path):
     cluster = make_cluster(controllers=3, backup=tmp_path)
     pid = cluster.pid(leader := cluster.leader())

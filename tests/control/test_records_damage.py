@@ -1,13 +1,19 @@
 """One of three controllers has wrong records, or a wrong address, and etcd itself sees nothing amiss."""
 
+import asyncio
 import base64
 import contextlib
 import itertools
 import shutil
 
+import pytest
+
 from drumline.control.records.digests import DamagedError
 from drumline.control.records.etcd.rejoin import History
 from drumline.control.records.etcd.term import Head
+from drumline.errors import ClusterUnavailableError
+from drumline.launch import ports
+from drumline.protocol.leader_link import LeaderLink
 from tests.control.test_records_etcd import call_etcd, member_id, trio  # noqa: F401
 from tests.support.records_trio import IDS
 from tests.support.waiting import wait_for
@@ -78,3 +84,28 @@ def test_the_newest_folders_may_be_put_back_one_at_a_time(make_cluster):
             starting.kill()
     starting.wait()
     assert cluster.run(LOAD).stdout == "2\n"
+
+
+def test_a_lone_controller_does_not_answer_for_three(make_cluster):
+    cluster = make_cluster(nodes=1)
+
+    async def ask():
+        link = LeaderLink([cluster.address, *ports.choose_addresses(2)], cluster.token.encode())
+        with contextlib.closing(link):
+            await link.wait(timeout_s=2)
+
+    with pytest.raises(ClusterUnavailableError):
+        asyncio.run(ask())
+
+
+def test_a_promotion_outlasts_a_power_cut_of_an_idle_cluster(make_cluster):
+    cluster = make_cluster(nodes=1, controllers=3)
+    away, restarted = sorted(set(IDS) - {leader := cluster.leader()})
+    cluster.kill(restarted)
+    cluster.up()
+    cluster.kill(*IDS)
+    shutil.rmtree(cluster.disk(away))
+    cluster.disk(away).touch()  # So that it cannot start.
+    cluster.cli("up", check=False)
+    wait_for(lambda: not cluster.cli("jobs", check=False).returncode, f"{leader} and {restarted} to serve")
+    cluster.disk(away).unlink()

@@ -1,0 +1,12 @@
+# An export changed values, or crashed
+
+**Found by** an independent check of the operator's tools (a model).
+
+**How it showed.** `.npz` rounded 2**63 + 1, and dropped masks and labels. `.pkl` crashed on a class of the program's own, which a
+later check found.
+
+**Cause.** Values were left to `np.asarray`, and classes to `pickle`.
+
+**Fix.** `.npz` and `.pt` refuse such values, and `.pkl` is written with cloudpickle.
+
+**Test.** `tests/cli/test_exports.py`.

@@ -1,0 +1,13 @@
+# A secret in `os.environ` reached the backup
+
+**Found by** a check of the limits that the manual and the journal listed (a model).
+
+**How it showed.** A key that the loop renewed was in the backup in clear text, and a later resume put it back over the new one.
+
+**Cause.** Variables that the loop changes were saved like any other state.
+
+**Fix.** They are encrypted under a key from the cluster's token. A new run keeps its own value if set-up gave another than the
+saved run's did. Under another token they cannot be restored, and the program says so. Refusing there would have stopped a
+recovery for any library that sets a variable as it loads.
+
+**Test.** `tests/training/test_saved_variables.py`.
