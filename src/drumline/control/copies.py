@@ -183,6 +183,8 @@ class Copies:
         return [copy for copy in copies if copy.artifact.owner not in self._replica_sets]
 
     def node_died(self, node: str) -> None:
+        if self._owners_on.get(node):  # Copies from it have failed through no fault of their targets.
+            self._failed_at.clear()
         for owner in self._owners_on.pop(node, ()):
             del self._replica_sets[owner].holders[node]
             self._replica_sets[owner].noted.pop(node, None)
@@ -216,7 +218,9 @@ class Copies:
             self._failed_at.pop(member.info.id, None)
             self._add_holder(replicas, member, noted=True)
         else:
-            replicas.third, self._failed_at[member.info.id] = None, self._outbox.now
+            replicas.third = None
+            if isinstance(order, NoteCommit) or all(each.id in replicas.holders for each in order.holders):
+                self._failed_at[member.info.id] = self._outbox.now
             self.copy_lost(member.info.id, order.artifact)
             replicas.retry_at = self._outbox.now + (RETRY_S if isinstance(order, CopyArtifact) else 0)
 
