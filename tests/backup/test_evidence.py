@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from drumline.control.backups import LONGEST_RETRY_S, RETRY_S
 from drumline.control.records.interface import RESTORED_KEY
-from drumline.errors import ClusterUnavailableError, DataLostError
+from drumline.errors import ClusterUnavailableError, DataLostError, Error
 from drumline.protocol import backup_messages as messages
 from drumline.protocol.backup_messages import AwaitRemoval, BackupProgress, CheckBackup
 from drumline.protocol.control_messages import ConfirmRecords, DeleteCheckpoint, FindCheckpoint
@@ -228,3 +228,18 @@ def test_a_reader_follows_what_the_backups_owner_deletes_and_adds(cluster):
     cluster.answer(cluster.await_backup(cluster.train(3)))
     reader.wait(1)
     assert step(reader) == 3
+
+
+@pytest.mark.xfail(strict=True, reason="a copy that has vanished whole leaves the bytes of an earlier backup")
+def test_a_new_cluster_notices_that_a_names_newest_copy_has_vanished(cluster):
+    del cluster.backup.copies[folder_of(cluster.backup, 2)]
+    with pytest.raises(Error):
+        step(Cluster(cluster.backup))
+
+
+@pytest.mark.xfail(strict=True, reason="after a change of place, adopted runs count as the cluster's own")
+def test_a_cluster_that_has_only_read_its_backup_follows_it_to_a_new_path(cluster):
+    new = Cluster(cluster.backup)
+    new.option = "/moved"
+    new.restart_controller()
+    assert step(new) == 2

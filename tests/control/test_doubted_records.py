@@ -123,3 +123,17 @@ def test_a_node_whose_checkpoint_was_given_up_is_kept_out_with_its_copy():
     with pytest.raises(ClusterUnavailableError, match=r"n2 is kept out.*step 2 of r2"):
         join(bench, "n2").result()
     assert step(bench) == 3 and 2 in [artifact.step for artifact in bench.nodes["n2"].copies]
+
+
+@pytest.mark.xfail(strict=True, reason="no node that returns has seen the history that the disk has lost")
+def test_a_disk_that_was_rolled_back_is_noticed_while_every_witness_is_away():
+    bench = Bench(nodes=4)
+    bench.kill("n2"), bench.kill("n3")
+    train(bench, 1)
+    disk = snapshot(bench)
+    bench.kill("n0"), bench.kill("n1")
+    bench.register("n2"), bench.register("n3")
+    train(bench, 2)
+    roll_back(bench, disk, ["n0", "n1"])
+    with pytest.raises(ClusterUnavailableError):
+        step(bench)

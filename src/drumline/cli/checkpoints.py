@@ -22,6 +22,7 @@ from drumline.protocol.status_messages import GangStatus, GetStatus
 Name = Annotated[str, Argument(metavar="NAME", help="A run's name, or its id.")]
 File = Annotated[Path, Argument(metavar="FILE", help="Ends in .npz, .pt or .pkl, which picks the format.")]
 Overwrite = Annotated[bool, Option("--overwrite", help="Replace the file if it exists.")]
+CLAIM_TIMEOUT_S = 90.0  # A new cluster first takes its backup over.
 FIELDS = ("run", "name", "job", "state", "saved_step", "saved_on")
 
 
@@ -51,7 +52,7 @@ def delete(
     runs = dict.fromkeys([_only_match(name, known) for name in names])
     # Newest first, since a run that resumed another may still have that one's checkpoint.
     for run in sorted(runs, key=lambda run: (len(run), run), reverse=True):
-        ask(dir, DeleteCheckpoint(run), BACKUP_TIMEOUT_S)
+        ask(dir, DeleteCheckpoint(run), CLAIM_TIMEOUT_S)
     for run in runs:
         ask(dir, AwaitRemoval(run), BACKUP_TIMEOUT_S)
         print(f"Deleted the checkpoint of {run}.")

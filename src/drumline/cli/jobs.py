@@ -24,6 +24,7 @@ from drumline.cli.follow import find_job, relay_output
 from drumline.cli.output import note, print_error, print_json, print_table
 from drumline.cli.status import show_jobs
 from drumline.errors import ClusterUnavailableError, Error, InputError
+from drumline.protocol import sealed_variables
 from drumline.protocol.backup_messages import AwaitKeys
 from drumline.protocol.call_messages import KeyFinishedError
 from drumline.protocol.control_messages import DATASET_VERSION_VARIABLE, CancelJob, ListNodes, Submit
@@ -90,9 +91,14 @@ def submit(
     packed = archive.pack(script, include or [])
     # The owner is random because the job has no id yet. It also makes a repeated request harmless.
     artifact = Artifact(secrets.token_hex(16), 0, 0, True, digest_of(packed))
-    order = Program(artifact, script.name, arguments or [], os.getcwd(), variables_from(env or []))
+    parts = [ArtifactPart(artifact.root, len(packed), packed)]
+    if variables := variables_from(env or []):
+        secret = sealed_variables.new_key()
+        parts.append(ArtifactPart(digest_of(secret), len(secret), secret))
+        variables = sealed_variables.seal(variables, secret, digest_of(secret))
+    order = Program(artifact, script.name, arguments or [], os.getcwd(), variables)
     with _own_code_if_unreachable():
-        code = asyncio.run(_submit(dir, Submit(order, [], key, timeout, priority), packed, detach))
+        code = asyncio.run(_submit(dir, Submit(order, [], key, timeout, priority), parts, detach))
     raise typer.Exit(code)
 
 
@@ -120,7 +126,7 @@ def variables_from(options: list[str]) -> dict[str, str]:
     return variables
 
 
-async def _submit(dir: Path | None, request: Submit, packed: bytes, detach: bool) -> int:
+async def _submit(dir: Path | None, request: Submit, parts: list[ArtifactPart], detach: bool) -> int:
     task, is_terminated = asyncio.current_task(), False
 
     def terminate() -> None:
@@ -133,7 +139,7 @@ async def _submit(dir: Path | None, request: Submit, packed: bytes, detach: bool
         known = (await client.ask(GetStatus())).jobs if request.key else []
         earlier = next((job for job in known if job.key == request.key), None)
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, terminate)
-        submitting = asyncio.create_task(_hand_in(client, nodes, request, packed))
+        submitting = asyncio.create_task(_hand_in(client, nodes, request, parts))
         try:
             id = await asyncio.shield(submitting)
             if detach:
@@ -168,10 +174,11 @@ def _describe_earlier(job: JobStatus) -> str:
     return f"job {job.id} has this key, and {outcome.get(job.state, 'did not finish: going on with it')}"
 
 
-async def _hand_in(client: ClusterClient, nodes: list[NodeInfo], request: Submit, packed: bytes) -> str:
+async def _hand_in(
+    client: ClusterClient, nodes: list[NodeInfo], request: Submit, parts: list[ArtifactPart]
+) -> str:
     """Store the program on two nodes and name them to the controller. If one dies between, try others."""
     program = request.program
-    parts = [ArtifactPart(program.artifact.root, len(packed), packed)]
     while nodes:
         holders = await store_artifact(client.nodes, nodes, None, program.artifact, parts)
         try:

@@ -20,6 +20,7 @@ from drumline.node.environment import driver_environment
 from drumline.node.folder import NodeFolder
 from drumline.node.processes import Exit, Process, Processes
 from drumline.node.wards import Wards
+from drumline.protocol import sealed_variables
 from drumline.protocol.control_messages import DriverEnded
 from drumline.protocol.node_messages import DriverOrder, LogChunk, ReadLog
 from drumline.protocol.types import Caller
@@ -131,6 +132,9 @@ class Drivers:
         async with asyncio.timeout(HUNG_DISK_S):
             await disk.off_loop(program_log.begin, log_path, set(map(self._log_of, self._assigned)))
         archive = await read_part(self._pool, order.holders, program.artifact, program.artifact.root)
+        if digest := sealed_variables.key_digest_in(variables := program.variables):
+            key = await read_part(self._pool, order.holders, program.artifact, digest)
+            variables = sealed_variables.unseal(variables, key)
         await asyncio.wait_for(disk.off_loop(_unpack, archive, unpacked), LONGEST_UNPACKING_S)
         await self._wards.prepare()
         if self._assigned.get(caller) is not driver:
@@ -145,7 +149,7 @@ class Drivers:
             driver.process = self._processes.start(
                 [sys.executable, "-P", "-m", _STARTER, str(unpacked / program.script), *program.arguments],
                 cwd=program.working_dir if _may_enter(program.working_dir) else unpacked,
-                env=driver_environment(self._config.controllers, self._config.id, caller, program.variables),
+                env=driver_environment(self._config.controllers, self._config.id, caller, variables),
                 stdout=output,
                 stderr=output,
                 preexec_fn=linux.adopt_orphans,
