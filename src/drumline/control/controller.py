@@ -161,7 +161,10 @@ class Controller:
         if self._rebuilt_at is None:
             raise NotYet
         if not self._is_current and isinstance(request, NEEDS_CURRENT_RECORDS):
-            is_newcomer = isinstance(request, messages.OpenJob | messages.Submit | messages.FindCheckpoint)
+            is_newcomer = isinstance(
+                request,
+                messages.OpenJob | messages.Submit | messages.FindCheckpoint | messages.DeleteCheckpoint,
+            )
             if is_newcomer and (
                 self._cluster.doubt or self._outbox.now - self._rebuilt_at > NEWCOMERS_WAIT_S
             ):
