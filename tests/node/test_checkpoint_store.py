@@ -343,3 +343,12 @@ async def test_an_unknown_format_is_refused_and_left_alone(rig, monkeypatch):
     with pytest.raises(Error, match="has format 2"):
         open_vault(rig, [])
     assert len(list((rig.folder / "vault").iterdir())) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="without its manifest, the node cannot tell whose it is")
+@with_rig
+async def test_a_bundle_whose_manifest_is_damaged_goes_with_its_run(rig):
+    await open_vault(rig, []).hold(*artifact_of(b"root", LARGE))
+    flip(next((rig.folder / "vault").glob("*.bundle")), 70)
+    await open_vault(rig, []).prune(PruneArtifacts(1, "r1", None))
+    assert not list((rig.folder / "vault").iterdir())

@@ -44,3 +44,11 @@ def test_under_another_token_they_are_named_and_left_as_set_up(saved, monkeypatc
     os.environ["TRACKER_KEY"] = "made-up-1"
     Settings().restore(saved, True)
     assert os.environ["TRACKER_KEY"] == "made-up-1" and "$TRACKER_KEY" in capsys.readouterr().err
+
+
+@pytest.mark.xfail(strict=True, reason="the key comes from the token, and a backup must not hold it")
+def test_they_are_restored_on_a_cluster_with_another_token(saved, monkeypatch):
+    monkeypatch.setattr(variables, "_CIPHER", AESSIV(bytes(64)))
+    os.environ["TRACKER_KEY"] = "made-up-1"
+    Settings().restore(saved, True)
+    assert os.environ["TRACKER_KEY"] == "made-up-1-renewed"
