@@ -40,7 +40,7 @@ answer(dl.read_parquet(top / "scores").collect().item(), os.listdir(top / "score
 """
 FUNCTIONS = "\ndef fit(gang):\n    return rate()\n\ndef score(rows):\n    return rows + rate()\n"
 EDITS = {
-    "dict": ("from settings import P\nrate = lambda: P['rate']", "P = {}\nP['rate'] = N"),
+    "dict": ("from settings import P\ndef rate(): return P['rate']", "P = {}\nP['rate'] = N"),
     "late import": ("def rate():\n    import settings\n    return settings.RATE", "RATE = N"),
     "decorator": (
         "from settings import opened\ndef rate():\n    with opened() as n: return n",
@@ -57,7 +57,7 @@ def test_an_edit_to_a_module_is_noticed(submit, module, settings):
 
 
 def test_an_edit_to_an_included_file_is_noticed(cluster, submit):
-    module = "RATE = int(open(__file__.replace('model.py', 'rate')).read())\nrate = lambda: RATE"
+    module = "RATE = int(open(__file__.replace('model.py', 'rate')).read())\ndef rate(): return RATE"
     options = [f"--include={cluster.work}/job/rate"]
     found = [submit(BOTH, {"model.py": module + FUNCTIONS, "rate": rate}, options) for rate in "112"]
     assert found == [[1, 1, "r1"], [1, 1, "r1"], [2, 2, "r2"]]
