@@ -324,8 +324,10 @@ def test_a_copy_that_keeps_failing_is_one_event_and_is_forgiven_once_it_works(cl
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy keeps the rank that its run had then")
 def test_a_run_that_a_retry_returned_is_the_newest_on_a_new_cluster_too(cluster):
     program = cluster.program()
-    first = cluster.answer(program.send(OpenRun(program.caller, 0, "model", 1, 1, {}, False)))
-    program.admit(first).result(), program.commit(first, 1, final=True).result()
-    cluster.train(2), cluster.work()
+    first, second = (
+        cluster.answer(program.send(OpenRun(program.caller, at, "model", 1, 1, {}, False))) for at in (0, 1)
+    )
+    for run in first, second:
+        program.admit(run).result(), program.commit(run, 1, final=True).result(), cluster.work()
     program.call(ReturnRun(program.caller, first.id)), cluster.work()
     assert Cluster(cluster.backup).meaning("model")[0].owner == first.id

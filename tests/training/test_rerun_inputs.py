@@ -184,10 +184,10 @@ def load_twice(rows):
 
 environment = dict(os.environ)
 in_another_job(1)
-answer(*dl.range(1).map_batches(load_twice).collect()["n"], dl.load_checkpoint("base").state["n"])
+answer(*(each for way in [object()] * 2 for each in dl.range(1).map_batches(load_twice).collect()["n"]))
 """
     cluster.cli("submit", cluster.write(PRELUDE + program), "--", cluster.work)
-    assert (cluster.work / "answer").read_text() == "[1, 1, [2]]"
+    assert (cluster.work / "answer").read_text() == "[1, 1, 2, 2]"
 
 
 def test_what_a_thread_saw_of_a_running_run_is_not_given_again(cluster):

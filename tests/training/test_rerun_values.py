@@ -46,6 +46,7 @@ UNFINISHED = {
         "",
         True,
     ),
+    "a time that is not compared": ("time.time()", {}, "deterministic=False", True),
     "first state": (UUID, {"set_up": f"total += {MATTERS}"}, "", False),
     "epochs": (UUID, {"epochs": MATTERS}, "", False),
     "later steps": (UUID, {"factor": f"{MATTERS} if gang.step > 3 else 1"}, "shuffle=False", False),
@@ -95,6 +96,33 @@ dl.range(100).write_parquet(stage := tempfile.mkdtemp(dir=top))
 answer(*train_and_lose_machine(dl.read_parquet(stage)))
 """
     assert answer_of(cluster, program) == [4, TOTAL]
+
+
+def test_other_rows_in_a_fresh_folder_are_not_replaced_by_the_first_attempts(cluster):
+    program = """import tempfile
+dl.range(100).select(c("id") * (1 + again)).write_parquet(stage := tempfile.mkdtemp(dir=top))
+answer(*train_and_lose_machine(dl.read_parquet(stage)))
+"""
+    assert answer_of(cluster, program) == [0, 2 * TOTAL]
+
+
+def test_a_run_goes_on_though_the_program_has_set_the_time_in_a_module(cluster):
+    cluster.write("START = 0\ndef note():\n    return START", "logs.py")
+    program = f"""import logs
+logs.START = time.time()
+{using(set_up="logs.note()").replace("logged {value}", "logged")}
+answer(*train_and_lose_machine(dl.range(100), fit))
+"""
+    assert answer_of(cluster, program) == [4, TOTAL]
+
+
+def test_a_run_with_no_checkpoint_begins_anew_with_another_value(cluster):
+    program = """
+pid = os.getpid() + 0.5
+fit = lambda gang: again or (os.kill(int(pid), signal.SIGKILL), time.sleep(600))
+answer(*dl.train(fit, workers=1, name="night").values)
+"""
+    assert answer_of(cluster, program, "starts anew") == [True]
 
 
 def test_a_file_that_is_named_like_a_part_of_the_code_is_unrelated(cluster):

@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from drumline.data.reruns.side_files import was_cleared
 from tests.training.restarting import PRELUDE, answer_of
 
 PROGRAM = """
@@ -150,3 +151,11 @@ train_and_lose_machine(dl.range(75), fit, before_loss=until_it_is_noted)
 answer(*(np.load(out / f"{epoch}.npy").item() for epoch in range(3)))
 """
     assert answer_of(cluster, program, "starts anew") == [3, 6, 9]
+
+
+def test_a_file_that_the_loop_has_replaced_by_a_newer_one_was_not_cleared_away(tmp_path):
+    (tmp_path / "2.npy").touch()
+    began_at = (tmp_path / "2.npy").stat().st_ctime + 0.1
+    assert not was_cleared(str(tmp_path / "1.npy"), began_at)
+    (tmp_path / "2.npy").unlink()
+    assert was_cleared(str(tmp_path / "1.npy"), began_at)

@@ -161,6 +161,25 @@ def test_a_retry_that_goes_back_to_its_first_run_makes_that_the_newest(cluster, 
     assert cluster.run("import drumline as dl; print(dl.load_checkpoint('night').run)").stdout == "r1\n"
 
 
+def test_a_retry_that_trains_nothing_does_not_pass_a_later_nights_run(cluster, submit):
+    for key, rate in ("monday", "1"), ("tuesday", "2"), ("monday", "1"):
+        assert submit(f"{LOADING.replace('RATE', rate)}answer(weight())", key=key) == [int(rate)]
+    assert cluster.run("import drumline as dl; print(dl.load_checkpoint('night').run)").stdout == "r2\n"
+
+
+def test_a_name_does_not_give_a_stage_that_was_removed_from_the_script(submit):
+    first, second = (LOADING.replace("RATE", rate) for rate in "12")
+    load = "try:\n    answer(weight())\nexcept dl.ResumeError as error:\n    answer(str(error))"
+    assert submit(first + second + load) == [2]
+    assert "the script has been edited" in submit(first + load)[0]
+
+
+def test_an_edit_to_what_the_script_sets_in_a_module_is_noticed(submit):
+    files = {"model.py": "RATE = 0\ndef rate(): return RATE" + FUNCTIONS}
+    found = [submit(f"import model\nmodel.RATE = {rate}{BOTH}", files) for rate in "112"]
+    assert found == [[1, 1, "r1"], [1, 1, "r1"], [2, 2, "r2"]]
+
+
 def test_a_name_means_the_jobs_own_run_though_another_job_has_trained_it_since(submit):
     program = f"""{LOADING.replace("RATE", "1")}
 import subprocess

@@ -134,8 +134,14 @@ class Runs:
         return gang
 
     def note_returned(self, gang: GangRun) -> None:
-        self._rank(gang.record)
-        self._outbox.save(gang.record)
+        """It passes its own job's other runs of the name, but no run that another job saved after those."""
+        record = gang.record
+        named = resuming.oldest_first(
+            each for each in self.of_job(record.job) if each.record.name == record.name
+        )
+        if named[-1] is not gang:
+            record.ranked_at = named[-1].record.ranked_at + 1e-5
+            self._outbox.save(record)
 
     def _rank(self, record: RunRecord) -> None:
         """Make it the newest of its name, even if the clock has gone back."""

@@ -45,7 +45,7 @@ class ListCalls(Request[list[LoggedCall]], id=202):
 
 
 class ReturnRun(Request[None], id=203):
-    """A retry's `train` is returning this finished run, which so becomes the newest of its name."""
+    """A retry's `train` is returning this finished run, which so becomes its job's newest of that name."""
 
     caller: Caller
     run: str

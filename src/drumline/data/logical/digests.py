@@ -30,6 +30,7 @@ from drumline.errors import Error
 from drumline.protocol.types import NONCE_VARIABLE
 from drumline.runtime.code_names import READS_ATTRIBUTE, READS_GLOBAL, names_used
 from drumline.runtime.context import is_submitted
+from drumline.runtime.imports.recording import record
 from drumline.runtime.ownership import is_users
 from drumline.runtime.tasks.refs import ObjectRef
 from drumline.runtime.tasks.remote import ActorClass, ActorHandle, RemoteFunction
@@ -183,14 +184,31 @@ class Digester:
 class CallDigester(Digester):
     """For the calls of a submitted program. A library's function also counts by the name that it was given.
 
-    The code of a decorator's wrapper is the same for every function that it wraps.
+    The code of a decorator's wrapper is the same for every function that it wraps. The user's function
+    also counts by the modules' variables that it names and the program has set, which workers get too.
     """
 
     def _function(self, function: types.FunctionType) -> Iterator[Any]:
         yield from super()._function(function)
-        # The notes of a job without a nonce, which release 0.4.0 began, lack this.
-        if os.environ.get(NONCE_VARIABLE) and _counts_by_name(function.__globals__.get("__name__")):
+        if not os.environ.get(NONCE_VARIABLE):  # Release 0.4.0 began the job, and its notes lack the rest.
+            return
+        if _counts_by_name(own := function.__globals__.get("__name__")):
             yield f"{function.__module__}.{function.__qualname__}".encode()
+            return
+        variables, attributes = (
+            names_used(function.__code__, how) for how in (READS_GLOBAL, READS_ATTRIBUTE)
+        )
+        yield {
+            f"{module}.{name}": getattr(sys.modules.get(module), name, None)
+            for module, name in self._set_variables
+            if name in attributes or (module == own and name in variables)
+        }
+
+    @functools.cached_property
+    def _set_variables(self) -> list[tuple[str, str]]:
+        return sorted(
+            {(module, str(edit.path[0])) for module, edits in record.edits().items() for edit in edits}
+        )
 
 
 def _content_of(reference: ObjectRef[Any] | ActorHandle) -> str:

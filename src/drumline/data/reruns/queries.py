@@ -4,7 +4,9 @@ So whatever the program fitted on them, with an encoder or by hand, comes out as
 """
 
 import dataclasses
+import filecmp
 import functools
+import os
 import pickle
 import threading
 from collections import Counter
@@ -15,6 +17,7 @@ from msgspec.structs import replace
 
 from drumline.data.io.files import FileSource
 from drumline.data.io.source import Source
+from drumline.data.io.storage import File
 from drumline.data.logical.fingerprint import settings_of
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.optimizer import rebuild
@@ -30,12 +33,13 @@ from drumline.data.reruns.description import (
 )
 from drumline.data.reruns.listings import FixedFiles
 from drumline.data.reruns.write_history import write_history_of
-from drumline.runtime.reruns.draws import inherit
+from drumline.runtime.reruns.draws import drawn_in, inherit
 from drumline.runtime.reruns.job_log import MAX_CONTENT_BYTES, JobLog, is_main_thread, job_log_of
 from drumline.runtime.serialization import dumps
 from drumline.runtime.session import Session
 
 MOST_QUERIES = 256  # The newest are kept.
+COMPARED_BYTES = 4 << 30  # Of rows that were staged under a fresh name. The program reads them alone.
 
 
 class KeptQuery(Struct, frozen=True):
@@ -70,6 +74,7 @@ class Queries:
     def settle(self, plan: Plan) -> Plan:
         """The plan to run, with its files fixed. One that is made more often than before sees the present."""
         now = describe(query_form(plan))
+        self._log.queries_begun += 1
         for kept, earlier in self._earlier(plan, now):
             self._repeats[_key(kept)] += 1
             if self._repeats[_key(kept)] <= kept.count:
@@ -138,6 +143,8 @@ class Queries:
         for source, (digest, paths) in zip(sources, kept.listings, strict=True):
             if not (before := FixedFiles.as_before(source, paths, digest, self._marks.get(digest, b""))):
                 return None
+            if any(each.seconds == FRESH for each in kept.readings) and not _is_staged_again(before, source):
+                return None
             fixed[source] = before
         plan = _with_sources(plan, fixed)
         return plan if not has_moved or describe(query_form(plan)).readings == kept.readings else None
@@ -192,6 +199,24 @@ def _timed_settings(plan: Plan) -> dict[int, bytes]:
             if described.readings and described.unstable == describe(None).unstable:  # No ref outlasts us.
                 found[position] = dumps(settings, node.operator)
     return found
+
+
+def _is_staged_again(before: FixedFiles, source: FileSource) -> bool:
+    """A fresh name says nothing of whose rows these are, so the old folder stands in only for equal bytes."""
+    if list(before.named_paths) == list(source.named_paths):
+        return True
+    old, new = before.files(), FixedFiles(source).files()
+    if not source.storage.is_local or len(old) != len(new) or sum(file.size for file in new) > COMPARED_BYTES:
+        return False
+
+    def folder(file: File) -> str:
+        path = os.path.dirname(file.path)
+        return functools.reduce(lambda text, name: text.replace(name, ""), list(drawn_in(path)), path)
+
+    return all(
+        folder(one) == folder(other) and filecmp.cmp(one.path, other.path, shallow=False)
+        for one, other in zip(old, new, strict=True)
+    )
 
 
 def _timed_paths(source: FileSource) -> list[str] | None:

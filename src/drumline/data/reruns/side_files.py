@@ -89,9 +89,12 @@ def at_named_places(texts: Set[str], paths: Iterable[str]) -> list[str]:
 
 
 def was_cleared(path: str, since: float) -> bool:
-    """Whether a file is gone, and the nearest folder above it has changed since then."""
+    """Whether a file has gone since then, with all of its kind. A loop that keeps its newest leaves one."""
     folder = next(each for each in Path(path).absolute().parents if os.path.isdir(each))
-    return not os.path.exists(path) and _changed_at(str(folder)) >= since - CLOCK_LAG_S
+    if os.path.exists(path) or _changed_at(str(folder)) < since - CLOCK_LAG_S:
+        return False
+    alike = filter(os.path.isfile, Path(path).parent.glob(f"*{glob.escape(Path(path).suffix)}"))
+    return all(_changed_at(str(each)) >= since for each in alike)
 
 
 def missing_outputs(digests: Mapping[str, str], written_since: float) -> list[str]:

@@ -47,6 +47,7 @@ class JobLog:
         self.is_kept = is_submitted() and os.environ["DRUMLINE_JOB"] == session.caller.job
         # Tells this job from any other, also of another cluster. It is empty if release 0.4.0 began the job.
         self.nonce = os.environ.get(NONCE_VARIABLE, "") if self.is_kept else secrets.token_hex(16)
+        self.queries_begun = 0  # By this attempt, those of `train` included.
         self.has_begun_run = False  # This attempt has made a `train` call that no earlier one had.
         self.last_run: dict[str, int] = {}  # By name, the index of the last that this attempt came to.
         self.last_write: dict[str, int] = {}  # Likewise, by folder.

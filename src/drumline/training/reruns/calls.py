@@ -14,6 +14,7 @@ from drumline.data.reruns.write_history import write_history_of
 from drumline.errors import Error, GangFailedError, ResumeError, TaskError
 from drumline.protocol.backup_messages import AwaitBackup
 from drumline.protocol.call_messages import RUN_ID, ReturnRun
+from drumline.protocol.control_messages import GetRun
 from drumline.runtime.reruns.job_log import JobLog, is_main_thread, job_log_of
 from drumline.runtime.session import Session
 from drumline.training.driver.coordinator import Coordinator, FinishedRun, OtherRunError
@@ -29,7 +30,7 @@ from drumline.training.repeats import (
     Verdict,
     some_of,
 )
-from drumline.training.reruns.loads import is_followed, loads_of
+from drumline.training.reruns.loads import followers, loads_of
 from drumline.training.reruns.matches import Doubt, Match, Matcher
 from drumline.training.reruns.notes import TrainNote
 from drumline.training.reruns.trials import FirstStepsNote, repeat_end, repeat_first_steps
@@ -77,6 +78,7 @@ class _Call:
 
     def run(self) -> FinishedRun:
         log, last_run = self._log, self._log.last_run.get(self._name or "", -1)
+        log.queries_begun += 1
         log.trained_by_workers.discard(self._name or "")
         for match in self._matcher.matches():
             if log.claim(match.call.index):
@@ -116,7 +118,8 @@ class _Call:
         else:
             outcome = f"that cannot be shown not to matter: {verdict.reason}"
         what = match.differs or "a file that it wrote"
-        if match.is_only_run and match.call.state == "open" and match.old and not match.old.precedes_retry:
+        is_unedited = match.is_only_run and match.old and not match.old.precedes_retry
+        if is_unedited and match.call.state == "open" and self._has_checkpoint(match.call.run or ""):
             raise ResumeError(
                 f"the program was started again, and cannot go on with run {self._name!r}: {what} is not the "
                 f"same, and {outcome}. The checkpoint is kept. Keep the value for the job, as in "
@@ -124,6 +127,10 @@ class _Call:
             ) from None
         self._reason = f"{what} is not the same, and {outcome}. dl.once keeps a value for the job"
         self._replaces = match.call.index
+
+    def _has_checkpoint(self, run: str) -> bool:
+        session = self._log.session
+        return session.run(session.leader.call(GetRun(run))).saved is not None
 
     def _go_on(self, match: Match) -> FinishedRun:
         call, old, session = match.call, match.old, self._log.session
@@ -138,12 +145,7 @@ class _Call:
         if not old.ended_at:
             self._note_end(call.index, old, None, time.time())
         elif old.precedes_retry:
-            if (
-                self._name
-                and call.run
-                and call.state == "finished"
-                and not is_followed(self._log, self._name)
-            ):
+            if self._name and call.run and call.state == "finished" and not followers(self._log, self._name):
                 session.run(session.leader.call(ReturnRun(session.caller, call.run)))
             self._log.note(call.index, self._taken_over(old))
         return session.run(_coordinate(session, TrainCall(call.index, ended_run=call.run), match.spec))

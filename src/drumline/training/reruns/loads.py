@@ -20,7 +20,7 @@ from drumline.runtime.ownership import is_users
 from drumline.runtime.reruns.job_log import JobLog, current_keys
 from drumline.runtime.reruns.retries import last_end
 from drumline.training.reruns import upgrades
-from drumline.training.reruns.notes import TrainNote
+from drumline.training.reruns.notes import TrainNote, script_digest
 from drumline.training.reruns.uses import UsesNote
 
 MOST_ANSWERS = 1000  # To one question. A program that gets more is following a run of another job.
@@ -50,6 +50,7 @@ class Loads:
             note.question: (call.index, note) for call, note in log.notes(LoadNote) if note.answers
         }
         self._asked: Counter[_Question] = Counter()
+        self._given_to_queries: dict[tuple[str, bool, str], dict[int, str]] = {}  # By each one's number.
         self._renewed: set[_Question] = set()
         self._answered_again: dict[str, int] = {}  # By name, the index of an earlier attempt's note.
         self._given_anew: set[str] = set()  # Runs that no earlier attempt got for the same question.
@@ -81,7 +82,13 @@ class Loads:
                     self._answered_again[name] = index
                     return run
             ahead = self._runs_ahead(name, index)
-            if (own := log.own_run(name)) and not is_followed(log, name):
+            later = followers(log, name) if (own := log.own_run(name)) else []
+            if any(old and old.script not in ("", script_digest()) for old in later):
+                raise ResumeError(
+                    f"the script has been edited, and an earlier try went on to train {name!r} once more. "
+                    "The name may mean that run, if it was skipped, or this one. Use a new key"
+                )
+            if own and not later:
                 question = FindCheckpoint(own, is_id=True)
             else:
                 question = FindCheckpoint(name, [*ahead, *passed_over], is_warm_start)
@@ -99,7 +106,7 @@ class Loads:
     def run_for_worker(self, question: FindCheckpoint, is_for_query: bool) -> str | None:
         """Workers ask in any order and number, so a question goes by the place at which the program waits.
 
-        Its first answer stands for all of a query's functions, and while a run of that name lies ahead.
+        All of one query's functions get one answer. An earlier attempt's stands while its runs lie ahead.
         """
         log, name = self._log, question.name
         if name in log.trained_by_workers:
@@ -107,21 +114,25 @@ class Loads:
         frame = sys._current_frames().get(threading.main_thread().ident or 0)
         now = round_at(frame, stops_at_keys=False)
         place = f"a worker at {_calling_place(frame)} {now.values[:12]}"
-        fresh = LoadNote(name, log.last_run.get(name, -1), question.prefers_finished, (place,))
         ahead = [call for call in log.unclaimed if call.run and call.name == name]
+        is_continuing = is_for_query and any(index < log.first_index for index in set(log.unfinished))
         with self._lock:
-            index, note = self._noted.get(fresh.question) or (None, fresh)
-            first = note.answers[0][0] if note.answers and now.is_named else None
-            if first == "" and ahead:
-                return first
-            if first and (is_for_query or ahead) and self._find(FindCheckpoint(first, is_id=True)):
-                return first
-            without = [call.run for call in ahead if call.run and (call.state == "open" or first)]
-            run = self._find(replace(question, without=without))
-            if now.is_named and run != first and (is_for_query or first is None):
-                index, note = log.new_index() if index is None else index, replace(note, answers=[(run, 1)])
-                self._noted[fresh.question] = index, note
-                log.note(index, note)
+            answers = self._given_to_queries.setdefault((name, question.prefers_finished, place), {})
+            if is_for_query and log.queries_begun in answers:
+                return answers[log.queries_begun]
+            keys = place, str(len(answers) if is_for_query else "")
+            fresh = LoadNote(name, log.last_run.get(name, -1), question.prefers_finished, keys)
+            index, note = self._noted.get(fresh.question, (None, fresh))
+            run = note.answers[0][0] if index is not None and index < log.first_index else None
+            is_gone = run and not self._find(FindCheckpoint(run, is_id=True))
+            if run is None or is_gone or not (ahead or is_continuing):
+                without = [call.run for call in ahead if call.run and (call.state == "open" or is_gone)]
+                run = self._find(replace(question, without=without))
+            if index is None and now.is_named:
+                self._noted[fresh.question] = log.new_index(), replace(fresh, answers=[(run, 1)])
+                log.note(*self._noted[fresh.question])
+            if is_for_query:
+                answers[log.queries_begun] = run
             return run
 
     def _find(self, question: FindCheckpoint) -> str:
@@ -192,18 +203,16 @@ class Loads:
                 )
 
 
-def is_followed(log: JobLog, name: str) -> bool:
-    """Whether an earlier attempt went on from this one's last run of that name, and finished another.
+def followers(log: JobLog, name: str) -> list[TrainNote | None]:
+    """The runs of that name which an earlier attempt finished after this one's last, by their notes.
 
     The program may have skipped that round, and the name then means the later run.
     """
     own = log.last_run[name]
     notes = {call.index: note for call, note in log.notes(TrainNote)}
     later = (call for call in log.unclaimed if (call.name, call.state) == (name, "finished"))
-    return any(
-        call.index > own and (call.index not in notes or notes[call.index].after in (own, None))
-        for call in later
-    )
+    found = (notes.get(call.index) for call in later if call.index > own)
+    return [note for note in found if not note or note.after in (own, None)]
 
 
 def _passed_over(name: str, doubt: str) -> ResumeError:

@@ -114,7 +114,14 @@ class Matcher:
     def _match_with_other_values(self, call: LoggedCall, old: TrainNote, form: Form, is_only: bool) -> Match:
         if form.spec.resume and call.state == "open":
             return Match(call, old, form.spec)
-        is_fresh = self.evidence.differs_by_fresh_names(old) and not self.evidence.changed_input(call, old)
+        is_fresh = self.evidence.differs_by_fresh_names(old) or (
+            is_only
+            and call.state == "open"
+            and self._is_alike(call, old, form)
+            and not old.has_fresh_name_in(old.named_files)
+            and form.note.has_barely_moved_from(old)
+        )
+        is_fresh = is_fresh and not self.evidence.changed_input(call, old)
         doubt = Doubt.FRESH_NAMES if is_fresh and (is_only or call.state == "open") else Doubt.VALUE
         return Match(call, old, form.spec, form.note.changes_since(old), doubt, is_only)
 

@@ -1,5 +1,8 @@
 """What a job records of a `train` call, and how two such records compare."""
 
+import functools
+import linecache
+import sys
 from collections.abc import Iterable
 
 from msgspec import Struct
@@ -54,6 +57,7 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
     retried_at: float = 0  # When a retry last took it for its own.
     steady: str = ""  # The `steady_digest` of its function. Release 0.4.0 had no field from here on.
     in_round: Round | None = None
+    script: str = ""  # A digest of the whole script.
     after: int | None = None  # The index of the last run of its name that its attempt had come to, or -1.
 
     @property
@@ -80,6 +84,11 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
             return False
         return times_follow(old, self, old.on_main_thread and self.on_main_thread)
 
+    def has_barely_moved_from(self, old: "TrainNote") -> bool:
+        """Of alike calls, whether no ref, parameter, date or hour is another. Those are computed with."""
+        moved = (new for new, was in zip(self.readings, old.readings, strict=False) if new != was)
+        return self.unstable == old.unstable and all(each.seconds % 3600 for each in moved)
+
     def is_in_round_of(self, old: "TrainNote") -> bool:
         return not (self.in_round and old.in_round) or self.in_round.values == old.in_round.values
 
@@ -93,6 +102,11 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
     def changes_since(self, old: "TrainNote") -> str:
         names = [name for name, digest in self.values.items() if old.values.get(name) != digest]
         return ", ".join(names) or "a value that its function uses"
+
+
+@functools.cache
+def script_digest() -> str:
+    return digest_of(linecache.getlines(sys.modules["__main__"].__file__ or ""))
 
 
 def note_of(log: JobLog, fn: object, spec: TrainSpec, plans: dict[str, Plan]) -> tuple[TrainNote, set[str]]:
@@ -118,6 +132,7 @@ def note_of(log: JobLog, fn: object, spec: TrainSpec, plans: dict[str, Plan]) ->
         fresh=(fresh := fresh_names(parts.texts)),
         rest=digest_without(fresh, fn),
         steady=steady_digest(fresh, fn),
+        script=script_digest(),
         in_round=current_round(),
         after=log.last_run.get(spec.name or "", -1),
     )
