@@ -125,6 +125,16 @@ answer(*dl.train(fit, workers=1, name="night").values)
     assert answer_of(cluster, program, "starts anew") == [True]
 
 
+def test_a_round_is_known_though_its_count_and_its_start_time_differ(cluster):
+    program = """
+for count, trial in enumerate([{"day": 2}] if again else [{"day": 1}, {"day": 2}]):
+    trial["began"] = time.time()
+    dl.train(summing(trial["day"]), dl.range(10), workers=1)
+lose_machine(), answer(*(top / "begun").read_text().split())
+"""
+    assert answer_of(cluster, program) == ["1", "2"]
+
+
 def test_a_file_that_is_named_like_a_part_of_the_code_is_unrelated(cluster):
     program = """
 def fit(gang):

@@ -180,14 +180,32 @@ def test_an_edit_to_what_the_script_sets_in_a_module_is_noticed(submit):
     assert found == [[1, 1, "r1"], [1, 1, "r1"], [2, 2, "r2"]]
 
 
-def test_a_name_means_the_jobs_own_run_though_another_job_has_trained_it_since(submit):
+@pytest.mark.parametrize("is_child", [False, True])
+def test_a_name_means_the_run_of_the_job_or_its_child_and_not_another_jobs(submit, is_child):
     program = f"""{LOADING.replace("RATE", "1")}
 import subprocess
 code = "import drumline as dl; dl.train(lambda gang: gang.track(w=[2]), workers=1, name='night')"
-subprocess.run([sys.executable, "-c", code], check=True)
+env = {{name: value for name, value in os.environ.items() if {is_child} or name != "DRUMLINE_JOB"}}
+subprocess.run([sys.executable, "-c", code], env=env, check=True)
 answer(weight(), dl.get(dl.remote(weight).remote()))
 """
-    assert submit(program) == [1, 1]
+    assert submit(program) == [1 + is_child] * 2
+
+
+def test_a_functions_temporary_files_are_no_input(submit):
+    program = """import tempfile
+
+def convert(rows):
+    with tempfile.TemporaryDirectory() as folder:
+        rows.write_csv(f"{folder}/rows.csv")
+        rows = pl.read_csv(f"{folder}/rows.csv")
+        time.sleep(0.3)  # So that the program would see the file.
+        return rows
+
+dl.train(summing(), dl.range(10).map_batches(convert), workers=1, name="night")
+answer(dl.load_checkpoint("night").run)
+"""
+    assert submit(program) == submit(program) == ["r1"]
 
 
 @pytest.mark.parametrize(

@@ -31,7 +31,12 @@ def find(runs: dict[str, GangRun], request: FindCheckpoint) -> GangRun | None:
     A run that failed or was cancelled leaves a half-trained model, so an earlier finished one is preferred.
     """
     if request.is_id:
-        return runs.get(request.name)
+        if not ((own := runs.get(request.name)) and request.parent):
+            return own
+        wanted_run = request.parent, own.record.name, "finished"
+        saved = (gang for gang in runs.values() if gang.record.saved)
+        later = (g for g in saved if (g.record.parent, g.record.name, g.record.state) == wanted_run)
+        return oldest_first([own, *later])[-1]
     named = oldest_first(gang for gang in runs.values() if gang.record.name == request.name)[::-1]
     named = [gang for gang in named if gang.record.saved and gang.record.id not in request.without]
     if any(gang.record.state == "finished" for gang in named):

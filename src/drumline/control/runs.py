@@ -124,6 +124,7 @@ class Runs:
         record.may_replace = request.caller.attempt > 0 and (request.name, "finished") in earlier
         self._rank(record)
         gang = self.all[record.id] = self._by_job.setdefault(job, {})[request.index] = GangRun(record)
+        record.parent = request.parent
         if request.opener:
             record.opener = request.opener
             self._of_workers.append(gang)

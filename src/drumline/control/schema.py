@@ -129,6 +129,7 @@ class RunRecord(Record):
     ranked_at: float = 0  # When it was last opened, saved or returned. No two are equal, unless they are 0.
     may_reopen: bool = False  # It has failed, and goes on if a call of its job's retry comes back to it.
     opener: str | None = None  # The lease of the worker that drives it, unless the program does.
+    parent: str | None = None  # The submitted job whose child process began it.
     may_replace: bool = False  # Its job was started again, and has a finished run of its name.
     processor: str | None = None  # The kind that it began on, if all of its members had the same.
     running: int | None = None  # Set by 0.3.0, if the generations after this one were only on trial.

@@ -276,6 +276,7 @@ class OpenRun(Request[Run], id=115):
     old_terms: dict[str, str] | None = None  # The same terms, as the first releases wrote them.
     min_workers: int | None = None
     opener: str | None = None  # The lease of the task or actor that asks. The run does not outlast it.
+    parent: str | None = None  # The submitted job whose child process asks.
 
 
 class Placement(Struct, frozen=True):
@@ -399,6 +400,7 @@ class FindCheckpoint(Request[SavedCheckpoint | None], id=123):
     without: list[str] = []  # Runs to pass over.
     prefers_finished: bool = False  # Also to a newer run that is still going.
     is_id: bool = False  # Then it is never taken for a name.
+    parent: str | None = None  # With `is_id`: a newer run of its name from this job's child takes its place.
 
 
 # From the command line.

@@ -67,6 +67,11 @@ def goes_with_the_job(path: str) -> bool:
     return any(each.name == "scratch" and os.path.exists(each.with_name("node.json")) for each in above)
 
 
+def parent_job() -> str | None:
+    """The submitted job whose program has started this process, if any."""
+    return None if is_submitted() or in_worker() else os.environ.get("DRUMLINE_JOB")
+
+
 def current_worker() -> WorkerContext:
     if _current is None:
         raise Error("this code runs only inside a worker")

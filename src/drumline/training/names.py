@@ -8,7 +8,7 @@ from typing import Literal, TypeVar
 
 from msgspec import structs
 
-from drumline.data.reruns import opened_files, side_files
+from drumline.data.reruns import opened_files
 from drumline.errors import ResumeError
 from drumline.protocol.call_messages import RUN_ID
 from drumline.protocol.control_messages import FindCheckpoint, GetRun, Run, SavedCheckpoint
@@ -76,10 +76,6 @@ def _place_of(session: Session, question: FindCheckpoint, asker: _Asker = "progr
     if not log.is_kept or log.last_run.get(name) in log.unfinished:  # A run that is going is followed.
         return _Place(question)
     if asker != "program":
-        if own := log.own_run(name):
-            return _Place(question, own)
-        if asker == "query":  # A later attempt knows only whether the job's own runs are new.
-            opened_files.note_read(side_files.UNSEEN)
         return _Place(question, loads_of(log).run_for_worker(question, is_for_query=asker == "query"))
     return _Place(question, loads_of(log).run_of(name, question.prefers_finished))
 

@@ -33,6 +33,8 @@ _NOT_DATA = (
 
 # In a submitted program: what the functions of all its queries have read, since they may cache it.
 read_by_queries: set[str] = set()
+_MOST_TEMPORARIES = 100_000
+_temporaries: set[str] = set()  # Their names, which are random.
 is_executor = False  # Of a submitted job.
 
 
@@ -62,6 +64,14 @@ def _watched(reader: Callable[..., Any]) -> Callable[..., Any]:
     return watched
 
 
+def note_temporary(event: str, arguments: tuple[Any, ...]) -> None:
+    """What a worker keeps in a temporary file or folder of its own is neither input nor output."""
+    if event in ("tempfile.mkdtemp", "tempfile.mkstemp"):
+        if len(_temporaries) > _MOST_TEMPORARIES:
+            _temporaries.clear()
+        _temporaries.add(os.path.basename(os.fsdecode(arguments[0])))
+
+
 def is_read(event: str, arguments: tuple[Any, ...]) -> bool:
     """Whether an audit event opens its first argument only to read it."""
     return event == NATIVE_READ or (event == "open" and arguments[2] & os.O_ACCMODE == os.O_RDONLY)
@@ -73,6 +83,7 @@ def data_path(name: Any, folder: str) -> str | None:
         return None
     path = os.fsdecode(name).removeprefix(os.path.join(folder, ""))
     is_data = not path.startswith(_NOT_DATA) and "__pycache__" not in path
+    is_data = is_data and _temporaries.isdisjoint(os.path.abspath(path).split(os.sep))
     return path if is_data and path.isprintable() else None
 
 
@@ -84,6 +95,7 @@ def report_reads() -> None:
     reported, folder, executor = set[str](), os.getcwd(), os.getpid()
 
     def hook(event: str, arguments: tuple[Any, ...]) -> None:
+        note_temporary(event, arguments)
         if len(reported) > MOST_FILES or not is_read(event, arguments) or os.getpid() != executor:
             return
         path = data_path(arguments[0], folder)

@@ -7,6 +7,7 @@ import linecache
 import numbers
 import os
 import sys
+import time
 from collections.abc import Iterator
 from types import FrameType
 from typing import Any
@@ -14,6 +15,7 @@ from typing import Any
 from msgspec import Struct
 
 from drumline.data.logical.code_forms import parse
+from drumline.data.reruns.clock_readings import Interval
 from drumline.data.reruns.description import parts_of
 from drumline.data.reruns.fresh_names import digest_without, fresh_names
 from drumline.runtime.ownership import is_users
@@ -21,6 +23,7 @@ from drumline.runtime.reruns import once
 
 _COMPREHENSIONS = ast.ListComp, ast.SetComp, ast.DictComp, ast.GeneratorExp
 _PLAIN = str, numbers.Number, dt.date, os.PathLike
+_Loop = tuple[list[str], str | None]  # Its variables, and the one that `enumerate` counts in.
 _MOST_ITEMS = 100  # Any more are data.
 
 
@@ -38,9 +41,13 @@ def round_at(frame: FrameType | None, stops_at_keys: bool) -> Round:
     loops: list[list[Any]] = []
     while frame and not (stops_at_keys and frame.f_globals is vars(once)):
         if is_users(frame.f_globals.get("__name__")):
-            for names in _loops_at(frame):
+            for names, counter in _loops_at(frame):
                 variables = frame.f_globals | dict(frame.f_locals)
-                loops.append([_plain(variables.get(name)) for name in names if name != "_"])
+                values = {name: _plain(variables.get(name)) for name in names if name != "_"}
+                # A count starts again with what is left of a list, so the items say more.
+                if counter and any(value is not None for name, value in values.items() if name != counter):
+                    values.pop(counter, None)
+                loops.append(list(values.values()))
         frame = frame.f_back
     return Round(digest_without(fresh_names(parts_of(loops).texts), loops) if loops else "", all(loops))
 
@@ -50,23 +57,29 @@ def _plain(value: Any, depth: int = 3) -> Any:
         value = list(itertools.islice(value.items(), _MOST_ITEMS))
     if isinstance(value, list | tuple) and depth:
         return [_plain(each, depth - 1) for each in value[:_MOST_ITEMS]]
-    return value if isinstance(value, _PLAIN) else None
+    return value if isinstance(value, _PLAIN) and not _is_of_this_attempt(value) else None
 
 
-def _loops_at(frame: FrameType) -> list[list[str]]:
+def _is_of_this_attempt(value: Any) -> bool:
+    """As a start time is that a round has stored in its settings."""
+    seconds = value.timestamp() if type(value) is dt.datetime and value.year > 1970 else value
+    return type(seconds) is float and seconds > 1e9 and Interval.until_now().start <= seconds <= time.time()
+
+
+def _loops_at(frame: FrameType) -> list[_Loop]:
     """The variables of each loop of the frame's own function that is around its running call."""
     line, _, column, _ = next(itertools.islice(frame.f_code.co_positions(), frame.f_lasti // 2, None))
     source = "".join(linecache.getlines(frame.f_code.co_filename, frame.f_globals))
-    loops: list[list[str]] = []
+    loops: list[_Loop] = []
     for node, child in itertools.pairwise(_nodes_around(parse(source)[0], (line or 0, column or 0))):
         if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda):
             loops = []
         elif isinstance(node, ast.While):
-            loops.append([])
+            loops.append(([], None))
         elif isinstance(node, ast.For | ast.AsyncFor) and child in node.body:
-            loops.append(_names_in(node.target))
+            loops.append(_loop_of(node))
         elif isinstance(node, _COMPREHENSIONS) and not isinstance(child, ast.comprehension):
-            loops += (_names_in(each.target) for each in node.generators)
+            loops += map(_loop_of, node.generators)
     return loops
 
 
@@ -82,5 +95,9 @@ def _nodes_around(node: ast.AST, place: tuple[int, int]) -> Iterator[ast.AST]:
             yield from _nodes_around(child, place)
 
 
-def _names_in(target: ast.AST) -> list[str]:
-    return [node.id for node in ast.walk(target) if isinstance(node, ast.Name)]
+def _loop_of(loop: ast.For | ast.AsyncFor | ast.comprehension) -> _Loop:
+    names = [node.id for node in ast.walk(loop.target) if isinstance(node, ast.Name)]
+    match loop.target, loop.iter:
+        case ast.Tuple(elts=[ast.Name(id=counter), _]), ast.Call(func=ast.Name(id="enumerate")):
+            return names, counter
+    return names, None

@@ -24,7 +24,7 @@ from drumline.protocol.control_messages import (
 from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.status_messages import ReportProgress
 from drumline.protocol.types import Artifact
-from drumline.runtime.context import current_worker, in_worker
+from drumline.runtime.context import current_worker, in_worker, parent_job
 from drumline.runtime.display import duration
 from drumline.runtime.groups import admit
 from drumline.runtime.session import Session
@@ -139,6 +139,7 @@ class Coordinator:
         size, terms = (spec.workers, spec.slots_per_worker), await self._inputs.terms() | options
         request = OpenRun(session.caller, self._call.index, spec.name, *size, terms, spec.resume)
         request.opener = current_worker().lease.id if in_worker() else None
+        request.parent = parent_job()
         request.min_workers, self._opening = spec.min_workers, request
         try:
             return await session.leader.call(request)

@@ -39,6 +39,7 @@ def watch_files(link: DriverLink) -> Callable[[], None]:
                 send()
 
     def hook(event: str, arguments: tuple[Any, ...]) -> None:
+        opened_files.note_temporary(event, arguments)
         if event == opened_files.NATIVE_READ:
             add(read, arguments[0])
         elif event == "open" and not arguments[2] & os.O_APPEND:

@@ -11,6 +11,7 @@ from types import FrameType
 from msgspec import Struct
 from msgspec.structs import replace
 
+from drumline.data.reruns import opened_files, side_files
 from drumline.data.reruns.description import digest_of
 from drumline.data.reruns.queries import QueriesNote
 from drumline.data.reruns.rounds import current_round, round_at
@@ -89,7 +90,7 @@ class Loads:
                     "The name may mean that run, if it was skipped, or this one. Use a new key"
                 )
             if own and not later:
-                question = FindCheckpoint(own, is_id=True)
+                question = FindCheckpoint(own, is_id=True, parent=log.session.caller.job)
             else:
                 question = FindCheckpoint(name, [*ahead, *passed_over], is_warm_start)
             run = self._find(question)
@@ -111,6 +112,10 @@ class Loads:
         log, name = self._log, question.name
         if name in log.trained_by_workers:
             return None
+        if own := log.own_run(name):
+            return self._find(FindCheckpoint(own, is_id=True, parent=log.session.caller.job))
+        if is_for_query:  # A later attempt knows only whether the job's own runs are new.
+            opened_files.note_read(side_files.UNSEEN)
         frame = sys._current_frames().get(threading.main_thread().ident or 0)
         now = round_at(frame, stops_at_keys=False)
         place = f"a worker at {_calling_place(frame)} {now.values[:12]}"
