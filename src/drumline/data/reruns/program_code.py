@@ -1,6 +1,5 @@
 """The user's modules and included files, which a later attempt compares whole."""
 
-import xxhash
 from msgspec import Struct
 
 from drumline.runtime.reruns.retries import included_digest
@@ -16,19 +15,12 @@ class Code(Struct, frozen=True):
     @classmethod
     def used_so_far(cls, session: Session) -> "Code":
         assert session.modules
-        return cls(
-            {name: _source_digest(session, name) for name in list(session.modules.served)}, included_digest()
-        )
+        return cls(dict(session.modules.served), included_digest())
 
     def edit(self, session: Session) -> str:
         """What is not as it was, if anything."""
+        assert session.modules
         for name, digest in self.modules.items():
-            if _source_digest(session, name) != digest:
+            if session.modules.digest(name) != digest:
                 return f"the module {name}"
         return "an included file" if self.included != included_digest() else ""
-
-
-def _source_digest(session: Session, name: str) -> str:
-    """What the program has set in the module counts among a call's values."""
-    module = session.modules and session.modules.find(name)
-    return xxhash.xxh3_64_hexdigest(module.source) if module else ""
