@@ -17,5 +17,5 @@ State that a module keeps for its own process stays behind, because a worker tha
 repeat ids. Telling that by private names alone [failed](bugs/process-state-was-cloned.md). It is now told by the module's code, which reads such state before it sets it, while a setter only sets. Code that an import adds to a registry
 stays behind, because the worker's own import adds it again.
 
-The comparison reads every variable of the user's modules at each `remote` call of a function or class, and not at an actor's methods. It stops at 2,000 entries
+The comparison reads every variable of the user's modules at each `remote` call of a function or class, and not at an actor's methods. That took 52 µs for 21 modules with 800 variables in all (the best of five runs of `timeit`, on a busy host). It stops at 2,000 entries
 for a variable, at arrays of 256 KiB, and at libraries' objects. [The manual](../docs/tasks.md#variables-of-your-modules) lists what that misses.

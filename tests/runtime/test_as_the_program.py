@@ -353,3 +353,13 @@ def test_public_state_that_a_helper_sets_up_stays_behind(shared_cluster):
     print(helped.is_own(), dl.get(dl.remote(helped.is_own).remote()))
     """
     assert run(shared_cluster, program, helped=helped) == ["True True"]
+
+
+@pytest.mark.xfail(strict=True, reason="the fingerprint of a run's data leaves out what was set in modules")
+def test_a_function_has_another_fingerprint_under_another_setting(shared_cluster):
+    program = """
+    import drumline as dl, scaling
+    from drumline.data.logical.digests import Digester
+    print(len({Digester().digest(scaling.scale) for scaling.RATE in (2, 3)}))
+    """
+    assert run(shared_cluster, program, scaling="RATE = 1\ndef scale(rows): return rows * RATE") == ["2"]
