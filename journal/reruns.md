@@ -349,7 +349,7 @@ Each rule above that inferred a call's identity had holes, which [`bugs/`](bugs)
 | A block's form | The live nodes of each attempt | Its name |
 | A query whose blocks may be adopted | A counter | A run's call, or a plan with no function, within one try |
 | The job's program | An inherited variable | The process that the node started |
-| The newest run | Its id | The time at which it was saved or returned |
+| The newest run | Its id | The time at which it was saved, and within a job, which run was returned last |
 | The code that a run used | Statements chosen from modules | The whole modules that workers imported, and all included files |
 | The files that it read | Its strings, and changes in time | What workers opened. The strings remain, for native readers |
 

@@ -10,6 +10,8 @@ at an epoch's end.
 
 **Fix.** Only fresh names, readings of clocks, long ids and the process's id get that trial. Any other value raises
 `ResumeError` with its name, and the checkpoint is kept. So does a failed trial, where 0.4.0 began again at step 0. A
-finished run is still trained anew, with a message: that mixes nothing, and the call may be a program's next round.
+finished run is still trained anew, with a message: that mixes nothing, and the call may be a program's next round. A
+second check (a model) found that the first version also failed runs with no checkpoint, and runs that only print the
+time but cannot be compared. The former begin anew, and the latter go on unless a date or a ref differs.
 
 **Test.** `test_an_unfinished_named_run_goes_on_or_is_refused` in `tests/training/test_rerun_values.py`.

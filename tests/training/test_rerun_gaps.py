@@ -2,6 +2,7 @@
 
 import ast
 import json
+import os
 from functools import partial
 from html import escape
 
@@ -10,8 +11,10 @@ import pytest
 
 import drumline as dl
 from drumline.data.logical import digests
+from drumline.data.logical.pinning import pin
 from drumline.data.planner import query, record
-from drumline.data.resuming import code_digest
+from drumline.data.reruns.side_files import was_cleared
+from drumline.data.resuming import code_digest, has_other_origin
 from tests.training.programs import order_sensitive
 from tests.training.restarting import PRELUDE, answer_of
 
@@ -60,6 +63,63 @@ answer(*dl.train(fit, workers=1).values), sys.exit(3)
         (cluster.work / "rate 0").write_text(rate)
         cluster.cli("submit", "--key=night", script, "--", cluster.work, check=False)
     assert json.loads((cluster.work / "answer").read_text()) == [2]
+
+
+@open_bug("a stage that was removed from the script looks like one that the program has skipped")
+def test_a_retry_without_its_second_stage_loads_the_first(cluster):
+    stages = [f"dl.train(lambda gang: gang.track(n=[{n}]), workers=1, name='night')\n" for n in (1, 2)]
+    load = "answer_refusals(), answer(*dl.load_checkpoint('night').state['n']), sys.exit(3)"
+    for count in 2, 1:
+        script = cluster.write(PRELUDE + "".join(stages[:count]) + load, "night.py")
+        cluster.cli("submit", "--key=night", script, "--", cluster.work, check=False)
+    assert json.loads((cluster.work / "answer").read_text()) == [1]
+
+
+@open_bug("the compared steps do not show a fresh name that matters only at an epoch's end")
+def test_a_fresh_name_that_matters_late_is_not_mixed(cluster):
+    program = """import uuid
+name = uuid.uuid4().hex
+
+def fit(gang):
+    gang.track(total=(total := np.zeros(1)))
+    seen = set()
+    for epoch in gang.epochs(2):
+        for batch in epoch.batches(10):
+            while gang.step == 4 and (top / "hold").exists():
+                time.sleep(0.02)
+            total += 1
+        seen.add(name)
+    return len(seen)
+
+answer_refusals(), answer(train_and_lose_machine(dl.range(30), fit))
+"""
+    assert answer_of(cluster, program) != [2]
+
+
+@open_bug("a file that a run wrote counts as cleared away only with all others of its suffix")
+def test_a_single_file_that_the_program_removed_counts_as_cleared(tmp_path):
+    (tmp_path / "other.npy").touch()
+    assert was_cleared(str(tmp_path / "epoch 0.npy"), (tmp_path / "other.npy").stat().st_ctime + 0.1)
+
+
+@open_bug("release 0.4.0 recorded nothing by which to notice a swap that keeps size and time")
+def test_the_rows_of_an_older_run_are_checked_after_a_swap(tmp_path):
+    pl.DataFrame({"id": [1]}).write_parquet(path := tmp_path / "rows.parquet")
+    plan, was = dl.read_parquet(path).plan, path.stat()
+    saved = record.encode_piece(4, [], record.QueryRecord(4, pins=list(pin(plan).pins.values())))
+    pl.DataFrame({"id": [2]}).write_parquet(path), os.utime(path, ns=(was.st_atime_ns, was.st_mtime_ns))
+    assert has_other_origin(dl.read_parquet(path).plan, saved, is_resumed=True)
+
+
+@open_bug("the backup has only the keys of finished jobs")
+def test_once_is_not_repeated_by_an_unfinished_key_on_a_new_cluster(make_cluster, tmp_path):
+    (backup := tmp_path / "backup").mkdir()
+    bill = f"lambda: open({str(tmp_path / 'bills')!r}, 'a').write('x')"
+    (script := tmp_path / "bill.py").write_text(f"import drumline as dl\ndl.once('bill', {bill})\nexit(3)")
+    for _ in range(2):
+        cluster = make_cluster(backup=backup)
+        cluster.cli("submit", "--key=night", script, check=False), cluster.close()
+    assert (tmp_path / "bills").read_text() == "x"
 
 
 @open_bug("an included file has another path and time in each attempt")
