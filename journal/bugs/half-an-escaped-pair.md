@@ -6,6 +6,7 @@
 
 **Cause.** Polars' parser accepts it.
 
-**Fix.** A chunk that has such escapes is also checked by the strict parser, which costs a pass. The message names the cause.
+**Fix.** A chunk that has such a half is parsed again with U+FFFD in its place. If a needed column differs, the record is refused, or with
+`ignore_errors` kept and counted. A first fix checked whole records, and so refused or dropped rows for a field that was never read.
 
 **Test.** `tests/data/test_silent_changes.py`: `test_half_of_an_escaped_pair_is_no_nul`.

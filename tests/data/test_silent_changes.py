@@ -226,6 +226,13 @@ def test_half_of_an_escaped_pair_is_no_nul(tmp_path):
         read(dl.read_ndjson(write(tmp_path / "a", "".join(lines)), infer_schema_length=1))
 
 
+def test_half_of_an_escaped_pair_costs_no_row(tmp_path):
+    path = write(tmp_path / "a", '{"n": 1, "a": "\\\\ud83d"}\n{"n": 2, "a": "x\\ud83d"}\n')
+    assert read(dl.read_ndjson(path, infer_schema_length=1), columns=["n"]).height == 2
+    lenient, tally = dl.read_ndjson(path, infer_schema_length=1, ignore_errors=True), Tally()
+    assert (read(lenient, tally=tally)["a"].to_list(), tally.bad_records) == (["\\ud83d", "x\ufffd"], 1)
+
+
 def test_a_zstd_file_may_begin_with_a_skippable_frame(tmp_path):
     data = b"\x50\x2a\x4d\x18\x04\0\0\0\0\0\0\0" + pa.compress(b"n\n1\n", "zstd", asbytes=True)
     assert read(dl.read_csv(write(tmp_path / "a.zst", data))).rows() == [(1,)]

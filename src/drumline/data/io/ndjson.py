@@ -40,6 +40,8 @@ from drumline.data.operators.codec import map_leaves
 Spellings = tuple[tuple[str, str], ...]  # Keys, each with the column that it names in another letter case.
 _OBJECT = msgspec.json.Decoder(dict[str, msgspec.Raw])
 _SURROGATE = re.compile(rb"\\u[dD][89a-fA-F]")
+# A backslash, a whole pair, or half of one.
+_ESCAPE = re.compile(rb"(?i)\\\\|\\ud[89ab]\w\w\\ud[c-f]\w\w|(\\ud[89a-f]\w\w)")
 _TEXT_OR_NAN = re.compile(rb'("(?:[^"\\\n]++|\\.)*+")|NaN')
 
 
@@ -143,13 +145,15 @@ class NdjsonFormat:
         schema |= {key: schema[name] for key, name in spellings.items()}
         tally, original = Tally(), data
         try:
-            _check_surrogates(data)
             frame = _polars(data, schema)
-        except (pl.exceptions.PolarsError, msgspec.DecodeError):
+        except pl.exceptions.PolarsError:
             with _without_nan(data) as lines:
                 if lines != data:
                     return self._parse(lines, request, spellings)
             data, frame = self._parse_mended(data, schema, tally)
+        else:
+            needed = [key for key in schema if spellings.get(key, key) in request.needed]
+            frame = self._without_half_pairs(frame, data, needed, tally)
         if self.is_guessed and not _holds_every_value(frame, data):
             if others := _spellings(_lines(data), request.schema).items() - spellings.items():
                 return self._parse(original, request, spellings | dict(sorted(others)))
@@ -171,6 +175,27 @@ class NdjsonFormat:
         for key, name in spellings.items():
             frame = frame.with_columns(frame[name].zip_with(frame[name].is_not_null(), frame[key]))
         return frame
+
+    def _without_half_pairs(
+        self, frame: pl.DataFrame, data: bytes, needed: list[str], tally: Tally
+    ) -> pl.DataFrame:
+        """Polars reads half of an escaped pair as a NUL. That is a bad value, if its column is needed."""
+        if b"\\" not in data or not _SURROGATE.search(data):
+            return frame
+        if (marked := _ESCAPE.sub(lambda found: rb"\ufffd" if found[1] else found[0], data)) == data:
+            return frame
+        other = _polars(marked, frame.schema)
+        is_bad = pl.select(
+            pl.any_horizontal(False, *(frame[key].ne_missing(other[key]) for key in needed))
+        ).to_series()
+        if is_bad.any() and not self.ignore_errors:
+            raise RecordError(
+                [offset for offset, _ in _decoded(marked)][is_bad.arg_true()[0]],
+                "a text holds only half of an escaped pair, as when an emoji was cut. To read that half as "
+                "U+FFFD, pass ignore_errors=True.",
+            )
+        tally.bad_records += int(is_bad.sum())
+        return other
 
     def _parse_mended(
         self, data: bytes, schema: Mapping[str, Any], tally: Tally
@@ -269,12 +294,6 @@ def _polars(data: bytes, schema: Mapping[str, Any], lenient: bool = False) -> pl
             if _count_values(column, with_items=True) != _count_values(frame[column.name], with_items=True):
                 raise pl.exceptions.ComputeError("a list has items, and the sampled lists had none")
     return frame
-
-
-def _check_surrogates(data: bytes) -> None:
-    """Polars would read half of an escaped pair as a NUL. Raises `msgspec.DecodeError`."""
-    if b"\\" in data and _SURROGATE.search(data):
-        _OBJECT.decode_lines(data)
 
 
 def _arrays_as_lists(dtype: Any) -> Any:
