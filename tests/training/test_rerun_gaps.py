@@ -85,7 +85,7 @@ def fit(gang):
     seen = set()
     for epoch in gang.epochs(2):
         for batch in epoch.batches(10):
-            while gang.step == 4 and (top / "hold").exists():
+            while gang.step == 5 and (top / "hold").exists():
                 time.sleep(0.02)
             total += 1
         seen.add(name)
@@ -120,6 +120,18 @@ def test_once_is_not_repeated_by_an_unfinished_key_on_a_new_cluster(make_cluster
         cluster = make_cluster(backup=backup)
         cluster.cli("submit", "--key=night", script, check=False), cluster.close()
     assert (tmp_path / "bills").read_text() == "x"
+
+
+@open_bug("a run does not note which of the job's own runs its workers have loaded")
+def test_a_run_is_trained_again_once_the_model_that_it_loaded_was(cluster):
+    program = """
+dl.train(lambda gang: gang.track(n=[WEIGHT]), workers=1, name="teacher")
+answer(*dl.train(lambda gang: dl.load_checkpoint("teacher").state["n"][0], workers=1).values), sys.exit(3)
+"""
+    for weight in "12":
+        script = cluster.write(PRELUDE + program.replace("WEIGHT", weight), "night.py")
+        cluster.cli("submit", "--key=night", script, "--", cluster.work, check=False)
+    assert json.loads((cluster.work / "answer").read_text()) == [2]
 
 
 @open_bug("an included file has another path and time in each attempt")
