@@ -228,3 +228,66 @@ def test_the_driver_hears_of_a_break_from_a_held_enumerate():
         return gang._steps._stage
 
     assert train(fit)[0] == "left"
+
+
+@known("whether the batch in hand was trained is not known, so a resume takes the next epoch")
+def test_a_resume_after_a_limit_of_steps_trains_on_every_row():
+    def fit(gang, epochs, limit):
+        rows = 0
+        for epoch in gang.epochs(epochs):
+            for batch in epoch.batches(10):
+                if gang.step >= limit:
+                    return rows
+                rows += sum(gang.all_gather(len(batch["id"])))
+        return rows
+
+    train(lambda gang: fit(gang, 1, 3), "limit")
+    or_refused(lambda: train(lambda gang: fit(gang, 2, 99), "limit", resume=True), 240)
+
+
+@known("a change to a file that the function reads is not taken for an edit", dl.GangFailedError)
+def test_a_resume_goes_on_after_a_settings_file_is_mended(tmp_path):
+    def fit(gang):
+        rate = float((tmp_path / "rate").read_text())
+        gang.track(weights=(weights := np.zeros(1)))
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(5):
+                if rate > 1:
+                    crash_once_saved(gang, "mended", 4, at=7)
+                weights += gang.all_reduce(np.array([rate]))
+
+    (tmp_path / "rate").write_text("9")
+    with pytest.raises(dl.GangFailedError, match="restarts"):
+        train(fit, "mended", max_restarts=0)
+    (tmp_path / "rate").write_text("1")
+    train(fit, "mended", resume=True)
+
+
+@known("an edit to the function of a LambdaLR is not seen until the scheduler's next step")
+def test_a_longer_lambda_schedule_does_not_begin_at_a_rate_of_zero():
+    torch = pytest.importorskip("torch")
+
+    def fit(gang, epochs):
+        optimiser, rates = torch.optim.SGD([torch.zeros(1, requires_grad=True)], lr=1.0), []
+        scheduler = torch.optim.lr_scheduler.LambdaLR(optimiser, lambda epoch: 1 - epoch / epochs)
+        for _ in gang.epochs(epochs):
+            rates.append(optimiser.param_groups[0]["lr"])
+            optimiser.step()
+            scheduler.step()
+        return rates
+
+    train(lambda gang: fit(gang, 1), "lambda")
+    or_refused(lambda: train(lambda gang: fit(gang, 2), "lambda", resume=True), [1, 0.5])
+
+
+@known("codes that each rank made from its own share are valid numbers")
+def test_boosting_notices_codes_that_differ_by_rank():
+    xgb, ours = pytest.importorskip("xgboost"), pytest.importorskip("drumline.xgboost")
+
+    def fit(gang):
+        labels = gang.share()["id"] % 2
+        codes = (labels ^ gang.rank)[:, None]
+        booster = ours.train(gang, {}, xgb.DMatrix(codes, labels), 20)
+        return np.abs(booster.inplace_predict(codes) - labels).mean()
+
+    assert train(fit)[0] < 0.1

@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Mapping
 from itertools import islice
-from time import monotonic
+from time import monotonic, thread_time
 
 import numpy as np
 
@@ -70,21 +70,22 @@ class Summariser:
 
     def on_reduced(self, result: np.ndarray) -> None:
         if self.digests_sums and result.size > self._largest[0]:
-            began = monotonic()
+            began = thread_time()
             self._largest = result.size, ArrayDigests().of(result)
             if self._sampled_steps:
                 self._sampled_sum = sample_of(result)
-            self._sums_s += monotonic() - began
+            self._sums_s += thread_time() - began
 
     def on_step(self, position: Position) -> None:
         began, is_of_all = monotonic(), position.step <= self._all_until
+        used_s = thread_time()  # By the clock, one pause on a busy machine would end the later records.
         if is_of_all:
             self._send(position, is_alone=False)
         if not is_of_all or position.step == self.repeats_until:
             self._send(position, is_alone=True)
-        cost_s = monotonic() - began + self._sums_s
+        cost_s = thread_time() - used_s + self._sums_s
         if is_of_all:
-            self._snapshots.summaries_s += cost_s
+            self._snapshots.summaries_s += monotonic() - began + self._sums_s
         self._rested_at = began + cost_s / MOST_SHARE
         paid_until = max(self._affordable_at, began - MOST_SAVED_UP_S / LATE_SHARE)
         self._affordable_at = paid_until + (0 if is_of_all else max(cost_s, LEAST_COST_S) / LATE_SHARE)
