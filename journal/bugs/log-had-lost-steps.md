@@ -9,6 +9,8 @@
 **Fix.** A checkpoint holds each one's size. If that differs at a restart, reading the file stops the run by name, also after
 later restarts. Cutting the file back was rejected, since other ranks and programs may append to it too. A log that was first
 written after the checkpoint is not noticed. It costs one `stat` for each log and snapshot.
+Only reads inside the loop are stopped. Stopping those below it was tried and undone: a fully trained run that only plotted its
+log failed after one restart, with no final checkpoint. So a total that is added up there is still wrong.
 
 **Test.** `tests/training/test_own_files.py`. Its earlier test that such a log may be read back stated the bug, and no longer
 reads it.

@@ -256,3 +256,24 @@ def test_a_single_ranks_state_that_is_reset_before_it_is_read_lets_the_gang_grow
         return sum(gang.all_gather(meter["total"]))
 
     assert resumed(fit, "reset", (1,), (2,), (1, 2)) == [7140] * 2
+
+
+def test_choosing_another_function_in_mid_epoch_leaves_the_first_as_it_is():
+    def fit(gang, is_edited):
+        square, same = (lambda x: x * x), (lambda x: x)
+        for epoch in gang.epochs(1):
+            loss = same if is_edited else square
+            for _ in epoch.batches(10):
+                if not is_edited:
+                    crash_once_saved(gang, "chosen", 2)
+                used = loss(3), square(3), same(3)
+        return used
+
+    options = {"workers": 2, "name": "chosen", "checkpoint_every": 2, "max_restarts": 0}
+    with pytest.raises(dl.GangFailedError):
+        dl.train(lambda gang: fit(gang, False), dl.range(120), **options)
+    assert dl.train(lambda gang: fit(gang, True), dl.range(120), resume=True, **options).values[0] == (
+        3,
+        9,
+        3,
+    )

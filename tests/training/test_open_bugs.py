@@ -57,18 +57,19 @@ def test_hidden_state_that_matters_only_later_is_noticed():
     assert train(fit, "hidden")[0] == 12
 
 
-@known("a log that was first written after the checkpoint is not checked")
-def test_a_log_that_only_lost_steps_began_is_not_read_back(tmp_path):
+@known("a log is not checked below the loop, nor if it was first written after the checkpoint")
+@pytest.mark.parametrize("first", [0, 5])
+def test_a_log_that_is_read_back_has_no_lines_of_lost_steps(tmp_path, first):
     def fit(gang):
         for epoch in gang.epochs(1):
             for _ in epoch.batches(10):
-                crash_once_saved(gang, "log", 4, at=7)
-                if gang.step > 4:
+                crash_once_saved(gang, f"log {first}", 4, at=7)
+                if gang.step >= first:
                     with open(tmp_path / "log", "a") as log:
                         log.write(".")
         return len((tmp_path / "log").read_text())
 
-    assert train(fit, "log", workers=1) == [7]
+    assert train(fit, f"log {first}", workers=1) == [12 - first]
 
 
 def adding_up(kind, in_steps=True):

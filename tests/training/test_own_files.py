@@ -109,7 +109,9 @@ def test_a_log_is_read_back_only_if_no_lost_step_wrote_to_it(connected, tmp_path
                 if gang.step <= last_line:
                     with open(tmp_path / "log", "a") as log:
                         log.write(".")
-        return len((tmp_path / "log").read_text())
+                if gang.step == 23:
+                    length = len((tmp_path / "log").read_text())
+        return length
 
     def lose_twice(gang):
         crash_once_saved(gang, tmp_path.name, 10, at=19)
@@ -122,3 +124,15 @@ def test_a_log_is_read_back_only_if_no_lost_step_wrote_to_it(connected, tmp_path
             dl.train(fit, dl.range(24), **options)
     else:
         assert dl.train(fit, dl.range(24), **options).values == [10]
+
+
+def test_code_below_the_loop_may_read_a_log_after_a_restart(connected, tmp_path):
+    def fit(gang):
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(1):
+                crash_once_saved(gang, tmp_path.name, 10, at=19)
+                with open(tmp_path / "log", "a") as log:
+                    print(gang.step, file=log)
+        return len(set((tmp_path / "log").read_text().split()))
+
+    assert dl.train(fit, dl.range(24), workers=1, name=tmp_path.name, checkpoint_every=10).values == [24]

@@ -70,11 +70,22 @@ class EpochValues:
         for name, mark in marks_of({name: leaves[name] for name in made if name in leaves}).items():
             value, new = leaves[name].value, made[name][0]
             if mark in self.saved_marks:
-                if not _replace(leaves[name], *made[name]) and is_resized:
+                is_replaced = _replace(leaves[name], *made[name]) or self._give_code(value, new)
+                if not is_replaced and is_resized:
                     _refuse(name, "cannot be replaced. Compute it inside the batch loop")
             elif is_resized and type(value) is int is type(new) and value != new:
                 _refuse(name, "counts on from a number that depends on it. Count from 0 instead")
         carrier.assign(variables)
+
+    def _give_code(self, value: Any, new: Any) -> bool:
+        """For the epoch's own function inside a `partial`, say. One of set-up's has other uses."""
+        if not (type(value) is FunctionType is type(new) and value.__qualname__ == new.__qualname__):
+            return False
+        of_set_up = self._tracker.carrier.baseline.nodes.keys() & {id(value), id(new)}
+        if of_set_up or value.__code__.co_freevars != new.__code__.co_freevars:
+            return False
+        value.__code__ = new.__code__
+        return True
 
 
 class _Instance(NamedTuple):
@@ -103,9 +114,6 @@ def _replace(leaf: Leaf, made: Any, in_slot: Any) -> bool:
     kind = kind_of(value)
     if type(made) is _Instance and made.obj is value:
         put_back(value, "attributes", made.attributes)
-        return True
-    if type(value) is FunctionType is type(made) and value.__code__.co_freevars == made.__code__.co_freevars:
-        value.__code__ = made.__code__  # Wherever it is held, as in a `partial`.
         return True
     if kind in CONTAINERS and type(made) is dict:  # Its keys differ. Named entries have their own turn.
         held = {} if is_flat(value) or is_flat(made) else contents(value, kind)

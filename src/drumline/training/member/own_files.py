@@ -30,6 +30,7 @@ class OwnFiles:
         self._files: dict[str, tuple[_Version, int | None]] = {}
         self._unchecked: set[str] = set()
         self.writes = 0
+        self.checks_logs = True  # Not below the loop, where a run that is fully trained may plot its log.
         # The files that the loop appends to, and whether each has other lines than a run with no restart.
         self._logs: dict[str, bool] = {}
 
@@ -107,7 +108,7 @@ class OwnFiles:
         self._logs.pop(name, None)
 
     def _check_log(self, path: Any) -> None:
-        if self._logs and self._logs.get(name := self._name_of(path)):
+        if self.checks_logs and self._logs and self._logs.get(name := self._name_of(path)):
             raise GangFailedError(
                 f"the training function reads back {name}, to which its loop appends, but since a restart "
                 "that file has the lines of lost steps too, or lacks some. Keep what you read in a variable, "

@@ -288,7 +288,7 @@ class Tracker:
             self._anchors[name, point] = in_place.find_anchors(obj)
 
     def reenter_epochs(self) -> None:
-        self._at_loop_end = None
+        self._at_loop_end, self.files.checks_logs = None, True
 
     def leave_epochs(self, obstacle: str | None = None) -> None:
         """Code below the loop must not move the state of a run that is later given more epochs."""
@@ -297,6 +297,7 @@ class Tracker:
             Capture(obstacle) if obstacle else self.carrier.capture(tracked, in_epoch=False, is_last=True)
         )
         capture.set_aside(tracked)
+        self.files.checks_logs = False
         self._at_loop_end = self._process_state(), capture
 
     def capture(
