@@ -6,7 +6,8 @@
 
 **Cause.** The plan no longer showed the first split, and the test of a block's draws needs about 200 keys.
 
-**Fix.** `write_parquet` notes such splits in each footer, and `random_split` refuses the same seed and keys if a sampled file has the note. That reads up to ten
+**Fix.** `write_parquet` notes such splits in each footer, and `random_split` refuses the same seed and keys if all sampled files are of one side.
+A first fix refused on any note, which hit both sides read together. That reads up to ten
 footers again. New draws were not chosen: the files of all sides may be read together, and their keys would then silently change sides. A lower threshold
 for the test would refuse sound data now and then. A side with few keys that was collected, renamed or written by another tool is still not noticed.
 

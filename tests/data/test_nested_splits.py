@@ -81,6 +81,10 @@ def test_a_side_with_few_keys_that_was_written_and_read_back_is_refused(tmp_path
     with pytest.raises(dl.PlanError, match=r"rest/.*one side of an earlier split.*another seed="):
         dl.read_parquet(tmp_path / "rest").random_split([0.8, 0.2], by="shop")
     assert dl.read_parquet(tmp_path / "rest").random_split([0.5, 0.5], seed=1, by="shop")[1].count()
+    test.write_parquet(tmp_path / "test")
+    sides = [tmp_path / "rest", tmp_path / "test"]
+    for both in dl.read_parquet(sides), dl.concat(map(dl.read_parquet, sides)):
+        assert both.random_split([0.8, 0.2], by="shop")[1].count() == test.count()
     dl.concat([rest, test]).write_parquet(tmp_path / "all")
     assert dl.read_parquet(tmp_path / "all").random_split([0.8, 0.2], by="shop")[1].count() == test.count()
 

@@ -14,7 +14,7 @@ from drumline.errors import PlanError
 
 Drawn = nodes.RandomSplit | KeySplit | Sample
 
-NOTE = "drumline.splits.1"  # JSON: the seed and the keys of each split of which a file's rows are one side.
+NOTE = "drumline.splits.1"  # JSON: the seed, keys and bounds of each split that chose a file's rows.
 _SEED_STEP = 0xD1B54A32D192ED03  # Far from any seed that a program would choose.
 
 
@@ -31,12 +31,13 @@ def with_own_draws(given: Plan, node: Plan) -> Plan:
 
 def footer_notes(plan: Plan) -> dict[str, str]:
     """For the files that the plan's rows are written to, since a plan that reads them shows no split."""
-    splits = dict.fromkeys(
-        (node.seed, node.by) for node in _upstream(plan, None) if isinstance(node, KeySplit)
-    )
+    splits: dict[tuple[int, tuple[str, ...]], set[tuple[float, float]]] = {}
+    for node in _upstream(plan, None):
+        if isinstance(node, KeySplit):
+            splits.setdefault((node.seed, node.by), set()).add((node.low, node.high))
     sides = [
-        (seed, by)
-        for seed, by in splits
+        (seed, by, sorted(bounds))
+        for (seed, by), bounds in splits.items()
         if plan.schema is None or plan.schema.keys() >= set(by)
         if _nesting(KeySplit((plan,), by, 0, 1, seed))[0]
     ]
@@ -44,20 +45,26 @@ def footer_notes(plan: Plan) -> dict[str, str]:
 
 
 def refuse_if_read_back(split: KeySplit) -> None:
-    """Which files were sampled is chance, so a note may refuse a split but must not change its sides."""
+    """Only if all sampled files are of one side: several sides, or new rows beside one, split as before."""
+    paths, sides = list[str](), set[str]()
     for node in _upstream(split.inputs[0], split.by):
-        if (
-            isinstance(node, nodes.Scan)
-            and isinstance(source := node.source, FileSource)
-            and source.is_columnar
-        ):
-            for path, note in footer_entries(source.storage, source.sampled_files, NOTE):
-                if [split.seed, list(split.by)] in json.loads(note):
-                    raise PlanError(
-                        f"random_split: the keys of {path} are one side of an earlier split with the same "
-                        "seed, so the parts would not have the fractions that were asked for. "
-                        "Pass another seed=."
-                    )
+        if node.inputs or isinstance(node, Materialized):
+            continue
+        source = node.source if isinstance(node, nodes.Scan) else None
+        if not (isinstance(source, FileSource) and source.is_columnar):
+            return
+        notes = dict(footer_entries(source.storage, source.sampled_files, NOTE))
+        for file in source.sampled_files:
+            noted = json.loads(notes.get(file.path, b"[]"))
+            if not (bounds := [each for *key, each in noted if key == [split.seed, list(split.by)]]):
+                return
+            paths.append(file.path)
+            sides.add(str(bounds))
+    if len(sides) == 1:
+        raise PlanError(
+            f"random_split: the keys of {paths[0]} are one side of an earlier split with the same seed, so "
+            "the parts would not have the fractions that were asked for. Pass another seed=."
+        )
 
 
 def _upstream(plan: Plan, by: tuple[str, ...] | None) -> list[Plan]:
