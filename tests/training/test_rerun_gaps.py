@@ -134,6 +134,19 @@ answer(*dl.train(lambda gang: dl.load_checkpoint("teacher").state["n"][0], worke
     assert json.loads((cluster.work / "answer").read_text()) == [2]
 
 
+@open_bug("the run that was replaced for a variable counts as an equal call, which then needs compared steps")
+def test_a_run_that_replaced_another_for_a_variable_is_kept(cluster):
+    program = """
+dl.train(lambda gang: gang.track(n=[1]), workers=1, name="night", deterministic=False)
+answer(dl.load_checkpoint("night").run), sys.exit(3)
+"""
+    script, runs = cluster.write(PRELUDE + program), []
+    for value in "122":
+        cluster.cli("submit", "--key=night", f"--env=PLACE={value}", script, "--", cluster.work, check=False)
+        runs += json.loads((cluster.work / "answer").read_text())
+    assert runs[2] == runs[1]
+
+
 @open_bug("an included file has another path and time in each attempt")
 def test_a_run_on_an_included_table_goes_on(cluster):
     pl.DataFrame({"id": range(100)}).write_csv(table := cluster.work / "table.csv")
