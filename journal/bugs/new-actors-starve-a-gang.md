@@ -9,5 +9,6 @@ queued after 90 s.
 
 **Fix.** While the gang would fit once young actors end, other jobs get no new actors with slots. An actor [stops
 counting as young](../holding-back.md), so a job that needs a second actor before it ends its first only waits a while.
+That alone let pairs of actors through, since the next was asked for just before the old ones ended. So a new actor waits 1 s even then.
 
 **Test.** `tests/control/test_liveness.py`: `test_overlapping_actors_do_not_starve_a_gang`.

@@ -12,7 +12,8 @@ not watched, and each setting held its own copy of every value, with its refs.
 **Fix.** What a module's functions read and then set stays behind, if it is private or starts out empty. Keeping back
 everything that its functions set was rejected, since `configure(rate)` would then be lost without a word. The program's
 own assignment to such state is not sent either. Edits are undone in reverse, keys are watched, any reload retires pooled
-workers, and markers travel by name. Refs do not travel, and a large value is kept and sent once.
+workers, and markers travel by name. Refs do not travel, and a large value is kept and sent once. A module above
+`import drumline` sent what its own import had computed, so only names that it binds once, to an immutable literal, are doubted.
 
-**Test.** `tests/runtime/test_as_the_program.py`: from `test_what_a_modules_own_code_keeps_for_its_process_stays_behind` on. Public state that
-one function tests and another sets still travels, and its test is expected to fail.
+**Test.** `tests/runtime/test_as_the_program.py`: from `test_what_a_modules_own_code_keeps_for_its_process_stays_behind` on.
+Public state that only code outside its module tests still travels, since nothing tells it from a setting. That test is expected to fail.

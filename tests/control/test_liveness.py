@@ -4,7 +4,7 @@ from itertools import pairwise
 
 import pytest
 
-from drumline.control.gang_queue import DEADLOCK_S, OVERTAKING_S
+from drumline.control.gang_queue import DEADLOCK_S, OVERTAKING_S, SUCCESSOR_WAIT_S
 from drumline.errors import GangRefusedError
 from drumline.protocol import control_messages as messages
 from tests.control.harness import Bench
@@ -98,6 +98,7 @@ def test_a_job_whose_actor_lasts_gets_its_second_actor_although_a_gang_waits():
     ask(bench.submitted(priority=10), 8)
     bench.wait(20)
     maker.want(1, "first", "actor")
+    bench.wait(SUCCESSOR_WAIT_S + 0.5)
     blocker.want(0, "blocker", "actor")
     bench.end_lease(blocker.pool("blocker").leases[0])
     maker.want(1, "second", "actor")
@@ -161,3 +162,28 @@ def test_jobs_with_groups_may_wait_long_for_a_gang_that_trains():
     waiting = [ask(holder, 2) for holder in holders]
     bench.wait(DEADLOCK_S + 1)
     assert not any(each.done for each in waiting)
+
+
+def test_pairs_of_actors_do_not_starve_a_gang():
+    """The first of the next pair is asked for a moment before the last pair has ended."""
+    bench = Bench()
+    maker, names = bench.program(), (f"actor{index}" for index in range(100))
+
+    def granted(name):
+        for _ in range(600):
+            if gang.done or maker.pool(name).leases:
+                return maker.want(0, name, "actor")
+            bench.wait(0.1)
+
+    maker.want(1, first := next(names), "actor")
+    gang = ask(bench.program(), 8)
+    for _ in range(12):
+        granted(first)
+        bench.wait(2)
+        maker.want(1, second := next(names), "actor")
+        granted(second)
+        ending = [*maker.pool(first).leases, *maker.pool(second).leases]
+        maker.want(1, first := next(names), "actor")
+        for lease in ending:
+            bench.end_lease(lease)
+    assert gang.done

@@ -335,9 +335,6 @@ def test_a_modules_variables_keep_no_actor_alive_and_no_table_twice(shared_clust
     assert run(shared_cluster, program, state="model, TABLE, submitted = None, None, 0") == ["1"]
 
 
-@pytest.mark.xfail(
-    strict=True, reason="public state that one function tests and another sets looks like a setting"
-)
 def test_public_state_that_a_helper_sets_up_stays_behind(shared_cluster):
     helped = """
         import os
@@ -363,3 +360,33 @@ def test_a_function_has_another_fingerprint_under_another_setting(shared_cluster
     print(len({Digester().digest(scaling.scale) for scaling.RATE in (2, 3)}))
     """
     assert run(shared_cluster, program, scaling="RATE = 1\ndef scale(rows): return rows * RATE") == ["2"]
+
+
+def test_what_a_module_above_drumline_set_in_its_own_import_stays_behind(shared_cluster):
+    first = """
+        import os
+        PART = "part"
+        PIDS = []
+        PART += f"-{os.getpid()}"
+        PIDS.append(os.getpid())
+        def is_own():
+            return PART == f"part-{os.getpid()}", PIDS == [os.getpid()]
+    """
+    program = """
+    import first, drumline as dl
+    print(dl.get(dl.remote(first.is_own).remote()))
+    """
+    assert run(shared_cluster, program, first=first) == ["(True, True)"]
+
+
+@pytest.mark.xfail(
+    strict=True, reason="public state that only other code tests and sets up looks like a setting"
+)
+def test_state_that_each_process_sets_up_on_demand_from_outside_stays_behind(shared_cluster):
+    outside = "import os\nPID = None\ndef set_up():\n    global PID\n    PID = os.getpid()"
+    program = """
+    import os, drumline as dl, outside
+    is_own = lambda: (outside.PID or outside.set_up() or outside.PID) == os.getpid()
+    print(is_own(), dl.get(dl.remote(is_own).remote()))
+    """
+    assert run(shared_cluster, program, outside=outside) == ["True True"]

@@ -1,5 +1,6 @@
 """Gives gangs all of their slots or none. One gang reserves at a time, and a queued one holds nothing."""
 
+import math
 from collections import Counter
 from dataclasses import dataclass, field
 
@@ -18,6 +19,7 @@ GANG_GRACE_S = 1.0  # For batch work in a gang's way.
 ANSWER_WAIT_S = 5.0  # For a chosen node's sign of life. These two bound how long a reservation lasts.
 OVERTAKING_S = 15.0  # Smaller gangs may pass one that does not fit, until it has waited this long.
 PLACE_KEPT_S = 5.0
+SUCCESSOR_WAIT_S = 1.0
 LULL_S = 3.0  # A gang that has yielded does not start in a shorter one, as between a higher job's queries.
 NODE_RETURN_S = 300.0
 DEADLOCK_S = 300.0  # Jobs that wait for each other's groups get this long for another thread to release one.
@@ -282,9 +284,8 @@ class GangQueue:
             is_overdue = ticket.restarting or now - ticket.since > OVERTAKING_S
             if waiting and not is_overdue:
                 continue
-            gangs, actors = self._coming_free(ticket)
-            if actors and not bar and self.would_fit(ticket, actors):
-                bar = ActorBar(ticket.run, ticket.request.caller.job, ticket.priority + is_overdue)
+            gangs, actors = self._coming_free(now - ticket.since)
+            bar = bar or self._bar_for(ticket, actors, is_overdue)
             if (gangs or actors) and self.would_fit(ticket, gangs + actors):
                 if is_overdue:
                     self._ahead = f"run {ticket.run}, which waits for {ticket.slots} slots"
@@ -300,13 +301,19 @@ class GangQueue:
                 return f"run {run}, which is restarting"
         return None
 
-    def _coming_free(self, ticket: Ticket) -> tuple[Counter[Machine], Counter[Machine]]:
+    def _bar_for(self, ticket: Ticket, young: Counter[Machine], is_overdue: bool) -> ActorBar | None:
+        """An older actor may be ending just as its successor is asked for, so that one waits a moment."""
+        for actors, wait_s in (young, math.inf), (self._coming_free(math.inf)[1], SUCCESSOR_WAIT_S):
+            if actors and self.would_fit(ticket, actors):
+                return ActorBar(ticket.run, ticket.request.caller.job, ticket.priority + is_overdue, wait_s)
+        return None
+
+    def _coming_free(self, waited_s: float) -> tuple[Counter[Machine], Counter[Machine]]:
         queued: dict[str, bool] = {}
         for each in self.tickets.values():
             job = each.request.caller.job
             queued[job] = queued.get(job, False) or each.is_nested
-        now = self._outbox.now
-        return coming_free(self._table.leases.values(), queued, now - ticket.since, now)
+        return coming_free(self._table.leases.values(), queued, waited_s, self._outbox.now)
 
     def _reserve_in_turn(self, ticket: Ticket, fitted_s: float) -> None:
         if ticket.request.has_yielded and fitted_s < LULL_S and self._pools.has_job_above(ticket.priority):

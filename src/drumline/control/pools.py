@@ -22,11 +22,12 @@ TURN_S = 2.0  # With fewer slots than pools, a pool with none waits this long fo
 
 
 class ActorBar(NamedTuple):
-    """While a gang waits for actors to end, other jobs of a priority below this get no new ones."""
+    """While a gang waits for actors to end, new ones of other jobs below this priority wait so long."""
 
     run: str
     job: str
     below: int
+    wait_s: float
 
 
 @dataclass(eq=False, slots=True)
@@ -200,7 +201,7 @@ class Pools:
         ]
 
     def bar_actors(self, bar: ActorBar | None) -> None:
-        self._may_grant |= bar != self._bar
+        self._may_grant |= bool(bar or self._bar)
         self._bar = bar
 
     def has_job_above(self, priority: int) -> bool:
@@ -291,7 +292,12 @@ class Pools:
 
     def _is_barred(self, pool: Pool) -> bool:
         bar, want = self._bar, pool.want
-        if not bar or want.kind != "actor" or not want.slots:
+        if (
+            not bar
+            or want.kind != "actor"
+            or not want.slots
+            or self._outbox.now - pool.served_at > bar.wait_s
+        ):
             return False
         return pool.share.priority < bar.below and want.caller.job != bar.job
 

@@ -5,12 +5,11 @@ Such state is kept by the module's own code, which tests it and then sets it. A 
 
 import dis
 import functools
-from collections.abc import Iterable
 from inspect import CO_VARARGS, CO_VARKEYWORDS
 from types import CodeType, ModuleType
 from typing import Any
 
-from drumline.runtime.code_names import READS_ATTRIBUTE, nested_code
+from drumline.runtime.code_names import READS_ATTRIBUTE, READS_GLOBAL, names_used, nested_code
 from drumline.runtime.imports.variables import ABSENT, Change, functions_in, functions_of, part_of
 
 _BUILDS = "__init__", "__post_init__", "__setattr__", "__setstate__"
@@ -37,12 +36,14 @@ def is_own_state(module: ModuleType, change: Change) -> bool:
     return False
 
 
-def _keeps(codes: Iterable[CodeType], name: str, is_unset: bool, writes: str, reads: tuple[str, ...]) -> bool:
+def _keeps(codes: list[CodeType], name: str, is_unset: bool, writes: str, reads: tuple[str, ...]) -> bool:
     is_private = name.startswith("_")
     for code in codes:
         written, tested = _uses(code, writes, reads)
         if name not in written:
             continue
+        if (is_private or is_unset) and any(_tests_and_calls(each, name, code.co_name) for each in codes):
+            return True
         arguments = code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
         if arguments in ((), ("self",), ("cls",)) and not code.co_flags & (CO_VARARGS | CO_VARKEYWORDS):
             if is_private or (is_unset and tested):  # No caller has chosen the value.
@@ -50,6 +51,13 @@ def _keeps(codes: Iterable[CodeType], name: str, is_unset: bool, writes: str, re
         elif name in tested and (is_private or is_unset):
             return True
     return False
+
+
+@functools.lru_cache(4096)
+def _tests_and_calls(code: CodeType, name: str, setter: str) -> bool:
+    """As in `if POOL is None: set_up()`."""
+    used = names_used(code, READS_GLOBAL + READS_ATTRIBUTE)
+    return name in used and setter in used[used.index(name) :]
 
 
 @functools.lru_cache(4096)

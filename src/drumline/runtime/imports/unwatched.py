@@ -4,6 +4,7 @@ import ast
 import contextlib
 import os
 import time
+from collections import Counter
 from importlib.machinery import SourceFileLoader
 from pathlib import Path
 from types import ModuleType
@@ -13,17 +14,28 @@ from drumline.runtime.imports.variables import functions_of
 
 
 def literals(source: bytes) -> dict[str, object]:
-    """The variables that its top level sets to a literal."""
+    """The variables whose value after its import is certain: each is bound once, to an immutable literal."""
+    try:
+        tree = ast.parse(source)
+    except (SyntaxError, ValueError):
+        return {}
+    bound: Counter[str | None] = Counter()
+    for node in ast.walk(tree):
+        match node:
+            case ast.alias("*") | ast.Name("globals" | "exec" | "vars" | "locals"):
+                return {}
+            case ast.Name(name, ast.Store() | ast.Del()):
+                bound[name] += 1
+            case ast.alias(name, other):
+                bound[other or name] += 1
     found = {}
-    with contextlib.suppress(SyntaxError, ValueError):
-        for statement in ast.parse(source).body:
-            match statement:
-                case ast.Assign([ast.Name(name)], value) | ast.AnnAssign(
-                    ast.Name(name), _, ast.expr() as value
-                ):
-                    with contextlib.suppress(ValueError, TypeError):
-                        found[name] = ast.literal_eval(value)
-    return found
+    for statement in tree.body:
+        match statement:
+            case ast.Assign([ast.Name(name)], value) | ast.AnnAssign(ast.Name(name), _, ast.expr() as value):
+                with contextlib.suppress(ValueError, TypeError):
+                    hash(literal := ast.literal_eval(value))
+                    found[name] = literal
+    return {name: literal for name, literal in found.items() if bound[name] == 1}
 
 
 def was_edited(module: ModuleType, source: bytes) -> bool:
