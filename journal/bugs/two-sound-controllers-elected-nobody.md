@@ -12,5 +12,6 @@ members were not seen, and failed starts counted for ever.
 **Fix.** After 10 s without a leader, a member with its own files starts, and one with a stuck disk counts as absent. That takes
 the same risk as going on without an absent one. A new voter appends an empty entry. Unknown learners are removed, and failed
 starts and seals are tried again.
+One case remains: a member that restarts gives up its seat before the new one can vote, so a loss or a hang of another just then leaves no quorum.
 
 **Test.** `tests/control/test_records_rejoin.py` and `test_records_damage.py`.
