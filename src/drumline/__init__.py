@@ -13,7 +13,7 @@ if TYPE_CHECKING:
     from drumline.runtime.api import *  # noqa: F403
     from drumline.training.api import *  # noqa: F403
 
-__version__ = "0.4.0"
+__version__ = "0.5.0"
 
 # Lowest layer first, so that a name loads only the layers that it needs.
 _PUBLIC_MODULES = ("errors", "runtime.api", "data.api", "training.api")
