@@ -1,6 +1,7 @@
 """A writer is killed or paused at each step of its commit, with a reader and a second writer beside it."""
 
 import itertools
+import os
 import shutil
 import threading
 from pathlib import Path
@@ -384,3 +385,19 @@ def test_a_side_file_that_comes_during_the_write_does_no_harm(new_table):
     write = (table := new_table()).begin("b0")
     table.folder.destination.write(f"{table.folder.path}/rejects.txt", b"3 rows")
     assert table.end(write, "b0")
+
+
+def test_a_copy_of_a_half_committed_table_is_not_read_as_a_mixture(tmp_path, monkeypatch):
+    table = Table(str(tmp_path / "table"), {})
+    assert table.write("a0")
+    (tmp_path / "table/data.parquet").write_text("old")
+    os.utime(tmp_path / "table/data.parquet", (1000, 1000))
+    write = table.begin("b0")
+    write.close([f"day={day}/{day}.staged" for day in DAYS["b0"]], None)
+    with monkeypatch.context() as patch, pytest.raises(Killed):
+        patch.setattr(Destination, "delete", lambda *_: (_ for _ in ()).throw(Killed))
+        write.commit()
+    shutil.copytree(tmp_path / "table", tmp_path / "copy", copy_function=shutil.copy)
+    with pytest.raises(dl.InputError, match="unfinished-write"):
+        Table(str(tmp_path / "copy"), {}).read()
+    assert table.read() == ["b0"] * 2

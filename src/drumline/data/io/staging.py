@@ -63,7 +63,7 @@ class Staging:
         return os.path.dirname(self.path)
 
     def names(self) -> set[str]:
-        return self._names_in(self.path)
+        return {entry.path[len(self.path) + 1 :] for entry in self.files.entries(self.path, recursive=True)}
 
     def open(self) -> None:
         self.files.make_folder(self.path)
@@ -82,7 +82,8 @@ class Staging:
         self.files.sync(self.path)
         if self._carry_out(self._decide(msgspec.json.encode(plan))):
             return True
-        return self._names_in(self.table).issuperset(plan.parts.values())
+        table = self._stamps()
+        return plan.is_in(table) and table.keys().isdisjoint(plan.markers.values())
 
     def settle(self) -> None:
         """Finish the write if it has committed, and otherwise stop it. Then remove the folder."""
@@ -125,7 +126,9 @@ class Staging:
             if plan.can_go_on(self.names(), table):
                 raise OSError(f"some files could not be moved out of {self.path}")
             return False  # A later write has replaced them, or someone has changed the table by hand.
-        old = [name for name, stamp in plan.old.items() if table.get(name) == stamp]
+        old = [name for name in plan.old if name in table]
+        if any(table[name] != plan.old[name] for name in old):
+            return False  # It may be a copy of the old file, or a newer one. So the markers stay.
         for names in old, list(plan.markers.values()):
             for_each(self.files.delete, [f"{self.table}/{name}" for name in names])
             self._sync_folders_of(names)
@@ -151,9 +154,6 @@ class Staging:
 
     def _path_of(self, name: str) -> str:
         return f"{self.path}/{name}"
-
-    def _names_in(self, folder: str) -> set[str]:
-        return {entry.path[len(folder) + 1 :] for entry in self.files.entries(folder, recursive=True)}
 
 
 def finish_marked(files: Destination, marker: str) -> None:
