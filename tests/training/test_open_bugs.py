@@ -292,3 +292,20 @@ def test_boosting_notices_codes_that_differ_by_rank():
         return np.abs(booster.inplace_predict(codes) - labels).mean()
 
     assert train(fit)[0] < 0.1
+
+
+@known("what the code above the batch loop now chooses is copied into the object that it chose before")
+def test_choosing_another_array_in_mid_epoch_leaves_the_first_as_it_is():
+    def fit(gang, is_edited):
+        low, high = np.array([1]), np.array([2])
+        for epoch in gang.epochs(1):
+            chosen = high if is_edited else low
+            for _ in epoch.batches(5):
+                if not is_edited:
+                    crash_once_saved(gang, "chosen", 4)
+                used = chosen.item(), low.item(), high.item()
+        return used
+
+    with pytest.raises(dl.GangFailedError):
+        train(lambda gang: fit(gang, False), "chosen", max_restarts=0)
+    or_refused(lambda: train(lambda gang: fit(gang, True), "chosen", resume=True), (2, 1, 2))
