@@ -103,7 +103,6 @@ class Controller:
             case effects.Answered(peer, Assign()):
                 if (member := self._membership.by_peer.get(peer)) and member.is_ready:
                     self._allocator.table.machines[member.info.id].asked_at = None
-                    self._retry_waiting()
             case effects.Disconnected(peer):
                 self._disconnect(peer)
             case effects.TimePassed(elapsed_s):

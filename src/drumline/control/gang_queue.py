@@ -46,6 +46,7 @@ class Ticket:
     priority: int = 0
     fits_since: float | None = None
     is_nested: bool = False  # One of its job's workers asked for it.
+    starts_after: float = 0  # When the lease of its old members on a silent node is over.
 
     @property
     def slots(self) -> int:
@@ -118,6 +119,8 @@ class GangQueue:
             return f"batch work to make room for a gang of {ticket.slots} slots"
         if ticket.lacking:
             return ticket.lacking
+        if self._outbox.now < ticket.starts_after:
+            return "its old members on a silent node to be ended"
         needed, free, each = f"{ticket.slots} slots for a gang", self._table.firm, ticket.slots_per_worker
         if (
             ticket.slots <= free
@@ -154,7 +157,7 @@ class GangQueue:
             elif (
                 ticket.request.queue_timeout_s is not None
                 and not ticket.machines
-                and now - ticket.since > ticket.request.queue_timeout_s
+                and now - max(ticket.since, ticket.starts_after) > ticket.request.queue_timeout_s
             ):
                 waited = f"queue_timeout passed after {ticket.request.queue_timeout_s:g} s"
                 refusals.append((ticket, f"{waited} of waiting for {self.waiting_for(ticket)}"))
@@ -193,9 +196,12 @@ class GangQueue:
             self._choose()
         if not (ticket := self._reserving):
             return None
+        if self._outbox.now < ticket.starts_after:
+            self._release()
+            return None
         while self._uncleared and self._is_ready(ticket, self._uncleared[-1]):
             self._uncleared.pop()
-        if self._uncleared:
+        if self._uncleared or self._may_have_members_left(ticket):
             return None
         machines = ticket.machines
         self.remove(ticket.run)
@@ -241,6 +247,11 @@ class GangQueue:
     def _is_ready(self, ticket: Ticket, machine: Machine) -> bool:
         return machine.asked_at is None and (ticket.request.lent or self._pools.is_clear(machine))
 
+    def _may_have_members_left(self, ticket: Ticket) -> bool:
+        """Until each of their nodes has answered the order to end them. A paused one falls silent."""
+        machines = filter(None, map(self._table.machines.get, ticket.previous))
+        return any(each.asked_at is not None and not self._is_unresponsive(each) for each in machines)
+
     def _is_unresponsive(self, machine: Machine) -> bool:
         return machine.asked_at is not None and self._outbox.now - machine.asked_at > ANSWER_WAIT_S
 
@@ -276,6 +287,9 @@ class GangQueue:
             fits_since, ticket.fits_since = ticket.fits_since, None
             if ahead := self._run_ahead_of(ticket, waiting):
                 self._ahead = ahead
+                break
+            if now < ticket.starts_after:  # It keeps its place, and holds no slot meanwhile.
+                self._ahead = f"run {ticket.run}, which is restarting"
                 break
             if ticket.slots <= self._table.firm and self.would_fit(ticket, Counter()):
                 ticket.fits_since = now if fits_since is None else fits_since

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from drumline.control.allocator import Allocator
 from drumline.control.copies import Copies
-from drumline.control.effects import NotYet, Reply, RequestId
-from drumline.control.gang_queue import ANSWER_WAIT_S, Ticket
+from drumline.control.effects import Reply, RequestId
+from drumline.control.gang_queue import Ticket
 from drumline.control.history import EventLog
 from drumline.control.jobs import Jobs
 from drumline.control.membership import Membership
@@ -97,12 +97,10 @@ class Generations:
         if record.ended_by == "yield":  # A program that has started again does not know.
             request = replace(request, has_yielded=True, queue_timeout_s=None)
         if not (ticket := self._queue.tickets.get(record.id)):
-            if self._may_have_members_left(gang):
-                self._queue.keep_place(record.id, self._jobs.priority_of(record.job))
-                raise NotYet
             sizes = request.sizes or (record.workers, record.workers)
             shape = *sizes, record.slots_per_worker, record.generations > 0 and record.ended_by == "loss"
             ticket = Ticket(record.id, *shape, self._outbox.now, request, record.processor, gang.nodes)
+            ticket.starts_after = gang.starts_after
             ticket.priority = self._jobs.priority_of(record.job)
             ticket.is_nested = call.peer != self._jobs.running[record.job].driver
             if reason := ticket.misfit(self._membership.could_return()):
@@ -111,11 +109,11 @@ class Generations:
         self._queue.update(ticket, request)
         ticket.calls.append(call)
 
-    def _may_have_members_left(self, gang: GangRun) -> bool:
-        """Until each of their nodes has answered the order to end them, or has lost its lease."""
-        machines, now = (self._table.machines.get(id) for id in gang.nodes), self._outbox.now
-        asked = (machine.asked_at for machine in machines if machine and machine.asked_at is not None)
-        return now < gang.starts_after or any(now - asked_at <= ANSWER_WAIT_S for asked_at in asked)
+    def hold_back(self, gang: GangRun, until: float) -> None:
+        """Its members on a silent node may wake until then."""
+        gang.starts_after = max(gang.starts_after, until)
+        if ticket := self._queue.tickets.get(gang.record.id):
+            ticket.starts_after = gang.starts_after
 
     def note_yield(self, gang: GangRun) -> None:
         """Its next generation waits for its full size, however long that takes."""

@@ -75,7 +75,7 @@ class NodeService:
         is_unknown = id not in self._membership.live  # It never told this leader what it runs.
         for gang in self._runs.all.values():
             if id in gang.nodes or (is_unknown and gang.record.live):
-                gang.starts_after = max(gang.starts_after, quiet_at)
+                self._state.generations.hold_back(gang, quiet_at)
         for job in self._jobs.running.values():
             if job.record.node == id:
                 job.starts_after = quiet_at
