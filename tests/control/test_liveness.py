@@ -187,3 +187,15 @@ def test_pairs_of_actors_do_not_starve_a_gang():
         for lease in ending:
             bench.end_lease(lease)
     assert gang.done
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only deadlocks between jobs are looked for")
+def test_a_gang_that_fits_only_without_its_own_jobs_group_is_refused():
+    bench = Bench()
+    holder = bench.program()
+    ask(holder, 4, {}).result()
+    gang = ask(holder, 6)
+    bench.wait(2 * DEADLOCK_S)
+    assert gang.done
+    with pytest.raises(GangRefusedError, match="group"):
+        gang.result()

@@ -196,3 +196,15 @@ def test_a_copy_that_is_newer_than_the_listing_is_compared_whole_whatever_the_cl
     with storage.open(shifted(listed, shift_ns)) as stream:
         stream.read()
     assert (hosts.calls[-1][0].ranges, hosts.calls[-1][0].doubt) == ([(0, 300_000)], None)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a newer copy is compared by samples")
+def test_a_newer_copy_that_differs_only_between_the_samples_is_refused(hosts, tmp_path, monkeypatch):
+    storage, copy = local.LocalStorage(None, 1 << 40), tmp_path / "node" / "13"
+    monkeypatch.setattr(local, "_SECOND_NS", -(10**15))  # As if the copy had been there for days.
+    copy.write_bytes(bytes(50_000) + b"x" + bytes(249_999))
+    with contextlib.chdir("../program"):
+        changed_later(copy, storage.find("13"))
+        listed = storage.find("13")
+    with pytest.raises(dl.DataLostError, match="differs"), storage.open(listed) as stream:
+        stream.read()

@@ -390,3 +390,39 @@ def test_state_that_each_process_sets_up_on_demand_from_outside_stays_behind(sha
     print(is_own(), dl.get(dl.remote(is_own).remote()))
     """
     assert run(shared_cluster, program, outside=outside) == ["True True"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the program's list replaces the worker's")
+def test_what_a_workers_own_import_added_to_a_list_outlasts_another_setting(shared_cluster):
+    program = """
+    import os, drumline as dl, registry
+    registry.NAMES.append("program")
+    def has_plugin():
+        import plugin
+        return "plugin" in registry.NAMES
+    print({dl.get(dl.remote(has_plugin).remote()) for registry.RATE in range(1, 30)})
+    """
+    plugin = "import registry\nregistry.NAMES.append('plugin')"
+    assert run(shared_cluster, program, registry="NAMES = []\nRATE = 0", plugin=plugin) == ["{True}"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each generation takes the settings anew")
+def test_a_gang_restarts_with_the_settings_that_it_began_with(shared_cluster):
+    program = """
+    import os, threading, time, drumline as dl, rates
+    def wait_for(path):
+        while not os.path.exists(path):
+            time.sleep(0.02)
+    def change():
+        wait_for("begun")
+        rates.RATE = 2
+        open("changed", "w").close()
+    def fit(gang):
+        if gang.generation == 0:
+            open("begun", "w").close(), wait_for("changed"), os._exit(3)
+        return rates.RATE
+    rates.RATE = 1
+    threading.Thread(target=change, daemon=True).start()
+    print(dl.train(fit, workers=1).values[0])
+    """
+    assert run(shared_cluster, program, rates="RATE = 0") == ["1"]

@@ -1,0 +1,58 @@
+"""Known issues: input that is incomplete, damaged or swapped should be refused, but is read."""
+
+import json
+
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import drumline as dl
+from drumline.data.io.source import Tally
+from tests.data.reading import read, write
+from tests.support import fake_s3
+
+
+def not_refused(reason):
+    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
+
+
+@not_refused("a file that ends at a line end looks whole, though its writer still has it open")
+@pytest.mark.parametrize(("format", "text"), [("csv", "n\n1\n"), ("ndjson", '{"n": 1}\n')])
+def test_a_half_written_file_is_refused(tmp_path, format, text):
+    with open(tmp_path / f"a.{format}", "w") as writer:
+        print(text, end="", file=writer, flush=True)
+        with pytest.raises(dl.InputError):
+            read(getattr(dl, f"read_{format}")(tmp_path))
+
+
+@not_refused("a table is recognised only by a log in its folder or above it")
+def test_a_table_whose_log_lies_elsewhere_is_refused(tmp_path):
+    dead, live = (tmp_path / f"table/part-0000{n}-c000.snappy.parquet" for n in range(2))
+    for path in dead, live:
+        pl.DataFrame({"n": [1]}).write_parquet(path, mkdir=True)
+    actions = {"remove": {"path": str(dead)}}, {"add": {"path": str(live)}}
+    write(tmp_path / f"catalog/_delta_log/{1:020}.json", "\n".join(map(json.dumps, actions)))
+    with pytest.raises(dl.InputError):
+        read(dl.read_parquet(tmp_path / "table"))
+
+
+@not_refused("without a checksum, a changed value is as valid as any")
+def test_a_changed_bit_in_a_parquet_file_without_checksums_is_refused(tmp_path):
+    rows, path = pa.table({"n": range(7_000, 8_000)}), tmp_path / "a.parquet"
+    pq.write_table(rows, path, compression="none", use_dictionary=False, write_page_checksum=False)
+    damaged = bytearray(path.read_bytes())
+    damaged[damaged.index((7_900).to_bytes(8, "little"))] ^= 1
+    with pytest.raises(dl.InputError, match="damaged"):
+        read(dl.read_parquet(write(path, damaged)))
+
+
+@not_refused("without ETags, only the size and time are compared")
+def test_a_swapped_object_on_a_store_without_etags_is_refused(s3_store, monkeypatch):
+    monkeypatch.setattr(fake_s3, "_etag", lambda _: "")
+    s3_store.objects["a.csv"] = b"n\n1\n"
+    source = dl.read_csv("s3://bucket/a.csv", storage_options=s3_store.options()).plan.source
+    splits = source.splits(source.pin(), 1 << 25)
+    s3_store.objects["a.csv"] = b"n\n2\n"
+    with pytest.raises(dl.DataLostError):
+        list(source.for_executors().read(splits, None, None, Tally()))
