@@ -122,31 +122,6 @@ def test_once_is_not_repeated_by_an_unfinished_key_on_a_new_cluster(make_cluster
     assert (tmp_path / "bills").read_text() == "x"
 
 
-@open_bug("a run does not note which of the job's own runs its workers have loaded")
-def test_a_run_is_trained_again_once_the_model_that_it_loaded_was(cluster):
-    program = """
-dl.train(lambda gang: gang.track(n=[WEIGHT]), workers=1, name="teacher")
-answer(*dl.train(lambda gang: dl.load_checkpoint("teacher").state["n"][0], workers=1).values), sys.exit(3)
-"""
-    for weight in "12":
-        script = cluster.write(PRELUDE + program.replace("WEIGHT", weight), "night.py")
-        cluster.cli("submit", "--key=night", script, "--", cluster.work, check=False)
-    assert json.loads((cluster.work / "answer").read_text()) == [2]
-
-
-@open_bug("the run that was replaced for a variable counts as an equal call, which then needs compared steps")
-def test_a_run_that_replaced_another_for_a_variable_is_kept(cluster):
-    program = """
-dl.train(lambda gang: gang.track(n=[1]), workers=1, name="night", deterministic=False)
-answer(dl.load_checkpoint("night").run), sys.exit(3)
-"""
-    script, runs = cluster.write(PRELUDE + program), []
-    for value in "122":
-        cluster.cli("submit", "--key=night", f"--env=PLACE={value}", script, "--", cluster.work, check=False)
-        runs += json.loads((cluster.work / "answer").read_text())
-    assert runs[2] == runs[1]
-
-
 @open_bug("an included file has another path and time in each attempt")
 def test_a_run_on_an_included_table_goes_on(cluster):
     pl.DataFrame({"id": range(100)}).write_csv(table := cluster.work / "table.csv")

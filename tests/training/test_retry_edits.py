@@ -231,3 +231,40 @@ def test_a_retry_asks_again_for_a_name_whose_run_was_deleted(cluster, submit):
 def test_a_new_run_may_not_be_named_like_an_id(connected):
     with pytest.raises(ValueError, match="looks like a run's id"):
         dl.train(lambda gang: 0, workers=1, name="r2")
+
+
+STUDENT = """
+def teacher():
+    return dl.load_checkpoint("teacher").state["n"][0]
+
+def from_rows(gang):
+    return [batch["id"].sum().item() for epoch in gang.epochs(1) for batch in epoch.batches(1)][0]
+
+dl.train(lambda gang: gang.track(n=[WEIGHT]), workers=1, name="teacher")
+student = dl.train(ARGUMENTS, workers=1, name="student")
+dl.train(lambda gang: gang.track(n=[0]), workers=1, name="other")
+answer(student.values[0], dl.load_checkpoint("student").run, dl.load_checkpoint("other").run)
+"""
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        "lambda gang: gang.track(n=[0]) or teacher()",
+        "lambda gang: gang.track(n=[0]) or from_rows(gang), dl.range(1).map_batches(lambda r: r + teacher())",
+    ],
+    ids=["fn", "map_batches"],
+)
+def test_a_run_is_trained_again_once_the_model_that_it_loaded_was(submit, arguments):
+    program = STUDENT.replace("ARGUMENTS", arguments)
+    answers = [submit(program.replace("WEIGHT", weight)) for weight in "1122"]
+    assert answers == [[1, "r2", "r3"]] * 2 + [[2, "r5", "r3"]] * 2
+
+
+def test_a_run_that_replaced_another_for_a_variable_is_kept(submit):
+    program = """
+dl.train(lambda gang: gang.track(n=[1]), workers=1, name="night", deterministic=False)
+answer(dl.load_checkpoint("night").run)
+"""
+    runs = [submit(program, options=[f"--env=PLACE={value}"])[0] for value in "1221"]
+    assert runs == ["r1", "r2", "r2", "r1"]

@@ -4,6 +4,7 @@ import contextlib
 import os
 import secrets
 import threading
+from collections import Counter
 from contextvars import ContextVar
 from typing import Any, TypeVar
 
@@ -63,6 +64,7 @@ class JobLog:
         self.unfinished = {call.index for call in self.earlier if call.state == "open"}
         self.finished = {call.index: call.run for call in self.earlier if call.state == "finished"}
         self.trained_by_workers: set[str] = set()  # Names, since the program's own last run of them.
+        self.loaded_by_workers: Counter[str] = Counter()  # How often they have asked for each name.
         self._decoded: dict[type, list[tuple[LoggedCall, Any]]] = {}
         self._unclaimed = {call.index: call for call in self.earlier}
         # A worker cannot count the job's calls, so it takes numbers that no other process has.

@@ -110,6 +110,7 @@ class Loads:
         All of one query's functions get one answer. An earlier attempt's stands while its runs lie ahead.
         """
         log, name = self._log, question.name
+        log.loaded_by_workers[name] += 1
         if name in log.trained_by_workers:
             return None
         if own := log.own_run(name):

@@ -81,9 +81,16 @@ class Matcher:
         equal = [each for each in on_data if each[2].note.has_values_of(each[1])]
         others = [each for each in on_data if each not in equal and log.is_unclaimed(each[0].index)]
         equal = [each for each in equal if self.evidence.has_files_of(*each[:2])]
+        # One call has made several runs if its input has changed. Those of another input are no rivals.
+        outdated = [
+            (call, old, form)
+            for call, old, form in equal
+            if (call.index in replaced or old.replaces is not None) and self.evidence.changed_input(call, old)
+        ]
+        equal = [each for each in equal if each not in outdated]
         # Equal calls may differ in what no note shows, such as a table that the function reads.
         unseen = "something that its function reads" if len(equal) > 1 else ""
-        for call, old, form in self._candidates(equal)[:MOST_TRIED]:
+        for call, old, form in self._candidates([*equal, *outdated])[:MOST_TRIED]:
             has_no_name = call.state != "open" and now.in_round and not now.in_round.is_named
             if differs := self.evidence.changed_input(call, old) or unseen:
                 yield Match(call, old, form.spec, differs, Doubt.INPUT)
