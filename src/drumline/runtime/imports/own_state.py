@@ -13,11 +13,15 @@ from drumline.runtime.code_names import READS_ATTRIBUTE, READS_GLOBAL, names_use
 from drumline.runtime.imports.variables import ABSENT, Change, functions_in, functions_of, part_of
 
 _BUILDS = "__init__", "__post_init__", "__setattr__", "__setstate__"
+_ADDS = "add", "append", "extend", "insert", "setdefault", "update"
 
 
 def is_own_state(module: ModuleType, change: Change) -> bool:
     codes = [each.__code__ for each in functions_of(module) if each.__globals__ is vars(module)]
     is_unset, (name, *steps) = _is_unset(change.before), change.path
+    is_in_place = change.is_refill or (bool(steps) and isinstance(vars(module)[name], dict | list | set))
+    if is_in_place and (is_unset or name.startswith("_")) and any(_fills(code, name) for code in codes):
+        return True
     if not steps:
         return not change.is_refill and _keeps(codes, name, is_unset, "STORE_GLOBAL", ("LOAD_GLOBAL",))
     users = [code for code in codes if name in code.co_names]
@@ -44,13 +48,33 @@ def _keeps(codes: list[CodeType], name: str, is_unset: bool, writes: str, reads:
             continue
         if (is_private or is_unset) and any(_tests_and_calls(each, name, code.co_name) for each in codes):
             return True
-        arguments = code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
-        if arguments in ((), ("self",), ("cls",)) and not code.co_flags & (CO_VARARGS | CO_VARKEYWORDS):
+        if not _has_arguments(code):
             if is_private or (is_unset and tested):  # No caller has chosen the value.
                 return True
         elif name in tested and (is_private or is_unset):
             return True
     return False
+
+
+def _has_arguments(code: CodeType) -> bool:
+    arguments = code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
+    return arguments not in ((), ("self",), ("cls",)) or bool(code.co_flags & (CO_VARARGS | CO_VARKEYWORDS))
+
+
+@functools.lru_cache(4096)
+def _fills(code: CodeType, name: str) -> bool:
+    """As a cache is filled: by code that also looks into the container, or takes no value from its caller."""
+    steps = [step for each in nested_code(code) for step in dis.get_instructions(each)]
+    uses = [at for at, step in enumerate(steps) if (step.opname, step.argval) == ("LOAD_GLOBAL", name)]
+    methods = {steps[at + 1].argval for at in uses if steps[at + 1].opname in READS_ATTRIBUTE}
+    targets = {_start(step) for step in steps if step.opname == "STORE_SUBSCR"}
+    stores = any(_start(steps[at]) in targets for at in uses) or not methods.isdisjoint(_ADDS)
+    return stores and (len(uses) > 1 or "setdefault" in methods or not _has_arguments(code))
+
+
+def _start(step: dis.Instruction) -> object:
+    """Where its expression begins in the source. That of `name[key] = value` begins with the name."""
+    return step.positions and (step.positions.lineno, step.positions.col_offset)
 
 
 @functools.lru_cache(4096)
@@ -76,7 +100,7 @@ def _uses(code: CodeType, writes: str, reads: tuple[str, ...]) -> tuple[set[str]
 def _is_unset(value: Any) -> bool:
     """As state is before its first use. A setting mostly has a default."""
     if value is None or value is ABSENT or isinstance(value, int | float):
-        return value is ABSENT or not value
+        return value is ABSENT or value is True or not value
     try:
         return len(value) == 0
     except Exception:
