@@ -401,3 +401,11 @@ def test_a_copy_of_a_half_committed_table_is_not_read_as_a_mixture(tmp_path, mon
     with pytest.raises(dl.InputError, match="unfinished-write"):
         Table(str(tmp_path / "copy"), {}).read()
     assert table.read() == ["b0"] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the verdict comes before the first marker")
+def test_other_libraries_see_that_a_write_has_committed(tmp_path, monkeypatch):
+    table = Table(str(tmp_path), {})
+    assert table.write("a0")
+    killed_after(0, table, monkeypatch)
+    assert "b0" in map(tag_in, table.raw())
