@@ -104,7 +104,9 @@ class Relay:
     def _on_guard(self, sock: socket.socket) -> None:
         with contextlib.suppress(OSError):
             if harm := sock.recv(LONGEST_HARM_BYTES):
-                return self._tell(CopyHeld(harm.decode(errors="replace"))) if sock in self._members else None
+                if self.team and sock in self._members:
+                    self._tell(CopyHeld(harm.decode(errors="replace"), self.team.delivered))
+                return
         self.poller.remove(sock.fileno())
         sock.close()
 

@@ -52,6 +52,7 @@ class CopyHeld(Struct, frozen=True, tag=True):
     """A member is kept waiting in a system call that would harm a file."""
 
     harm: str
+    delivered: int  # As in `RelayProgress`, whose last count may be older than the hold.
 
 
 class ResultsDiffer(Struct, frozen=True, tag=True):

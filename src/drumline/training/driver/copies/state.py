@@ -273,8 +273,8 @@ class CopiesState:
         match report:
             case reports.RelayProgress():
                 self._on_progress(team, copy, report)
-            case reports.CopyHeld(harm):
-                copy.harm = harm
+            case reports.CopyHeld(harm, delivered):
+                copy.harm, copy.held_at = harm, delivered
                 is_relieved = twin is team.second and twin and twin.stage is Stage.RETIRING
                 if is_relieved and harm.startswith("append"):  # Its twin writes those lines too.
                     self._drop(team, copy, f"its code would {harm}")
@@ -371,7 +371,9 @@ class CopiesState:
         if copy.progress.backlog_bytes > MOST_BACKLOG_BYTES:
             self._drop(team, copy, f"new members fell {MOST_BACKLOG_BYTES >> 20} MiB of sums behind")
         elif (
-            copy.harm and leader.progress.delivered > copy.progress.delivered and not self._is_silent(leader)
+            copy.harm
+            and leader.progress.delivered > max(copy.progress.delivered, copy.held_at)
+            and not self._is_silent(leader)
         ):
             self._drop(team, copy, f"its code would {copy.harm}")  # Only now, in case its twin had been lost.
         elif copy.stage is Stage.COUNTING:

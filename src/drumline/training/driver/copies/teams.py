@@ -49,6 +49,7 @@ class Copy:
     digests: Digests | None = None
     first_try: Digests | None = None
     harm: str | None = None  # It is held in a call that would do this.
+    held_at: int = 0  # How many results it had got by then.
     left_at: int | None = None  # The step at which its loop ended.
 
     @property
