@@ -7,7 +7,6 @@
 **Cause.** Variables that the loop changes were saved like any other state.
 
 **Fix.** They are encrypted under a key from the cluster's token. A new run keeps its own value if set-up gave another than the
-saved run's did. Under another token they cannot be restored, and the program says so. Refusing there would have stopped a
-recovery for any library that sets a variable as it loads.
+saved run's did. [A second seal](variables-under-another-token.md) serves clusters with another token.
 
 **Test.** `tests/training/test_saved_variables.py`.

@@ -39,16 +39,43 @@ def test_they_are_restored_unless_a_new_run_has_set_up_another_value(saved, firs
     assert os.environ["TRACKER_KEY"] == expected
 
 
-def test_under_another_token_they_are_named_and_left_as_set_up(saved, monkeypatch, capsys):
+def under_another_token(monkeypatch, name, first, saved, again):
+    def set_to(value):
+        monkeypatch.delenv(name, raising=False) if value is None else monkeypatch.setenv(name, value)
+
+    set_to(first)
+    settings = Settings()
+    set_to(saved)
+    changes = settings.changes()
     monkeypatch.setattr(variables, "_CIPHER", AESSIV(bytes(64)))
-    os.environ["TRACKER_KEY"] = "made-up-1"
-    Settings().restore(saved, True)
-    assert os.environ["TRACKER_KEY"] == "made-up-1" and "$TRACKER_KEY" in capsys.readouterr().err
+    set_to(again)
+    Settings().restore(changes, True)
+    return os.environ.get(name)
 
 
-@pytest.mark.xfail(strict=True, reason="the key comes from the token, and a backup must not hold it")
-def test_they_are_restored_on_a_cluster_with_another_token(saved, monkeypatch):
-    monkeypatch.setattr(variables, "_CIPHER", AESSIV(bytes(64)))
-    os.environ["TRACKER_KEY"] = "made-up-1"
-    Settings().restore(saved, True)
-    assert os.environ["TRACKER_KEY"] == "made-up-1-renewed"
+@pytest.mark.parametrize(
+    ("name", "first", "saved"),
+    [
+        ("TRACKER_KEY", "made-up-secret-number-1", "made-up-secret-number-2"),
+        ("PHASE", None, "fine-tuning of the last layers"),
+        ("PHASE", "warm-up", None),
+        ("SORT_KEY", None, "city"),
+        ("MAX_TOKENS", "", "512"),
+    ],
+)
+def test_they_are_restored_on_a_cluster_with_another_token(monkeypatch, capsys, name, first, saved):
+    assert under_another_token(monkeypatch, name, first, saved, first) == saved
+    assert not capsys.readouterr().err
+
+
+def test_under_another_token_a_new_value_of_set_up_stays(monkeypatch):
+    assert under_another_token(monkeypatch, "TRACKER_KEY", "old", "renewed", "new") == "new"
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [("HF_TOKEN", "made-up-secret-number-1"), ("PGPASSWORD", "made-up"), ("DB", "pg://me:made-up@db/trips")],
+)
+def test_a_credential_that_only_the_loop_set_opens_only_under_the_token(monkeypatch, capsys, name, value):
+    assert under_another_token(monkeypatch, name, None, value, None) is None
+    assert f"${name}" in capsys.readouterr().err

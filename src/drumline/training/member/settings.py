@@ -85,7 +85,7 @@ class Settings:
     def restore(self, changes: Values, is_new_run: bool = False) -> None:
         now, wanted = self._read(), self._first | changes
         for key, value in changes.items():
-            if key[0] == ENVIRONMENT and isinstance(value, bytes):  # 0.4.0 stored them as text.
+            if key[0] == ENVIRONMENT and isinstance(value, tuple | bytes):  # 0.4.0 stored them as text.
                 wanted[key] = variables.value_to_restore(key[1], value, self._first.get(key), is_new_run)
         for key in now | wanted:
             (module, name), value = key, wanted.get(key)
