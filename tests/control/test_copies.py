@@ -187,13 +187,26 @@ def test_a_program_is_accepted_while_one_host_of_two_is_away():
     assert any(node.drivers for node in bench.nodes.values())
 
 
-@pytest.mark.xfail(strict=True, reason="0.4.0 did not record that a host had booted again")
-def test_a_node_that_an_earlier_release_last_saw_before_a_reboot_is_no_second_host():
+@pytest.mark.parametrize("address", ["", "another:1"])
+def test_a_node_that_an_earlier_release_last_saw_before_a_reboot_is_no_second_host(address):
     bench = Bench(nodes=3)
     bench.kill("n2")
     [dead] = [node for node in schema.load(bench.records, schema.NodeRecord) if node.id == "n2"]
-    dead.info = replace(dead.info, host="before the boot")
+    dead.info, dead.follows_reboots = replace(dead.info, host="before the boot", address=address), False
     bench.restart_controller(bench.records | {"node/n2": msgspec.msgpack.encode((1, dead))}, ["n0", "n1"])
     bench.wait(4)
     program = bench.program()
-    assert program.admit(program.open_run(1)).done
+    assert program.admit(program.open_run(1)).done == (not address)
+
+
+def test_a_node_that_takes_its_address_to_the_other_host_does_not_make_the_two_one():
+    bench = Bench(nodes=4, hosts=2)
+    for id, node in bench.nodes.items():
+        bench.kill(id)
+        node.info = replace(node.info, address=f"{id}.service:1")
+        bench.register(id)
+    bench.kill("n1"), bench.kill("n3")
+    bench.nodes["n1"].info = replace(bench.nodes["n1"].info, host="h0")
+    bench.register("n1")
+    program = bench.program()
+    assert not program.admit(program.open_run(1)).done

@@ -69,6 +69,7 @@ class Membership:
         self._absent = {record.id for record in records if record.state == "dead" and in_doubt}
         self._removed = {record.id for record in records if record.state == "removed"}
         self._draining = {record.id for record in records if record.drain}
+        self._of_old_release = {record.id for record in records if not record.follows_reboots}
         self._by_last_heard: OrderedDict[str, MemberNode] = OrderedDict()
         self._rotation: OrderedDict[str, MemberNode] = OrderedDict()
         self.saved_revision = 0  # At the newest commit that this leader has made.
@@ -167,6 +168,7 @@ class Membership:
             self._note_reboot(self.records[id], info)
         drain = self.records[id].drain if previous and request.node.incarnation else None
         self.records[id] = NodeRecord(id, info, request.pid, request.dir, request.versions, "alive")
+        self.records[id].follows_reboots = True
         self.set_drain(id, drain)
         self._events.add("node joined", id, f"incarnation {info.incarnation}, at {info.address}")
         self.unheard.discard(id)
@@ -179,6 +181,7 @@ class Membership:
         self.live[info.id] = self.by_peer[peer] = member
         self._rotation[info.id] = member
         self.measurements.add(info, processor)
+        self._note_old_reboots(info)
         self._absent.discard(info.id)
         if self._outbox.now <= self._report_by:  # Each report extends the wait for the others.
             self._report_by = min(self._outbox.now + self._report_wait_s, 2 * MAX_SILENCE_S)
@@ -274,9 +277,18 @@ class Membership:
         old = self._host_of(before)
         if old == now.host or old in self.hosts:
             return
-        has_moved = before.info.address.rpartition(":")[0] != now.address.rpartition(":")[0]
-        if not (has_moved and now.host in self._known_hosts()):
+        # A node's address may move with it, so it is those of the nodes that are there already that tell.
+        there = {_ip_of(each.info) for each in self._kept() if self._host_of(each) == now.host}
+        if not there or _ip_of(before.info) in there:
             for record in (each for each in self._kept() if self._host_of(each) == old):
+                record.rebooted_as = now.host
+                self._outbox.save(record)
+
+    def _note_old_reboots(self, now: NodeInfo) -> None:
+        """For the boots that an earlier release saw, only the address is left to go by."""
+        self._of_old_release.discard(now.id)
+        for record in map(self.records.__getitem__, self._of_old_release):
+            if self._host_of(record) not in self.hosts and _ip_of(record.info) == _ip_of(now):
                 record.rebooted_as = now.host
                 self._outbox.save(record)
 
@@ -286,3 +298,7 @@ class Membership:
             del self.by_peer[member.peer], self._rotation[id]
             self._by_last_heard.pop(id, None)
             self.measurements.remove(member.info)
+
+
+def _ip_of(node: NodeInfo) -> str:
+    return node.address.rpartition(":")[0]

@@ -56,6 +56,7 @@ class NodeRecord(Record):
     last_told: int | None = None  # Once it is dead, the newest revision that it can have heard of.
     drain: DrainMode | None = None  # It lasts as long as the node's process.
     rebooted_as: str | None = None  # The name of its host, if a neighbour has returned under a new one.
+    follows_reboots: bool = False  # Not if it last joined under 0.4.0 or earlier, which noted none.
 
 
 class JobRecord(Record):
