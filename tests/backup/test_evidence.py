@@ -1,5 +1,7 @@
 """The backup loses nothing, and is not taken over or given up, for what is merely missing."""
 
+import itertools
+
 import pytest
 from msgspec.structs import replace
 
@@ -237,9 +239,21 @@ def test_a_new_cluster_notices_that_a_names_newest_copy_has_vanished(cluster):
         step(Cluster(cluster.backup))
 
 
-@pytest.mark.xfail(strict=True, reason="after a change of place, adopted runs count as the cluster's own")
 def test_a_cluster_that_has_only_read_its_backup_follows_it_to_a_new_path(cluster):
     new = Cluster(cluster.backup)
     new.option = "/moved"
     new.restart_controller()
-    assert step(new) == 2
+    assert step(new) == 2 and len(cluster.backup.claims) == 1
+    new.answer(new.await_backup(new.train(3)))
+    assert step(Cluster(cluster.backup)) == 3
+
+
+def test_a_cluster_that_has_read_one_backup_does_not_mix_it_with_another(cluster):
+    other = Cluster(Backup())
+    other.backup._numbers = itertools.count(100)
+    other.answer(other.await_backup(other.train(7)))
+    new = Cluster(cluster.backup)
+    new.option, new.backup = "/another", other.backup
+    new.restart_controller()
+    with pytest.raises(ClusterUnavailableError, match="another cluster's runs"):
+        step(new)

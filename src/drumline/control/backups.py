@@ -105,7 +105,10 @@ class Backups:
         cluster, before = self._state.cluster, self.place
         if place is None or place == (before or ""):
             return
-        if place:
+        if place and (last := self._record) and not (last.is_closed or last.claim):
+            self._record = BackupRecord("place", place, cluster.epoch, adopted=last.adopted)
+            self._outbox.save(self._record)
+        elif place:
             has_runs = cluster.runs > 0
             self._record = BackupRecord("place", place, cluster.epoch, was_read=has_runs, is_closed=has_runs)
             self._outbox.save(self._record)
@@ -314,12 +317,22 @@ class Backups:
         copies = [
             replace(each, is_whole=False) if each.folder in self._damaged else each for each in listing.copies
         ]
+        if record.adopted and not record.was_read and not self._has_originals(folders):
+            # It has read one backup and is given another, whose runs may have the same ids.
+            record.adopted, record.was_read, record.is_closed = {}, True, True
+            self._outbox.save(record)
         for run, (number, _) in () if record.is_closed else record.adopted.items():
             if (run, number) in listing.deleted and f"r{run}" in self._runs.all:  # By the backup's owner.
                 self._runs.delete_checkpoint(f"r{run}")
         claim = Claim(self._state, record, listing)
         self._view = _View(listing, claim, Contents(self._state, record, copies, claim.numbers))
         return self._view
+
+    def _has_originals(self, folders: set[str]) -> bool:
+        return any(
+            each.record.restored and each.record.restored.folder in folders
+            for each in self._runs.all.values()
+        )
 
     def _check_last_order(self, view: _View) -> None:
         copy, order = view.contents.whole.get(self._subject), self._order
