@@ -345,10 +345,14 @@ async def test_an_unknown_format_is_refused_and_left_alone(rig, monkeypatch):
     assert len(list((rig.folder / "vault").iterdir())) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="without its manifest, the node cannot tell whose it is")
 @with_rig
 async def test_a_bundle_whose_manifest_is_damaged_goes_with_its_run(rig):
-    await open_vault(rig, []).hold(*artifact_of(b"root", LARGE))
+    artifact, parts = artifact_of(b"root", LARGE)
+    await (vault := open_vault(rig, [])).hold(artifact, parts)
+    await vault.note_commit(artifact, 5)
     flip(next((rig.folder / "vault").glob("*.bundle")), 70)
-    await open_vault(rig, []).prune(PruneArtifacts(1, "r1", None))
+    vault = open_vault(rig, [])
+    await vault.prune(PruneArtifacts(1, "r2", None))
+    assert vault.doubted == [artifact] and len(list((rig.folder / "vault").iterdir())) == 3
+    await vault.prune(PruneArtifacts(1, "r1", None))
     assert not list((rig.folder / "vault").iterdir())

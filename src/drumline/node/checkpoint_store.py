@@ -76,6 +76,7 @@ class CheckpointStore:
         self._held: dict[Artifact, _HeldArtifact] = {}
         self._doubted: dict[Artifact, _HeldArtifact] = {}
         self._unknown: dict[Path, int | None] = {}  # As `files.Scan` has them.
+        self._identified: dict[Artifact, Path] = {}  # Those of them whose commit notes say what they are.
         self._has_doubts = asyncio.Event()
         self._users: Counter[Path] = Counter()  # Of each file: held or doubted artifacts, and new ones.
         self._naming = asyncio.Lock()  # Orders renames and deletions, which run on several threads.
@@ -87,7 +88,7 @@ class CheckpointStore:
 
     @property
     def doubted(self) -> list[Artifact]:
-        return list(self._doubted)
+        return [*self._doubted, *self._identified]
 
     def load(self) -> None:
         # On the loop: nothing else runs yet, and an idle node needs no thread.
@@ -99,7 +100,12 @@ class CheckpointStore:
             for layout, revision in scanned:
                 kept[layout.artifact] = _HeldArtifact(layout, revision)
                 self._users.update(layout.files)
+                if revision is not None:  # 0.4.0 left its notes empty.
+                    files.name_in_note(layout, revision)
         self._unknown = found.unknown
+        self._identified = {
+            each: path for path in found.unknown if (each := files.identify(path, found.unknown[path]))
+        }
         for path in [*self._unknown, *(each.layout.path for each in found.doubted)]:
             log.error("%s is damaged or cannot be read. It is kept, and checked again", path)
             self._has_doubts.set()
@@ -178,11 +184,11 @@ class CheckpointStore:
     async def drop_unsound(self, artifacts: Sequence[Artifact]) -> None:
         """Those that are doubted, or have no commit note."""
         unnoted = {artifact for artifact, held in self._held.items() if held.revision is None}
-        await self._drop([each for each in artifacts if each in self._doubted or each in unnoted])
+        await self._drop([each for each in artifacts if each in self.doubted or each in unnoted])
 
     async def prune(self, order: PruneArtifacts) -> None:
         keep = order.keep
-        owned = (each for each in self._held | self._doubted if each.owner == order.owner)
+        owned = (each for each in [*self._held, *self.doubted] if each.owner == order.owner)
         others = (each for each in owned if each not in (keep, order.spared))
         old = [each for each in others if order.ended or not keep or each.order < keep.order]
         now, may_wait = time.monotonic(), keep and not order.ended  # Then a later order will take them.
@@ -212,6 +218,7 @@ class CheckpointStore:
             async with self._naming:
                 if path in self._unknown and (layout := await off_loop(files.read_layout, path)):
                     del self._unknown[path]
+                    self._identified.pop(layout.artifact, None)
                     self._doubted[layout.artifact] = _HeldArtifact(layout, revision)
                     self._users.update(layout.files)
         for artifact, held in list(self._doubted.items()):
@@ -246,7 +253,9 @@ class CheckpointStore:
             self._report_lost(artifact)
 
     async def _drop(self, artifacts: list[Artifact]) -> None:
-        dropped = [(self._held if each in self._held else self._doubted).pop(each) for each in set(artifacts)]
+        unknown = {each: self._identified.pop(each) for each in set(artifacts) if each in self._identified}
+        known = set(artifacts) - unknown.keys()
+        dropped = [(self._held if each in self._held else self._doubted).pop(each) for each in known]
         released = [path for held in dropped for path in held.layout.files]
         async with self._naming:
             notes = [
@@ -255,6 +264,14 @@ class CheckpointStore:
                 if held.revision is not None and held.layout.artifact not in self._held
             ]
             await self._release(released, also_remove=notes)
+            for path in unknown.values():
+                if (revision := self._unknown.pop(path, None)) is not None:
+                    await off_loop(files.remove, [path, files.commit_note_of(path, revision)])
+                    await self._remove_spare_parts()
+
+    async def _remove_spare_parts(self) -> None:
+        if not self._unknown:  # Any part may belong to such a bundle.
+            await off_loop(files.remove_parts, self._folder, self._users)
 
     async def _release(self, released: Sequence[Path], also_remove: Sequence[Path]) -> None:
         self._users -= Counter(released)
@@ -281,6 +298,7 @@ class CheckpointStore:
                     if layout.artifact not in self._held:  # A repeat of the request may have overtaken this.
                         await off_loop(files.publish, self._folder, drafts)
                         revision = self._unknown.pop(layout.path, None)
+                        self._identified.pop(layout.artifact, None)
                         if replaced := self._doubted.pop(layout.artifact, None):
                             revision = replaced.revision
                             self._users -= Counter(replaced.layout.files)

@@ -4,7 +4,7 @@ import contextlib
 import errno
 import os
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -48,7 +48,7 @@ class ArtifactLayout(NamedTuple):
         return {self.path} | {extent.path for extent in self.parts.values()}
 
     def commit_note(self, revision: int) -> Path:
-        return self.path.with_suffix(f".{revision}.commit")
+        return commit_note_of(self.path, revision)
 
 
 class ScannedArtifact(NamedTuple):
@@ -61,6 +61,10 @@ class Scan(NamedTuple):
     doubted: list[ScannedArtifact]
     unknown: dict[Path, int | None]  # Bundles whose manifests cannot be read, with their revisions.
     leftovers: list[Path]  # These are known to belong to no artifact.
+
+
+def commit_note_of(bundle: Path, revision: int) -> Path:
+    return bundle.with_suffix(f".{revision}.commit")
 
 
 def _seal(version: int, manifest: bytes) -> bytes:
@@ -134,6 +138,27 @@ def publish(folder: Path, drafts: dict[Path, Path]) -> None:
 def note_commit(layout: ArtifactLayout, revision: int) -> None:
     layout.commit_note(revision).touch(0o600)
     sync(layout.path.parent)
+    name_in_note(layout, revision)
+
+
+def name_in_note(layout: ArtifactLayout, revision: int) -> None:
+    """It is needed only to delete a bundle whose manifest is damaged, so a full disk may leave it out."""
+    with contextlib.suppress(OSError):
+        if not (note := layout.commit_note(revision)).stat().st_size:
+            write(note, 0, msgspec.json.encode(layout.artifact))
+
+
+def identify(bundle: Path, revision: int | None) -> Artifact | None:
+    """Whose a bundle is, without its manifest. Its name is the digest of what its commit note holds."""
+    if revision is not None:
+        with contextlib.suppress(OSError), commit_note_of(bundle, revision).open("rb") as note:
+            if digest_of(named := note.read()) == bundle.stem:
+                return msgspec.json.decode(named, type=Artifact)
+    return None
+
+
+def remove_parts(folder: Path, but: Container[Path]) -> None:
+    remove([path for path in folder.glob("*.part") if path not in but])
 
 
 def remove(paths: Iterable[Path]) -> None:
