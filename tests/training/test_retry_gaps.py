@@ -1,4 +1,4 @@
-"""Known gaps in how loaded models and modules' values count as a run's input. README.md describes each."""
+"""Known gaps in how modules' values count as a run's input. README.md describes each."""
 
 import pytest
 
@@ -6,41 +6,12 @@ from tests.training.restarting import answer_of
 from tests.training.test_rerun_gaps import open_bug
 from tests.training.test_retry_edits import submit  # noqa: F401
 
-TEACH = "dl.train(lambda gang: gang.track(w=[WEIGHT]), workers=1, name='teacher'), answer()"
-TEACHER = "teacher = lambda: dl.load_checkpoint('teacher').state['w'][0]\n"
 LOG = "started = 0.0\ndef log():\n    print(started)\n"
 
 
 @pytest.fixture
 def night(submit):  # noqa: F811
     return submit
-
-
-@open_bug("what a worker loads from another job is not recorded as the run's input")
-def test_a_retry_notices_that_another_jobs_model_has_changed(night):
-    program = f"{TEACHER}answer(*dl.train(lambda gang: teacher(), workers=1, name='night').values)"
-    for weight in "12":
-        night(TEACH.replace("WEIGHT", weight), key=f"teacher{weight}")
-        result = night(program)
-    assert result == [2]
-
-
-@open_bug("a model that a query loads from another job always counts as changed")
-@pytest.mark.parametrize("rows", ["labelled", "unrelated()"])
-def test_a_retry_keeps_its_run_after_a_query_loaded_an_unchanged_model(night, rows):
-    program = f"""{TEACHER}
-labelled = dl.range(30).map_batches(lambda rows: rows + teacher())
-
-def unrelated():
-    labelled.collect()
-    dl.range(30).map_batches(lambda rows: rows).write_parquet(top / "rows")
-    return dl.read_parquet(top / "rows")
-
-dl.train(summing(), {rows}, workers=1, name="night")
-answer(dl.load_checkpoint("night").run)
-"""
-    night(TEACH.replace("WEIGHT", "1"), key="teacher")
-    assert night(program) == night(program)
 
 
 @open_bug("the values of a module behind an import inside fn are not compared")
