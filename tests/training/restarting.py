@@ -58,5 +58,5 @@ dl.connect()
 def answer_of(cluster, program, says=""):
     output = cluster.cli("submit", cluster.write(PRELUDE + program), "--", cluster.work).output
     assert says in output
-    assert [job["attempt"] for job in cluster.status()["jobs"]] == [1]
+    assert [job["attempt"] for job in cluster.status()["jobs"] if job["attempt"]] == [1]
     return json.loads((cluster.work / "answer").read_text())

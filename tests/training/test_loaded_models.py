@@ -3,7 +3,6 @@
 import pytest
 
 from tests.training.restarting import answer_of
-from tests.training.test_rerun_gaps import open_bug
 from tests.training.test_retry_edits import submit  # noqa: F401
 
 TEACH = "dl.train(lambda gang: gang.track(w=[WEIGHT]), workers=1, name='teacher')\n"
@@ -30,7 +29,6 @@ def teach(weight):
     return TEACH.replace("WEIGHT", str(weight))
 
 
-@open_bug("loads are not recorded")
 @pytest.mark.parametrize("work", WORK.values(), ids=WORK)
 def test_a_retry_repeats_work_only_once_another_jobs_model_has_changed(night, work):
     night(f"{teach(1)}answer()", key="monday")
@@ -39,7 +37,6 @@ def test_a_retry_repeats_work_only_once_another_jobs_model_has_changed(night, wo
     assert first == same and (first[0], night(TEACHER + work)[0]) == (1, 2)
 
 
-@open_bug("loads are not recorded")
 def test_a_retry_keeps_its_run_after_an_unrelated_query_loaded_a_model(night):
     program = f"""{TEACHER}{LABELLED}.collect()
 dl.range(30).map_batches(lambda rows: rows).write_parquet(top / "rows")
@@ -59,10 +56,9 @@ answer(teacher(), dl.load_checkpoint("teacher").run)
 """
 
 
-@open_bug("loads are not recorded")
 def test_a_stage_is_trained_again_once_the_stage_of_its_name_that_it_loaded_was(night):
-    found = [night(TEACHER + teach(weight) + ON_TOP) for weight in (1, 1, 2, 2)]
-    assert found == [[11, "r2"]] * 2 + [[12, "r4"]] * 2
+    found = [night(TEACHER + teach(weight) + ON_TOP) for weight in (1, 1, 2, 2, 1)]
+    assert found == [[11, "r2"]] * 2 + [[12, "r4"]] * 2 + [[11, "r2"]]
 
 
 def test_a_retry_of_an_old_night_is_not_trained_on_top_of_a_later_one(night):
@@ -71,7 +67,6 @@ def test_a_retry_of_an_old_night_is_not_trained_on_top_of_a_later_one(night):
     assert found == [[11, "r2"], [21, "r3"], [11, "r2"]]
 
 
-@open_bug("loads are not recorded")
 def test_an_edited_retry_is_not_trained_on_top_of_its_own_result(night):
     night(f"{teach(1)}answer()", key="sunday")
     night(TEACHER + ON_TOP)
@@ -79,7 +74,6 @@ def test_an_edited_retry_is_not_trained_on_top_of_its_own_result(night):
     assert "may follow that run or replace it" in night(refusals + TEACHER + ON_TOP.replace("10", "20"))[0]
 
 
-@open_bug("loads are not recorded")
 def test_a_model_counts_if_this_attempt_skipped_the_call_that_trained_it(night):
     student = TEACHER + WORK["fn"]
     assert night(teach(1) + student) == night(student) == [1, "r2"]
@@ -87,7 +81,6 @@ def test_a_model_counts_if_this_attempt_skipped_the_call_that_trained_it(night):
     assert night(student)[0] == 2
 
 
-@open_bug("loads are not recorded")
 def test_a_run_that_goes_on_after_a_lost_machine_keeps_its_teacher(cluster):
     cluster.run(f"import drumline as dl\n{teach(1)}")
     program = f"""{TEACHER}import subprocess

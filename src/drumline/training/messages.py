@@ -38,7 +38,7 @@ class MemberSpec(Struct, frozen=True):
     tickets: dict[str, RowTicket] = {}  # By dataset: "data" and "validation", where they were given.
     threads: int = 1  # In each member's BLAS and PyTorch.
     initial: InitialState | None = None  # Only for a generation that starts at step 0.
-    reports_reads: bool = False
+    call: int | None = None  # Its index in a submitted program, which then hears what the members use.
     may_shrink: bool = False  # Whether `min_workers` is below `workers`.
     last_recorded: int = 0  # The last lost step of which rank 0 had sent a `StepSummary` by itself.
 

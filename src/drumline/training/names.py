@@ -4,7 +4,7 @@ import contextlib
 from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import TypeVar
 
 from msgspec import structs
 
@@ -18,11 +18,12 @@ from drumline.runtime.reruns.job_log import job_log_of
 from drumline.runtime.session import Session
 from drumline.runtime.session_calls import answering_session, call_in_session
 from drumline.training.checkpoints.reader import CheckpointReader, read_with_retries
-from drumline.training.reruns.loads import loads_of
+from drumline.training.member import used_files
+from drumline.training.reruns.loads import Asker, loads_of
 
 T = TypeVar("T")
 Read = Callable[[CheckpointReader], Awaitable[T]]
-_Asker = Literal["program", "query", "worker"]
+_asked: set[tuple[str, bool]] = set()  # By this worker.
 
 
 @dataclass(frozen=True)
@@ -40,7 +41,9 @@ def read_named(name: str, read: Read[T], is_warm_start: bool = False) -> tuple[T
     session, question = current_session(), FindCheckpoint(name, [], is_warm_start)
     if not in_worker():
         return _read(session, _place_of(session, question), read)
-    place = call_in_session(None, _place_for_worker, question, opened_files.is_executor)
+    asker = Asker(opened_files.is_executor, used_files.member_of, (name, is_warm_start) not in _asked)
+    _asked.add((name, is_warm_start))
+    place = call_in_session(None, _place_for_worker, question, asker)
     # Only the program starts the cluster of another folder, or each worker would try to.
     return (
         call_in_session(None, _read_for_worker, place, read)
@@ -66,17 +69,17 @@ def session_to_train(name: str | None, resume: bool) -> Iterator[Session]:
             yield found
 
 
-def _place_of(session: Session, question: FindCheckpoint, asker: _Asker = "program") -> _Place:
+def _place_of(session: Session, question: FindCheckpoint, asker: Asker | None = None) -> _Place:
     name, log = question.name, job_log_of(session)
     if session.keeps_runs or ((found := RUN_ID.fullmatch(name)) and found["folder"]):
         from drumline.runtime import private_sessions
 
         folder, run = private_sessions.find_run(session, question)
         return _Place(question, run, folder, folder is not None and folder != session.dir)
+    if log.is_kept and asker:
+        return _Place(question, loads_of(log).run_for_worker(question, asker))
     if not log.is_kept or log.last_run.get(name) in log.unfinished:  # A run that is going is followed.
         return _Place(question)
-    if asker != "program":
-        return _Place(question, loads_of(log).run_for_worker(question, is_for_query=asker == "query"))
     return _Place(question, loads_of(log).run_of(name, question.prefers_finished))
 
 
@@ -108,8 +111,8 @@ async def _read_here(session: Session, place: _Place, read: Read[T]) -> tuple[T,
 # In the program, for a worker.
 
 
-def _place_for_worker(question: FindCheckpoint, is_executor: bool) -> _Place:
-    return _place_of(answering_session.get(), question, "query" if is_executor else "worker")
+def _place_for_worker(question: FindCheckpoint, asker: Asker) -> _Place:
+    return _place_of(answering_session.get(), question, asker)
 
 
 def _read_for_worker(place: _Place, read: Read[T]) -> tuple[T, Run]:

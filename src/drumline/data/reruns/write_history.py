@@ -11,6 +11,7 @@ from drumline.data.io.written_names import tag_in
 from drumline.data.logical.plan import Plan
 from drumline.data.reruns.clock_readings import Interval, Reading
 from drumline.data.reruns.description import fixed_sources
+from drumline.data.reruns.loaded_models import Load
 from drumline.data.reruns.program_code import Code
 from drumline.errors import ResumeError
 from drumline.runtime.reruns.job_log import JobLog
@@ -41,6 +42,7 @@ class WriteNote(Struct, frozen=True, tag="write 1"):
     variables: dict[str, str] = {}  # A digest of each from `submit --env` that its steps name.
     frames: str = ""  # A digest of the rows in memory that it reads, if any.
     code: Code | None = None  # Once it has finished, if it has functions.
+    loads: list[Load] = []  # Likewise.
 
 
 class WriteHistory:

@@ -27,6 +27,7 @@ from drumline.data.reruns.description import (
     request_form,
     times_follow,
 )
+from drumline.data.reruns.loaded_models import loaded_models_of
 from drumline.data.reruns.program_code import Code
 from drumline.data.reruns.queries import queries_of
 from drumline.data.reruns.write_history import FolderVersion, WriteNote, tag_of, write_history_of
@@ -148,14 +149,16 @@ class _WriteCall:
         own_tags = {tag_of(log, at) for at in unclaimed}
         log.note(index, note)
         self._history.add(index, note)
-        _write(log, self._plan, self._folder, index, overwrite, own_tags)
+        with loaded_models_of(log).watching(index, self._has_functions) as loaded:
+            _write(log, self._plan, self._folder, index, overwrite, own_tags)
         log.last_write[note.folder] = index
         opened = set(opened_files.read_by_queries) if self._has_functions else set()
         read = side_files.digests_of(side_files.named_by(self._texts) | opened, began)
         if side_files.have_changed(opened, began):
             read |= side_files.digests_of([side_files.UNSEEN], began)
         code = Code.used_so_far(log.session) if self._has_functions else None
-        log.note(index, replace(note, finished=True, side_files=read, code=code))
+        loads = loaded.all if self._has_functions else []
+        log.note(index, replace(note, finished=True, side_files=read, code=code, loads=loads))
 
     def _has_new_frames(self) -> bool:
         """Whether it has rows in memory that no earlier write to this folder had."""
@@ -179,6 +182,9 @@ class _WriteCall:
         if not is_alike or old.variables != new.variables or side_files.changes(old.side_files):
             return False
         if old.code and old.code.edit(self._log.session):
+            return False
+        is_retry = old.interval.end < last_end()
+        if loaded_models_of(self._log).change(old.loads, earlier.index, old.since_attempt, is_retry):
             return False
         return is_needed or not (self._has_functions and self._may_read_other_things(old))
 

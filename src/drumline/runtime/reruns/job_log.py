@@ -4,7 +4,6 @@ import contextlib
 import os
 import secrets
 import threading
-from collections import Counter
 from contextvars import ContextVar
 from typing import Any, TypeVar
 
@@ -35,6 +34,8 @@ class AnyNote(Struct, frozen=True):
     keys: tuple[str, ...] = ()
     folder: str = ""  # That it wrote.
     attempt: int = 0  # That began its run.
+    after: int | None = None  # The index of the last run of its name that its attempt had come to, or -1.
+    script: str = ""  # A digest of the whole script.
 
 
 class JobLog:
@@ -64,7 +65,7 @@ class JobLog:
         self.unfinished = {call.index for call in self.earlier if call.state == "open"}
         self.finished = {call.index: call.run for call in self.earlier if call.state == "finished"}
         self.trained_by_workers: set[str] = set()  # Names, since the program's own last run of them.
-        self.loaded_by_workers: Counter[str] = Counter()  # How often they have asked for each name.
+        self._run_before: dict[int, int] = {}  # What `last_run` was until the program came to each run.
         self._decoded: dict[type, list[tuple[LoggedCall, Any]]] = {}
         self._unclaimed = {call.index: call for call in self.earlier}
         # A worker cannot count the job's calls, so it takes numbers that no other process has.
@@ -82,7 +83,25 @@ class JobLog:
 
     def own_run(self, name: str) -> str | None:
         """The id of the run that this attempt's last `train` of that name returned."""
-        return None if name in self.trained_by_workers else self.finished.get(self.last_run.get(name, -1))
+        return None if name in self.trained_by_workers else self.finished.get(self.last_ended(name))
+
+    def last_ended(self, name: str) -> int:
+        """As `last_run`, but it passes over runs that are going."""
+        index = self.last_run.get(name, -1)
+        while index in self.unfinished:
+            index = self._run_before[index]
+        return index
+
+    def followers(self, name: str) -> list[AnyNote]:
+        """The runs of that name which an earlier attempt finished after this one's last, by their notes.
+
+        The program may have skipped that round, and the name then means the later run.
+        """
+        own = self.last_run[name]
+        notes = {call.index: note for call, note in self.notes(AnyNote)}
+        later = (call for call in self.unclaimed if (call.name, call.state) == (name, "finished"))
+        found = (notes.get(call.index, AnyNote()) for call in later if call.index > own)
+        return [note for note in found if note.after in (own, None)]
 
     def runs_ahead(self) -> list[int]:
         """The unfinished runs to which the program is on its way back.
@@ -108,15 +127,19 @@ class JobLog:
         """Take an earlier call, unless another thread has."""
         with _lock:
             if (call := self._unclaimed.pop(index, None)) and call.name:
-                self.last_run[call.name] = index
+                self.come_to(call.name, index)
             return call is not None
 
-    def release(self, call: LoggedCall, last_run: int) -> None:
-        """Give back a run that proved to be another call's. `last_run` is its name's entry from before."""
+    def come_to(self, name: str, index: int) -> None:
+        self._run_before[index] = self.last_run.get(name, -1)
+        self.last_run[name] = index
+
+    def release(self, call: LoggedCall) -> None:
+        """Give back a run that proved to be another call's."""
         with _lock:
             self._unclaimed = dict(sorted((self._unclaimed | {call.index: call}).items()))
             if call.name:
-                self.last_run[call.name] = last_run
+                self.last_run[call.name] = self._run_before[call.index]
 
     def new_index(self) -> int:
         with _lock:

@@ -91,7 +91,7 @@ class RunState:
             initial=spec.initial if not start and isinstance(spec.initial, InitialState) else None,
             last_recorded=self.check.last.step,
             may_shrink=spec.min_workers < spec.workers,
-            reports_reads=self.call.files_used is not None,
+            call=None if self.call.files_used is None else self.call.index,
         )
 
     async def records(self) -> Mapping[str, Sequence[bytes]]:

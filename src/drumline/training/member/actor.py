@@ -64,7 +64,7 @@ class Member:
             lambda: (group.calls, steps.reporter.data_s),
             lambda: steps.batch_rows is not None,
         )
-        send_files = watch_files(link) if launch.spec.reports_reads else lambda: None
+        send_files = watch_files(link, launch.spec.call)
         if launch.spec.deterministic:
             tracker.files.watch(link.halt_for)
         try:

@@ -12,14 +12,19 @@ from drumline.training.member import own_files
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.messages import FilesUsed
 
+member_of: int | None = None  # The index of the call whose member this process is, in a submitted job.
 
-def watch_files(link: DriverLink) -> Callable[[], None]:
+
+def watch_files(link: DriverLink, call: int | None) -> Callable[[], None]:
     """In a member: from now on, reports each new path that is read, and each that Python writes.
 
     Only this thread reports, so the paths of others wait for its next one, or for the function returned.
 
     A file that is only appended to is a log, and neither. Reading back what was written makes it no input.
     """
+    global member_of
+    if (member_of := call) is None:
+        return lambda: None
     read: list[str] = []
     written: list[str] = []
 

@@ -30,7 +30,7 @@ from drumline.training.repeats import (
     Verdict,
     some_of,
 )
-from drumline.training.reruns.loads import followers, loads_of
+from drumline.training.reruns.loads import loads_of
 from drumline.training.reruns.matches import Doubt, Match, Matcher
 from drumline.training.reruns.notes import TrainNote
 from drumline.training.reruns.trials import FirstStepsNote, repeat_end, repeat_first_steps
@@ -77,15 +77,19 @@ class _Call:
         self._replaces: int | None = None
 
     def run(self) -> FinishedRun:
-        log, last_run = self._log, self._log.last_run.get(self._name or "", -1)
-        log.queries_begun += 1
-        log.trained_by_workers.discard(self._name or "")
+        self._log.queries_begun += 1
+        finished = self._run()
+        self._log.trained_by_workers.discard(self._name or "")
+        return finished
+
+    def _run(self) -> FinishedRun:
+        log = self._log
         for match in self._matcher.matches():
             if log.claim(match.call.index):
                 try:
                     return self._go_on(match)
                 except _NotShownError as error:
-                    log.release(match.call, last_run)
+                    log.release(match.call)
                     if error.what:  # The run has finished, but lacks a file.
                         match = replace(match, differs=error.what, is_only_run=False)
                     self._reject(match, error.verdict)
@@ -145,7 +149,7 @@ class _Call:
         if not old.ended_at:
             self._note_end(call.index, old, None, time.time())
         elif old.precedes_retry:
-            if self._name and call.run and call.state == "finished" and not followers(self._log, self._name):
+            if self._name and call.run and call.state == "finished" and not self._log.followers(self._name):
                 session.run(session.leader.call(ReturnRun(session.caller, call.run)))
             self._log.note(call.index, self._taken_over(old))
         return session.run(_coordinate(session, TrainCall(call.index, ended_run=call.run), match.spec))
@@ -192,7 +196,7 @@ class _Call:
         kept_at, index = log.new_index(), log.new_index()
         log.unfinished.add(index)
         if name:
-            log.last_run[name] = index
+            log.come_to(name, index)
         named = side_files.digests_of(side_files.named_by(self._evidence.texts), time.time())
         note = structs.replace(self._matcher.present.note, named_files=named, replaces=self._replaces)
         if (kept := self._queries.note_for(index)).queries:

@@ -4,10 +4,10 @@ import math
 
 from drumline.data.reruns import side_files
 from drumline.data.reruns.fresh_names import digest_without
+from drumline.data.reruns.loaded_models import loaded_models_of
 from drumline.protocol.call_messages import LoggedCall
 from drumline.runtime.reruns.job_log import JobLog
 from drumline.runtime.reruns.retries import changed_variables, last_end
-from drumline.training.reruns.loads import followers
 from drumline.training.reruns.notes import TrainNote
 from drumline.training.reruns.uses import uses_of
 
@@ -75,9 +75,10 @@ class Evidence:
             # Release 0.4.0 noted none. An unfinished run that came after this one may need it as it is.
             is_needed = any(run > call.index for run in self._log.runs_ahead())
             return "the release of Drumline" if is_kept_work and not (self._log.nonce or is_needed) else ""
-        for name, run in uses.models.items():
-            if self._gives_another_run(name, run) or (is_kept_work and name in self._log.trained_by_workers):
-                return f"the checkpoint {name!r}"
+        if model := loaded_models_of(self._log).change(
+            uses.loads, call.index, old.attempt, old.precedes_retry
+        ):
+            return model
         if (edit := uses.code.edit(self._log.session)) or not old.precedes_retry:
             return edit
         if is_kept_work and any(map(side_files.is_unseen, uses.files)):
@@ -85,13 +86,6 @@ class Evidence:
         judged = old.files.keys() | old.named_files.keys() if call.state != "open" else ()
         changes = side_files.changes({path: each for path, each in uses.files.items() if path not in judged})
         return next((path for path, at in changes.items() if at < self._now.interval.start), "")
-
-    def _gives_another_run(self, name: str, run: str) -> bool:
-        """Not if the program may have skipped the call that made `run`, as `once` does."""
-        log = self._log
-        if log.own_run(name) in (None, run):
-            return False
-        return not (followers(log, name) and any(call.run == run for call in log.unclaimed))
 
     def _edits_from(self, call: LoggedCall, old: TrainNote) -> float:
         """The time after which a change to the run's files is the user's, for a retry."""

@@ -4,18 +4,20 @@ import functools
 import linecache
 import sys
 import threading
+import time
 import traceback
 from collections import Counter
 from types import FrameType
+from typing import NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from drumline.data.reruns import opened_files, side_files
 from drumline.data.reruns.description import digest_of
+from drumline.data.reruns.loaded_models import find, loaded_models_of, own_question
 from drumline.data.reruns.queries import QueriesNote
 from drumline.data.reruns.rounds import current_round, round_at
-from drumline.errors import DataLostError, ResumeError
+from drumline.errors import DataLostError, Error, ResumeError
 from drumline.protocol.control_messages import FindCheckpoint
 from drumline.runtime.ownership import is_users
 from drumline.runtime.reruns.job_log import JobLog, current_keys
@@ -38,10 +40,19 @@ class LoadNote(Struct, frozen=True, tag="load 1"):
     keys: tuple[str, ...] = ()
     answers: list[tuple[str, int]] = []  # A run's id, or none, and how often in a row it was given.
     places: set[str] = set()  # From which the program asked it.
+    given_at: float = 0  # For a worker's question.
 
     @property
     def question(self) -> _Question:
         return self.name, self.after, self.is_warm_start, self.keys
+
+
+class Asker(NamedTuple):
+    """A worker that loads a checkpoint."""
+
+    is_for_query: bool
+    member_of: int | None  # The index of its run's call.
+    is_first: bool  # Its process has not asked for that name before.
 
 
 class Loads:
@@ -83,14 +94,14 @@ class Loads:
                     self._answered_again[name] = index
                     return run
             ahead = self._runs_ahead(name, index)
-            later = followers(log, name) if (own := log.own_run(name)) else []
-            if any(old and old.script not in ("", script_digest()) for old in later):
+            later = log.followers(name) if (own := log.own_run(name)) else []
+            if any(old.script not in ("", script_digest()) for old in later):
                 raise ResumeError(
                     f"the script has been edited, and an earlier try went on to train {name!r} once more. "
                     "The name may mean that run, if it was skipped, or this one. Use a new key"
                 )
             if own and not later:
-                question = FindCheckpoint(own, is_id=True, parent=log.session.caller.job)
+                question = own_question(log, own)
             else:
                 question = FindCheckpoint(name, [*ahead, *passed_over], is_warm_start)
             run = self._find(question)
@@ -104,46 +115,80 @@ class Loads:
             log.note(index, note)
             return run
 
-    def run_for_worker(self, question: FindCheckpoint, is_for_query: bool) -> str | None:
+    def run_for_worker(self, question: FindCheckpoint, asker: Asker) -> str:
+        """Each process of a run first gets what the run first got, so that a restart mixes no two models."""
+        models, run = loaded_models_of(self._log), None
+        if asker.member_of is not None and asker.is_first:
+            run = models.first_answer(asker.member_of, question)
+        if run is None or self._is_gone(run):
+            run = self._answer_worker(question, asker)
+        models.add(
+            question, find(self._log, FindCheckpoint(run, is_id=True)) if run else None, asker.member_of
+        )
+        return run
+
+    def _answer_worker(self, question: FindCheckpoint, asker: Asker) -> str:
         """Workers ask in any order and number, so a question goes by the place at which the program waits.
 
-        All of one query's functions get one answer. An earlier attempt's stands while its runs lie ahead.
+        All of one query's functions get one answer.
         """
-        log, name = self._log, question.name
-        log.loaded_by_workers[name] += 1
+        log, name, is_for_query = self._log, question.name, asker.is_for_query
         if name in log.trained_by_workers:
-            return None
-        if own := log.own_run(name):
-            return self._find(FindCheckpoint(own, is_id=True, parent=log.session.caller.job))
-        if is_for_query:  # A later attempt knows only whether the job's own runs are new.
-            opened_files.note_read(side_files.UNSEEN)
+            return self._find(question)
+        if (own := log.own_run(name)) and log.last_run[name] not in log.unfinished:
+            return self._find(own_question(log, own))
         frame = sys._current_frames().get(threading.main_thread().ident or 0)
         now = round_at(frame, stops_at_keys=False)
         place = f"a worker at {_calling_place(frame)} {now.values[:12]}"
-        ahead = [call for call in log.unclaimed if call.run and call.name == name]
-        is_continuing = is_for_query and any(index < log.first_index for index in set(log.unfinished))
         with self._lock:
             answers = self._given_to_queries.setdefault((name, question.prefers_finished, place), {})
             if is_for_query and log.queries_begun in answers:
                 return answers[log.queries_begun]
             keys = place, str(len(answers) if is_for_query else "")
-            fresh = LoadNote(name, log.last_run.get(name, -1), question.prefers_finished, keys)
+            fresh = LoadNote(name, log.last_ended(name), question.prefers_finished, keys)
             index, note = self._noted.get(fresh.question, (None, fresh))
-            run = note.answers[0][0] if index is not None and index < log.first_index else None
-            is_gone = run and not self._find(FindCheckpoint(run, is_id=True))
-            if run is None or is_gone or not (ahead or is_continuing):
-                without = [call.run for call in ahead if call.run and (call.state == "open" or is_gone)]
-                run = self._find(replace(question, without=without))
-            if index is None and now.is_named:
-                self._noted[fresh.question] = log.new_index(), replace(fresh, answers=[(run, 1)])
+            earlier = note if index is not None and index < log.first_index else None
+            run = self._choose_for_worker(question, earlier, asker)
+            if now.is_named and (index is None or (earlier and earlier.given_at < last_end())):
+                note = replace(fresh, answers=[(run, 1)], given_at=time.time())
+                self._noted[fresh.question] = log.new_index() if index is None else index, note
                 log.note(*self._noted[fresh.question])
             if is_for_query:
                 answers[log.queries_begun] = run
             return run
 
+    def _choose_for_worker(self, question: FindCheckpoint, earlier: LoadNote | None, asker: Asker) -> str:
+        """An earlier attempt's answer stands while its runs lie ahead. A run that is going is followed."""
+        log, name = self._log, question.name
+        last, ahead = log.last_run.get(name, -1), [call for call in log.unclaimed if call.name == name]
+        is_going, is_gone = last in log.unfinished, earlier and self._is_gone(earlier.answers[0][0])
+        first = earlier.answers[0][0] if earlier and not is_gone else None
+        if earlier and first is not None and asker.is_for_query:
+            is_same_try = earlier.given_at >= last_end()
+            if any(at < log.first_index and (is_same_try or at == last) for at in set(log.unfinished)):
+                return first
+        newest = is_going and find(log, replace(question, without=[call.run or "" for call in ahead]))
+        if newest and not newest.final:
+            return newest.owner
+        if own := log.own_run(name):
+            return self._find(own_question(log, own))
+        if first is None or not ahead:
+            without = [call.run or "" for call in ahead if call.state == "open" or is_gone]
+            return self._find(replace(question, without=without))
+        is_its_input = is_going and (asker.is_for_query or asker.member_of == last)
+        if is_its_input and last >= log.first_index and any(call.state == "finished" for call in ahead):
+            raise Error(  # A function may take a `ResumeError` to mean that there is no checkpoint yet.
+                f"the program was started again, and a run of {name!r} that loaded that name has finished. "
+                "This call to train is another, so it may follow that run or replace it. To replace it, "
+                "delete its checkpoint. To follow it, put each round in a call of dl.once"
+            )
+        return first
+
     def _find(self, question: FindCheckpoint) -> str:
-        saved = self._log.session.run(self._log.session.leader.call(question))
-        return saved.artifact.owner if saved else ""
+        return artifact.owner if (artifact := find(self._log, question)) else ""
+
+    def _is_gone(self, run: str) -> bool:
+        return bool(run) and not self._find(FindCheckpoint(run, is_id=True))
 
     def _deleted_answer(self, note: LoadNote) -> str | None:
         """An earlier attempt's. A run that has started from it can do without it."""
@@ -152,7 +197,7 @@ class Loads:
             return None
         if note.is_warm_start and any(old.start == run for _, old in log.notes(TrainNote)):
             return None
-        return None if self._find(FindCheckpoint(run, is_id=True)) else run
+        return run if self._is_gone(run) else None
 
     def _may_ask_again(self, index: int, note: LoadNote) -> bool:
         """In a retry, whether there was no run, and nothing that the job keeps was done with that answer."""
@@ -207,18 +252,6 @@ class Loads:
                     "code and data. It may be this call's own result, or the last round's. Put each round in "
                     "a call of dl.once"
                 )
-
-
-def followers(log: JobLog, name: str) -> list[TrainNote | None]:
-    """The runs of that name which an earlier attempt finished after this one's last, by their notes.
-
-    The program may have skipped that round, and the name then means the later run.
-    """
-    own = log.last_run[name]
-    notes = {call.index: note for call, note in log.notes(TrainNote)}
-    later = (call for call in log.unclaimed if (call.name, call.state) == (name, "finished"))
-    found = (notes.get(call.index) for call in later if call.index > own)
-    return [note for note in found if not note or note.after in (own, None)]
 
 
 def _passed_over(name: str, doubt: str) -> ResumeError:

@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from drumline.data.reruns import opened_files, side_files
 from drumline.data.reruns.clock_readings import Interval
+from drumline.data.reruns.loaded_models import Load, loaded_models_of
 from drumline.data.reruns.program_code import Code
 from drumline.data.reruns.side_files import was_cleared
 from drumline.errors import Error
@@ -25,7 +26,7 @@ class UsesNote(Struct, frozen=True, tag="uses 1"):
     code: Code
     files: dict[str, str]  # A digest of each that was read and not written, from when it was opened.
     outputs: list[str] = []  # The files that were written, and were there to stay.
-    models: dict[str, str] = {}  # For each name that workers loaded, the job's own run of it, or "".
+    loads: list[Load] = []
 
 
 def uses_of(log: JobLog, run: int) -> tuple[int | None, UsesNote | None]:
@@ -41,7 +42,9 @@ class UsesWatch:
         self._log, self._run, self._has_functions = log, run, has_functions
         index, self._note = uses_of(log, run)
         self._index = log.new_index() if index is None else index
-        self._loaded_before = log.loaded_by_workers.copy()
+        self._watching = loaded_models_of(log).watching(
+            run, has_functions, self._note.loads if self._note else ()
+        )
         self._seen: set[str] = set()
         self._present: set[str] = set()  # Of the written files, at the last look.
         # Those that this attempt has cleared away, as a program does that empties a folder at its top.
@@ -64,22 +67,16 @@ class UsesWatch:
     def read_for_rows(self) -> set[str]:
         return set(opened_files.read_by_queries) if self._has_functions else set()
 
-    @property
-    def _models(self) -> dict[str, str]:
-        """A query's function may have cached what it loaded before this run."""
-        log = self._log
-        loaded = log.loaded_by_workers.copy()
-        names = loaded if self._has_functions else loaded - self._loaded_before
-        return {name: log.own_run(name) or "" for name in names if log.last_run.get(name) != self._run}
-
     def start(self) -> None:
         """Call it once the run is known to be this call's."""
         self._thread.start()
 
     def __enter__(self) -> "UsesWatch":
+        self._loads = self._watching.__enter__()
         return self
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        self._watching.__exit__(None, None, None)
         self._is_over.set()
         # Ctrl-C does not wait for the last note, which needs a leader.
         if self._thread.is_alive() and (kind is None or issubclass(kind, Error)):
@@ -91,7 +88,9 @@ class UsesWatch:
             for look in itertools.count():
                 is_over, before = self._is_over.wait(POLL_S), count
                 code = Code.used_so_far(self._log.session)
-                count = len(self.reports) + len(self.read_for_rows) + len(code.modules) + len(self._models)
+                count = (
+                    len(self.reports) + len(self.read_for_rows) + len(code.modules) + len(self._loads.made)
+                )
                 if count != before or (look % LOOKS_PER_SURVEY == 0 and self.written):
                     self._update(code)
                 if is_over:
@@ -109,7 +108,6 @@ class UsesWatch:
             path for path in (old.outputs if old else ()) if path in self.cleared or os.path.isfile(path)
         )
         outputs = sorted({*earlier, *(before & self._present)})[: side_files.MOST_FILES]
-        models = self._models | (old.models if old else {})
-        if (note := UsesNote(self._run, Code(modules, code.included), kept, outputs, models)) != old:
+        if (note := UsesNote(self._run, Code(modules, code.included), kept, outputs, self._loads.all)) != old:
             self._log.note(self._index, note)
             self._note = note
