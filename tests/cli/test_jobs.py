@@ -1,5 +1,6 @@
 import io
 import zipfile
+from pathlib import Path
 
 import pytest
 import typer
@@ -218,3 +219,24 @@ def test_every_included_file_arrives_with_its_mode(shared_cluster):
     """
     run = c.cli("submit", "--include", folder, c.write(listing, "whole/my..program.py"))
     assert run.stdout == ".local/rate days-08..14.csv latest/days.csv run.sh week2/days.csv\nTrue\n"
+
+
+@pytest.mark.xfail(strict=True, reason="they lie in the job's scratch folder")
+def test_files_saved_in_the_programs_copy_outlive_the_job(shared_cluster):
+    c = shared_cluster
+    c.write("", "saver/helper.py")
+    saver = """
+        import helper, os
+        os.chdir(os.path.dirname(__file__))  # Where it runs if its node lacks the submitter's folder.
+        os.mkdir("models")
+        for name in "models/best", "rates":
+            with open(name, "a") as file:
+                file.write("new")
+    """
+    included = [f"--include={c.write('', f'saver/{name}')}" for name in ("rates", "unchanged")]
+    kept = Path(
+        c.cli("submit", *included, c.write(saver, "saver/main.py")).output.split("kept in ")[1].split()[0]
+    )
+    c.cli("submit", c.write("pass"))
+    files = {str(path.relative_to(kept)): path.read_text() for path in kept.rglob("*") if path.is_file()}
+    assert files == {"models/best": "new", "rates": "new"}

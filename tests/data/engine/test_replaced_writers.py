@@ -164,32 +164,3 @@ os.chdir(os.path.dirname(__file__))  # Where it runs if its node lacks the submi
 dl.range(3).write_parquet("features")
 """
     assert "is deleted when the job ends" in submit(shared_cluster, program, check=False).output
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a task's next run does not know of its writes")
-def test_a_task_that_dies_after_its_rewrite_does_not_repeat_it(shared_cluster, tmp_path):
-    (tmp_path / "fares").mkdir()
-    pl.select(fare=1).write_parquet(tmp_path / "fares/first.parquet")
-    program = """
-@dl.remote
-def double():
-    rows = dl.read_parquet(HERE / "fares").with_columns(pl.col("fare") * 2)
-    rows.write_parquet(HERE / "fares", overwrite=True)
-    die_once()
-
-dl.get(double.remote())
-"""
-    shared_cluster.run(HEAD + program, tmp_path, check=False)
-    assert column(tmp_path / "fares", "fare") == [2]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a program runs in its scratch folder")
-def test_a_programs_own_relative_file_outlives_a_job_whose_folder_the_node_lacks(shared_cluster):
-    (gone := shared_cluster.work / "laptop").mkdir()
-    script = shared_cluster.write("import os\nopen('model', 'w').close()\nprint(os.path.abspath('model'))")
-    submit = (
-        "import os, sys\nfrom drumline.cli import main\n"
-        f"os.getcwd = lambda: '{gone}/missing'\nsys.argv[1:] = ['submit', '{script}']\nmain()"
-    )
-    job = shared_cluster.run(submit, check=False)
-    assert job.returncode or "/scratch/" not in job.stdout

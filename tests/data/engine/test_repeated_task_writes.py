@@ -1,0 +1,98 @@
+"""A task that runs again does not apply its `write_parquet` twice, or undo a later one."""
+
+import polars as pl
+import pytest
+
+from tests.data.engine.test_replaced_writers import HEAD, column
+
+open_bug = pytest.mark.xfail(strict=True, reason="a task's next run does not know of its writes")
+
+STEPS = """
+def double(source="fares", target="fares"):
+    rows = dl.read_parquet(HERE / source).with_columns(pl.col("fare") * 2)
+    rows.write_parquet(HERE / target, overwrite=True)
+
+def double_in_memory():
+    rows = pl.read_parquet(HERE / "fares/*.parquet") * 2
+    dl.from_polars(rows).write_parquet(HERE / "fares", overwrite=True)
+"""
+
+REBUILT = """
+import numpy as np
+from drumline.runtime.context import current_worker
+
+@dl.remote
+def export(version):
+    dl.from_polars(pl.select(version=version)).write_parquet(HERE / "out", overwrite=True)
+    with open(HERE / f"nodes-{version}", "a") as file:
+        print(current_worker().node.id, file=file)
+    return np.ones(1_000_000)
+
+dl.wait([first := export.remote(1)])
+dl.get(export.remote(2))
+print("written")
+wait("lost")
+assert dl.get(first).sum() == 1_000_000
+"""
+
+
+def run(cluster, folder, body, options=""):
+    (folder / "fares").mkdir()
+    pl.select(fare=1).write_parquet(folder / "fares/first.parquet")
+    task = f"def task():\n    {body}\ndl.get(dl.remote(task).options({options}).remote())"
+    return cluster.run(HEAD + STEPS + task, folder, check=False)
+
+
+@open_bug
+@pytest.mark.parametrize(
+    "steps, fare",
+    [
+        ("double()", 2),
+        ("double_in_memory()", 2),
+        ("dl.get(dl.remote(double).remote())", 2),
+        ("double('fares', 'other'); double('other', 'fares')", 4),
+    ],
+)
+def test_a_rewrite_is_not_applied_to_its_own_result(shared_cluster, tmp_path, steps, fare):
+    program = run(shared_cluster, tmp_path, f"{steps}; die_once()")
+    assert column(tmp_path / "fares", "fare") == [fare]
+    assert program.returncode and "has already replaced" in program.output
+
+
+@pytest.mark.parametrize(
+    "steps, fare",
+    [
+        ("die_once(); double(); double('fares', 'out')", 4),
+        ("double('fares', 'out'); double('out', 'out'); die_once()", 4),
+        ("is_first('made') and double('fares', 'middle'); double('middle', 'out'); die_once()", 4),
+        ("dl.get(dl.remote(double).remote()); dl.get(dl.remote(double).remote('fares', 'out'))", 4),
+        pytest.param(
+            "dl.read_parquet(HERE / 'fares').write_parquet(HERE / 'out'); die_once()", 1, marks=open_bug
+        ),
+    ],
+)
+def test_writes_that_can_be_repeated_are(shared_cluster, tmp_path, steps, fare):
+    program = run(shared_cluster, tmp_path, steps)
+    assert not program.returncode, program.output
+    assert column(tmp_path / "out", "fare") == [fare]
+
+
+def test_a_retry_after_an_exception_may_write_new_rows(shared_cluster, tmp_path):
+    steps = (
+        "fare = 5 if is_first('ran') else 6; "
+        "dl.from_polars(pl.select(fare=fare)).write_parquet(HERE / 'out', overwrite=True); assert fare == 6"
+    )
+    assert not run(shared_cluster, tmp_path, steps, "retry_exceptions=True").returncode
+    assert column(tmp_path / "out", "fare") == [6]
+
+
+@open_bug
+def test_a_task_whose_result_was_lost_leaves_a_later_write_alone(cluster):
+    program = cluster.start(HEAD + REBUILT, cluster.work).wait_for_output("written")
+    [node] = (cluster.work / "nodes-1").read_text().split()
+    cluster.kill(node)
+    cluster.wait_for_node(node, "dead")
+    (cluster.work / "lost").touch()
+    program.wait()
+    assert len((cluster.work / "nodes-1").read_text().split()) == 2
+    assert column(cluster.work / "out", "version") == [2]
