@@ -221,7 +221,6 @@ def test_every_included_file_arrives_with_its_mode(shared_cluster):
     assert run.stdout == ".local/rate days-08..14.csv latest/days.csv run.sh week2/days.csv\nTrue\n"
 
 
-@pytest.mark.xfail(strict=True, reason="they lie in the job's scratch folder")
 def test_files_saved_in_the_programs_copy_outlive_the_job(shared_cluster):
     c = shared_cluster
     c.write("", "saver/helper.py")

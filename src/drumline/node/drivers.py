@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import io
 import logging
 import os
 import shutil
@@ -14,7 +13,7 @@ from pathlib import Path
 
 from drumline import linux
 from drumline.errors import Error
-from drumline.node import disk, program_log
+from drumline.node import disk, program_files, program_log
 from drumline.node.config import NodeConfig
 from drumline.node.environment import driver_environment
 from drumline.node.folder import NodeFolder
@@ -45,14 +44,8 @@ def _reported_code(outcome: Exit) -> int | None:
     return outcome.code if outcome.code >= 0 else 128 - outcome.code
 
 
-def _unpack(archive: bytes, target: Path) -> None:
-    import zipfile  # Here, so that it costs an idle node no memory.
-
-    target.mkdir(parents=True, exist_ok=True)
-    with zipfile.ZipFile(io.BytesIO(archive)) as packed:
-        for entry in packed.infolist():
-            path = Path(packed.extract(entry, target))
-            path.chmod(path.stat().st_mode | (entry.external_attr >> 16 & 0o111))
+def _why(error: Exception) -> str:
+    return str(error) or "its disk does not answer"
 
 
 def _may_enter(folder: str) -> bool:
@@ -114,8 +107,7 @@ class Drivers:
         try:
             code = await self._run_process(order, driver)
         except (Error, OSError, ValueError) as error:
-            why = str(error) or "its disk does not answer"
-            problem = f"node {self._config.id} could not start {order.program.script}: {why}"
+            problem = f"node {self._config.id} could not start {order.program.script}: {_why(error)}"
             log.error("%s", problem)
             with contextlib.suppress(OSError):
                 writing = disk.off_loop(self._log_of(order.caller).write_text, f"drumline: {problem}\n")
@@ -135,7 +127,9 @@ class Drivers:
         if digest := sealed_variables.key_digest_in(variables := program.variables):
             key = await read_part(self._pool, order.holders, program.artifact, digest)
             variables = sealed_variables.unseal(variables, key)
-        await asyncio.wait_for(disk.off_loop(_unpack, archive, unpacked), LONGEST_UNPACKING_S)
+        files = await asyncio.wait_for(
+            disk.off_loop(program_files.unpack, archive, unpacked), LONGEST_UNPACKING_S
+        )
         await self._wards.prepare()
         if self._assigned.get(caller) is not driver:
             await disk.off_loop(shutil.rmtree, unpacked, True)
@@ -154,8 +148,31 @@ class Drivers:
                 stderr=output,
                 preexec_fn=linux.adopt_orphans,
             )
-        self._wards.guard(driver.process)
-        outcome = await driver.process.ended
+            self._wards.guard(driver.process)
+            code = _reported_code(await driver.process.ended)
+            if not await self._keep_saved_files(caller, unpacked, files, theirs) and code == 0:
+                code = 1
         # The log must be whole before the end is told.
         await asyncio.wait([recorded], timeout=LAST_OUTPUT_WAIT_S)
-        return _reported_code(outcome)
+        return code
+
+    async def _keep_saved_files(
+        self, caller: Caller, copy: Path, files: program_files.Unpacked, output: int
+    ) -> bool:
+        """Returns whether none is lost. It tells the program's output what became of them."""
+        target = self._folder.outputs / self._log_of(caller).stem
+        words, is_safe = (
+            f"drumline: the files that the program saved in its copy on node {self._config.id}",
+            True,
+        )
+        try:
+            keeping = disk.off_loop(program_files.keep_saved, copy, files, target)
+            if not (kept := await asyncio.wait_for(keeping, LONGEST_UNPACKING_S)):
+                return True
+            words += f" are kept in {kept}\n"
+        except OSError as error:
+            words, is_safe = f"{words} could not all be kept: {_why(error)}\n", False
+        with contextlib.suppress(OSError):  # The pipe is full only if the log's disk hangs.
+            os.set_blocking(output, False)
+            os.write(output, os.fsencode(words))
+        return is_safe

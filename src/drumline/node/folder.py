@@ -42,7 +42,7 @@ class NodeFolder:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.checkpoints, self.store, self.logs = path / CHECKPOINT_FOLDER, path / "store", path / "logs"
-        self._scratch, self._record = path / "scratch", path / "node.json"
+        self._scratch, self._record, self.outputs = path / "scratch", path / "node.json", path / "outputs"
         make_folder(path)
         try:
             fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)

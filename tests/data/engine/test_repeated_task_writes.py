@@ -1,11 +1,11 @@
 """A task that runs again does not apply its `write_parquet` twice, or undo a later one."""
 
+import shutil
+
 import polars as pl
 import pytest
 
 from tests.data.engine.test_replaced_writers import HEAD, column
-
-open_bug = pytest.mark.xfail(strict=True, reason="a task's next run does not know of its writes")
 
 STEPS = """
 def double(source="fares", target="fares"):
@@ -23,7 +23,8 @@ from drumline.runtime.context import current_worker
 
 @dl.remote
 def export(version):
-    dl.from_polars(pl.select(version=version)).write_parquet(HERE / "out", overwrite=True)
+    dl.from_polars(pl.select(fare=version)).write_parquet(HERE / "out", overwrite=True)
+    double("out", "out")
     with open(HERE / f"nodes-{version}", "a") as file:
         print(current_worker().node.id, file=file)
     return np.ones(1_000_000)
@@ -43,7 +44,6 @@ def run(cluster, folder, body, options=""):
     return cluster.run(HEAD + STEPS + task, folder, check=False)
 
 
-@open_bug
 @pytest.mark.parametrize(
     "steps, fare",
     [
@@ -66,9 +66,7 @@ def test_a_rewrite_is_not_applied_to_its_own_result(shared_cluster, tmp_path, st
         ("double('fares', 'out'); double('out', 'out'); die_once()", 4),
         ("is_first('made') and double('fares', 'middle'); double('middle', 'out'); die_once()", 4),
         ("dl.get(dl.remote(double).remote()); dl.get(dl.remote(double).remote('fares', 'out'))", 4),
-        pytest.param(
-            "dl.read_parquet(HERE / 'fares').write_parquet(HERE / 'out'); die_once()", 1, marks=open_bug
-        ),
+        ("dl.read_parquet(HERE / 'fares').write_parquet(HERE / 'out'); die_once()", 1),
     ],
 )
 def test_writes_that_can_be_repeated_are(shared_cluster, tmp_path, steps, fare):
@@ -86,13 +84,15 @@ def test_a_retry_after_an_exception_may_write_new_rows(shared_cluster, tmp_path)
     assert column(tmp_path / "out", "fare") == [6]
 
 
-@open_bug
-def test_a_task_whose_result_was_lost_leaves_a_later_write_alone(cluster):
-    program = cluster.start(HEAD + REBUILT, cluster.work).wait_for_output("written")
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_a_task_whose_result_was_lost_writes_only_to_an_empty_folder(cluster, is_emptied):
+    program = cluster.start(HEAD + STEPS + REBUILT, cluster.work).wait_for_output("written")
     [node] = (cluster.work / "nodes-1").read_text().split()
+    if is_emptied:
+        shutil.rmtree(cluster.work / "out")
     cluster.kill(node)
     cluster.wait_for_node(node, "dead")
     (cluster.work / "lost").touch()
     program.wait()
     assert len((cluster.work / "nodes-1").read_text().split()) == 2
-    assert column(cluster.work / "out", "version") == [2]
+    assert column(cluster.work / "out", "fare") == [2 if is_emptied else 4]

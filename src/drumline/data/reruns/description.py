@@ -11,6 +11,7 @@ from typing import Any, NamedTuple, Protocol
 import polars as pl
 
 from drumline.data.io.files import FileSource
+from drumline.data.io.memory import FrameSource
 from drumline.data.logical.code_forms import Syntax
 from drumline.data.logical.digests import CallDigester, Digester
 from drumline.data.logical.fingerprint import calls_functions, plan_form, settings_of, source_form
@@ -193,6 +194,13 @@ def is_same_version(old: str, new: str, may_be_a_copy: bool) -> bool:
 def have_functions(plans: Iterable[Plan]) -> bool:
     """Materialized rows count by their content, so the functions that made them are left out."""
     return any(map(calls_functions, plans))
+
+
+def frames_digest(plan: Plan) -> str:
+    """Of the rows in memory that it reads. Empty if there are none."""
+    sources = (each.source for each in nodes_of([plan]) if isinstance(each, Scan))
+    frames = [source.pin() for source in sources if isinstance(source, FrameSource)]
+    return digest_of(frames) if frames else ""
 
 
 def fixed_sources(nodes: Iterable[Plan]) -> list[FixedFiles]:

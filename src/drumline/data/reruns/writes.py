@@ -8,7 +8,6 @@ from typing import Any
 from msgspec.structs import replace
 
 from drumline.data import publish
-from drumline.data.io.memory import FrameSource
 from drumline.data.logical.fingerprint import settings_of
 from drumline.data.logical.pinning import pin
 from drumline.data.logical.plan import Plan, Scan
@@ -19,6 +18,7 @@ from drumline.data.reruns import opened_files, side_files
 from drumline.data.reruns.description import (
     describe,
     digest_of,
+    frames_digest,
     have_functions,
     input_digests,
     is_same_version,
@@ -29,12 +29,14 @@ from drumline.data.reruns.description import (
 )
 from drumline.data.reruns.loaded_models import loaded_models_of
 from drumline.data.reruns.program_code import Code
-from drumline.data.reruns.queries import queries_of
+from drumline.data.reruns.queries import queries_of, with_fixed_files
+from drumline.data.reruns.task_writes import TaskWrite
 from drumline.data.reruns.write_history import FolderVersion, WriteNote, tag_of, write_history_of
 from drumline.errors import ResumeError
 from drumline.runtime.reruns.job_log import JobLog, current_keys, job_log_of
 from drumline.runtime.reruns.retries import last_end, variable_digests
 from drumline.runtime.session import Session
+from drumline.runtime.tasks import runner
 
 
 def write_once(
@@ -50,8 +52,7 @@ def write_once(
     log, folder = job_log_of(session), Folder(name, options, keys)
     publish.prepare(session, folder)
     if not log.is_kept:
-        _write(log, plan, folder, log.new_index(), overwrite)
-        return
+        return _write_unlogged(log, plan, folder, overwrite)
     call = _WriteCall(log, queries_of(log).settle(plan), folder)
     if (earlier := call.same() or call.unrepeatable()) and log.claim(earlier.index):
         log.last_write[folder.url] = earlier.index
@@ -59,6 +60,16 @@ def write_once(
             log.note(earlier.index, replace(earlier.note, finished=True))
     else:
         call.make(overwrite)
+
+
+def _write_unlogged(log: JobLog, plan: Plan, folder: Folder, overwrite: bool) -> None:
+    index = log.new_index()
+    if not (call := runner.running):
+        return _write(log, plan, folder, index, overwrite)
+    write = TaskWrite(call, plan := with_fixed_files(plan), folder, tag_of(log, index))
+    if not write.is_made():
+        write.check_repeatable()
+        _write(log, plan, folder, index, overwrite, write.own_tags)
 
 
 @dataclass(frozen=True)
@@ -79,8 +90,6 @@ class _WriteCall:
         self._texts = parts_of(
             [settings_of(each) for each in nodes_of([plan]) if not isinstance(each, Scan)]
         ).texts
-        sources = (each.source for each in nodes_of([plan]) if isinstance(each, Scan))
-        frames = [source.pin() for source in sources if isinstance(source, FrameSource)]
         variables = variable_digests(log.session.key)
         self._note = WriteNote(
             folder.url,
@@ -93,7 +102,7 @@ class _WriteCall:
             listed=listed,
             versions=versions,
             partition_by=folder.partition_by,
-            frames=digest_of(frames) if frames else "",
+            frames=frames_digest(plan),
             variables={name: variables[name] for name in self._texts & variables.keys()},
         )
         self._earlier = [

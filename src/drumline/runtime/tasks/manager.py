@@ -5,6 +5,7 @@ With one manager, a ref or an actor outlives the worker that made it, and counti
 
 import asyncio
 import itertools
+import pickle
 from collections.abc import Callable
 from typing import Any
 
@@ -18,6 +19,7 @@ from drumline.runtime.loans import Loans
 from drumline.runtime.local_store import LocalStore
 from drumline.runtime.tasks import messages as m
 from drumline.runtime.tasks.keeping import ValueKeeper
+from drumline.runtime.tasks.notes import Recalled
 from drumline.runtime.tasks.references import TaskRecord, Waiter
 from drumline.runtime.tasks.worker_pools import ActorSupervisor, JobState, WorkerOwner, WorkerPool
 
@@ -76,6 +78,7 @@ class TaskManager:
             m.ReadValue: self._read,
             m.CreateActor: self._create_actor,
             m.FindActor: self._find_actor,
+            m.NoteForReruns: self._note,
             m.WorkerWaiting: self._on_waiting,
             m.ModulesReloaded: lambda *_: self._replace_pooled_workers(),
         }
@@ -187,6 +190,7 @@ class TaskManager:
             if parent := self.references.pending.get(call.parent):
                 parent.children = parent.children or []
                 parent.children.append(call.id)
+                task.made_in = parent.present_run()
         if actor:
             actor.add(requester, task)
         elif call.role != "task":
@@ -264,6 +268,13 @@ class TaskManager:
             return requester.answer(m.Answer(order.ticket, []))
         self._hold(requester, m.Hold(ref := actor.order.constructor.actor))
         requester.answer(m.Answer(order.ticket, [m.Value(actor.order.handle, (ref,))]))
+
+    def _note(self, requester: Requester, order: m.NoteForReruns) -> None:
+        recalled = Recalled(False, [], [])
+        if task := self.references.pending.get(order.call):
+            recalled = (run := task.present_run()).recall()
+            run.notes.append((run, order.note))
+        requester.answer(m.Answer(order.ticket, [m.Value(pickle.dumps(recalled))]))
 
     def _kill(self, order: m.Kill) -> None:
         if actor := self._actors.get(order.actor):

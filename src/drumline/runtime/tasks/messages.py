@@ -156,6 +156,14 @@ class ModulesReloaded(_Compact, tag=13):
     """Later tasks must go to workers that have not imported the old source."""
 
 
+class NoteForReruns(_Compact, tag=14):
+    """Answered with the pickled `Recalled`."""
+
+    ticket: int
+    call: int
+    note: bytes
+
+
 Drop = int  # The commonest order is just the ref's id.
 Order = (
     Drop
@@ -172,6 +180,7 @@ Order = (
     | FindActor
     | WorkerWaiting
     | ModulesReloaded
+    | NoteForReruns
 )
 
 

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from drumline.errors import DataLostError
 from drumline.runtime.tasks.messages import Definition, Stored, TaskSpec, Value, failed
+from drumline.runtime.tasks.notes import Notes, Run
 
 LINEAGE_BYTES = 128 * 2**20
 TASK_RECORD_BYTES = 1000
@@ -32,6 +33,14 @@ class TaskRecord(Struct, eq=False, gc=False):
     losses: int = 0
     suspect: bool = False  # It was in a batch whose worker died.
     children: list[int] | None = None
+    runs: int = 0  # How often it has been sent to a worker.
+    made_in: Run | None = None
+    notes: Notes | None = None
+
+    def present_run(self) -> Run:
+        if self.notes is None:
+            self.notes = self.made_in.notes if self.made_in else []
+        return Run(self.call.id, self.runs, self.rebuilds > 0, self.made_in, self.notes)
 
     @property
     def is_out_of_retries(self) -> bool:

@@ -64,6 +64,7 @@ class _StartedWorker:
     def send(self, tasks: list[TaskRecord]) -> None:
         assert self.link.connection
         for task in tasks:
+            task.runs += 1
             for definition in task.definition, *task.setting:
                 if definition and definition.key not in self._knows:
                     unused = self._knows.difference(self._job.definitions)
