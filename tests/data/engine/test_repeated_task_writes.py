@@ -5,12 +5,18 @@ import shutil
 import polars as pl
 import pytest
 
-from tests.data.engine.test_replaced_writers import HEAD, column
+from tests.data.engine.test_replaced_writers import HEAD, column, submit
 
 STEPS = """
 def double(source="fares", target="fares"):
     rows = dl.read_parquet(HERE / source).with_columns(pl.col("fare") * 2)
     rows.write_parquet(HERE / target, overwrite=True)
+
+def compact():
+    dl.read_parquet(HERE / "fares").unique().sort("fare").write_parquet(HERE / "fares", overwrite=True)
+
+def in_a_task(fn):
+    dl.get(dl.remote(fn).remote())
 
 def double_in_memory():
     rows = pl.read_parquet(HERE / "fares/*.parquet") * 2
@@ -49,6 +55,7 @@ def run(cluster, folder, body, options=""):
     [
         ("double()", 2),
         ("double_in_memory()", 2),
+        ("compact(); double(); compact()", 2),
         ("dl.get(dl.remote(double).remote())", 2),
         ("double('fares', 'other'); double('other', 'fares')", 4),
     ],
@@ -62,6 +69,7 @@ def test_a_rewrite_is_not_applied_to_its_own_result(shared_cluster, tmp_path, st
 @pytest.mark.parametrize(
     "steps, fare",
     [
+        ("compact(); die_once(); double('fares', 'out')", 2),
         ("die_once(); double(); double('fares', 'out')", 4),
         ("double('fares', 'out'); double('out', 'out'); die_once()", 4),
         ("is_first('made') and double('fares', 'middle'); double('middle', 'out'); die_once()", 4),
@@ -96,3 +104,36 @@ def test_a_task_whose_result_was_lost_writes_only_to_an_empty_folder(cluster, is
     program.wait()
     assert len((cluster.work / "nodes-1").read_text().split()) == 2
     assert column(cluster.work / "out", "fare") == [2 if is_emptied else 4]
+
+
+@pytest.mark.parametrize(
+    "steps, is_refused, fare",
+    [
+        ("in_a_task(double); die_once()", True, 2),
+        ("in_a_task(compact); in_a_task(double); in_a_task(compact); die_once()", True, 2),
+        ("dl.once('a', lambda: (in_a_task(double), die_once()))", True, 2),
+        pytest.param(
+            "in_a_task(double_in_memory); die_once()",
+            True,
+            2,
+            marks=pytest.mark.xfail(
+                strict=True, reason="only a plan's own files show a rewrite to later attempts"
+            ),
+        ),
+        ("in_a_task(compact); die_once(); in_a_task(double)", False, 2),
+        ("in_a_task(double); in_a_task(double)", False, 4),
+        (
+            "dl.once('a', lambda: in_a_task(double)); die_once(); dl.once('b', lambda: in_a_task(double))",
+            False,
+            4,
+        ),
+    ],
+)
+def test_a_restarted_programs_task_does_not_repeat_its_rewrite(
+    shared_cluster, tmp_path, steps, is_refused, fare
+):
+    (tmp_path / "fares").mkdir()
+    pl.select(fare=1).write_parquet(tmp_path / "fares/first.parquet")
+    job = submit(shared_cluster, f"HERE = pathlib.Path('{tmp_path}')" + STEPS + steps, check=not is_refused)
+    assert column(tmp_path / "fares", "fare") == [fare]
+    assert ("has already replaced" in job.output) == is_refused

@@ -63,13 +63,13 @@ def write_once(
 
 
 def _write_unlogged(log: JobLog, plan: Plan, folder: Folder, overwrite: bool) -> None:
-    index = log.new_index()
+    tag = tag_of(log, log.new_index())
     if not (call := runner.running):
-        return _write(log, plan, folder, index, overwrite)
-    write = TaskWrite(call, plan := with_fixed_files(plan), folder, tag_of(log, index))
+        return _write(log, plan, folder, tag, overwrite)
+    write = TaskWrite(call, plan := with_fixed_files(plan), folder, tag)
     if not write.is_made():
         write.check_repeatable()
-        _write(log, plan, folder, index, overwrite, write.own_tags)
+        _write(log, plan, folder, write.tag, overwrite, write.own_tags)
 
 
 @dataclass(frozen=True)
@@ -159,7 +159,7 @@ class _WriteCall:
         log.note(index, note)
         self._history.add(index, note)
         with loaded_models_of(log).watching(index, self._has_functions) as loaded:
-            _write(log, self._plan, self._folder, index, overwrite, own_tags)
+            _write(log, self._plan, self._folder, tag_of(log, index), overwrite, own_tags)
         log.last_write[note.folder] = index
         opened = set(opened_files.read_by_queries) if self._has_functions else set()
         read = side_files.digests_of(side_files.named_by(self._texts) | opened, began)
@@ -219,9 +219,8 @@ class _WriteCall:
 
 
 def _write(
-    log: JobLog, plan: Plan, folder: Folder, index: int, overwrite: bool, own_tags: Collection[str] = ()
+    log: JobLog, plan: Plan, folder: Folder, tag: str, overwrite: bool, own_tags: Collection[str] = ()
 ) -> None:
-    tag = tag_of(log, index)
     run_query(
         log.session, pin(plan), lambda query: publish.write_parquet(query, folder, tag, overwrite, own_tags)
     )

@@ -12,6 +12,7 @@ from drumline.runtime.connecting import current_session
 from drumline.runtime.context import in_worker, is_submitted
 from drumline.runtime.reruns.job_log import MAX_CONTENT_BYTES, AnyNote, JobLog, current_keys, job_log_of
 from drumline.runtime.serialization import unpack
+from drumline.runtime.tasks.notes import open_keys
 from drumline.runtime.tasks.refs import pack_with_refs
 
 T = TypeVar("T")
@@ -83,9 +84,11 @@ def _pass_over_calls(log: JobLog, key: str) -> None:
 
 def _call_under(key: str, fn: Callable[[], T]) -> T:
     outer = current_keys.set((*current_keys.get(), key))
+    open_keys.append(key)
     try:
         return fn()
     finally:
+        open_keys.remove(key)
         current_keys.reset(outer)
 
 

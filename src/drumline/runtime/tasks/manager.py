@@ -270,7 +270,7 @@ class TaskManager:
         requester.answer(m.Answer(order.ticket, [m.Value(actor.order.handle, (ref,))]))
 
     def _note(self, requester: Requester, order: m.NoteForReruns) -> None:
-        recalled = Recalled(False, [], [])
+        recalled = Recalled(False, [], [], "")
         if task := self.references.pending.get(order.call):
             recalled = (run := task.present_run()).recall()
             run.notes.append((run, order.note))
