@@ -16,15 +16,6 @@ def known(reason, raises=AssertionError):
     return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
 
 
-@known("a time now counts in microseconds, where 0.4.0 hashed its ticks")
-def test_a_key_in_nanoseconds_is_on_the_side_that_it_had_in_0_4(connected, monkeypatch):
-    days = dl.range(100).with_columns(day=(c("id") * 86_400 * 10**9).cast(pl.Datetime("ns")))
-    side = days.random_split([0.5, 0.5], by="day")[0]
-    now = side.collect()
-    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "4")
-    assert now.equals(side.collect())
-
-
 @known("nothing says that a function needs no whole blocks", dl.OutOfSpaceError)
 def test_a_row_wise_function_takes_blocks_of_any_size(connected):
     rows = sizes.KEY_BYTES // 7

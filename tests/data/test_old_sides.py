@@ -1,0 +1,96 @@
+"""A split keeps the sides that it had in 0.4.0. Where it cannot, a model of then is not scored on it."""
+
+import numpy as np
+import polars as pl
+import pytest
+
+import drumline as dl
+from tests.training.programs import order_sensitive
+
+pytestmark = pytest.mark.usefixtures("connected")
+c = pl.col
+VERSION = "DRUMLINE_DATASET_VERSION"
+todo = pytest.mark.xfail(strict=True, reason="the sides differ from those of 0.4.0, and nothing says so")
+
+
+def shuffled(frame):
+    return frame[np.random.default_rng().permutation(frame.height)]
+
+
+def stamped(frame):
+    return frame.with_columns(stamp=np.random.default_rng().integers(2**62))
+
+
+def joined(rows):
+    return rows.join(rows.select("id", other=c("id") % 7), on="id", how="full", coalesce=True)
+
+
+@todo
+@pytest.mark.parametrize(
+    "before",
+    [
+        lambda rows: rows.map_batches(lambda frame: frame.reverse()),
+        lambda rows: rows.map_batches(stamped).filter(c("id") % 3 > 0),
+        lambda rows: rows.map_batches(shuffled).sort("id"),
+        lambda rows: rows.repartition(by=c("id") % 100).map_batches(lambda frame: frame),
+        lambda rows: rows.unique("id").map_batches(lambda frame: frame),
+    ],
+    ids=["reversed", "stamped", "sorted afterwards", "whole keys", "after a shuffle"],
+)
+def test_a_split_after_a_function_with_one_order_has_the_sides_of_0_4(before, monkeypatch):
+    def held_out():
+        return before(dl.range(300_000)).random_split([0.9, 0.1])[1].collect()["id"].sort()
+
+    now = held_out()
+    monkeypatch.setenv(VERSION, "4")
+    assert now.equals(held_out())
+
+
+@todo
+@pytest.mark.parametrize(
+    ("seed", "dtype"), list(enumerate([pl.Datetime("ms"), pl.Datetime("ns"), pl.Float64], 100)), ids=str
+)
+def test_a_key_is_on_the_side_that_it_had_in_0_4(seed, dtype, monkeypatch):
+    days = dl.range(100).with_columns(day=(c("id") * 86_400 * 10**6).cast(dtype))
+    side = days.random_split([0.5, 0.5], seed, by="day")[0]
+    now = side.collect()
+    monkeypatch.setenv(VERSION, "4")
+    assert now.equals(side.collect())
+
+
+@todo
+@pytest.mark.parametrize(
+    ("seed", "types"), [(110, [pl.Datetime("us"), pl.Datetime("ns")]), (111, [pl.Int32, pl.Float64])], ids=str
+)
+def test_a_key_that_would_be_on_two_sides_in_two_types_is_refused(seed, types):
+    days = pl.select(day=pl.int_range(366) * 1000).cast(types[0])
+
+    def held_out(rows, seed=seed):
+        return rows.random_split([0.8, 0.2], seed, by="day")[1].collect()
+
+    first, other = held_out(dl.from_polars(days)), dl.from_polars(days.cast(types[1]))
+    with pytest.raises(dl.PlanError, match=r"would not get the same part.*Cast"):
+        held_out(other)
+    assert held_out(other.cast(types[0])).equals(first)
+    assert held_out(other, seed + 10).height
+
+
+@todo
+@pytest.mark.parametrize("loads_first", [True, False])
+def test_a_model_of_0_4_is_not_scored_on_sides_that_have_changed(tmp_path, monkeypatch, loads_first):
+    def sides(step=lambda rows: joined(rows).unique("id"), folder="old"):
+        return step(dl.read_parquet(tmp_path / folder)).select("id").random_split([0.8, 0.2])
+
+    for folder in ("old", "new"):
+        pl.select(id=pl.int_range(1000)).write_parquet(tmp_path / folder / "a.parquet", mkdir=True)
+    with monkeypatch.context() as patch:
+        patch.setenv(VERSION, "4")
+        dl.train(order_sensitive(1, 50), sides()[0], workers=1, name=(name := f"old sides {loads_first}"))
+    steps = [lambda: dl.load_checkpoint(name), lambda: sides()[1].count()][:: 1 if loads_first else -1]
+    steps[0]()
+    assert sides(lambda rows: rows.unique("id"))[1].count() and sides(folder="new")[1].count()
+    with pytest.raises(dl.PlanError, match=f"set {VERSION} to 4"):
+        steps[1]()
+    for version in "45":
+        monkeypatch.setenv(VERSION, version)
+        assert all(step() for step in steps)
