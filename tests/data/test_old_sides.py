@@ -10,7 +10,6 @@ from tests.training.programs import order_sensitive
 pytestmark = pytest.mark.usefixtures("connected")
 c = pl.col
 VERSION = "DRUMLINE_DATASET_VERSION"
-todo = pytest.mark.xfail(strict=True, reason="the sides differ from those of 0.4.0, and nothing says so")
 
 
 def shuffled(frame):
@@ -25,7 +24,6 @@ def joined(rows):
     return rows.join(rows.select("id", other=c("id") % 7), on="id", how="full", coalesce=True)
 
 
-@todo
 @pytest.mark.parametrize(
     "before",
     [
@@ -46,7 +44,6 @@ def test_a_split_after_a_function_with_one_order_has_the_sides_of_0_4(before, mo
     assert now.equals(held_out())
 
 
-@todo
 @pytest.mark.parametrize(
     ("seed", "dtype"), list(enumerate([pl.Datetime("ms"), pl.Datetime("ns"), pl.Float64], 100)), ids=str
 )
@@ -58,7 +55,6 @@ def test_a_key_is_on_the_side_that_it_had_in_0_4(seed, dtype, monkeypatch):
     assert now.equals(side.collect())
 
 
-@todo
 @pytest.mark.parametrize(
     ("seed", "types"), [(110, [pl.Datetime("us"), pl.Datetime("ns")]), (111, [pl.Int32, pl.Float64])], ids=str
 )
@@ -75,9 +71,8 @@ def test_a_key_that_would_be_on_two_sides_in_two_types_is_refused(seed, types):
     assert held_out(other, seed + 10).height
 
 
-@todo
-@pytest.mark.parametrize("loads_first", [True, False])
-def test_a_model_of_0_4_is_not_scored_on_sides_that_have_changed(tmp_path, monkeypatch, loads_first):
+@pytest.mark.parametrize("loads", ["first", "last", "in a function"])
+def test_a_model_of_0_4_is_not_scored_on_sides_that_have_changed(tmp_path, monkeypatch, loads):
     def sides(step=lambda rows: joined(rows).unique("id"), folder="old"):
         return step(dl.read_parquet(tmp_path / folder)).select("id").random_split([0.8, 0.2])
 
@@ -85,11 +80,13 @@ def test_a_model_of_0_4_is_not_scored_on_sides_that_have_changed(tmp_path, monke
         pl.select(id=pl.int_range(1000)).write_parquet(tmp_path / folder / "a.parquet", mkdir=True)
     with monkeypatch.context() as patch:
         patch.setenv(VERSION, "4")
-        dl.train(order_sensitive(1, 50), sides()[0], workers=1, name=(name := f"old sides {loads_first}"))
-    steps = [lambda: dl.load_checkpoint(name), lambda: sides()[1].count()][:: 1 if loads_first else -1]
+        dl.train(order_sensitive(1, 50), sides()[0], workers=1, name=(name := f"old sides {loads}"))
+    steps = [lambda: sides()[1].count(), lambda: dl.load_checkpoint(name)][:: -1 if loads == "first" else 1]
+    if loads == "in a function":
+        steps[1] = sides()[1].map_batches(lambda frame: dl.load_checkpoint(name) and frame).count
     steps[0]()
     assert sides(lambda rows: rows.unique("id"))[1].count() and sides(folder="new")[1].count()
-    with pytest.raises(dl.PlanError, match=f"set {VERSION} to 4"):
+    with pytest.raises((dl.PlanError, dl.TaskError), match=f"set {VERSION} to 4"):
         steps[1]()
     for version in "45":
         monkeypatch.setenv(VERSION, version)

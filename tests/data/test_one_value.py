@@ -1,6 +1,7 @@
 """A dataset has the same rows whatever else its query uses, and a function gets the frames it is promised."""
 
 import datetime as dt
+import itertools
 import pickle
 import random
 
@@ -12,7 +13,9 @@ import pytest
 from polars.testing import assert_frame_equal
 
 import drumline as dl
-from drumline.data.planner import sizes
+from drumline.data.operators import steps
+from drumline.data.planner import record, sizes
+from tests.formats.test_dataset_record import record_of
 
 pytestmark = pytest.mark.usefixtures("connected")
 c = pl.col
@@ -96,8 +99,7 @@ def test_the_sides_of_a_split_see_the_same_files(tmp_path, first_use):
     assert sorted([*train.collect()["trip"], *held_out.collect()["trip"]]) == list(range(500, 1000))
     again = days.random_split([0.8, 0.2])
     assert sum(side.count() for side in again) == days.count() == 1000
-    with pytest.raises(dl.InputError, match="changed between the uses of a random_split"):
-        dl.concat([train, again[1]]).count()
+    assert dl.concat([train, again[1], days]).count() == train.count() + again[1].count() + 1000
 
 
 @pytest.mark.parametrize("columns", [["id", "x"], ["label", "x"], ["x"]])
@@ -142,9 +144,17 @@ def test_shared_blocks_stay_whole_and_apart():
     assert heights["len"].to_list() == [1_500_000, 10, 10] * 2
 
 
-def test_a_block_past_the_limit_is_refused():
-    with pytest.raises(dl.OutOfSpaceError, match="Ask for more blocks"):
-        dl.range(sizes.KEY_BYTES // 7, blocks=1).map_batches(height).collect()
+def test_a_block_that_is_larger_than_a_store_reaches_a_function_whole():
+    rows = dl.range(count := sizes.KEY_BYTES // 7, blocks=1)
+    assert rows.map_batches(height).collect().item() == count
+    assert rows.with_columns(c("id") + 1).map_batches(lambda frame: frame).materialize().count() == count
+
+
+def test_a_block_that_the_machine_cannot_hold_is_refused(monkeypatch):
+    monkeypatch.setattr(steps, "usable_memory_bytes", lambda: 8 * sizes.KEY_BYTES)
+    frames = itertools.repeat(pl.select(pl.int_range(sizes.KEY_BYTES // 80)))
+    with pytest.raises(dl.OutOfSpaceError, match="with more blocks"):
+        list(steps.whole_block("f", None, None, frames))
 
 
 USERS = pl.DataFrame({"name": range(1000), "user": -1})
@@ -172,19 +182,21 @@ def test_a_function_gets_keys_whole(detour):
     assert moved(rows).map_batches(lambda frame: frame.select(c(key).unique().sort())).count() == 1000
 
 
-def test_a_sort_beside_materialized_keys_must_say_which_of_the_two_it_keeps():
-    rows = dl.range(100).with_columns(key=c("id") % 10).repartition(by="key")
+def distinct(*keys):
+    return lambda frame: frame.select(c(*keys).n_unique())
+
+
+def test_a_sort_beside_materialized_keys_keeps_both_the_keys_whole_and_the_order():
+    rows = events().repartition(by="user")
     for ordered in rows.materialize().sort("id"), rows.sort("id").materialize():
-        with pytest.raises(dl.PlanError, match="both the keys whole and the order"):
-            ordered.map_batches(height)
-        assert ordered.repartition().map_batches(lambda frame: frame).head(3)["id"].to_list() == [0, 1, 2]
-    assert rows.materialize().sort("id").drop("key").map_batches(lambda frame: frame).head(1).item() == 0
+        assert ordered.map_batches(distinct("user")).collect()["user"].sum() == 20_000
+        assert ordered.map_batches(lambda frame: frame).collect()["id"].is_sorted()
+    assert rows.materialize().sort("id").drop("user").map_batches(lambda frame: frame).head(1)[0, 0] == 0
 
 
-def test_sides_that_were_repartitioned_by_other_keys_are_refused():
-    rows = events(10)
-    with pytest.raises(dl.PlanError, match="cannot hold both whole"):
-        rows.repartition(by="user").join(rows.repartition(by="item"), on="id").map_batches(height)
+def test_sides_that_were_repartitioned_by_other_keys_both_keep_them_whole():
+    both = events().repartition(by="user").join(events().repartition(by="item"), on="id")
+    assert both.map_batches(distinct("user", "item_right")).collect().sum().row(0) == (20_000, 50)
 
 
 def annotate(rows):
@@ -268,15 +280,6 @@ def test_named_categories_are_categories():
     assert dl.from_polars(rows).group_by("city").len().sort("city").collect().rows() == [("a", 1), ("b", 2)]
     with pytest.raises(dl.PlanError, match="codes of a Categorical"):
         dl.from_polars(rows).select(c("city").to_physical())
-
-
-@pytest.mark.parametrize(
-    "types", [[pl.Datetime(unit) for unit in ("ms", "us", "ns")], [pl.Int32, pl.Float64, pl.Float32]], ids=str
-)
-def test_a_key_is_on_one_side_whatever_its_unit(types):
-    days = pl.select(day=pl.int_range(366) * (86_400_000 if types[0].is_temporal() else 1)).cast(types[0])
-    sides = [dl.from_polars(days.cast(each)).random_split([0.8, 0.2], by="day")[1] for each in types]
-    assert len({tuple(side.collect()["day"].cast(types[0])) for side in sides}) == 1
 
 
 def test_distinct_texts_come_in_one_order():
@@ -363,9 +366,6 @@ def test_a_partitions_folder_has_the_whole_time_of_day(tmp_path):
     assert [folder.name for folder in tmp_path.glob("at=*")] == ["at=01%3A02%3A03.500"]
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a query reads a source once, with the files of the split that it uses"
-)
 def test_a_reader_beside_a_side_of_its_split_sees_later_files(tmp_path):
     pl.DataFrame({"n": [1, 2]}).write_parquet(tmp_path / "a.parquet")
     side = (rows := dl.read_parquet(tmp_path)).random_split([0.5, 0.5])[0]
@@ -374,11 +374,45 @@ def test_a_reader_beside_a_side_of_its_split_sees_later_files(tmp_path):
     assert rows.join(side, on="n", how="left").count() == 3
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a function before a fenced step runs again for its other uses, uncompared"
+def test_a_run_on_a_reader_and_its_earlier_split_keeps_both_listings(tmp_path):
+    def arrive(day):
+        pl.select(id=pl.int_range(day * 100, day * 100 + 100)).write_parquet(tmp_path / f"{day}.parquet")
+
+    def both(is_first):
+        side = (rows := dl.read_parquet(tmp_path)).random_split([0.5, 0.5])[0]
+        if is_first:
+            side.count()
+            arrive(0)
+        return dl.concat([side, rows]).plan
+
+    arrive(1)
+    saved = record_of(both(is_first=True))
+    arrive(2)
+    assert record.decode(record_of(both(is_first=False), saved)).outputs == record.decode(saved).outputs
+
+
+def with_ids(frame):
+    return frame.with_columns(u=np.random.default_rng().integers(2**62, size=frame.height))
+
+
+def firsts(rows):
+    return rows.group_by("id", "u").len().unique("u")
+
+
+@pytest.mark.parametrize(
+    "uses",
+    [
+        lambda source, rows: (rows, firsts(rows)),
+        lambda source, rows: (firsts(rows), firsts(rows.filter(c("id") >= 0))),
+        lambda source, rows: (rows.join(source, on="id"), firsts(rows.join(source, on="id"))),
+        lambda source, rows: (rows, dl.concat(rows.random_split([0.5, 0.5]))),
+    ],
+    ids=["one behind a fence", "both behind fences", "beside its input", "beside its split"],
 )
-def test_a_function_that_is_not_deterministic_has_one_value_in_a_query():
-    rows = dl.range(100).map_batches(
-        lambda frame: frame.with_columns(u=np.random.default_rng().integers(2**62))
-    )
-    assert rows.join(rows.group_by("id", "u").len().unique("u"), on="u", how="semi").count() == 100
+@pytest.mark.parametrize(
+    "before", [lambda rows: rows, lambda rows: rows.unique("id")], ids=["read", "shuffled"]
+)
+def test_a_function_that_is_not_deterministic_has_one_value_in_a_query(uses, before):
+    source = before(dl.range(100, 3))
+    one, other = uses(source, source.map_batches(with_ids))
+    assert one.join(other, on="u", how="semi").count() == 100

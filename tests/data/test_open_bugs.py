@@ -6,7 +6,6 @@ import polars as pl
 import pytest
 
 import drumline as dl
-from drumline.data.planner import sizes
 from tests.data.reading import read, write
 
 c = pl.col
@@ -14,18 +13,6 @@ c = pl.col
 
 def known(reason, raises=AssertionError):
     return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
-
-
-@known("nothing says that a function needs no whole blocks", dl.OutOfSpaceError)
-def test_a_row_wise_function_takes_blocks_of_any_size(connected):
-    rows = sizes.KEY_BYTES // 7
-    assert dl.range(rows, blocks=1).map_batches(lambda frame: frame).count() == rows
-
-
-@known("nothing says that a function needs no whole keys", dl.PlanError)
-def test_a_row_wise_function_keeps_the_order_of_materialized_keys(connected):
-    rows = dl.range(100).repartition(by="id").materialize().sort("id")
-    assert rows.map_batches(lambda frame: frame).head(3)["id"].to_list() == [0, 1, 2]
 
 
 @known("the guess is nanoseconds, which do not reach the year 9999", dl.InputError)

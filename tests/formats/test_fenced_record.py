@@ -43,7 +43,7 @@ def test_a_record_gets_its_own_blocks(version):
 
 
 def test_the_other_side_of_an_old_runs_split_is_not_drawn_the_new_way(monkeypatch):
-    train, held_out = dl.range(1000).map_batches(lambda frame: frame).random_split([0.8, 0.2])
+    train, held_out = dl.range(1000).unique().unique("id").random_split([0.8, 0.2])
     record_of(train.plan, record.encode_piece(4, [], record.QueryRecord(4, pins=[b""])))
     with pytest.raises(dl.ResumeError, match="set DRUMLINE_DATASET_VERSION to 4"):
         held_out.count()

@@ -353,7 +353,7 @@ class Dataset:
             sides = [subsets.KeySplit((keys.plan,), columns, low, high, int(seed)) for low, high in bounds]
             nested_splits.refuse_if_read_back(sides[0])
             return [Dataset(without_computed(side, keys)) for side in sides]
-        seen = nodes.SplitInputs()
+        seen = nodes.SplitInputs(self.plan)
         return [Dataset(nodes.RandomSplit((self.plan,), low, high, seed, seen)) for low, high in bounds]
 
     # Results

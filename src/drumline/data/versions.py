@@ -63,12 +63,7 @@ class Version(IntEnum):
 
     @property
     def draws_by_values(self) -> bool:
-        """Whether a split after a function goes by the rows' values within each frame, not by their order."""
-        return self >= Version.V0_5
-
-    @property
-    def draws_by_meaning(self) -> bool:
-        """Whether a key is on one side of a split in any time unit, and as an integer or a whole float."""
+        """Whether a split after a function with no fixed order goes by the rows' values in each frame."""
         return self >= Version.V0_5
 
     @property

@@ -10,12 +10,13 @@ import polars as pl
 
 from drumline.data.api import Dataset
 from drumline.data.block_stream import Plan
-from drumline.data.resuming import code_digest
+from drumline.data.resuming import OldInputs, code_digest, note_old_model
 from drumline.errors import DataLostError, ResumeError
 from drumline.protocol.control_messages import Run, has_raised
 from drumline.runtime.arguments import seconds, whole_number
 from drumline.runtime.serialization import dumps
 from drumline.training.checkpoints.format import Packed
+from drumline.training.checkpoints.old_inputs import old_inputs
 from drumline.training.checkpoints.packing import unpack
 from drumline.training.checkpoints.reader import CheckpointReader
 from drumline.training.driver.run_state import TrainSpec
@@ -160,18 +161,23 @@ def load_checkpoint(name: str) -> Checkpoint:
     A name passes over a run that failed or was cancelled, if an earlier run of that name finished.
     Raises `ResumeError` if there is none, and `DataLostError` if no copy of it can be reached.
     """
-    (step, is_final, tracked, pieces), run = read_named(name, _tracked_state)
+    (step, is_final, tracked, pieces, old), run = read_named(name, _tracked_state)
+    if old:
+        note_old_model(name, old)
     state = {key: unpack(packed, pieces) for key, packed in tracked.items()}
     return Checkpoint(step, state, run.id, _outcome(run, is_final), run.error)
 
 
-async def _tracked_state(reader: CheckpointReader) -> tuple[int, bool, dict[str, Packed], dict[str, bytes]]:
+async def _tracked_state(
+    reader: CheckpointReader,
+) -> tuple[int, bool, dict[str, Packed], dict[str, bytes], OldInputs | None]:
     tracked = reader.manifest.ranks[0].tracked
     return (
         reader.manifest.position.step,
         reader.saved.artifact.final,
         tracked,
         await reader.read(tracked.values()),
+        await old_inputs(reader),
     )
 
 

@@ -248,9 +248,7 @@ def test_an_expression_that_widens_rows_takes_a_frame_in_parts(widen):
     def measure(frame):
         return frame.select(c("id").sum(), size=frame.estimated_size())
 
-    # A function gets the frames as they come only after another function. It would get a block whole.
-    block = dl.range(250_000, blocks=1).map_batches(lambda frame: frame, schema={"id": pl.Int64})
-    found = widen(block).map_batches(measure).collect()
+    found = widen(dl.range(250_000, blocks=1)).map_batches(measure).collect()
     assert found["id"].sum() == sum(range(250_000))
     assert found["size"].max() <= 2**26 < found["size"].sum() // 2
 

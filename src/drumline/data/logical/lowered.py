@@ -47,7 +47,7 @@ class Draw(Plan):
 
     seed: int
     origin: Plan  # The input as the user built it, which is the same object in every query.
-    by_values: bool = False  # A function comes before it, and may order a frame's rows in any way.
+    may_go_by_values: bool = False  # A function comes before it, and may order a frame's rows in any way.
 
     operator = "random_split"
 

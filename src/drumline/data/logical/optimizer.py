@@ -16,7 +16,7 @@ from drumline.data.logical import plan as nodes
 from drumline.data.logical.arithmetic import with_checks
 from drumline.data.logical.determinism import made_deterministic, with_ordered_uniques
 from drumline.data.logical.expressions import column_names, conjuncts
-from drumline.data.logical.fences import with_fences
+from drumline.data.logical.fences import share_functions, with_fences
 from drumline.data.logical.lowered import DRAW, Draw, Project, Read
 from drumline.data.logical.nested_splits import with_own_draws
 from drumline.data.logical.overflow import with_wide_windows
@@ -40,7 +40,10 @@ def optimize(plan: Plan, wanted: Wanted = None, version: Version = CURRENT) -> P
     plan = with_wide_windows(plan) if version.checks_overflow else plan
     plan = rebuild(plan, _with_checked_arithmetic) if version.checks_arithmetic else plan
     plan = with_fences(plan) if version.has_one_value else plan
-    return _prune(_push_filters(_scan_apart(plan) if splits_filters else plan, version), wanted)
+    plan = _prune(_push_filters(_scan_apart(plan) if splits_filters else plan, version), wanted)
+    if version.has_one_value:
+        share_functions(plan)
+    return plan
 
 
 def node_keys(optimised: Plan) -> dict[Plan, str]:
@@ -108,7 +111,8 @@ def _lower(plan: Plan, version: Version) -> Plan:
                     by_values = version.draws_by_values and any(
                         isinstance(each, nodes.MapBatches) for each in walk(child)
                     )
-                    draws[child, node.seed] = Draw((set_apart(child),), node.seed, old.inputs[0], by_values)
+                    origin = node.inputs_seen.origin or old.inputs[0]
+                    draws[child, node.seed] = Draw((set_apart(child),), node.seed, origin, by_values)
                 side = nodes.Filter(
                     (draws[child, node.seed],), pl.col(DRAW).is_between(node.low, node.high, "left")
                 )

@@ -304,13 +304,14 @@ class Concat(Plan):
 class SplitInputs:
     """The files that a split's first side to be used was made from. A late one would move the rows."""
 
-    def __init__(self) -> None:
-        self.pins: list[bytes] | None = None
-        self.ways: set[tuple[float, bool]] = set()  # Each side that was made, and whether by values.
+    def __init__(self, origin: Plan) -> None:
+        self.pins: list[bytes] | None = None  # Of the sources that no other split lies above.
+        self.origin: Plan | None = origin  # Its input, as one object for all queries.
+        self.ways: set[tuple[float, bool]] = set()  # Sides that version 5 may draw otherwise, and if it did.
 
     def __getstate__(self) -> dict[str, Any]:
         """Without the ways, which would make the digest of a function that refers to a side change."""
-        return {"pins": self.pins, "ways": set()}
+        return {"pins": self.pins, "origin": None, "ways": set()}
 
 
 class RandomSplit(Plan):

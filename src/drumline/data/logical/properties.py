@@ -63,7 +63,7 @@ def _seen_through(node: Plan, later: _Later) -> _Later:
             return later | _Later.INDEX
         case Draw():
             # Draws by values go by frames, which must then be the same whatever follows.
-            return later | _Later.DRAW | (_Later.FUNCTION if node.by_values else _Later.NOTHING)
+            return later | _Later.DRAW | (_Later.FUNCTION if node.may_go_by_values else _Later.NOTHING)
     return later if isinstance(node, nodes.ByRow | nodes.Concat | Fence) else _Later.NOTHING
 
 

@@ -11,8 +11,6 @@ from drumline.data.logical.properties import expressions_by_output
 from drumline.data.logical.window_nodes import AcrossRows, Totals
 from drumline.errors import PlanError
 
-_ADVICE = "Put repartition(by=) just before map_batches."
-
 
 @dataclass(frozen=True)
 class Grouping:
@@ -32,26 +30,18 @@ def map_batches(plan: Plan, node: Callable[..., nodes.MapBatches]) -> Plan:
     if not (moved := [each for each in pending_groupings(plan) if each.is_recut]):
         return node((plan,))
     first = moved[0]
-    if first.is_stored and first.is_sorted:
-        raise PlanError(
-            "map_batches: its input was repartitioned by keys, materialized and sorted, and its frames "
-            f"cannot keep both the keys whole and the order. For whole keys: {_ADVICE} For the order, "
-            "put repartition() there."
-        )
-    if first.by is None:
-        raise PlanError(
-            "map_batches: a sort, join, window, unique or concat has moved the rows since "
-            f"repartition(by=), and its keys are no longer columns. {_ADVICE}"
-        )
-    for other in moved:
-        if other.by is not None and not set(other.by) >= set(first.by):
-            raise PlanError(
-                f"map_batches: its input combines rows that were repartitioned by {list(first.by)} and by "
-                f"{list(other.by)}, and its frames cannot hold both whole. {_ADVICE}"
-            )
     if first.is_in_plan:
-        return node((nodes.Repartition((plan,), first.partitions, first.by),))
-    return node((plan,), regroups=(first.partitions, first.by))
+        if first.by is None:
+            raise PlanError(
+                "map_batches: a sort, join, window, unique or concat has moved the rows since "
+                "repartition(by=), and its keys are no longer columns. Put repartition(by=) just before "
+                "map_batches."
+            )
+        plan = nodes.Repartition((plan,), first.partitions, first.by)
+    has_rivals = any(other.by is not None and not set(other.by) >= set(first.by or ()) for other in moved)
+    if first.by is None or has_rivals or (first.is_stored and first.is_sorted):
+        return node((plan,), regroups=(1, ()))  # Only one block keeps all keys whole, and the order too.
+    return node((plan,), regroups=None if first.is_in_plan else (first.partitions, first.by))
 
 
 def pending_groupings(plan: Plan) -> tuple[Grouping, ...]:

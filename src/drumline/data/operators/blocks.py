@@ -132,10 +132,14 @@ class ReadBlocks:
             yield last.slice(*ref.rows)
 
     def _decode(self, ref: BlockRef, pieces: list[memoryview]) -> list[pl.DataFrame]:
-        assert self.schema is not None
         coder = codec.codec_of(ref.part.schema)
         blocks = [[piece] for piece in pieces] if self.keep_frames else [pieces]
-        return [codec.conform(coder.decode(block), self.schema) for block in blocks]
+        frames = map(coder.decode, blocks)
+        return [frame if self.schema is None else codec.conform(frame, self.schema) for frame in frames]
+
+
+class ReadFrames(ReadBlocks):
+    """Stands for the function whose frames it reads."""
 
 
 def write_whole(context: Context, frames: Frames) -> None:

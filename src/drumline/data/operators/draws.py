@@ -10,17 +10,37 @@ from drumline.data.operators.keys import Hashes, hash_keys, scramble
 from drumline.data.operators.work import Part
 from drumline.data.versions import Version
 
+COMPARED_ROWS = 2**14  # Of a partition, to see whether a function has one order.
+
 
 def note_order(label: bytes, context: Context, frames: Frames) -> Frames:
     """Records a part without rows, whose digest changes with the order of the partition's rows."""
     state = xxhash.xxh3_64()
     for frame in frames:
-        # Floats may differ by rounding or added noise, which moves no row.
-        exact = [name for name, dtype in frame.schema.items() if not (dtype.is_float() or dtype.is_nested())]
         if frame.height:
-            state.update(hash_keys(frame, exact or None, context.version).data)
+            state.update(hash_keys(frame, _exact_columns(frame) or None, context.version).data)
         yield frame
     context.parts.append(Part(0, 0, state.hexdigest(), b"", layout=label + b"%d" % context.position))
+
+
+def note_first_rows(context: Context, frames: Frames) -> Frames:
+    """Passes nothing on. Notes which rows the first frames have, and in which order."""
+    heights, seen = 0, dict[str, list[Hashes]](exact=[], whole=[])
+    for frame in frames:
+        if frame.height and (frame := frame.select(~pl.selectors.object())).width:
+            seen["exact"].append(hash_keys(frame, _exact_columns(frame) or None, context.version))
+            seen["whole"].append(hash_keys(frame, None, context.version))
+            if (heights := heights + frame.height) >= COMPARED_ROWS:
+                break
+    for hashes in map(np.concatenate, filter(None, seen.values())):
+        which, order = (xxhash.xxh3_64_hexdigest(each.data) for each in (np.sort(hashes), hashes))
+        context.parts.append(Part(heights, 0, order, b"", layout=which.encode()))
+    return iter(())
+
+
+def _exact_columns(frame: pl.DataFrame) -> list[str]:
+    """Floats may differ by rounding or added noise, which moves no row."""
+    return [name for name, dtype in frame.schema.items() if not (dtype.is_float() or dtype.is_nested())]
 
 
 def add_draw(name: str, seed: int, branch: int, context: Context, frames: Frames) -> Frames:
@@ -32,7 +52,7 @@ def add_draw(name: str, seed: int, branch: int, context: Context, frames: Frames
 
 
 def add_draw_by_values(
-    name: str, seed: int, branch: int, label: bytes, context: Context, frames: Frames
+    name: str, seed: int, branch: int, label: bytes, sorted_by: list[str], context: Context, frames: Frames
 ) -> Frames:
     """As `add_draw`, but by each row's place in an order of its frame that the values alone decide.
 
@@ -43,6 +63,9 @@ def add_draw_by_values(
         places = np.empty(frame.height, np.uint64)
         if frame.height:
             order, deciding = _order_of_values(frame, context.version)
+            if sorted_by:  # Only ties are then in doubt, and the other rows keep their places.
+                runs = frame.select(pl.struct(pl.selectors.by_name(sorted_by)).rle_id()).to_series()
+                order = order[np.argsort(runs.to_numpy()[order], kind="stable")]
             places[order] = np.arange(start, start := start + frame.height, dtype=np.uint64)
             state.update(deciding.data)
         yield frame.hstack([pl.Series(name, _draws(places, seed, branch, context.position))])

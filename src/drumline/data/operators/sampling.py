@@ -20,22 +20,9 @@ def draws_by_key(keys: pl.DataFrame, seed: int, version: Version) -> pl.Series:
     """A number in [0, 1) for each row. It is scrambled twice, so that it says nothing of a key's bucket."""
     hashes = np.zeros(keys.height, np.uint64)
     for key in keys:
-        hashes = scramble(hashes + (_hash_meaning if version.draws_by_meaning else hash_column)(key, version))
+        hashes = scramble(hashes + hash_column(key, version))
     hashes = scramble(scramble(hashes, seed))
     return pl.Series((hashes >> np.uint64(11)) * 2.0**-53)
-
-
-def _hash_meaning(key: pl.Series, version: Version) -> Hashes:
-    """A time counts in microseconds and a float as an integer, wherever that keeps its value."""
-    dtype: pl.DataType = key.dtype
-    if isinstance(dtype, pl.Datetime | pl.Duration) and dtype.time_unit != "us":
-        common = key.dt.cast_time_unit("us")
-    elif dtype.is_float():
-        common = key.cast(pl.Int64, strict=False)
-    else:
-        return hash_column(key, version)
-    is_exact = (common.cast(dtype) == key).fill_null(False).to_numpy()
-    return np.where(is_exact, hash_column(common, version), hash_column(key, version))
 
 
 def are_from_one_side(draws: pl.Series) -> bool:

@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 import polars as pl
 
+from drumline.cgroups import usable_memory_bytes
 from drumline.data.logical.expressions import plan_errors
 from drumline.data.operators import codec
 from drumline.data.operators.batching import flat_map, handed_over, transform
@@ -182,17 +183,22 @@ class HoldTo:
         return codec.conform(frame, codec.common_schema([schema, own], self.label))
 
 
-def whole_block(label: str, context: Context, frames: Frames) -> Frames:
-    """The partition as one frame."""
-    held, size = list[pl.DataFrame](), 0
+def whole_block(label: str, widest_bytes: int | None, context: Context, frames: Frames) -> Frames:
+    """The partition as one frame, unless expressions have widened it past `widest_bytes`."""
+    held, size, frames = list[pl.DataFrame](), 0, iter(frames)
     for frame in frames:
-        if (size := size + codec.size_of(frame)) > sizes.KEY_BYTES and held:
-            raise OutOfSpaceError(
-                f"{label}: after repartition(n) or range(blocks=) a function gets each block whole, and one "
-                f"has over {sizes.KEY_BYTES // sizes.MIB} MiB. Ask for more blocks, or leave the number out."
-            )
+        size += codec.size_of(frame)
         held.append(frame)
         del frame
+        if widest_bytes is not None and size > widest_bytes:
+            yield from handed_over(held)
+            yield from frames
+        elif len(held) > 1 and size > sizes.KEY_BYTES and size > (most := usable_memory_bytes() // 8):
+            raise OutOfSpaceError(
+                f"{label}: it must get a block whole, and one has over {most // sizes.MIB:,} MiB, an eighth "
+                "of the machine's memory. Just before it, put repartition(n) with more blocks, "
+                "repartition(by=) if it needs whole keys, or repartition() if it needs neither."
+            )
     if held:
         held = [codec.merge([frame for frame in held if frame.height] or held[:1])]
         yield held.pop()

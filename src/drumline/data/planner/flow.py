@@ -13,9 +13,12 @@ from drumline.data.logical.properties import Properties
 from drumline.data.operators import codec, steps
 from drumline.data.operators.blocks import BlockRef, ReadBlocks
 from drumline.data.operators.context import Reader, Step
+from drumline.data.operators.expansion import Expand
 from drumline.data.operators.steps import Fused, Operation
 from drumline.data.planner import sizes
 from drumline.data.scheduler.stage import Site, Stage, TaskId
+
+WIDENING = 8  # Times a block's own size.
 
 
 class Input(NamedTuple):
@@ -44,6 +47,13 @@ class Branch:
     def broadcast_sizes(self) -> list[int]:
         """The bytes of each side that an executor holds throughout."""
         return [made.size for side in self.whole if side.is_broadcast for made in side.outputs if made]
+
+    @property
+    def widest_bytes(self) -> int | None:
+        """A block that expressions have widened past this size reaches a function in their parts."""
+        if not any(isinstance(step, Expand) for step in self.steps):
+            return None
+        return max(sizes.KEY_BYTES, WIDENING * max(each.size for each in self.inputs))
 
     def then(self, step: Step, needs: Stage | None = None, unchanged: Collection[str] = ()) -> Self:
         chain = (*self.steps, step)
@@ -92,8 +102,10 @@ class Flow:
 
     def with_whole_blocks(self, label: str) -> Self:
         """For a function, after which the frames are its own."""
-        merge = partial(steps.whole_block, label)
-        branches = tuple(each.then(merge) if each.is_blocks else each for each in self.branches)
+        branches = tuple(
+            each.then(partial(steps.whole_block, label, each.widest_bytes)) if each.is_blocks else each
+            for each in self.branches
+        )
         return replace(self, branches=branches).as_blocks(False)
 
     def noting_blocks(self) -> Self:

@@ -196,9 +196,8 @@ def tested_in_scans(flow: Flow, join: blocks.KeyTests, keys: tuple[str, ...]) ->
 def can_be_sampled(branch: Branch) -> bool:
     """Text is slow to read, a function may have side effects, and row numbers need all partitions."""
     is_text = isinstance(branch.reader, blocks.ReadSplit) and not branch.reader.source.is_columnar
-    return not is_text and not any(
-        isinstance(step, steps.CallFunction | steps.AddRowIndex) for step in branch.steps
-    )
+    kinds = blocks.ReadFrames | steps.CallFunction | steps.AddRowIndex
+    return not is_text and not any(isinstance(each, kinds) for each in (branch.reader, *branch.steps))
 
 
 def _spread_sample(branch: Branch) -> Branch:

@@ -29,14 +29,14 @@ from drumline.data.logical.optimizer import Wanted, node_keys, optimize
 from drumline.data.logical.plan import Plan, consumers, walk
 from drumline.data.logical.properties import may_widen, order_depends_on_sizes, properties
 from drumline.data.logical.selectors import columns_of
-from drumline.data.logical.subsets import ByPlace, Limit, Sample, Validated
+from drumline.data.logical.subsets import ByPlace, KeySplit, Limit, Sample, Validated
 from drumline.data.logical.window_nodes import AcrossRows
 from drumline.data.old_records import OldJoinPlanner, old_node_keys
 from drumline.data.operators import blocks, exchange, expansion, groups, sorting, steps
 from drumline.data.operators.context import Reader, Step
 from drumline.data.operators.joins import RIGHT
 from drumline.data.operators.sums import Sums
-from drumline.data.planner import aggregates, random_split, sizes, subsets
+from drumline.data.planner import aggregates, functions, random_split, sizes, split_mixes, subsets
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks
 from drumline.data.planner.joins import JoinPlanner
 from drumline.data.planner.node import NodePlanner
@@ -68,7 +68,6 @@ async def plan_last_stage(
     query: Query, wanted: Wanted = None, limit: int | None = None, is_kept: bool = False
 ) -> Flow:
     """Runs all that must come before the last stage. With `limit`, only that many first rows matter."""
-    random_split.check_ways(query)
     plan = await _in_thread(optimize, query.pinned.plan, wanted, query.version)
     keys = old_node_keys(plan) if query.version.is_old else node_keys(plan)
     uses, flows = consumers(plan), dict[Plan, asyncio.Task[Flow]]()
@@ -81,6 +80,9 @@ async def plan_last_stage(
     trusting = (node for node in walk(plan) if isinstance(node, nodes.Select) and node.trusts_first_frames)
     trusted = {each for node in trusting for each in walk(node)}
     needs_types = _feeding_steps(plan) if query.version.learns_schemas else set()
+    draws = [node for node in walk(plan) if isinstance(node, Draw) and node.may_go_by_values]
+    before_draws = {each for draw in draws for each in walk(draw) if isinstance(each, nodes.MapBatches)}
+    unordered = set[Plan]()
 
     async def build(node: Plan) -> Flow:
         planner = _Operators(query, keys[node], node, limits.get(node), node in coarse)
@@ -88,12 +90,23 @@ async def plan_last_stage(
             await planner.joining(node).broadcast_early(await flows[node.inputs[RIGHT]])
         inputs = [await flows[child] for child in node.inputs]
         schema = node.schema or planner.check(*(flow.schema for flow in inputs))
-        flow = replace(await planner.build(inputs, schema), schema=schema, properties=known[node])
+        if isinstance(node, KeySplit) and inputs[0].schema and query.version.has_one_value:
+            split_mixes.check_key_types(query, node, inputs[0].schema)
+        if isinstance(node, Draw):
+            by_values = not unordered.isdisjoint(walk(node))
+            flow = random_split.with_draws(query, node, keys[node], inputs[0], by_values)
+        else:
+            flow = await planner.build(inputs, schema)
+        flow = replace(flow, schema=schema, properties=known[node])
         flow = flow if flow.keep_frames else flow.as_blocks(False)
         is_unknown = isinstance(node, nodes.MapBatches) and schema is None and node in needs_types
         if is_unknown and (learned := await learn_schema(query, keys[node], flow)):
             flow = flow.then(None, steps.HoldTo(flow.labels[-1], learned, node in trusted))
-        if uses[node] > 1 and node in fenced:  # Storing it for one part of the query would recut the others.
+        if node in before_draws and await random_split.has_no_fixed_order(query, keys[node], flow):
+            unordered.add(node)
+        if uses[node] > 1 and node in fenced and isinstance(node, nodes.MapBatches):
+            flow = await functions.stored_as_it_is(query, keys[node], flow)
+        elif uses[node] > 1 and node in fenced:  # Storing it for one part would recut the others.
             partitions = (each for branch in flow.branches for each in branch.inputs)
             query.read_once -= {stage for each in partitions for stage, _ in each.tasks}
         elif uses[node] > 1:
@@ -103,6 +116,7 @@ async def plan_last_stage(
     for node in walk(plan):
         flows[node] = asyncio.create_task(build(node))
     flow = (await together(list(flows.values())))[-1]
+    split_mixes.check_splits(query, bool(unordered))
     return flow if limit is None else flow.then(None, partial(steps.limit, limit))
 
 
@@ -175,8 +189,6 @@ class _Operators(NodePlanner):
                     sum(flow.estimated_bytes for flow in inputs),
                     may_grow=any(flow.may_grow for flow in inputs),
                 )
-            case Draw():
-                return random_split.with_draws(self.query, node, self.key, *inputs)
             case nodes.WithRowIndex():
                 return await self._with_row_index(node, *inputs)
             case nodes.Repartition():

@@ -11,13 +11,17 @@ from weakref import WeakKeyDictionary
 import xxhash
 
 from drumline.data.logical.lowered import DRAW, Draw, Read
-from drumline.data.logical.plan import MapBatches, Plan, RandomSplit, walk
-from drumline.data.operators.draws import add_draw, add_draw_by_values, note_order
+from drumline.data.logical.plan import MapBatches, Plan, walk
+from drumline.data.operators.blocks import count_rows
+from drumline.data.operators.draws import add_draw, add_draw_by_values, note_first_rows, note_order
+from drumline.data.operators.work import Part
 from drumline.data.planner.flow import Flow
-from drumline.data.planner.query import Query
+from drumline.data.planner.query import Query, together
+from drumline.data.planner.subsets import GROWTH, first_partitions
 from drumline.data.scheduler.stage import Stage
-from drumline.errors import DataLostError, ResumeError
-from drumline.protocol.control_messages import DATASET_VERSION_VARIABLE
+from drumline.errors import DataLostError
+
+ENOUGH_ROWS = 200  # Chance gives so many in the same order twice only if each frame has one or two.
 
 _OVERLAP = (
     "random_split: a map_batches before it gave other rows, or another order, than last time, so the sides "
@@ -29,32 +33,36 @@ _OVERLAP = (
 _orders: "WeakKeyDictionary[Plan, dict[tuple[int, bytes], str]]" = WeakKeyDictionary()
 
 
-def with_draws(query: Query, draw: Draw, key: str, flow: Flow) -> Flow:
+async def has_no_fixed_order(query: Query, key: str, flow: Flow) -> bool:
+    """Whether a function, run twice on the flow's start, gives the same rows in two orders."""
+
+    async def notes(count: int, turn: int) -> list[Part]:
+        start = first_partitions(flow.then(None, note_first_rows), count)
+        stage = await query.run(f"{key}.order {count}.{turn}", start, count_rows, "compare orders")
+        return [part for part in stage.parts if part.digest]
+
+    name, count = f"{key}.no fixed order", 1
+    while name not in query.saved.choices:
+        one, other = await together([notes(count, turn) for turn in range(2)])
+        differs = any(a.layout == b.layout and a.digest != b.digest for a, b in zip(one, other, strict=False))
+        if differs or count >= flow.partitions or sum(part.rows for part in one) >= ENOUGH_ROWS:
+            query.choose(name, differs)
+        count *= GROWTH
+    return bool(query.saved.choices[name])
+
+
+def with_draws(query: Query, draw: Draw, key: str, flow: Flow, by_values: bool) -> Flow:
     """Adds each row's random number."""
     prefix, branches = _watch_order(query, draw, key), []
+    sorted_by = [name for name, *_ in flow.properties.sorted_by]
     for at, branch in enumerate(flow.branches):
-        if prefix and draw.by_values:
-            branches.append(
-                branch.then(partial(add_draw_by_values, DRAW, draw.seed, at, prefix + b"%d." % at))
-            )
+        if prefix and by_values:
+            step = partial(add_draw_by_values, DRAW, draw.seed, at, prefix + b"%d." % at, sorted_by)
+            branches.append(branch.then(step))
             continue
         noted = branch.then(partial(note_order, prefix + b"%d." % at)) if prefix else branch
         branches.append(noted.then(partial(add_draw, DRAW, draw.seed, at)))
     return replace(flow, branches=tuple(branches), labels=(*flow.labels, draw.operator), stored=None)
-
-
-def check_ways(query: Query) -> None:
-    """A resumed run draws as its release did, so the other sides of its split must too."""
-    for node in walk(query.pinned.plan):
-        if isinstance(node, RandomSplit) and any(isinstance(each, MapBatches) for each in walk(node)):
-            by_values, ways = query.version.draws_by_values, node.inputs_seen.ways
-            if any(low != node.low and other != by_values for low, other in ways):
-                raise ResumeError(
-                    "random_split: one side is that of a run which an earlier release began, and that "
-                    "release drew otherwise after a map_batches, so the sides would overlap. Until the "
-                    f"run has ended, set {DATASET_VERSION_VARIABLE} to 4 for 0.4.0, or to 3 for 0.3.0."
-                )
-            ways.add((node.low, by_values))
 
 
 def _watch_order(query: Query, draw: Draw, key: str) -> bytes | None:

@@ -150,6 +150,12 @@ def version_of(pieces: bytes) -> int:
     return msgspec.msgpack.decode(memoryview(pieces)[_LENGTH_BYTES:end], type=_Versioned).version
 
 
+def head_of(start: bytes) -> QueryRecord | None:
+    """The record without its outputs, if this start of it is long enough."""
+    end = _LENGTH_BYTES + int.from_bytes(start[:_LENGTH_BYTES], "little")
+    return decode(start[:end]) if len(start) >= end else None
+
+
 def decode(pieces: bytes) -> QueryRecord:
     record, rest = None, memoryview(pieces)
     while rest:

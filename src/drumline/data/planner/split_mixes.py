@@ -1,0 +1,173 @@
+"""Refuses a program that mixes two ways of drawing a split, since its sides would overlap.
+
+See journal/random-split.md.
+"""
+
+import os
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from threading import Lock
+from weakref import WeakKeyDictionary
+
+import polars as pl
+import xxhash
+
+from drumline.data.logical import plan as nodes
+from drumline.data.logical.arithmetic import may_wrap
+from drumline.data.logical.fences import fenced_nodes
+from drumline.data.logical.lowered import Materialized
+from drumline.data.logical.plan import Plan, consumers, sources_of, walk
+from drumline.data.logical.properties import order_depends_on_sizes
+from drumline.data.logical.subsets import ByPlace, KeySplit
+from drumline.data.planner import record
+from drumline.data.planner.query import Query
+from drumline.data.versions import Version
+from drumline.errors import PlanError, ResumeError
+from drumline.protocol.control_messages import DATASET_VERSION_VARIABLE
+from drumline.runtime.connecting import current_session
+from drumline.runtime.context import in_worker
+from drumline.runtime.session import Session
+from drumline.runtime.session_calls import call_in_session
+
+_STORED = b"materialized"  # Stands for inputs that a record does not name.
+_Inputs = frozenset[bytes]
+
+
+@dataclass
+class _Used:
+    old_models: dict[_Inputs, tuple[str, int]] = field(default_factory=dict)  # Each one's name and version.
+    new_splits: set[_Inputs] = field(default_factory=set)  # Those that may have had other sides in 0.4.0.
+    key_types: dict[tuple[int, tuple[str, ...]], list[pl.DataType]] = field(default_factory=dict)
+
+
+_used: "WeakKeyDictionary[Session, _Used]" = WeakKeyDictionary()
+_lock = Lock()
+
+
+@dataclass(frozen=True)
+class OldInputs:
+    """What a model of 0.4.0 or earlier was trained on."""
+
+    version: int
+    inputs: _Inputs
+
+    @classmethod
+    def of(cls, run: record.QueryRecord) -> "OldInputs | None":
+        is_unnamed = run.materialized or not run.pins
+        inputs = _digests(run.pins) | ({_STORED} if is_unnamed else set())
+        return cls(run.version, inputs) if run.version < Version.V0_5 else None
+
+
+def note_old_model(name: str, old: OldInputs) -> None:
+    """Tells the program that it, or one of its functions or tasks, has loaded this model."""
+    if in_worker():
+        call_in_session(None, _note_old_model, name, old)
+    else:
+        _note_old_model(name, old)
+
+
+def _note_old_model(name: str, old: OldInputs) -> None:
+    session, model = current_session(), {old.inputs: (name, old.version)}
+    with _lock:
+        used = _used.setdefault(session, _Used())
+        _refuse_mix(model, used.new_splits)
+        used.old_models |= model
+
+
+def check_splits(query: Query, is_by_values: bool) -> None:
+    """Call it once the query's draws are planned, and before its last stage runs."""
+    is_new = query.version.has_one_value
+    for split in (node for node in walk(query.pinned.plan) if isinstance(node, nodes.RandomSplit)):
+        has_changed = is_new and (is_by_values or _may_be_cut_otherwise(split.inputs[0]))
+        if has_changed:
+            with _lock:
+                used = _used.setdefault(query.engine.session, _Used())
+                inputs = _digests(query.pinned.pins[each] for each in sources_of(split))
+                _refuse_mix(used.old_models, {inputs := inputs | _stored_inputs(split)})
+                used.new_splits.add(inputs)
+        if has_changed or not is_new:
+            if any(low != split.low and other != is_new for low, other in split.inputs_seen.ways):
+                raise ResumeError(
+                    "random_split: one side is that of a run which an earlier release began, and that "
+                    "release may have drawn this split otherwise, so the sides would overlap. Until the "
+                    f"run has ended, set {DATASET_VERSION_VARIABLE} to 4 for 0.4.0, or to 3 for 0.3.0."
+                )
+            split.inputs_seen.ways.add((split.low, is_new))
+
+
+def check_key_types(query: Query, split: KeySplit, schema: pl.Schema) -> None:
+    """A draw goes by a key's stored form, which differs between time units, and from integers to floats."""
+    types = [schema[name] for name in split.by]
+    kinds = tuple(map(_kind, split.by, types))
+    with _lock:
+        used = _used.setdefault(query.engine.session, _Used())
+        first = used.key_types.setdefault((split.seed, kinds), types)
+    for name, dtype, earlier in zip(split.by, types, first, strict=True):
+        if _form(dtype) != _form(earlier):
+            raise PlanError(
+                f"random_split: the key {name!r} is {dtype}, and an earlier split with this seed had "
+                f"{earlier}, so equal keys would not get the same part. Cast both to {earlier}, or pass "
+                "another seed= if the two splits have nothing to do with each other."
+            )
+
+
+def _kind(name: str, dtype: pl.DataType) -> str:
+    if isinstance(dtype, pl.Datetime | pl.Duration):
+        return type(dtype).__name__
+    # Numbers are too common as keys for two to be taken for the same, unless they have one name.
+    return f"number {name}" if dtype.is_numeric() and not name.startswith("__key_") else str(dtype)
+
+
+def _form(dtype: pl.DataType) -> object:
+    return dtype.time_unit if isinstance(dtype, pl.Datetime | pl.Duration) else dtype.is_float()
+
+
+def _refuse_mix(models: dict[_Inputs, tuple[str, int]], splits: set[_Inputs]) -> None:
+    if os.environ.get(DATASET_VERSION_VARIABLE):
+        return
+    for trained_on, (name, version) in models.items():
+        if (_STORED in trained_on and splits) or any(inputs <= trained_on for inputs in splits):
+            raise PlanError(
+                f"random_split: the run {name!r} began on an earlier release, which may have drawn this "
+                "program's split otherwise, so its model may have been trained on the rows that are held out "
+                f"now. For the sides of then, set {DATASET_VERSION_VARIABLE} to {version}. If the model has "
+                f"nothing to do with this split, set it to {record.VERSION}."
+            )
+
+
+def _digests(pins: Iterable[bytes]) -> _Inputs:
+    return frozenset(map(xxhash.xxh3_128_digest, pins))
+
+
+def _stored_inputs(plan: Plan) -> set[bytes]:
+    return {_STORED for node in walk(plan) if isinstance(node, Materialized)}
+
+
+def _sizing_expressions(node: Plan) -> Sequence[pl.Expr]:
+    if isinstance(node, nodes.Aggregate):
+        return node.aggregates
+    return node.computed if isinstance(node, nodes.Filter) else ()
+
+
+def _may_be_cut_otherwise(plan: Plan) -> bool:
+    """Whether version 5 may give the rows other places than version 4 did, also through `materialize`."""
+    plans, has_blocks, is_stored = [plan], False, False
+    for each in plans:
+        shares = max(consumers(each).values(), default=0) > 1
+        # These three were planned alone before too, apart from what they shared.
+        as_before = () if shares else (nodes.MapBatches, nodes.WithRowIndex, ByPlace)
+        if not all(isinstance(node, as_before) for node in fenced_nodes(each)):
+            return True
+        for node in walk(each):
+            if isinstance(node, nodes.MapBatches) and node.regroups:
+                return True
+            # A check of arithmetic can keep a filter from moving, or widen what is shuffled.
+            if any(map(may_wrap, _sizing_expressions(node))) and order_depends_on_sizes(node):
+                return True
+            if isinstance(node, Materialized) and node.result.query.pinned.plan not in plans:
+                plans.append(node.result.query.pinned.plan)
+            has_blocks |= isinstance(node, nodes.Repartition) and not node.by
+            has_blocks |= isinstance(node, nodes.Scan) and node.source.fixed_blocks
+            is_stored |= shares or isinstance(node, Materialized | nodes.WithRowIndex | ByPlace)
+    # A large block that is stored on the way is now one partition, where each of its frames was one.
+    return has_blocks and is_stored
