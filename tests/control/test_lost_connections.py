@@ -8,6 +8,7 @@ from drumline.control.jobs import ATTACH_WAIT_S
 from drumline.errors import Error
 from drumline.protocol import control_messages as messages
 from drumline.protocol.drain_messages import Drain
+from drumline.protocol.types import Caller
 from tests.control.harness import Bench, FakeNode
 
 
@@ -91,3 +92,20 @@ def test_waiting_for_a_drain_does_not_begin_it_again():
     with pytest.raises(Error, match="cancelled"):
         bench.send(Drain("n0", "asked", only_asks=True)).result()
     assert not bench.status().nodes[0].draining
+
+
+@pytest.mark.xfail(strict=True, reason="a failed start counts as a restart")
+def test_a_program_that_no_node_can_start_waits_as_for_a_lost_node():
+    bench = Bench()
+    id, attempt = bench.submitted().caller.job, 0
+    for seconds in range(400):  # noqa: B007
+        if (job := bench.status().jobs[0]).state != "running":
+            break
+        if job.node:
+            bench.send(
+                messages.DriverEnded(Caller(id, attempt), None, "it is full"), bench.nodes[job.node].peer
+            )
+            attempt += 1
+        bench.wait(1)
+    assert job.state == "failed" and "it is full" in job.error
+    assert 300 <= seconds < 330 and attempt < 50

@@ -1,5 +1,6 @@
 """A writer is killed or paused at each step of its commit, with a reader and a second writer beside it."""
 
+import errno
 import itertools
 import os
 import shutil
@@ -409,3 +410,21 @@ def test_other_libraries_see_that_a_write_has_committed(tmp_path, monkeypatch):
     assert table.write("a0")
     killed_after(0, table, monkeypatch)
     assert "b0" in map(tag_in, table.raw())
+
+
+@pytest.mark.xfail(strict=True, reason="stopping a write needs room")
+def test_a_dead_writes_files_are_removed_from_a_full_disk(tmp_path, monkeypatch):
+    table = Table(str(tmp_path), {})
+    staged = Path(table.begin("b0").staging.path)
+
+    def if_there_is_room(step):
+        def checked(*arguments):
+            if staged.exists():
+                raise OSError(errno.ENOSPC, "No space left on device")
+            return step(*arguments)
+
+        return checked
+
+    monkeypatch.setattr(Destination, "write", if_there_is_room(Destination.write))
+    monkeypatch.setattr(os, "mkdir", if_there_is_room(os.mkdir))
+    assert table.write("c0")

@@ -1,0 +1,109 @@
+"""A write over its own input deletes no file that it did not read, and is not applied twice."""
+
+import polars as pl
+import pytest
+
+from tests.data.engine.test_replaced_writers import HEAD, column, submit
+
+open_bug = pytest.mark.xfail(strict=True, reason="a rewrite knows only its own job's files, as first listed")
+
+STEPS = """
+import subprocess
+TABLE = pathlib.Path("{table}")
+
+def produce(name):
+    pl.select(fare=1).write_parquet(TABLE / f"{{name}}.parquet")
+
+def double():
+    dl.read_parquet(TABLE).with_columns(pl.col("fare") * 2).write_parquet(TABLE, overwrite=True)
+
+def compact():
+    dl.read_parquet(TABLE).repartition(1).write_parquet(TABLE, overwrite=True)
+
+def another_program_compacts():
+    if is_first("compacted"):
+        rows = pl.read_parquet(TABLE / "*.parquet")
+        for each in TABLE.iterdir():
+            each.unlink()
+        rows.write_parquet(TABLE / "compacted.parquet")
+
+HERE = TABLE.parent
+"""
+
+LOSES_TO_A_PRODUCER = """
+def tidy(rows):
+    if is_first("produced"):
+        produce("second")
+    return rows
+
+def fit(gang):
+    for epoch in gang.epochs(1):
+        if is_first("trained"):
+            produce("third")
+            os.kill(PROGRAM, signal.SIGKILL)
+            time.sleep(60)
+
+PROGRAM = os.getpid() if not (HERE / "trained").exists() else 0
+try:
+    dl.read_parquet(TABLE).map_batches(tidy, schema={"fare": pl.Int32}).write_parquet(TABLE, overwrite=True)
+except dl.Error as error:
+    assert "has changed" in str(error)
+dl.train(fit, workers=1)
+"""
+
+
+@pytest.fixture
+def table(tmp_path):
+    (tmp_path / "fares").mkdir()
+    pl.select(fare=1).write_parquet(tmp_path / "fares/first.parquet")
+    return tmp_path / "fares"
+
+
+@open_bug
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "rows = dl.read_parquet(TABLE).materialize()",
+        "rows, rest = dl.read_parquet(TABLE).random_split([1, 1]); rest.count()",
+    ],
+)
+def test_rows_that_were_listed_earlier_do_not_replace_newer_files(shared_cluster, table, rows):
+    steps = f"{rows}; produce('second'); rows.write_parquet(TABLE, overwrite=True)"
+    program = shared_cluster.run(HEAD + STEPS.format(table=table) + steps, table, check=False)
+    assert column(table, "fare") == [1, 1]
+    assert "second.parquet" in program.output
+
+
+def test_materialized_rows_may_replace_the_programs_own_earlier_write(shared_cluster, table):
+    steps = "rows = dl.read_parquet(TABLE).materialize(); double(); rows.write_parquet(TABLE, overwrite=True)"
+    shared_cluster.run(HEAD + STEPS.format(table=table) + steps, table)
+    assert column(table, "fare") == [1]
+
+
+@open_bug
+def test_a_restarted_programs_compaction_takes_in_the_files_that_have_come(shared_cluster, table):
+    submit(shared_cluster, STEPS.format(table=table) + LOSES_TO_A_PRODUCER)
+    assert column(table, "fare") == [1, 1, 1]
+    assert len(list(table.iterdir())) == 1
+
+
+@pytest.mark.parametrize(
+    "steps, is_refused, fare",
+    [
+        pytest.param("double(); another_program_compacts(); die_once()", True, 2, marks=open_bug),
+        pytest.param(
+            "dl.once('a', lambda: (double(), another_program_compacts(), die_once()))",
+            False,
+            2,
+            marks=open_bug,
+        ),
+        ("compact(); another_program_compacts(); die_once()", False, 1),
+        ("[each.unlink() for each in TABLE.iterdir()]; produce('new'); double(); die_once()", False, 2),
+    ],
+)
+def test_another_programs_write_does_not_hide_a_finished_rewrite(
+    shared_cluster, table, steps, is_refused, fare
+):
+    job = submit(shared_cluster, STEPS.format(table=table) + steps, check=not is_refused)
+    assert column(table, "fare") == [fare]
+    assert ("dl.once" in job.output) == is_refused
