@@ -11,7 +11,7 @@ Each write has a staging folder with a name that is never used again. Three file
 |---|---|
 | `open` | Written once, first, and deleted first. Without it the write can never commit |
 | `closing` | The writer has staged everything, and is about to look for rivals |
-| `verdict/plan.json` | Can be created only once: by the writer with its plan, or by a rival with a refusal |
+| `verdict/plan.json` | Can be created only once: by the writer with its plan, or by a rival with a refusal. On a disk that lies ready in `refusal/`, so it needs no room |
 
 A writer lists the table before its input. When its files are staged, it writes `closing`, lists the rivals that have done so, and asks the controller whether it is still
 current. It settles each rival: it proposes a refusal, and carries out the rival's plan if that came first. It then checks that the table is unchanged, and proposes its own plan.

@@ -94,7 +94,6 @@ def test_waiting_for_a_drain_does_not_begin_it_again():
     assert not bench.status().nodes[0].draining
 
 
-@pytest.mark.xfail(strict=True, reason="a failed start counts as a restart")
 def test_a_program_that_no_node_can_start_waits_as_for_a_lost_node():
     bench = Bench()
     id, attempt = bench.submitted().caller.job, 0

@@ -412,7 +412,6 @@ def test_other_libraries_see_that_a_write_has_committed(tmp_path, monkeypatch):
     assert "b0" in map(tag_in, table.raw())
 
 
-@pytest.mark.xfail(strict=True, reason="stopping a write needs room")
 def test_a_dead_writes_files_are_removed_from_a_full_disk(tmp_path, monkeypatch):
     table = Table(str(tmp_path), {})
     staged = Path(table.begin("b0").staging.path)

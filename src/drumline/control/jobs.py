@@ -28,6 +28,7 @@ SUBMIT_WAIT_S = 300.0
 MAX_UNSUBMITTED = 1000
 PASSED_OVER_S = 300.0  # A node that could not start a program, while there is another.
 
+LONGEST_START_PAUSE_S = 10.0
 EndState = Literal["finished", "failed", "cancelled"]
 
 
@@ -36,6 +37,8 @@ class Job:
     record: JobRecord
     waiting_since: float  # For its driver to attach, or for a machine to run it on.
     starts_after: float = 0.0  # Until then, its program on a silent node may still wake.
+    last_failed_start: int | None = None  # The attempt.
+    failing_since: float = 0.0
     driver: int | None = None
     has_hung_up: bool = False  # On this leader.
     peers: dict[int, None] = field(default_factory=dict)
@@ -182,14 +185,29 @@ class Jobs:
         if not self.is_current(request.caller):
             return
         job = self.running[request.caller.job]
-        if request.exit_code is None:
-            if request.problem and (member := self._membership.live.get(job.record.node or "")):
-                member.failed_at = self._outbox.now
-            self.start_again(job, request.problem or "its program was killed or stopped")
+        if request.problem:
+            self._failed_to_start(job, request.problem)
+        elif request.exit_code is None:
+            self.start_again(job, "its program was killed or stopped")
         else:
             job.record.exit_code = request.exit_code
             state: EndState = "failed" if request.exit_code else "finished"
             self.end(job, state, f"its program exited with code {request.exit_code}")
+
+    def _failed_to_start(self, job: Job, problem: str) -> None:
+        """The program never ran, so no restart is spent. It waits as it would for a node."""
+        now = self._outbox.now
+        if member := self._membership.live.get(job.record.node or ""):
+            member.failed_at = now
+        if job.last_failed_start != job.record.attempt - 1:
+            job.failing_since = now
+        job.last_failed_start = job.record.attempt
+        if now - job.failing_since > NODE_RETURN_S:
+            return self.end(job, "failed", f"{problem}, and no other could within {NODE_RETURN_S:g} s")
+        job.starts_after = max(
+            job.starts_after, now + min((now - job.failing_since) / 2, LONGEST_START_PAUSE_S)
+        )
+        self.start_again(job, problem, is_charged=False)
 
     def node_died(self, node: str) -> None:
         for job in [job for job in self.running.values() if job.record.node == node]:
@@ -326,13 +344,13 @@ class Jobs:
         self._save(record)
         self._events.add("driver started", record.id, f"attempt {record.attempt}, on {info.id}")
 
-    def start_again(self, job: Job, reason: str, is_loss: bool = True) -> None:
-        record = job.record
-        if is_loss and record.fruitless_attempts >= MAX_FRUITLESS_ATTEMPTS:
+    def start_again(self, job: Job, reason: str, is_loss: bool = True, is_charged: bool = True) -> None:
+        record, is_charged = job.record, is_loss and is_charged
+        if is_charged and record.fruitless_attempts >= MAX_FRUITLESS_ATTEMPTS:
             reason += f", after {MAX_FRUITLESS_ATTEMPTS} restarts with no progress"
             return self.end(job, "failed", reason)
         record.attempt, record.traceback = record.attempt + 1, ""
-        record.fruitless_attempts += is_loss
+        record.fruitless_attempts += is_charged
         record.incarnation, job.waiting_since = None, self._outbox.now
         self._close_attempt(job, f"job {record.id} is being started again: {reason}")
         self._events.add("driver lost" if is_loss else "driver moved", record.id, reason)

@@ -1,6 +1,7 @@
 """The folder that `write_parquet` writes to: what is in it, what may go, and who else is writing there."""
 
 import contextlib
+import functools
 import os
 import time
 from collections.abc import Collection, Iterable, Iterator, Mapping
@@ -40,6 +41,7 @@ class Folder:
         with self.naming_errors():
             if self.destination.is_file(self.path):
                 raise PlanError(f"write_parquet: {name} is a file. It needs a folder.")
+        self._real = functools.cache(os.path.realpath)
         self.before: list[Entry] = []
         self.others: list[Staging] = []  # The other writes to this very folder, when the call began.
 
@@ -60,6 +62,14 @@ class Folder:
 
     def files(self) -> list[str]:
         return [entry.path for entry in self.before]
+
+    def replaces(self, path: str) -> bool:
+        """Whether `overwrite=True` deletes a reader's file, by whichever link that came to the folder."""
+        if not path.endswith(".parquet") or path.startswith(SCHEME) != bool(self.destination.s3):
+            return False
+        if self.destination.s3:
+            return path.startswith(f"{self.url}/")
+        return f"{self._real(os.path.dirname(path))}/".startswith(f"{self._real(self.path)}/")
 
     def holds_finished(self, tag: str, since_attempt: int) -> bool:
         if any(map(marked_by, self.files())):

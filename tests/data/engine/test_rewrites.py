@@ -5,8 +5,6 @@ import pytest
 
 from tests.data.engine.test_replaced_writers import HEAD, column, submit
 
-open_bug = pytest.mark.xfail(strict=True, reason="a rewrite knows only its own job's files, as first listed")
-
 STEPS = """
 import subprocess
 TABLE = pathlib.Path("{table}")
@@ -59,18 +57,17 @@ def table(tmp_path):
     return tmp_path / "fares"
 
 
-@open_bug
 @pytest.mark.parametrize(
     "rows",
     [
         "rows = dl.read_parquet(TABLE).materialize()",
-        "rows, rest = dl.read_parquet(TABLE).random_split([1, 1]); rest.count()",
+        "rows, rest = dl.read_parquet(TABLE).random_split([0.5, 0.5]); rest.count()",
     ],
 )
 def test_rows_that_were_listed_earlier_do_not_replace_newer_files(shared_cluster, table, rows):
     steps = f"{rows}; produce('second'); rows.write_parquet(TABLE, overwrite=True)"
     program = shared_cluster.run(HEAD + STEPS.format(table=table) + steps, table, check=False)
-    assert column(table, "fare") == [1, 1]
+    assert column(table, "fare") == [1, 1], program.output
     assert "second.parquet" in program.output
 
 
@@ -80,7 +77,6 @@ def test_materialized_rows_may_replace_the_programs_own_earlier_write(shared_clu
     assert column(table, "fare") == [1]
 
 
-@open_bug
 def test_a_restarted_programs_compaction_takes_in_the_files_that_have_come(shared_cluster, table):
     submit(shared_cluster, STEPS.format(table=table) + LOSES_TO_A_PRODUCER)
     assert column(table, "fare") == [1, 1, 1]
@@ -90,13 +86,8 @@ def test_a_restarted_programs_compaction_takes_in_the_files_that_have_come(share
 @pytest.mark.parametrize(
     "steps, is_refused, fare",
     [
-        pytest.param("double(); another_program_compacts(); die_once()", True, 2, marks=open_bug),
-        pytest.param(
-            "dl.once('a', lambda: (double(), another_program_compacts(), die_once()))",
-            False,
-            2,
-            marks=open_bug,
-        ),
+        ("double(); another_program_compacts(); die_once()", True, 2),
+        ("dl.once('a', lambda: (double(), another_program_compacts(), die_once()))", False, 2),
         ("compact(); another_program_compacts(); die_once()", False, 1),
         ("[each.unlink() for each in TABLE.iterdir()]; produce('new'); double(); die_once()", False, 2),
     ],

@@ -65,10 +65,10 @@ class Destination:
                 return self.s3.read(path, range(size))[0] if found.size else b""
         return None
 
-    def write_first(self, path: str, data: bytes) -> bytes | None:
+    def write_first(self, path: str, data: bytes, draft: str) -> bytes | None:
         """Of all who write this file, alone in a new folder, one wins. Returns what it wrote.
 
-        None if the folder above has gone.
+        None if the folder above has gone. It needs no room if `write_draft` has made the draft.
         """
         folder, name = os.path.split(path)
         if self.s3:
@@ -76,9 +76,8 @@ class Destination:
                 self.s3.write(path, data, if_new=True)
             return self.read(path)
         with contextlib.suppress(FileNotFoundError):
-            os.mkdir(draft := f"{folder}.{uuid.uuid4().hex}")
-            self.write(f"{draft}/{name}", data)
-            sync(draft)
+            if self.read(f"{draft}/{name}") != data:
+                self.write_draft(draft := f"{folder}.{uuid.uuid4().hex}", name, data)
             try:
                 os.rename(draft, folder)  # It cannot replace a folder that has a file.
             except OSError:
@@ -86,6 +85,12 @@ class Destination:
                     raise
             sync(os.path.dirname(folder))
         return self.read(path)
+
+    def write_draft(self, draft: str, name: str, data: bytes) -> None:
+        if not self.s3:
+            os.mkdir(draft)
+            self.write(f"{draft}/{name}", data)
+            sync(draft)
 
     def write(self, path: str, data: bytes | memoryview) -> None:
         if self.s3:

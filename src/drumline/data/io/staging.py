@@ -27,6 +27,7 @@ OPEN = "open"  # Written once, before any other file, and deleted before any oth
 CLOSING = "closing"  # The writer is about to look for rivals, and then to commit.
 VERDICT = "verdict/plan.json"
 _REFUSAL = b"null"
+_READY_REFUSAL = "refusal"  # A dead write's files may be what fills the disk.
 _WARNING = "write_parquet has not finished, so this folder may lack rows or repeat them.\n"
 
 
@@ -68,6 +69,7 @@ class Staging:
     def open(self) -> None:
         self.files.make_folder(self.path)
         self.files.write(self._path_of(OPEN), b"")
+        self.files.write_draft(self._path_of(_READY_REFUSAL), os.path.basename(VERDICT), _REFUSAL)
 
     def marker_text(self, folder: str) -> bytes:
         """Its last line leads from the marker's folder, which is relative to the table, to the plan."""
@@ -106,7 +108,7 @@ class Staging:
         self.files.delete_folder(self.path)
 
     def _decide(self, proposal: bytes) -> bytes | None:
-        return self.files.write_first(self._path_of(VERDICT), proposal)
+        return self.files.write_first(self._path_of(VERDICT), proposal, self._path_of(_READY_REFUSAL))
 
     def _carry_out(self, verdict: bytes | None) -> bool:
         """Old files go last: they may be the query's input, and a crash must not lose both versions."""

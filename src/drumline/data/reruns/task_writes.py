@@ -8,11 +8,11 @@ import pickle
 import re
 from typing import NamedTuple
 
-from drumline.data.io.s3_client import SCHEME
 from drumline.data.io.written_names import tag_in
-from drumline.data.logical.plan import Plan, Repartition, Scan, Sort, Unique
+from drumline.data.logical.plan import Plan
 from drumline.data.output_folder import Folder
-from drumline.data.reruns.description import fixed_sources, frames_digest, nodes_of
+from drumline.data.reruns.description import frames_digest
+from drumline.data.reruns.rewrites import fixed_listings, only_compacts, replaced_input
 from drumline.errors import ResumeError
 from drumline.runtime.context import current_worker
 from drumline.runtime.tasks.client import worker_client
@@ -33,15 +33,11 @@ class TaskWrite:
     """Make it after the folder and the plan's files are listed, so that it knows all of their writers."""
 
     def __init__(self, call: TaskSpec, plan: Plan, folder: Folder, tag: str) -> None:
-        self._call, self._folder, nodes = call, folder, nodes_of([plan])
-        paths = {file.path for source in fixed_sources(nodes) for file in source.files()}
-        self._read = set(map(tag_in, paths))
+        self._call, self._folder = call, folder
+        self._read = {tag_in(file.path) for _, files in fixed_listings(plan) for file in files}
         self._in_folder = {tag_in(path) for path in folder.files() if path.endswith(".parquet")}
-        self._replaced = {
-            tag_in(path) for path in paths if path.removeprefix(SCHEME).startswith(f"{folder.path}/")
-        }
-        keeps_rows = all(isinstance(node, Scan | Repartition | Sort | Unique) for node in nodes)
-        self._note = _Note(folder.url, tag, frames_digest(plan), keeps_rows and bool(self._replaced))
+        self._replaced = {tag_in(file.path) for file in replaced_input(plan, folder)}
+        self._note = _Note(folder.url, tag, frames_digest(plan), bool(self._replaced) and only_compacts(plan))
         [answer] = worker_client().ask(NoteForReruns(0, call.id, pickle.dumps(self._note)))
         assert answer
         self._recalled: Recalled = pickle.loads(answer.data)

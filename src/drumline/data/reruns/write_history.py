@@ -41,6 +41,7 @@ class WriteNote(Struct, frozen=True, tag="write 1"):
     side_files: dict[str, str] = {}
     variables: dict[str, str] = {}  # A digest of each from `submit --env` that its steps name.
     frames: str = ""  # A digest of the rows in memory that it reads, if any.
+    replaces: str = ""  # A digest of the newest file that it reads and deletes, unless it only compacts.
     code: Code | None = None  # Once it has finished, if it has functions.
     loads: list[Load] = []  # Likewise.
 
@@ -52,6 +53,7 @@ class WriteHistory:
         self.notes: dict[int, WriteNote] = {}  # Of all attempts, by index.
         self.read_early: set[int] = set()  # Writes whose files a query read before the program came to them.
         self.misread_folder: str | None = None  # Such a query was meant to see the rows that it replaced.
+        self.written: set[str] = set()  # The tags of this process's writes.
         self._log = log
         self._by_tag: dict[str, int] = {}
         for call, note in log.notes(WriteNote):
@@ -63,6 +65,9 @@ class WriteHistory:
 
     def writer_of(self, path: str) -> int | None:
         return self._by_tag.get(tag_in(path))
+
+    def is_own(self, path: str) -> bool:
+        return tag_in(path) in self.written or self.writer_of(path) is not None
 
     def writers(self, nodes: Iterable[Plan]) -> set[int]:
         """The writes whose files these nodes scan."""

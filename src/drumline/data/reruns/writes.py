@@ -14,7 +14,7 @@ from drumline.data.logical.plan import Plan, Scan
 from drumline.data.operators.partitions import check_keys
 from drumline.data.output_folder import Folder
 from drumline.data.planner.query import run_query
-from drumline.data.reruns import opened_files, side_files
+from drumline.data.reruns import opened_files, rewrites, side_files
 from drumline.data.reruns.description import (
     describe,
     digest_of,
@@ -32,7 +32,7 @@ from drumline.data.reruns.program_code import Code
 from drumline.data.reruns.queries import queries_of, with_fixed_files
 from drumline.data.reruns.task_writes import TaskWrite
 from drumline.data.reruns.write_history import FolderVersion, WriteNote, tag_of, write_history_of
-from drumline.errors import ResumeError
+from drumline.errors import Error, ResumeError
 from drumline.runtime.reruns.job_log import JobLog, current_keys, job_log_of
 from drumline.runtime.reruns.retries import last_end, variable_digests
 from drumline.runtime.session import Session
@@ -53,7 +53,10 @@ def write_once(
     publish.prepare(session, folder)
     if not log.is_kept:
         return _write_unlogged(log, plan, folder, overwrite)
-    call = _WriteCall(log, queries_of(log).settle(plan), folder)
+    settled = queries_of(log).settle(plan)
+    if any(rewrites.unread(rewrites.fixed_listings(settled), folder)):  # It has an earlier attempt's listing.
+        settled = with_fixed_files(plan)
+    call = _WriteCall(log, settled, folder)
     if (earlier := call.same() or call.unrepeatable()) and log.claim(earlier.index):
         log.last_write[folder.url] = earlier.index
         if not earlier.note.finished:  # Its files show that it is, but they may be replaced.
@@ -91,6 +94,8 @@ class _WriteCall:
             [settings_of(each) for each in nodes_of([plan]) if not isinstance(each, Scan)]
         ).texts
         variables = variable_digests(log.session.key)
+        self._replaced = [] if rewrites.only_compacts(plan) else rewrites.replaced_input(plan, folder)
+        newest = max(self._replaced, key=lambda file: file.modified_ns, default=None)
         self._note = WriteNote(
             folder.url,
             digest_of([described.digest, described.unstable]),
@@ -103,6 +108,7 @@ class _WriteCall:
             versions=versions,
             partition_by=folder.partition_by,
             frames=frames_digest(plan),
+            replaces=digest_of(newest[:3]) if newest else "",
             variables={name: variables[name] for name in self._texts & variables.keys()},
         )
         self._earlier = [
@@ -124,7 +130,7 @@ class _WriteCall:
             read |= present if self._has_new_frames() else present & history.read_early
         last = max(filter(log.is_unclaimed, read), default=-1)
         committed = [each for each in self._earlier if each.index <= last and self._is_committed(each)]
-        if not committed:
+        if not (committed := committed or self._hidden_by_others()):
             return None
         if self._note.keys:
             return committed[0]
@@ -168,6 +174,22 @@ class _WriteCall:
         code = Code.used_so_far(log.session) if self._has_functions else None
         loads = loaded.all if self._has_functions else []
         log.note(index, replace(note, finished=True, side_files=read, code=code, loads=loads))
+
+    def _hidden_by_others(self) -> list[_Earlier]:
+        """The earlier writes over their own input whose result another program may since have rewritten."""
+        began_ns = self._note.interval.start * 1e9  # The program may have put its input there itself.
+        foreign = (each for each in self._replaced if self._history.writer_of(each.path) is None)
+        if not self._earlier or all(each.modified_ns > began_ns for each in foreign):
+            return []
+        present = {"", *(digest_of(each[:3]) for each in self._replaced)}
+        hidden = [each for each in self._earlier if each.note.replaces not in present]
+        if hidden and not any(each.note.finished for each in hidden):
+            raise ResumeError(
+                f"the program was lost while it wrote over its input in {self._folder.name}, and another has "
+                "rewritten that folder since, so the write may have been made already. Nothing was written. "
+                "Check the rows, and submit what is left as a new job"
+            )
+        return [each for each in hidden if each.note.finished]
 
     def _has_new_frames(self) -> bool:
         """Whether it has rows in memory that no earlier write to this folder had."""
@@ -221,6 +243,14 @@ class _WriteCall:
 def _write(
     log: JobLog, plan: Plan, folder: Folder, tag: str, overwrite: bool, own_tags: Collection[str] = ()
 ) -> None:
+    history, pinned = write_history_of(log), pin(plan)
+    for path in rewrites.unread(rewrites.pinned_listings(pinned), folder):
+        if not history.is_own(path):
+            raise Error(
+                f"write_parquet: these rows were read from {folder.name} before {path} came or changed, and "
+                "the write would delete that file. Nothing was written. Read the folder again."
+            )
+    history.written.add(tag)
     run_query(
-        log.session, pin(plan), lambda query: publish.write_parquet(query, folder, tag, overwrite, own_tags)
+        log.session, pinned, lambda query: publish.write_parquet(query, folder, tag, overwrite, own_tags)
     )
