@@ -82,3 +82,21 @@ def test_a_best_score_on_other_rows_does_not_stop_a_resumed_run(library):
     easy = rows().filter(pl.col("y").is_between(20, 30))
     dl.train(lambda gang: fit(gang, 5), rows(), validation=easy, **options)
     assert dl.train(lambda gang: fit(gang, 20), rows(), validation=rows(), resume=True, **options).steps == 20
+
+
+@pytest.mark.xfail(strict=True, reason="the model's categories are not compared with the rows'")
+def test_xgboost_adds_no_trees_under_other_codes():
+    pd, xgb = pytest.importorskip("pandas"), pytest.importorskip("xgboost")
+    import drumline.xgboost
+
+    def night(routes, **options):
+        def fit(gang):
+            frame = pd.DataFrame({"route": pd.Categorical(list("abc") * 20, categories=list(routes))})
+            drumline.xgboost.train(gang, {}, xgb.DMatrix(frame, [1, 2, 3] * 20, enable_categorical=True), 2)
+
+        dl.train(fit, workers=2, name="coded", **options)
+
+    night("abc")
+    night("abc", init_from="coded")
+    with pytest.raises(dl.Error, match=r"categories of 'route'.*\['a', 'b', 'c'\]"):
+        night("bac", init_from="coded")
