@@ -107,6 +107,9 @@ class _LightGBMTrainer:
         is_edited, saved.settings = bool(rounds_done) and saved.settings not in (None, settings), settings
         if is_edited and self._can_add_to_a_model():
             saved.kept_rounds = rounds_done
+        saved.always_reseeds &= rounds_done > saved.kept_rounds
+        self._reseeds = saved.always_reseeds or self._is_continuable()
+        self._drops_when_read = boosting_of(self._params) == "dart" and objective is not None
         repeated = range(0) if self._is_continuable() else range(saved.kept_rounds, rounds_done)
         if not rounds_done:
             model = self.load(saved) if saved.model else None
@@ -117,7 +120,14 @@ class _LightGBMTrainer:
         self._construct(model, is_version_1=saved.version == 1)
         self._booster = lgb.Booster(self._params, self._train_set)
         self._evaluations = [
-            Evaluation(self._gang, self._booster, name, rows._update_params(self._params), counts[name])
+            Evaluation(
+                self._gang,
+                self._booster,
+                name,
+                rows._update_params(self._params),
+                counts[name],
+                self._drops_when_read,
+            )
             for name, rows in self._valid_sets.items()
         ]
         first_round = saved.first_round if rounds_done else model.current_iteration() if model else 0
@@ -155,6 +165,8 @@ class _LightGBMTrainer:
         return scores
 
     def predictions(self) -> np.ndarray:
+        if self._drops_when_read:  # DART would take the read for the next round's start, and drop trees.
+            return np.frombuffer(self.trees(self.dump()), np.uint8)
         return np.asarray(self._booster._Booster__inner_predict(data_idx=0))
 
     def dump(self) -> bytes:
@@ -219,7 +231,8 @@ class _LightGBMTrainer:
         )
 
     def _update(self, number: int, objective: Callback) -> None:
-        if reseeded := self._seeds_for(number):
+        # This resets every other generator too. Runs that have those compute their rounds again instead.
+        if self._reseeds and (reseeded := self._seeds_for(number)):
             self._booster.reset_parameter(reseeded)
         self._booster.update(fobj=objective)
 

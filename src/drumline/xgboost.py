@@ -22,6 +22,7 @@ from drumline.boosting.ranks import (
 )
 from drumline.boosting.rounds import Callback, Saved, Score, boost, refuse_stopping_dart
 from drumline.boosting.tunnel import Tunnel, address_of
+from drumline.errors import ResumeError
 from drumline.training.api import Checkpoint, Gang
 
 __all__ = ["connect", "load_booster", "train"]
@@ -94,14 +95,9 @@ def _check_matrices(gang: Gang, dtrain: xgb.DMatrix, evals: Sequence[tuple[xgb.D
     columns = {"the number of columns": dtrain.num_col(), "the columns' names": dtrain.feature_names}
     require_same(gang, columns | {"the columns' types": dtrain.feature_types}, SAME_COLUMNS)
     if gang.size > 1 and "c" in (dtrain.feature_types or ()):
-        categories = dtrain.get_categories(export_to_arrow=True).to_arrow() or ()
         require_same(
             gang,
-            {
-                f"the categories of {name!r}": each.to_pylist()
-                for name, each in categories
-                if each is not None
-            },
+            _categories_of(dtrain),
             "list them all on every rank, with pd.Categorical(..., categories=[...]) or pl.Enum([...])",
         )
     if isinstance(dtrain, xgb.QuantileDMatrix):
@@ -111,6 +107,23 @@ def _check_matrices(gang: Gang, dtrain: xgb.DMatrix, evals: Sequence[tuple[xgb.D
     for matrix, name in evals:
         if isinstance(matrix, xgb.QuantileDMatrix) and matrix is not dtrain and matrix.ref is None:
             raise ValueError(f"make the QuantileDMatrix of {name} with ref=dtrain, or its scores are wrong")
+
+
+def _categories_of(holder: xgb.DMatrix | xgb.Booster) -> dict[str, list[object]]:
+    is_categorical = "c" in (holder.feature_types or ())
+    found = holder.get_categories(export_to_arrow=True).to_arrow() if is_categorical else None
+    return {f"the categories of {name!r}": each.to_pylist() for name, each in found or () if each is not None}
+
+
+def _check_codes(model: xgb.Booster, dtrain: xgb.DMatrix) -> None:
+    """XGBoost would grow the new trees on the rows' codes, and read them with the model's."""
+    present = _categories_of(dtrain)
+    for what, listed in _categories_of(model).items():
+        if present.get(what, listed) != listed:
+            raise ResumeError(
+                f"{what} are not those of the model that is added to. List them as it does, beginning "
+                f"{listed[:5]}, with pd.Categorical(..., categories=[...]) or pl.Enum([...])"
+            )
 
 
 def _first_rounds(whole: xgb.Booster, rounds: int | None) -> xgb.Booster:
@@ -148,17 +161,26 @@ class _XGBoostTrainer:
     def begin(self, saved: Saved, rounds_done: int, objective: Callback) -> int:
         self._own_metrics = OwnMetrics(self._gang, saved, [(xgb.collective, "allreduce")])
         model = bytearray(saved.model) if rounds_done else self.load(saved) if saved.model else None
+        if model and "c" in (self._dtrain.feature_types or ()):
+            _check_codes(xgb.Booster(model_file=bytearray(saved.model)), self._dtrain)
+        # No model holds the biases of the positions, so the saved rounds are computed again.
+        is_regrown = bool(rounds_done) and xgboost_settings.is_on(self._params, "lambdarank_unbiased")
         matrices = [self._dtrain, *(matrix for matrix, _ in self._evals)]
-        self._booster = xgb.Booster(self._params, matrices, model)
+        self._booster = xgb.Booster(self._params, matrices, None if is_regrown else model)
+        for number in range(rounds_done if is_regrown else 0):
+            self._update(number, objective)
+        if is_regrown and self.dump() != saved.model:
+            raise ResumeError(
+                "with lambdarank_unbiased XGBoost must compute the saved rounds again, and they gave other "
+                "trees. Resume with the earlier parameters. The checkpoint is kept"
+            )
         if not self.rows:  # XGBoost takes these only from a matrix that has rows.
             self._booster.feature_names = self._dtrain.feature_names
             self._booster.feature_types = self._dtrain.feature_types
         return int(self._booster.num_boosted_rounds()) - rounds_done
 
     def boost(self, number: int, objective: Callback, metric: Callback) -> list[Score]:
-        if self._samples:
-            self._renew_updater()
-        self._booster.update(self._dtrain, number, objective)
+        self._update(number, objective)
         values = {
             (name, kind): value
             for matrix, name in self._evals
@@ -171,6 +193,15 @@ class _XGBoostTrainer:
                 Score(f"{name}-{kind}", value, is_followed and self._is_maximised(kind), is_followed)
             )
         return scores
+
+    def _update(self, number: int, objective: Callback) -> None:
+        if objective and xgboost_settings.drops_trees(self._params):
+            # The drops are then drawn before XGBoost seeds the round. A new seed takes effect at once.
+            given = int(self._params.get("seed", self._params.get("random_state", 0))) % 2**32
+            self._booster.set_param("seed", int(np.random.default_rng([given, number]).integers(2**30)))
+        if self._samples:
+            self._renew_updater()
+        self._booster.update(self._dtrain, number, objective)
 
     def _evaluate(
         self, matrix: xgb.DMatrix, name: str, number: int, metric: Callback, is_margin: bool

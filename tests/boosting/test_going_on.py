@@ -84,7 +84,6 @@ def test_a_best_score_on_other_rows_does_not_stop_a_resumed_run(library):
     assert dl.train(lambda gang: fit(gang, 20), rows(), validation=rows(), resume=True, **options).steps == 20
 
 
-@pytest.mark.xfail(strict=True, reason="the model's categories are not compared with the rows'")
 def test_xgboost_adds_no_trees_under_other_codes():
     pd, xgb = pytest.importorskip("pandas"), pytest.importorskip("xgboost")
     import drumline.xgboost

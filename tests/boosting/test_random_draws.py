@@ -8,7 +8,6 @@ from tests.boosting.comparing import assert_equal, both, xgb
 from tests.training.programs import crash_once_saved
 
 pytestmark = [pytest.mark.usefixtures("connected"), pytest.mark.filterwarnings("ignore::UserWarning")]
-open_bug = pytest.mark.xfail(strict=True, reason="our own calls disturb the library's generators")
 DART = {"boosting": "dart", "drop_rate": 0.5, "skip_drop": 0, "seed": 42}
 
 
@@ -16,7 +15,6 @@ def squared_error(predictions, rows):
     return predictions - rows.get_label(), np.ones_like(predictions)
 
 
-@open_bug
 @pytest.mark.parametrize("drawing", [DART, {"extra_trees": True}])
 @pytest.mark.parametrize(
     "sampling", [{"feature_fraction": 0.9}, {"bagging_fraction": 0.8, "bagging_freq": 1}]
@@ -25,19 +23,16 @@ def test_lightgbms_other_draws_go_on_beside_sampling(drawing, sampling):
     assert_equal(*both("lightgbm", drawing | sampling, rounds=12, workers=1))
 
 
-@open_bug
 def test_watching_lightgbms_dart_drops_no_tree():
     assert_equal(*both("lightgbm", DART | {"objective": squared_error, "metric": "l2"}, rounds=3, workers=1))
 
 
-@open_bug
 def test_an_area_that_would_make_dart_drop_trees_is_refused():
     params = DART | {"objective": squared_error, "metric": "auc"}
     with pytest.raises(dl.TaskError, match="leave train_set out of valid_sets"):
         both("lightgbm", params, "mixed binary", rounds=3, sets=("training",))
 
 
-@open_bug
 @pytest.mark.parametrize("kind", ["dart", "unbiased"])
 def test_xgboost_restarts_to_the_same_bits(kind):
     def fit(gang, name):

@@ -14,10 +14,17 @@ class Evaluation:
     """One of the `valid_sets`, of which each rank has the number of rows in `counts`."""
 
     def __init__(
-        self, gang: Gang, booster: lgb.Booster, name: str, rows: lgb.Dataset, counts: list[int]
+        self,
+        gang: Gang,
+        booster: lgb.Booster,
+        name: str,
+        rows: lgb.Dataset,
+        counts: list[int],
+        drops_when_read: bool,
     ) -> None:
         self.name, self.is_training = name, rows is booster.train_set
         self._gang, self._booster, self._rows, self._counts = gang, booster, rows, counts
+        self._may_read = not (drops_when_read and self.is_training)
         self._has_rows = counts[gang.rank] > 0
         if not self._has_rows:  # LightGBM cannot construct it.
             rows.label = rows.weight = np.empty(0, np.float32)
@@ -68,6 +75,11 @@ class Evaluation:
     def _over_all_ranks(self, kind: str, value: float) -> float:
         gang, weights = self._gang, self._weights
         if gang.size > 1 and kind in ("auc", "average_precision"):
+            if not self._may_read:
+                raise ValueError(
+                    "DART with your own objective would drop trees when the ranks compute the training "
+                    f"{kind}: leave train_set out of valid_sets, or pass a second Dataset of those rows"
+                )
             parts = gang.all_gather((self._predictions(), self._rows.get_label(), weights))
             return area(kind, *map(np.concatenate, zip(*parts, strict=True)))
         if kind == "gamma_deviance":  # A sum, unlike the others.

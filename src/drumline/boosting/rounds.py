@@ -33,6 +33,7 @@ class Saved:
     evaluated: list[int] | None = None  # A checksum of each set of rows that `bests` were scored on.
     settings: str | None = None  # LightGBM's parameters in the rounds after `kept_rounds`.
     kept_rounds: int = 0  # This run's first rounds, which LightGBM grew with other parameters.
+    always_reseeds: bool = True  # Before 0.5.0, LightGBM did so with any settings. Its runs go on so.
     version: int = VERSION  # A run that began with version 1 keeps it, and that version's bins and stopping.
 
     @classmethod

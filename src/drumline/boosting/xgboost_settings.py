@@ -55,11 +55,12 @@ def each_setting(params: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
         yield "eval_metric", str(each).partition("@")[0]
 
 
+def is_on(params: Mapping[str, Any], name: str) -> bool:
+    return str(params.get(name, 0)).lower() not in ("0", "false")
+
+
 def drops_trees(params: Mapping[str, Any]) -> bool:
-    return float(params.get("rate_drop", 0)) > 0 or str(params.get("one_drop", 0)).lower() not in (
-        "0",
-        "false",
-    )
+    return float(params.get("rate_drop", 0)) > 0 or is_on(params, "one_drop")
 
 
 def check(params: Mapping[str, Any], ranks: int) -> None:
