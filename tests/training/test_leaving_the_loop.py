@@ -20,7 +20,7 @@ def first_then_resumed(fit, name):
     return train(lambda gang: fit(gang, 4, False), name, resume=True).values[0]
 
 
-def test_a_run_that_returned_in_mid_epoch_goes_on_with_the_next_one():
+def test_a_run_that_returned_in_mid_epoch_goes_on_where_it_stopped():
     def fit(gang, epochs, stops):
         steps, seen = 0, []
         for number, epoch in enumerate(gang.epochs(epochs)):
@@ -32,7 +32,7 @@ def test_a_run_that_returned_in_mid_epoch_goes_on_with_the_next_one():
             seen.append((number, first, i + 1))
         return seen
 
-    assert first_then_resumed(fit, "returned") == [(0, 0, 10), (2, 14, 10), (3, 24, 10)]
+    assert first_then_resumed(fit, "returned") == [(n, 10 * n, 10) for n in range(4)]
 
 
 @pytest.mark.parametrize("with_bar", [False, True])

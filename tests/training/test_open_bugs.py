@@ -231,21 +231,6 @@ def test_the_driver_hears_of_a_break_from_a_held_enumerate():
     assert train(fit)[0] == "left"
 
 
-@known("whether the batch in hand was trained is not known, so a resume takes the next epoch")
-def test_a_resume_after_a_limit_of_steps_trains_on_every_row():
-    def fit(gang, epochs, limit):
-        rows = 0
-        for epoch in gang.epochs(epochs):
-            for batch in epoch.batches(10):
-                if gang.step >= limit:
-                    return rows
-                rows += sum(gang.all_gather(len(batch["id"])))
-        return rows
-
-    train(lambda gang: fit(gang, 1, 3), "limit")
-    or_refused(lambda: train(lambda gang: fit(gang, 2, 99), "limit", resume=True), 240)
-
-
 @known("a change to a file that the function reads is not taken for an edit", dl.GangFailedError)
 def test_a_resume_goes_on_after_a_settings_file_is_mended(tmp_path):
     def fit(gang):

@@ -95,6 +95,14 @@ class EpochStart(Struct, frozen=True):
     state: "RankState"
 
 
+class LeftEpoch(Struct, frozen=True):
+    """Where `break` or `return` left the batches of the loop's last epoch."""
+
+    position: Position
+    state: "RankState | None"  # As a checkpoint in mid-epoch has it.
+    obstacle: str | None = None  # Why there is none.
+
+
 class Touched(Struct, frozen=True):
     """What the last sum of some embedding tables' gradients held."""
 
@@ -122,6 +130,7 @@ class RankState(Struct, frozen=True):
     # The rest are new in format 4.
     began_in: int = 3  # The format of the run's first checkpoint, or 3 for an earlier one.
     set_up: Packed | None = None  # The constants of tracked objects and schedulers, as the loop began.
+    left_epoch: LeftEpoch | None = None  # Only in a final checkpoint.
 
     def digests(self) -> Iterator[str]:
         carried = self.carried.packed() if self.carried else ()
@@ -129,7 +138,8 @@ class RankState(Struct, frozen=True):
         for packed in (*self.tracked.values(), *others, *carried):
             if packed:
                 yield from packed.digests()
-        for earlier in (self.origin, self.epoch_start and self.epoch_start.state):
+        states = (each.state for each in (self.epoch_start, self.left_epoch) if each)
+        for earlier in (self.origin, *states):
             if earlier:
                 yield from earlier.digests()
 

@@ -11,7 +11,7 @@ from drumline.protocol.control_messages import SavedCheckpoint
 from drumline.rpc.retry import attempts_async
 from drumline.runtime.session import Session
 from drumline.storage.artifact_client import read_part
-from drumline.training.checkpoints.format import Manifest, Packed, Position, decode_manifest
+from drumline.training.checkpoints.format import Manifest, Packed, Position, RankState, decode_manifest
 from drumline.training.messages import InitialState, Resumption
 
 T = TypeVar("T")
@@ -47,15 +47,25 @@ class CheckpointReader:
 
     def position_for(self, workers: int) -> Position:
         """Where a gang of this size goes on."""
-        position, before = self.manifest.position, len(self.manifest.ranks)
-        return position if workers == before else position.resized(before, sum(self._rows))
+        position, ranks = self._start
+        return (
+            position if workers == len(ranks) else position.resized(len(ranks), sum(_rows(position, ranks)))
+        )
+
+    @cached_property
+    def why_rows_are_skipped(self) -> str | None:
+        """If the run had left an epoch that cannot be taken up."""
+        found = [rank.left_epoch for rank in self.manifest.ranks]
+        if len({left and left.position for left in found}) > 1:
+            return "the ranks left it in different ways"
+        return next((left.obstacle for left in found if left and left.obstacle), None)
 
     def resumption(self, rank: int, workers: int) -> Resumption:
-        ranks, inline = self.manifest.ranks, self.manifest.inline
+        (position, ranks), inline = self._start, self.manifest.inline
         # An added rank copies any other than rank 0, which often keeps things for the whole gang.
         sources = ranks[1:] or ranks
         state = ranks[rank] if rank < len(ranks) else sources[rank % len(sources)]
-        rows, compared = self._rows, []
+        rows, compared = _rows(position, ranks), []
         if workers != len(ranks):
             rows, compared = [0] * workers, [ranks[0], *ranks[rank + workers :: workers]]
         digests = (digest for each in (state, *compared) for digest in each.digests())
@@ -65,15 +75,22 @@ class CheckpointReader:
         )
 
     @cached_property
-    def _rows(self) -> list[int]:
-        position = self.manifest.position
-        in_full_batches = (position.batch or 0) * (position.batch_size or 0)
-        return [in_full_batches if rank.rows is None else rank.rows for rank in self.manifest.ranks]
+    def _start(self) -> tuple[Position, list[RankState]]:
+        ranks = self.manifest.ranks
+        found = [(left.position, left.state) for rank in ranks if (left := rank.left_epoch) and left.state]
+        if not found or self.why_rows_are_skipped:
+            return self.manifest.position, ranks
+        return found[0][0], [state for _, state in found]
 
     async def _piece(self, digest: str) -> bytes:
         if digest in self.manifest.inline:
             return self.manifest.inline[digest]
         return await read_part(self.session.pool, self.saved.holders, self.saved.artifact, digest)
+
+
+def _rows(position: Position, ranks: list[RankState]) -> list[int]:
+    in_full_batches = (position.batch or 0) * (position.batch_size or 0)
+    return [in_full_batches if rank.rows is None else rank.rows for rank in ranks]
 
 
 async def open_checkpoint(session: Session, saved: SavedCheckpoint) -> CheckpointReader:

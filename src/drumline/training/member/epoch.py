@@ -4,6 +4,7 @@ import sys
 import weakref
 from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import Future
+from dataclasses import dataclass
 from typing import Protocol
 
 import numpy as np
@@ -14,6 +15,15 @@ from drumline.training.loader.batches import Loader
 Batch = dict[str, np.ndarray]
 
 
+@dataclass
+class Reading:
+    """How far an epoch's batches have been read, for a second `for` loop that takes them up."""
+
+    batches: Iterator[tuple[Batch, int]] | None = None
+    in_hand: tuple[int, int] | None = None  # The batch's rows, and the collective calls before it.
+    is_over: bool = False
+
+
 class Steps(Protocol):
     """The part of `StepController` that these classes call."""
 
@@ -21,7 +31,7 @@ class Steps(Protocol):
 
     @property
     def place(self) -> tuple[int, int]: ...
-    def batches(self, epoch: "Epoch", size: int) -> Iterator[Batch]: ...
+    def batches(self, epoch: "Epoch", size: int, reading: Reading) -> Iterator[Batch]: ...
     def count_batches(self, epoch: "Epoch", size: int) -> int: ...
     def wait_for(self, call: Future[np.ndarray]) -> np.ndarray: ...
 
@@ -34,7 +44,7 @@ class Epoch:
     def __init__(self, steps: Steps, index: int) -> None:
         self.index = index
         self._steps = steps
-        self._batches: Callable[[], object] | None = None  # Weakly, so that `break` closes them.
+        self._batches: Callable[[], Iterator[Batch] | None] | None = None  # A weak reference.
 
     def batches(self, size: int) -> "EpochBatches":
         """Yield this rank's remaining batches, as dicts of arrays by column that are the caller's to keep.
@@ -79,18 +89,23 @@ class EpochBatches(Iterator[Batch]):
     """An epoch's batches. `len` counts those before a restart too, and waits until all rows are made."""
 
     def __init__(self, epoch: Epoch, size: int) -> None:
-        self._batches = epoch._steps.batches(epoch, size)
         self._epoch, self._size = epoch, size
+        self._reading: Reading | None = None
+        self._held: Iterator[Batch] | None = None
 
     def __iter__(self) -> Iterator[Batch]:
-        """The generator itself, so that a `for` loop pays for no further call."""
-        if not self._epoch._batches or self._epoch._batches() is not self._batches:
-            self._epoch._check_unread()
-            self._epoch._batches = weakref.ref(self._batches)
-        return self._batches
+        """Only a `for` loop holds the generator, so `break` closes that at once."""
+        epoch = self._epoch
+        if not self._reading:
+            epoch._check_unread()
+            self._reading = Reading()
+        if not (batches := epoch._batches and epoch._batches()):
+            epoch._batches = weakref.ref(batches := epoch._steps.batches(epoch, self._size, self._reading))
+        return batches
 
     def __next__(self) -> Batch:
-        return next(iter(self))
+        self._held = iter(self)
+        return next(self._held)
 
     def __len__(self) -> int:
         # A progress bar asks only for its total, which is not worth making every row before the first step.

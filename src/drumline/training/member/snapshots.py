@@ -3,7 +3,7 @@
 import math
 import time
 from collections import deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 
 import numpy as np
 from msgspec.structs import replace
@@ -55,6 +55,7 @@ class Snapshots:
         self.ask_at = math.inf  # Until then there is no need to call `is_due`.
         self.marks: Iterable[int] | None = None  # From before the first batch of the last epoch kept.
         self.batch_count = launch.resumption.state.batch_count if launch.resumption else None
+        self.complete_final: Callable[[RankState, Pieces], tuple[RankState, Pieces]] = lambda *both: both
         self._notices: list[str] = []
         self.start: EpochStart | None = None  # Of this epoch, if it is kept.
         self._start_pieces: Pieces = {}
@@ -134,9 +135,14 @@ class Snapshots:
 
     def capture_whole(self, position: Position) -> tuple[RankState, Pieces]:
         """With the lasting pieces, for a new copy of this rank."""
-        state, pieces = self._capture(position, 0, NO_VALUE)
+        state, pieces = self.capture_epoch(position, 0)
         initial = self._tracker.initial
-        return state, {**(initial.pieces if initial else {}), **self._start_pieces, **pieces}
+        return state, {**(initial.pieces if initial else {}), **pieces}
+
+    def capture_epoch(self, position: Position, rows: int) -> tuple[RankState, Pieces]:
+        """With the pieces of the epoch's first state."""
+        state, pieces = self._capture(position, rows, NO_VALUE)
+        return state, {**self._start_pieces, **pieces}
 
     def _capture(self, position: Position, rows: int, value: object) -> tuple[RankState, Pieces]:
         state, pieces = self._tracker.capture(value, in_epoch=position.batch is not None)
@@ -161,6 +167,8 @@ class Snapshots:
         began = time.monotonic()
         self.serial += 1
         state, pieces = self._capture(position, rows, value)
+        if value is not NO_VALUE:
+            state, pieces = self.complete_final(state, pieces)
         if not state.epoch_start:
             self.drop_start()
         if not state.origin:

@@ -9,6 +9,7 @@ from types import FrameType
 from typing import Any, Literal, TypeVar
 
 import numpy as np
+from msgspec.structs import replace
 
 from drumline.errors import Error, ResumeError
 from drumline.runtime.arguments import whole_number
@@ -18,11 +19,12 @@ from drumline.training.loader.arrays import join
 from drumline.training.loader.batches import Loader
 from drumline.training.loader.resizing import Resize, Resizes
 from drumline.training.member.awaited_order import AwaitedOrder
-from drumline.training.member.carried.bytecode import site_at
+from drumline.training.member.carried.bytecode import iterator_place
 from drumline.training.member.copying import Copying
 from drumline.training.member.driver_link import DriverLink
-from drumline.training.member.epoch import Batch, Epoch, Epochs, Pending
+from drumline.training.member.epoch import Batch, Epoch, Epochs, Pending, Reading
 from drumline.training.member.epoch_values import EpochValues
+from drumline.training.member.left_epoch import LeftEpochs
 from drumline.training.member.map_reduce.purity import Purity, refuse_in_piece
 from drumline.training.member.map_reduce.sharing import Function, MapReduce
 from drumline.training.member.relay_switch import RelaySwitch
@@ -79,6 +81,8 @@ class StepController:
         self.pieces = MapReduce(group, Purity(group, tracker, self.one_model.arithmetic), spec.seed)
         self._summariser = Summariser(link, group.rank, tracker, snapshots, spec)
         self._values = EpochValues(tracker, snapshots, resumption)
+        self._left = LeftEpochs(tracker, snapshots)
+        snapshots.complete_final = self._left.add_to
 
         # Where this generation began. None of these changes.
         self._resumption = resumption  # The checkpoint, if there is one.
@@ -234,23 +238,21 @@ class StepController:
             resizes = (Resize(self._start.resizes[0].workers, 0, 0),)
         return join([batch for batch, _ in self._read(dataset, 0, None, SHARE_BATCH_ROWS, 0, resizes)])
 
-    def batches(self, epoch: Epoch, size: int) -> Iterator[Batch]:
+    def batches(self, epoch: Epoch, size: int, reading: Reading) -> Iterator[Batch]:
         group = self._group
+        if reading.is_over:
+            return
         self._check_current(epoch)
         # A `for` loop drops this generator by `break`. After `next`, it may go while its batch is in use.
         reader = sys._getframe(1)
-        is_looped_over = site_at(reader.f_code, reader.f_lasti).own_loop is not None
+        is_looped_over = iterator_place(reader.f_code, reader.f_lasti) is not None
         del reader
-        resizes = self._resizes_for(epoch, size)
-        if self._next_batch is None or resizes != self._resizes:
-            self.epoch_rows = 0
-        self._resizes, self._batch_size, self.reporter.batch_size = resizes, size, size
-        self.guarded(self._enter_batches, epoch, size)
-        self._join()
-        self._copying.before_steps(self.step)
-        group.batch = self._next_batch = self._next_batch or 0
-        for batch, rows in self._read("data", epoch.index, self.reporter.epochs, size, group.batch, resizes):
-            calls = group.calls
+        if is_first := not reading.batches:
+            reading.batches = self._begin_batches(epoch, size)
+        elif reading.in_hand:
+            self._end_batch(reading, *reading.in_hand)
+        for batch, rows in reading.batches:
+            reading.in_hand = rows, (calls := group.calls)
             self._summariser.before_step(self.step)
             self._hold(rows)
             self._tracker.gradient_weights.add_batch(rows)
@@ -261,21 +263,14 @@ class StepController:
             except GeneratorExit:
                 if self._epoch is epoch and is_looped_over:
                     self._training_rows = None
+                    if is_first:
+                        self._on_break(batch, rows, calls)
                 raise
             self._check_current(epoch)
-            self._training_rows = None
-            if self.pieces.purity.is_poisoned:
-                self.guarded(self.pieces.purity.check_step)
-            if group.calls == calls:
-                self.collective(group.mark, "step")
-            elif group.background.is_busy:
-                self.guarded(group.background.finish)
-            self.epoch_rows += rows
-            group.batch = self._next_batch = group.batch + 1
-            self._end_step(rows)
+            self._end_batch(reading, rows, calls)
         self._hold(None)
         # Should the function return now, a longer run would go on with the next epoch.
-        self._next_epoch, self._next_batch = epoch.index + 1, None
+        self._next_epoch, self._next_batch, reading.is_over = epoch.index + 1, None, True
 
     def count_batches(self, epoch: Epoch, size: int) -> int:
         count = self.loaders["data"].count_batches
@@ -310,6 +305,42 @@ class StepController:
         self.collective(self._group.mark, "return")
         self.reporter.send(self.step)
         return self._position()
+
+    def _begin_batches(self, epoch: Epoch, size: int) -> Iterator[tuple[Batch, int]]:
+        resizes = self._resizes_for(epoch, size)
+        if self._next_batch is None or resizes != self._resizes:
+            self.epoch_rows = 0
+        self._resizes, self._batch_size, self.reporter.batch_size = resizes, size, size
+        self.guarded(self._enter_batches, epoch, size)
+        self._join()
+        self._copying.before_steps(self.step)
+        self._group.batch = self._next_batch = first = self._next_batch or 0
+        return self._read("data", epoch.index, self.reporter.epochs, size, first, resizes)
+
+    def _end_batch(self, reading: Reading, rows: int, calls: int) -> None:
+        group = self._group
+        self._training_rows = reading.in_hand = None
+        self._left.forget()
+        if self.pieces.purity.is_poisoned:
+            self.guarded(self.pieces.purity.check_step)
+        self._tracker.habits.steps_call = group.calls != calls
+        if group.calls == calls:
+            self.collective(group.mark, "step")
+        elif group.background.is_busy:
+            self.guarded(group.background.finish)
+        self.epoch_rows += rows
+        group.batch = self._next_batch = group.batch + 1
+        self._end_step(rows)
+
+    def _on_break(self, batch: Batch, rows: int, calls: int) -> None:
+        """A trainer keeps what its epoch has made in its own state."""
+        if self._is_open or self._stage != "in the loop" or (self.resizer and self.resizer.has_poisoned):
+            return
+        if self._left.wants(position := self._position()):
+            self.guarded(self._group.background.finish)
+            self.pieces.purity.cure()
+            position = replace(position, resizes=self._resizes)
+            self._left.on_break(position, (self.epoch_rows, rows), batch, self._group.calls != calls)
 
     def _enter_batches(self, epoch: Epoch, size: int) -> None:
         tracker, values, start = self._tracker, self._values, self._start
@@ -391,12 +422,13 @@ class StepController:
         self._stage, carrier = stage, self._tracker.carrier
         self._training_rows = None
         self._validating.clear()
-        # No checkpoint holds the variables of an epoch that was left, so a longer run takes the next one.
-        # A trainer keeps those in its own state.
+        # This position is for a resume that cannot take up the epoch where it was left.
         has_begun = self._next_batch is not None
         if "data" not in self.loaders:
             has_begun = self._group.calls != self._calls_before
         if self._epoch and not self._is_open and has_begun:
+            if "data" in self.loaders:
+                self.guarded(self._left.on_loop_end, self._position(), is_late)
             self._next_epoch, self._next_batch = self._index + 1, None
         carrier.epochs_done, carrier.was_left_early = self._next_epoch - self._start.epoch, stage == "left"
         self.one_model.at_loop_end(is_late)
@@ -503,6 +535,7 @@ class StepController:
         self._check_restored()
         self._epoch, (began_at, first_step) = None, self._began
         self._hold(None)
+        self._left.on_epoch_end(self._next_batch)
         self.pieces.end_batches()
         self.guarded(self._tracker.watch_holders)
         self._snapshots.drop_start()
@@ -522,6 +555,7 @@ class StepController:
         if group.rank or "data" not in self.loaders:
             return
         wants_start = self._snapshots.wants_start(self.step, steps, epoch_s, is_whole)
+        wants_start |= self._tracker.carrier.can_leave_batches  # A resume may have to take up that epoch.
         is_agreed = group.agreed_flags & SWITCH_START_FLAG  # Copies agree on it some calls later.
         if wants_start != self._keeps_start and not is_agreed:
             group.flags |= SWITCH_START_FLAG

@@ -1,6 +1,7 @@
 """One rank's state, tracked and carried: what goes into a snapshot, and what comes back from a checkpoint."""
 
 from collections.abc import Callable, Collection, Mapping
+from dataclasses import dataclass
 from types import FrameType
 from typing import Any, Literal
 
@@ -27,6 +28,14 @@ Point = Literal["track", "epochs", "batches"]  # The places in the user's functi
 NO_VALUE = object()
 
 
+@dataclass
+class Habits:
+    """How the loop has gone so far, which says what a `break` means."""
+
+    steps_call: bool = True  # Whether the last step made a collective call of its own.
+    cut_at: int | None = None  # The batch at which the last epoch was left.
+
+
 class Tracker:
     """Owns the tracked objects, and joins them with the carried state and the global generators.
 
@@ -45,7 +54,7 @@ class Tracker:
         initial: InitialState | None = None,
     ) -> None:
         self.objects: dict[str, Any] = {}
-        self.gradient_weights = GradientWeights()
+        self.gradient_weights, self.habits = GradientWeights(), Habits()
         self.table_use = None if saved and saved.touched is None else TableUse()
         self.carrier = Carrier()
         self.files = OwnFiles()
@@ -215,9 +224,9 @@ class Tracker:
         self._find_anchors(point)
         self._load_tracked(saved, point, self.objects)
         if saved.carried:
-            loaded = self._marks_by_name() if self._tracked_wins else {}
+            loaded = self.marks_by_name() if self._tracked_wins else {}
             self._restore_carried(saved, point)
-            now = self._marks_by_name() if self._tracked_wins else {}
+            now = self.marks_by_name() if self._tracked_wins else {}
             self._load_tracked(saved, point, [name for name in loaded if now[name] != loaded[name]])
         if self._schedulers and saved.set_up and (self._tracked_wins or self.resize):
             self._schedulers.follow_edits(unpack(saved.set_up, self._pieces)["schedulers"])
@@ -228,6 +237,7 @@ class Tracker:
             self.files.restore(states.get("files", {}))
             self.files.restore_logs(states.get("logs", {}), self.has_lost_steps)
             self.gradient_weights.restore(states.get("gradient weights"))
+            vars(self.habits).update(states.get("habits", {}))
             if self.table_use:
                 self.table_use.restore(saved.touched or {})
 
@@ -254,7 +264,7 @@ class Tracker:
                     self.renewed |= {".".join(map(str, (name, *path))) for path in renewed}
                 _load(name, self.objects[name], state, kept.get((name, point), {}))
 
-    def _marks_by_name(self) -> dict[str, object]:
+    def marks_by_name(self) -> dict[str, object]:
         return {name: marks_below({name: in_place.state_of(obj)}) for name, obj in self.objects.items()}
 
     def _add_to_baseline(self, name: str, obj: object) -> None:
@@ -316,6 +326,7 @@ class Tracker:
             rebound = [name for name, obj in self.objects.items() if obj is not self._holders[name].first]
             carried, self.unsaved = capture.pack(arrays, rebound, pieces), capture.unsaved
         generators["gradient weights"] = self.gradient_weights.state()
+        generators["habits"] = vars(self.habits)
         kept = {key: in_place.find_kept(self.objects[key[0]], found) for key, found in self._anchors.items()}
         state = RankState(
             tracked,

@@ -1,6 +1,7 @@
 """What a function's bytecode says about a place where it waits: its live variables, and its loops."""
 
 import dis
+import sys
 import zlib
 from bisect import bisect_left, bisect_right
 from dataclasses import dataclass
@@ -20,6 +21,7 @@ _ADDS = frozenset({"LIST_APPEND", "LIST_EXTEND", "SET_ADD", "SET_UPDATE", "MAP_A
 # A `for` statement begins each round by assigning the item.
 _ASSIGNS = ("STORE_", "UNPACK_", "LOAD_FAST", "LOAD_DEREF", "LOAD_GLOBAL", "LOAD_NAME", "POP_TOP")
 _WRITES = frozenset({"STORE_FAST", "STORE_FAST_STORE_FAST"})
+_INDEX = sys.version_info >= (3, 15)  # Whether an index lies above a loop's iterator on the value stack.
 _READS_ANY_VARIABLE = frozenset({"eval", "exec", "locals"})
 
 
@@ -48,7 +50,7 @@ def _instructions(code: CodeType) -> list[dis.Instruction]:
 @cache
 def site_at(code: CodeType, offset: int) -> Site:
     instructions = _instructions(code)
-    index = bisect_right([each.offset for each in instructions], offset) - 1
+    index = _index_at(code, offset)
     here = instructions[index]
     loops = {
         each.offset: not _is_plain_for(instructions[at:])
@@ -80,6 +82,57 @@ def imported_names(code: CodeType) -> tuple[str, ...]:
     return tuple(dict.fromkeys(names_used(code, ("IMPORT_NAME",))))
 
 
+@cache
+def iterator_place(code: CodeType, offset: int) -> int | None:
+    """Where the value stack has the iterator that a `for` or a `yield from` waits for."""
+    index = _index_at(code, offset)
+    below = {"FOR_ITER": 1, "SEND": 2}.get(_instructions(code)[index].opname)
+    return _depths(code)[index] - below - _INDEX if below else None
+
+
+def leaves_loop(code: CodeType, loop: int, offset: int) -> bool:
+    """Say whether it drops a value inside that `for` loop, as `break` and `return` do with its iterator."""
+    head, here = (_instructions(code)[_index_at(code, each)] for each in (loop, offset))
+    return here.opname in ("POP_TOP", "POP_ITER") and loop < offset < head.argval
+
+
+@cache
+def has_exit(code: CodeType, loop: int) -> bool:
+    """Say whether the body of that `for` loop ever takes its iterator off the value stack."""
+    head, depths = _index_at(code, loop), _depths(code)
+    body = range(head + 1, _index_at(code, _instructions(code)[head].argval))
+    return any(depths.get(index, depths[head]) < depths[head] for index in body)
+
+
+def statements_between(code: CodeType, loop: int, offset: int) -> int:
+    """Roughly: the assignments and bare calls below the head of that `for` loop, and before the offset."""
+    head, *body, last = _instructions(code)[_index_at(code, loop) : _index_at(code, offset) + 1]
+    below = (each for each in body if _line_of(head) < _line_of(each) < _line_of(last))
+    return sum(each.opname.startswith(("STORE_", "POP_TOP")) for each in below)
+
+
+def _line_of(instruction: dis.Instruction) -> int:
+    return (instruction.positions and instruction.positions.lineno) or 0
+
+
+def flag_set_before(code: CodeType, offset: int) -> str | None:
+    """The variable that is set to True just before the `break` there."""
+    before = _instructions(code)[: _index_at(code, offset) - _INDEX]
+    *_, load, store = (each for each in before if each.opname not in ("EXTENDED_ARG", "NOP"))
+    is_flag = load.opname in ("LOAD_CONST", "LOAD_COMMON_CONSTANT") and load.argrepr == "True"
+    return store.argval if is_flag and store.opname in ("STORE_FAST", "STORE_DEREF") else None
+
+
+def lines_that_read(code: CodeType, names: set[str]) -> list[int]:
+    return [
+        _line_of(each) for each in _instructions(code) if not names.isdisjoint(_reads_and_writes(each)[0])
+    ]
+
+
+def _index_at(code: CodeType, offset: int) -> int:
+    return bisect_right([each.offset for each in _instructions(code)], offset) - 1
+
+
 def _operands(code: CodeType, index: int, loops: list[int]) -> tuple[range | None, str]:
     """Below them lie the iterators of the `for` loops, and the state of `with` and `except` blocks."""
     instructions, depths = _instructions(code), _depths(code)
@@ -89,7 +142,7 @@ def _operands(code: CodeType, index: int, loops: list[int]) -> tuple[range | Non
     here = instructions[index]
     if index + 1 not in depths or not (name == "SEND" or here.opname.startswith("CALL")):
         return None, ""
-    top = depths[index] - 2 if name == "SEND" else depths[index + 1] - 1
+    top = depths[index] - 2 - _INDEX if name == "SEND" else depths[index + 1] - 1
     handlers = dis.Bytecode(code).exception_entries  # type: ignore[attr-defined]
     blocks = [entry.depth for entry in handlers if entry.start <= here.offset < entry.end]
     bottom = max([0, *blocks, *(depths[at] for at in loops)])

@@ -1,7 +1,8 @@
 """Follows the training function through its loops, and saves or restores its variables there."""
 
+import contextlib
 import weakref
-from collections.abc import Callable, Collection, Hashable, Mapping
+from collections.abc import Callable, Collection, Hashable, Iterator, Mapping
 from dataclasses import dataclass, field
 from inspect import CO_GENERATOR, GEN_CREATED, getgeneratorstate, isroutine
 from types import BuiltinMethodType, FrameType, GeneratorType, MethodType
@@ -11,7 +12,7 @@ from drumline.errors import ResumeError
 from drumline.runtime.ownership import is_users
 from drumline.training.checkpoints.format import Carried, CarriedValue
 from drumline.training.checkpoints.packing import pack, unpack
-from drumline.training.member.carried import arrays, frames, operands
+from drumline.training.member.carried import arrays, frames, leaving, operands
 from drumline.training.member.carried.arrays import Path
 from drumline.training.member.carried.baseline import Baseline
 from drumline.training.member.carried.frames import ActiveCall
@@ -85,6 +86,8 @@ class Carrier:
         self._first_counts: list[int] | None = None
         self.epochs_done, self.was_left_early = 0, False
         self._unwrapped: set[Hashable] = set()  # Call paths that were searched, and have no wrappers.
+        self._counter_addresses: list[int] | None = None  # As `leaving.counters_around` found them.
+        self._leaving: tuple[leaving.Exit, bool] | None = None  # With whether the batch in hand counts.
 
     def enter_epochs(self, source: object, saved_labels: list[str]) -> None:
         self._saved_labels = saved_labels
@@ -110,13 +113,33 @@ class Carrier:
 
     def enter_batches(self, source: object) -> None:
         self._batches = _Loop(_weakly(source), frames.calls_below(self.top))
+        self._counter_addresses = leaving.counters_around(self._batches.first)
         made = (each for each in self._variables(self._batches.first).values() if id(each) not in self._older)
         self._remade.update(each for each in made if type(each) is GeneratorType)
 
+    @property
+    def can_leave_batches(self) -> bool:
+        return leaving.can_leave(self._batches.first)
+
+    def way_out(self) -> leaving.Exit | None:
+        """Call while the batches close."""
+        running = {call.frame for call in frames.calls_below(self.top)}
+        return leaving.exit_among([call for call in self._batches.first if call.frame in running])
+
+    @contextlib.contextmanager
+    def as_if_staying(self, way_out: leaving.Exit, counts_batch: bool) -> Iterator[None]:
+        """In this block, a capture is as if the loop went on to its next batch, or to the same one again."""
+        self._leaving = way_out, counts_batch
+        try:
+            yield
+        finally:
+            self._leaving = None
+
     def capture(self, tracked: TrackedArrays, in_epoch: bool, is_last: bool = False) -> Capture:
-        outer = self._epoch_calls
-        calls = outer if is_last else frames.calls_below(self.top)
-        first = (self._batches if in_epoch else self._epochs).first
+        outer, first = self._epoch_calls, (self._batches if in_epoch else self._epochs).first
+        calls = outer if is_last else first if self._leaving else frames.calls_below(self.top)
+        if self._leaving and self._counter_addresses is None:
+            return Capture("the loop reads through an iterator whose progress is hidden")
         if not (calls and first and outer and self._epochs.first):
             return Capture("another thread reads the batches")
         obstacle = frames.hidden_state(outer, self._epochs.first, outer)
@@ -139,12 +162,22 @@ class Carrier:
             self.baseline, memory, self.epoch_index, is_the_loops, self._frames(outer + calls)
         )
         variables = self._variables(outer + calls)
+        if self._leaving:
+            frame, _, flag = self._leaving[0]
+            names = [
+                f"{label}.{flag}" for label, each in self._frames(outer + calls).items() if each is frame
+            ]
+            variables |= {name: False for name in names if name in variables}
         try:
             in_with = any(call.site.in_with for call in calls)
             writer.write(variables, in_with, frames.under_construction(calls))
         except Exception as error:  # Any object's own pickling code may raise anything.
             return Capture(f"its variables cannot be pickled: {error}")
         counts = [frames.count_of(each) for each in self._counters(self._batches)] if wrappers else []
+        if self._leaving:
+            counts = [
+                leaving.count_at(each) - (not self._leaving[1]) for each in self._counter_addresses or ()
+            ]
         loop = {
             "batch counts": counts if in_epoch else [],
             "epoch counts": self._epoch_counts(in_epoch) if wrappers else [],
@@ -243,7 +276,7 @@ class Carrier:
             return []
         loops = (self._epochs, self._batches) if in_epoch else (self._epochs,)
         found = [each for loop in loops if (source := loop.source()) for each in frames.wrappers_of(source)]
-        if not found:
+        if not (found or self._leaving):  # Those that are closing cannot be found.
             self._unwrapped.add(path)
         return found
 

@@ -11,7 +11,7 @@ from collections.abc import Mapping
 from types import BuiltinMethodType, FrameType, MethodDescriptorType, MethodType, WrapperDescriptorType
 from typing import Any
 
-from drumline.training.member.carried.bytecode import site_at
+from drumline.training.member.carried.bytecode import iterator_place, site_at
 from drumline.training.member.carried.exempt import is_exempt
 
 PREFIX = "<operand "
@@ -22,8 +22,23 @@ _TAGS = 0b11  # From Python 3.14, a slot's lowest bits say who owns the referenc
 def read(frame: FrameType) -> dict[str, Any]:
     """The frame must be on the caller's stack. Native methods and those of files need no saving."""
     slots = _slots(frame).items()
-    found = {name: ctypes.cast(slot.value & ~_TAGS, ctypes.py_object).value for name, slot in slots}
-    return {name: each for name, each in found.items() if not _is_made_again(each)}
+    return {name: each for name, slot in slots if not _is_made_again(each := _object_in(slot))}
+
+
+def awaited_iterator(frame: FrameType) -> Any:
+    """That of the `for` or `yield from` at which a frame on the caller's stack waits, or else None."""
+    place = iterator_place(frame.f_code, frame.f_lasti)
+    return None if place is None else _object_in(_stack_slot(frame, place))
+
+
+def _object_in(slot: ctypes.c_size_t) -> Any:
+    return ctypes.cast(slot.value & ~_TAGS, ctypes.py_object).value
+
+
+def _stack_slot(frame: FrameType, place: int) -> ctypes.c_size_t:
+    code = frame.f_code
+    variables = len({*code.co_varnames, *code.co_cellvars}) + len(code.co_freevars)
+    return _word_of(frame, _first_variable() + variables + place)
 
 
 def _is_made_again(value: Any) -> bool:
@@ -45,8 +60,7 @@ def _slots(frame: FrameType) -> dict[str, ctypes.c_size_t]:
     code = frame.f_code
     if not (site := site_at(code, frame.f_lasti)).operands:
         return {}
-    variables = len({*code.co_varnames, *code.co_cellvars}) + len(code.co_freevars)
-    slots = [_word_of(frame, _first_variable() + variables + place) for place in site.operands]
+    slots = [_stack_slot(frame, place) for place in site.operands]
     filled = {at: slot for at, slot in enumerate(slots) if slot.value & ~_TAGS}  # A call leaves one empty.
     return {f"{PREFIX}{at} of {len(filled)} in {site.expression}>": slot for at, slot in filled.items()}
 

@@ -1,0 +1,94 @@
+"""Keeps the state at which `break` or `return` left an epoch's batches, so that a resume can go on there."""
+
+from msgspec.structs import replace
+
+from drumline.training.checkpoints.format import LeftEpoch, Position, RankState
+from drumline.training.member.carried.arrays import arrays_in
+from drumline.training.member.snapshots import Pieces, Snapshots
+from drumline.training.member.tracking import Tracker
+
+NOT_SEEN = "no `break` or `return` was seen to close its batches"
+
+
+class LeftEpochs:
+    """Owns that state until the epoch ends. If the loop ends first, it goes into the final checkpoint."""
+
+    def __init__(self, tracker: Tracker, snapshots: Snapshots) -> None:
+        self._tracker, self._snapshots, self._habits = tracker, snapshots, tracker.habits
+        self._left: LeftEpoch | None = None
+        self._pieces: Pieces = {}
+        self._layouts: dict[str, object] = {}
+        self._at_loop_end: dict[str, object] = {}
+
+    def wants(self, position: Position) -> bool:
+        """Call while the batches close."""
+        return not self._is_cap(position) and self._tracker.carrier.way_out() is not None
+
+    def on_break(self, position: Position, rows: tuple[int, int], batch: object, has_called: bool) -> None:
+        """`position` and the first of `rows` are from before the batch in hand, and the second is its length.
+
+        That batch counts as trained unless the loop has yet to read it, or to make its usual collective call.
+        """
+        carrier = self._tracker.carrier
+        way_out = carrier.way_out()
+        assert way_out
+        is_trained = not way_out.is_above_uses_of(batch) and (has_called or not self._habits.steps_call)
+        position = replace(
+            position, batch=(position.batch or 0) + is_trained, step=position.step + is_trained
+        )
+        if not self._snapshots.start:
+            self._left = LeftEpoch(position, None, "its first state was not kept")
+            return
+        try:
+            with carrier.as_if_staying(way_out, is_trained):
+                state, pieces = self._snapshots.capture_epoch(position, rows[0] + rows[1] * is_trained)
+        except Exception as error:  # Any object's own code may raise, and nothing would see that from here.
+            self._left = LeftEpoch(position, None, f"its state could not be saved: {error!r}")
+            return
+        if obstacle := state.carried and state.carried.obstacle:
+            self._left = LeftEpoch(position, None, obstacle)
+            return
+        self._left, self._layouts = LeftEpoch(position, state), self._layouts_now()
+        self._pieces = {digest: bytes(each) for digest, each in pieces.items()}
+
+    def forget(self) -> None:
+        if self._left:
+            self._left, self._pieces = None, {}
+
+    def on_epoch_end(self, batch: int | None) -> None:
+        self.forget()
+        self._habits.cut_at = batch
+
+    def on_loop_end(self, position: Position, is_late: bool) -> None:
+        """Call if an epoch's batches are unfinished. If `is_late`, the code below the loop has run."""
+        if is_late:
+            self.forget()
+        if not (self._left or self._is_cap(position)):
+            self._left = LeftEpoch(position, None, NOT_SEEN)
+        elif self._left and self._left.state:
+            self._at_loop_end = self._tracker.marks_by_name()
+
+    def add_to(self, final: RankState, pieces: Pieces) -> tuple[RankState, Pieces]:
+        """What the code below the loop did to a tracked object stays, as in any resume."""
+        if not (left := self._left) or not left.state:
+            return replace(final, left_epoch=left), pieces
+        marks, layouts = self._tracker.marks_by_name(), self._layouts_now()
+        below = {
+            name: final.tracked[name]
+            for name, layout in self._layouts.items()
+            if marks[name] != self._at_loop_end.get(name) and layouts[name] == layout
+        }
+        later = {name: each for name, each in final.tracked.items() if name not in left.state.tracked}
+        state = replace(left.state, tracked=left.state.tracked | below | later)
+        own = {each: self._pieces[each] for each in state.digests() if each in self._pieces}
+        return replace(final, left_epoch=replace(left, state=state)), {**own, **pieces}
+
+    def _is_cap(self, position: Position) -> bool:
+        """A loop that leaves each epoch at the same batch has finished this one."""
+        return position.batch == self._habits.cut_at
+
+    def _layouts_now(self) -> dict[str, object]:
+        return {
+            name: [(path, each.dtype, each.shape) for path, each in arrays_in(state)]
+            for name, state in self._tracker.states().items()
+        }
