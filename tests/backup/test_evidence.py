@@ -257,3 +257,18 @@ def test_a_cluster_that_has_read_one_backup_does_not_mix_it_with_another(cluster
     new.restart_controller()
     with pytest.raises(ClusterUnavailableError, match="another cluster's runs"):
         step(new)
+
+
+def test_a_copy_that_lacks_only_its_receipt_is_restored_and_not_the_whole_one_before(cluster):
+    program, run = cluster.begin()
+    program.commit(run, 10).result()
+    cluster.work()
+    before = dict(cluster.backup.copies)
+    program.commit(run, 20, final=True).result()
+    cluster.backup.write(cluster.next_order())
+    [folder] = cluster.backup.copies.keys() - before.keys()
+    cluster.backup.copies[folder] = replace(cluster.backup.copies[folder], is_whole=False)
+    new = Cluster(cluster.backup)
+    assert step(new) == 20
+    new.answer(new.await_backup(new.train(1, "other")))
+    assert step(Cluster(cluster.backup)) == 20

@@ -62,6 +62,12 @@ class Contents:
             return False
         return _is_original(copy, record) or copy.version >= version_of(self._runs.all[record.id])
 
+    def folder_to_restore(self, record: RunRecord) -> str | None:
+        """A run may have been adopted from a copy that lacks only its receipt. A whole one is then older."""
+        if record.restored and not self.is_copied(record):
+            return record.restored.folder
+        return self.whole[record.id].folder if record.id in self.whole else None
+
     def can_stand_in(self, record: RunRecord) -> bool:
         if record.state == "open" and (copy := self.whole.get(record.id)):
             return copy.version.step >= 0 or not record.saved

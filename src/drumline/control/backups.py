@@ -430,9 +430,9 @@ class Backups:
             return
         self._wants_claim, contents = False, view.contents
         for id in filter(self._runs.all.__contains__, self._requested):
-            found = contents.whole.get(id) or self._runs.all[id].record.restored
-            if found and state.membership.live and self._may_try(id):
-                yield id, messages.RestoreCopy(found.folder, state.membership.infos())
+            folder = contents.folder_to_restore(self._runs.all[id].record)
+            if folder and state.membership.live and self._may_try(id):
+                yield id, messages.RestoreCopy(folder, state.membership.infos())
         for order in self._changes(view):
             if view.claim.is_held:
                 yield order
