@@ -18,9 +18,9 @@ How can a member tell that its disk is old? These were weighed by reasoning, not
 | Count starts, and have the others remember the count | Misses a snapshot taken since the last start |
 | Compare indexes with the others | An old disk looks just like one that was down for a while |
 
-So it does not try. **Every member that stops is treated as having forgotten.** If the others have a quorum, it has
-itself removed, drops its files only then, joins as a learner, and is promoted. That takes 0.8 to 1.1 s, and it is
-the path of every restart, so it is never rusty. etcd's own test for promotion is weak (90% of the leader's index),
+So it does not try. **Every member that stops is treated as having forgotten.** It [keeps its seat](bugs/restarted-controller-cannot-vote.md) only if both others show
+that they hold every write. Otherwise, if they have a quorum, it has
+itself removed, drops its files only then, joins as a learner, and is promoted. That takes 0.8 to 1.1 s. etcd's own test for promotion is weak (90% of the leader's index),
 but a learner's client port opens only once it has applied its own announcement, and we wait for that.
 `--strict-reconfig-check` is off, since it refuses a learner for 5 s after any reconnection.
 

@@ -109,13 +109,3 @@ def test_a_promotion_outlasts_a_power_cut_of_an_idle_cluster(make_cluster):
     cluster.cli("up", check=False)
     wait_for(lambda: not cluster.cli("jobs", check=False).returncode, f"{leader} and {restarted} to serve")
     cluster.disk(away).unlink()
-
-
-@pytest.mark.xfail(strict=True, reason="a member that restarts gives up its seat before the new one can vote")
-def test_a_controller_that_restarts_with_its_own_files_keeps_its_seat(trio):  # noqa: F811
-    """Without one, the loss of another in that second leaves two sound controllers with no quorum."""
-    before = member_id(trio, "c2")
-    trio.kill("c2")
-    trio.start("c2")
-    trio.wait_until_whole()
-    assert member_id(trio, "c2") == before

@@ -88,16 +88,16 @@ def test_a_leader_without_a_quorum_steps_down(trio):
     trio.wait_until_whole()
 
 
-@pytest.mark.parametrize("disk", ["empty", "old"])
-def test_a_member_returns_as_a_new_one_and_then_counts_for_a_quorum(trio, disk):
+@pytest.mark.parametrize("disk", ["empty", "copied back", "rolled back"])
+def test_a_member_returns_without_its_writes_and_then_counts_for_a_quorum(trio, disk):
     trio.back_up("c1")
     trio.wait_for_writes(20)
     before = member_id(trio, "c1")
     trio.kill("c1")
-    trio.wipe("c1") if disk == "empty" else trio.restore("c1", undetectably=True)
+    trio.wipe("c1") if disk == "empty" else trio.restore("c1", undetectably=disk == "rolled back")
     trio.start("c1")
     trio.wait_until_whole()
-    assert member_id(trio, "c1") != before
+    assert disk == "rolled back" or member_id(trio, "c1") != before  # That may catch up in its old seat.
     trio.kill("c0")
     trio.wait_for_writes()
 

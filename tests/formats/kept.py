@@ -50,7 +50,7 @@ async def _load_etcd(etcd, dump):
     while True:
         head = await etcd.get(HEAD)
         others = dict.fromkeys(PREFIX + key for key in await etcd.scan(PREFIX))
-        after = await etcd.change_if(HEAD, head.revision, others | kept)
+        after = await etcd.change_if(HEAD, head.value, others | kept)
         if after.value == kept[HEAD] and after.revision > dump.revision:
             return
 

@@ -98,11 +98,14 @@ class EtcdClient:
     async def change_if(
         self,
         guard: str,
-        revision: int,
+        expected: bytes,
         changes: Mapping[str, bytes | None],
         timeout_s: float = RECORDS_TIMEOUT_S,
     ) -> KeyValue:
-        """Apply the changes only if `guard` last changed at `revision`. Returns what `guard` then holds."""
+        """Apply the changes only if `guard` holds `expected`, or is absent for b"". Returns its entry.
+
+        Each member compares by itself, and no digest covers a key's revision, so that would not do.
+        """
         read = {"request_range": {"key": _text(guard)}}
         writes = [
             {"request_delete_range": {"key": _text(key)}}
@@ -110,7 +113,12 @@ class EtcdClient:
             else {"request_put": {"key": _text(key), "value": _text(value)}}
             for key, value in changes.items()
         ]
-        compare = {"key": _text(guard), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
+        target = (
+            {"target": "VALUE", "value": _text(expected)}
+            if expected
+            else {"target": "MOD", "mod_revision": 0}
+        )
+        compare = {"key": _text(guard), "result": "EQUAL", **target}
         transaction = {"compare": [compare], "success": [*writes, read], "failure": [read]}
         reply = await self._post("kv/txn", transaction, timeout_s)
         return _entry(reply["responses"][-1]["response_range"])

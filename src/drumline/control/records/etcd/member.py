@@ -23,7 +23,7 @@ from drumline.control.records.etcd.rejoin import (
     StayDown,
     choose_action,
 )
-from drumline.control.records.etcd.term import HEAD_KEY, Head, check_records
+from drumline.control.records.etcd.term import HEAD_KEY, Head, check_not_behind, check_records
 from drumline.control.records.etcd.wal import read_log_end
 from drumline.control.records.interface import ControllerPeer, RecordsError
 from drumline.rpc.certificates import Credentials
@@ -35,6 +35,7 @@ log = logging.getLogger(__name__)
 STEADY_ROUNDS = 5
 FAILED_STARTS_FOR_DAMAGE, FAILED_START_RETRY_S = 3, 5.0
 CHECK_INTERVAL_S, URGENT_CHECK_INTERVAL_S = 300.0, 5.0
+LONGEST_RETURN_S = 30.0  # For a member that has kept its seat to serve, while both others do.
 CALM_INTERVAL_S = 1.0  # A round is two HTTPS calls: ten a second take a sixth of a core.
 
 
@@ -63,17 +64,19 @@ class EtcdMember:
         self.client = self._clients[me.id]
         self._process = EtcdProcess(me, dir, host, credentials)
         self._failed_starts = 0
+        self._has_failed_to_return = False
 
     async def keep_running(self, contacts: Mapping[str, Contact], is_calm: Callable[[], bool]) -> None:
         try:
             while True:
                 action = await self._await_action(contacts)
                 try:
-                    await self._perform(action)
+                    keeps_seat = await self._perform(action, contacts)
                 except (EtcdError, OSError) as error:
                     log.warning("could not rejoin yet: %s", error)
                     continue
-                served = await self._watch(contacts, is_calm)
+                served = await self._watch(contacts, is_calm, keeps_seat)
+                self._has_failed_to_return = keeps_seat and not served
                 self._failed_starts = self._failed_starts + 1 if action == Resume() and not served else 0
                 log.warning("etcd has ended")
         finally:
@@ -104,10 +107,26 @@ class EtcdMember:
                 checked_at = time.monotonic()
                 try:
                     await check_records(self.client)
+                    await self._compare(contacts)
                 except EtcdError as error:
                     log.debug("could not check the records: %s", error)
                 except DamagedError as error:
                     self.note_damage(error)
+
+    async def is_level(self, contacts: Mapping[str, Contact]) -> bool:
+        """Whether it has every write that the others have, as it must before its controller leads."""
+        try:
+            await self._compare(contacts)
+        except EtcdError:
+            return False
+        except DamagedError as error:
+            self.note_damage(error)
+        return not self._is_damaged
+
+    async def _compare(self, contacts: Mapping[str, Contact]) -> None:
+        for id, standing in current_standings(contacts).items():
+            if standing.serving:
+                await check_not_behind(self.client, self._clients[id])
 
     async def _await_action(self, contacts: Mapping[str, Contact]) -> Action:
         self.head, self.leads_raft, self.votes = None, False, False
@@ -134,9 +153,12 @@ class EtcdMember:
                 log.warning("%s%s", action.reason, problems)
         return action
 
-    async def _perform(self, action: Action) -> None:
-        members = list(self._peers.values())
+    async def _perform(self, action: Action, contacts: Mapping[str, Contact]) -> bool:
+        """Start the member, and say whether it goes on in its old seat beside a quorum."""
+        members, keeps_seat = list(self._peers.values()), False
         match action:
+            case Replace(sponsor) if keeps_seat := await self._may_keep_seat(sponsor, contacts):
+                log.info("rejoining with its own files")
             case Replace(sponsor):
                 log.info("rejoining as a learner, through %s", sponsor)
                 members = await self._replace_seat(self._clients[sponsor])
@@ -153,9 +175,29 @@ class EtcdMember:
             self.restarts.add(secrets.token_hex(8))
         self._is_damaged = False  # Until it has been checked again.
         self._process.start(members, founding=action == Bootstrap())
+        return keeps_seat
+
+    async def _may_keep_seat(self, sponsor: str, contacts: Mapping[str, Contact]) -> bool:
+        """Then there is no moment at which the loss of another would leave no quorum."""
+        mine, followed = self.standing, await asyncio.to_thread(self._process.read_restarts)
+        if not (mine and mine.log and mine.sealed) or mine.damaged or self._has_failed_to_return:
+            return False
+        # Only a start without a quorum can begin another history, which Raft would mix with this log.
+        reports = [contact.report for contact in contacts.values()]
+        if followed is None or not all(report and report.restarts <= followed for report in reports):
+            return False
+        try:
+            for id in contacts:  # Having answered, each holds every write that this disk may have forgotten.
+                await self._clients[id].get(HEAD_KEY)
+            seats = await self._seats(self._clients[sponsor])
+        except EtcdError:
+            return False
+        return seats.get(self._me.id) == ListedMember(mine.log.member_id, votes=True)
 
     async def _replace_seat(self, sponsor: EtcdClient) -> list[ControllerPeer]:
-        await sponsor.get(HEAD_KEY)  # Brings the sponsor's member list up to date.
+        # This brings the sponsor's member list up to date. A read would too, but would pass while a disk
+        # hangs, and the removal would then wait in the log for this member's own vote.
+        await sponsor.append_nothing()
         known = set(map(peer_url, self._peers.values()))
         unknown = {url: seat for url, seat in (await sponsor.seats()).items() if url not in known}
         if voters := [url for url, seat in unknown.items() if seat.votes]:
@@ -173,9 +215,11 @@ class EtcdMember:
         await sponsor.add_learner(self._me)
         return [self._me, *(self._peers[id] for id in seats)]
 
-    async def _watch(self, contacts: Mapping[str, Contact], is_calm: Callable[[], bool]) -> bool:
+    async def _watch(
+        self, contacts: Mapping[str, Contact], is_calm: Callable[[], bool], keeps_seat: bool
+    ) -> bool:
         """Follow the member until it ends, and say whether it ever served."""
-        served, noted = False, None
+        served, noted, left_out_since = False, None, time.monotonic()
         while self._process.running:
             began = time.monotonic()
             try:
@@ -185,19 +229,24 @@ class EtcdMember:
                 if state.is_learner:  # A learner answers only once it has caught up.
                     await self._seek_promotion(state.member_id, contacts)
                 entry = await self.client.get(HEAD_KEY)
-                history = await self._checked_history(entry, is_first=not served)
+                history = await self._checked_history(entry, contacts, is_first=not served)
             except EtcdError:
                 self.head, self.leads_raft = None, False
                 self.standing = await self._inspect()
+                if sum(each.serving for each in current_standings(contacts).values()) < len(contacts):
+                    left_out_since = began
+                elif keeps_seat and not served and began - left_out_since > LONGEST_RETURN_S:
+                    self._process.kill()
             else:
                 if history:
                     self.head, self.answered_at = entry, time.monotonic()
                     self.standing = Standing(running=True, serving=True, history=history)
-                    if history != noted:
+                    if (news := (history, frozenset(self.restarts))) != noted:
                         with contextlib.suppress(OSError):  # On a full disk, it tries again in each round.
                             await asyncio.to_thread(self._process.note_history, history)
                             await asyncio.to_thread(self._process.seal)
-                            noted = history
+                            await asyncio.to_thread(self._process.note_restarts, news[1])
+                            noted = news
                     if not served:
                         log.info("etcd has caught up, and votes")
                     served = self.has_served = self.votes = True
@@ -209,12 +258,15 @@ class EtcdMember:
                 await asyncio.sleep(INTERVAL_S)
         return served
 
-    async def _checked_history(self, head: KeyValue, is_first: bool) -> History | None:
+    async def _checked_history(
+        self, head: KeyValue, contacts: Mapping[str, Contact], is_first: bool
+    ) -> History | None:
         """None if the member is damaged."""
         try:
             history = Head.read(head).history
             if is_first and not self._is_damaged:
                 await check_records(self.client)
+                await self._compare(contacts)
                 await self.client.append_nothing()  # Or a power cut could undo its promotion.
         except DamagedError as error:
             self.note_damage(error)

@@ -135,6 +135,16 @@ class EtcdProcess:
         except (OSError, msgspec.DecodeError, UnicodeDecodeError):
             return History()
 
+    def note_restarts(self, restarts: frozenset[str]) -> None:
+        replace_file(self.data_dir / "restarts", msgspec.json.encode(restarts))
+
+    def read_restarts(self) -> frozenset[str] | None:
+        """The starts without a quorum that this log has followed. None if that is not known."""
+        try:
+            return msgspec.json.decode((self.data_dir / "restarts").read_bytes(), type=frozenset[str])
+        except (OSError, msgspec.DecodeError, UnicodeDecodeError):
+            return None
+
     def _listen_url(self, address: str) -> str:
         port = split_address(address)[1]
         try:  # Or etcd's failure to start would be taken for damage to its files.

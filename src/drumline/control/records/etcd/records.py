@@ -52,7 +52,11 @@ class EtcdRecords(Records):
             seen = self._member.head
             vacant = seen is not None and self._should_take_over(Head.read(seen))
             vacant_rounds, last = vacant_rounds + 1 if vacant and seen == last else 0, seen
-            if seen and vacant_rounds >= VACANT_ROUNDS:
+            if (
+                seen
+                and vacant_rounds >= VACANT_ROUNDS
+                and await self._member.is_level(self._peer_status.contacts)
+            ):
                 client, on_damage = self._member.client, self._member.note_damage
                 if term := await begin_term(client, self._me.id, seen, self._restarts(), on_damage):
                     self._term = term

@@ -1,8 +1,9 @@
 """How a stopped member may come back. No I/O.
 
 A disk cannot prove that it is current, so no member simply restarts. While the others have a quorum it
-is replaced. When they have none, the members compare logs and only a bare majority starts, the longest
-log first, so that Raft has no choice but to elect a member with every acknowledged write.
+is replaced, unless both show that they hold whatever it may have forgotten. When they have none, the
+members compare logs and only a bare majority starts, the longest log first, so that Raft has no choice
+but to elect a member with every acknowledged write.
 """
 
 from collections.abc import Mapping, Sequence
@@ -53,7 +54,7 @@ class Bootstrap(Struct, frozen=True):
 
 
 class Replace(Struct, frozen=True):
-    """Be removed, drop the disk, and join as a learner."""
+    """Be removed, drop the disk, and join as a learner. `EtcdMember` keeps the seat instead if it can."""
 
     sponsor: str
 

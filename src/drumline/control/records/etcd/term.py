@@ -71,6 +71,19 @@ async def check_records(client: EtcdClient) -> None:
     Digests(records, Head.of(found.get(HEAD_KEY)).digest)
 
 
+async def check_not_behind(client: EtcdClient, other: EtcdClient) -> None:
+    """Raises `DamagedError` if this member has skipped a write, after which it would take no other."""
+    try:
+        theirs = Head.read(await other.get(HEAD_KEY))
+    except (EtcdError, DamagedError):
+        return
+    mine = Head.read(await client.get(HEAD_KEY))  # A later read can never be older.
+    if (mine.term, mine.writes) < (theirs.term, theirs.writes) and not mine.history.differs_from(
+        theirs.history
+    ):
+        raise DamagedError("it lacks writes that another member has")
+
+
 async def begin_term(
     client: EtcdClient,
     leader: str,
@@ -81,7 +94,7 @@ async def begin_term(
     """Take over, unless the records have changed since `seen`."""
     head = replace(last := Head.read(seen), leader=leader, term=last.term + 1, writes=0)
     try:
-        now = await client.change_if(HEAD_KEY, seen.revision, {HEAD_KEY: head.encode()}, CALL_TIMEOUT_S)
+        now = await client.change_if(HEAD_KEY, seen.value, {HEAD_KEY: head.encode()}, CALL_TIMEOUT_S)
     except EtcdError:
         return None
     return EtcdTerm(client, head, now.revision, restarts, on_damage) if now.value == head.encode() else None
@@ -143,7 +156,7 @@ class EtcdTerm:
 
             # Safe to repeat: only one attempt can find the old head, and the others find its result.
             async def attempt() -> int | None:
-                now = await self._client.change_if(HEAD_KEY, self.revision, changes)
+                now = await self._client.change_if(HEAD_KEY, self._head.encode(), changes)
                 return now.revision if now.value == changes[HEAD_KEY] else None
 
             self.revision, self._head = await self._until_answered(attempt), head
