@@ -14,27 +14,27 @@ FIXTURE = Path(__file__).with_name("left-epoch-4.bin")
 POSITION = Position(1, 3, 13, 8, 2)
 
 
-def stand_in(tracker, point, count, save):
+def stand_in(tracker, point, count):
     tracker.enter(point, restore=point == "batches")
     for step in range(count):
         if point == "epochs":
             tracker.carrier.begin_epoch()
         yield step
-        if point == "batches" and step == count - 1:
-            save(tracker.capture())
+        if point == "batches":
+            tracker.taken = tracker.capture()
 
 
-def fit(tracker, first, count, save):
+def fit(tracker, first, count):
     # Frames are told from the function's by their module, so these iterators take the gang's.
     loop = FunctionType(stand_in.__code__, vars(sys.modules[Tracker.__module__]))
 
     def train():
         total = 0
-        for _ in loop(tracker, "batches", count, save):
+        for _ in loop(tracker, "batches", count):
             total += 1
         return total
 
-    for _ in loop(tracker, "epochs", 1, None):
+    for _ in loop(tracker, "epochs", 1):
         return first * 1000, train()
 
 
@@ -56,12 +56,12 @@ def test_the_state_of_a_left_epoch_opens():
 def test_a_stored_operand_comes_back():
     """An operand's name has a hash of bytecode. Another Python computes it again."""
     final, pieces = stored()
-    found = run(Tracker(final.left_epoch.state, pieces), 9, 2, id)
+    found = run(Tracker(final.left_epoch.state, pieces), 9, 2)
     assert found == (7000 if sys.version_info[:2] == (3, 11) else 9000, 5)
 
 
 if __name__ == "__main__":
-    run(Tracker(), 7, 3, (snapshots := []).append)
-    state, pieces = snapshots[-1]
+    run(tracker := Tracker(), 7, 3)
+    state, pieces = tracker.taken
     final = replace(state, carried=None, left_epoch=LeftEpoch(POSITION, state))
     FIXTURE.write_bytes(msgspec.msgpack.encode((final, pieces)))
