@@ -128,10 +128,18 @@ lose_machine(), answer(np.load(out / "0.npy").item())
     assert answer_of(cluster, program) == [20]
 
 
-def test_files_that_an_unfinished_run_wrote_come_back(cluster):
+CLEARINGS = {
+    "the folder": "shutil.rmtree(out)",
+    "by a child": "os.system(f'rm -r {out}')",
+    "one file": "(out / '0.npy').unlink(missing_ok=True), again or (out / 'other.npy').touch()",
+}
+
+
+@pytest.mark.parametrize("clearing", CLEARINGS.values(), ids=CLEARINGS)
+def test_files_that_an_unfinished_run_wrote_come_back(cluster, clearing):
     program = """
 from drumline.protocol.call_messages import ListCalls
-shutil.rmtree(out := top / "out", ignore_errors=True), out.mkdir()
+(out := top / "out").mkdir(exist_ok=True), CLEARING, out.mkdir(exist_ok=True)
 
 def fit(gang):
     gang.track(total=(total := np.zeros(1)))
@@ -150,7 +158,7 @@ def until_it_is_noted():
 train_and_lose_machine(dl.range(75), fit, before_loss=until_it_is_noted)
 answer(*(np.load(out / f"{epoch}.npy").item() for epoch in range(3)))
 """
-    assert answer_of(cluster, program, "starts anew") == [3, 6, 9]
+    assert answer_of(cluster, program.replace("CLEARING", clearing), "starts anew") == [3, 6, 9]
 
 
 def test_a_file_that_the_loop_has_replaced_by_a_newer_one_was_not_cleared_away(tmp_path):

@@ -268,3 +268,18 @@ answer(dl.load_checkpoint("night").run)
 """
     runs = [submit(program, options=[f"--env=PLACE={value}"])[0] for value in "1221"]
     assert runs == ["r1", "r2", "r2", "r1"]
+
+
+@pytest.mark.xfail(strict=True, reason="new")
+def test_metrics_are_those_of_the_run_that_the_name_means(cluster, submit):
+    program = """
+def fit(gang):
+    for epoch in gang.epochs(1):
+        for batch in epoch.batches(1):
+            gang.report(rate=RATE)
+
+dl.train(fit, dl.range(1), workers=1, name="night"), answer()
+"""
+    for rate in "121":
+        submit(program.replace("RATE", rate))
+    assert [row["rate"] for row in cluster.json("metrics", "night")] == [1]

@@ -1,0 +1,85 @@
+"""A program that starts again may skip finished rounds by marks of its own, or lack them after an edit."""
+
+import pytest
+
+from tests.training.restarting import answer_of
+from tests.training.test_rerun_gaps import open_bug
+from tests.training.test_retry_edits import submit  # noqa: F401
+
+STAGES = """
+stage = lambda n: dl.train(lambda gang: gang.track(n=[n]), workers=1, name="daily")
+weight = lambda: dl.load_checkpoint("daily").state["n"][0]
+"""
+LOADS = {
+    "query": "dl.range(1).map_batches(lambda rows: rows + weight()).collect().item()",
+    "task": "dl.get(dl.remote(weight).remote())",
+}
+LOOPS = {
+    "test": "while (day := next_day()):\n    one_round()",
+    "body": "while True:\n    day = next_day()\n    if not day:\n        break\n    one_round()",
+    "argument": "while next_day():\n    one_round(next_day())",
+}
+
+
+@pytest.fixture
+def night(submit):  # noqa: F811
+    return submit
+
+
+@open_bug("new")
+@pytest.mark.parametrize("load", LOADS.values(), ids=LOADS)
+def test_a_worker_loads_the_round_that_the_program_skipped(cluster, load):
+    assert answer_of(cluster, f"{STAGES}stage(1), again or stage(2), lose_machine()\nanswer({load})") == [2]
+
+
+@pytest.mark.parametrize("load", LOADS.values(), ids=LOADS)
+def test_a_worker_between_two_rounds_loads_the_first(cluster, load):
+    program = f"{STAGES}stage(1)\nbetween = {load}\nstage(2), lose_machine()\nanswer(between, {load})"
+    assert answer_of(cluster, program) == [1, 2]
+
+
+@open_bug("new")
+@pytest.mark.parametrize("loop", LOOPS.values(), ids=LOOPS)
+def test_a_while_loop_does_not_give_a_round_the_result_of_a_skipped_one(cluster, loop):
+    program = f"""
+next_day = lambda: next((day for day in (1, 2) if not (top / f"done {{day}}").exists()), None)
+
+def one_round(day=None):
+    [done] = dl.train(lambda gang: len([*top.glob("done *")]), workers=1, name="daily").values
+    (top / f"done {{next_day()}}").touch(), lose_machine(), answer(done)
+
+{loop}
+"""
+    assert answer_of(cluster, program) == [1]
+
+
+def test_a_while_loop_that_begins_at_its_top_keeps_its_runs(cluster):
+    program = f"""{STAGES}stage(0)
+day = 0
+while day < 2:
+    began, stamp, seconds = time.time(), dt.datetime.now().isoformat(), int(time.time())
+    stage(weight() + 1)
+    day += 1
+lose_machine(), answer(weight(), dl.load_checkpoint("daily").run)
+"""
+    assert answer_of(cluster, program) == [2, "r3"]
+
+
+@open_bug("new")
+def test_a_stage_that_was_taken_out_of_the_script_no_longer_has_the_name(cluster, night):
+    use = "answer(weight(), *dl.train(lambda gang: weight(), workers=1).values)"
+    assert night(f"{STAGES}stage(1)\nstage(2)\n{use}") == [2, 2]
+    assert night(f"{STAGES}stage(1)\n{use}") == [1, 1]
+    assert cluster.run("import drumline as dl; print(dl.load_checkpoint('daily').run)").stdout == "r1\n"
+
+
+@open_bug("new")
+def test_an_edited_script_that_leaves_out_a_stage_that_it_still_has_does_not_end_well(cluster):
+    def submit_with(stages):
+        script = cluster.write(f"import drumline as dl{STAGES}for n in {stages}:\n    stage(n)\nexit(n - 1)", "a.py")
+        return cluster.cli("submit", "--key=night", script, check=False)
+
+    assert submit_with([1, 2]).returncode == 1
+    assert (refused := submit_with([1])).returncode and "checkpoints delete r2" in refused.output
+    cluster.cli("checkpoints", "delete", "r2")
+    assert submit_with([1]).returncode == 0
