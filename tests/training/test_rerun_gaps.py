@@ -13,7 +13,6 @@ import drumline as dl
 from drumline.data.logical import digests
 from drumline.data.logical.pinning import pin
 from drumline.data.planner import query, record
-from drumline.data.reruns.side_files import was_cleared
 from drumline.data.resuming import code_digest, has_other_origin
 from tests.training.programs import order_sensitive
 from tests.training.restarting import PRELUDE, answer_of
@@ -51,30 +50,6 @@ lose_machine(), answer(start)
     assert answer_of(cluster, program) != [3]
 
 
-@open_bug("a file that native code opens under a computed name is not seen")
-def test_a_retry_notices_an_edit_to_a_file_that_native_code_read(cluster):
-    program = """
-import pyarrow as pa
-fit = lambda gang: int(pa.OSFile(f"{top}/rate {gang.rank}").read())
-answer(*dl.train(fit, workers=1).values), sys.exit(3)
-"""
-    script = cluster.write(PRELUDE + program)
-    for rate in "12":
-        (cluster.work / "rate 0").write_text(rate)
-        cluster.cli("submit", "--key=night", script, "--", cluster.work, check=False)
-    assert json.loads((cluster.work / "answer").read_text()) == [2]
-
-
-@open_bug("a stage that was removed from the script looks like one that the program has skipped")
-def test_a_retry_without_its_second_stage_loads_the_first(cluster):
-    stages = [f"dl.train(lambda gang: gang.track(n=[{n}]), workers=1, name='night')\n" for n in (1, 2)]
-    load = "answer_refusals(), answer(*dl.load_checkpoint('night').state['n']), sys.exit(3)"
-    for count in 2, 1:
-        script = cluster.write(PRELUDE + "".join(stages[:count]) + load, "night.py")
-        cluster.cli("submit", "--key=night", script, "--", cluster.work, check=False)
-    assert json.loads((cluster.work / "answer").read_text()) == [1]
-
-
 @open_bug("the compared steps do not show a fresh name that matters only at an epoch's end")
 def test_a_fresh_name_that_matters_late_is_not_mixed(cluster):
     program = """import uuid
@@ -94,12 +69,6 @@ def fit(gang):
 answer_refusals(), answer(train_and_lose_machine(dl.range(30), fit))
 """
     assert answer_of(cluster, program) != [2]
-
-
-@open_bug("a file that a run wrote counts as cleared away only with all others of its suffix")
-def test_a_single_file_that_the_program_removed_counts_as_cleared(tmp_path):
-    (tmp_path / "other.npy").touch()
-    assert was_cleared(str(tmp_path / "epoch 0.npy"), (tmp_path / "other.npy").stat().st_ctime + 0.1)
 
 
 @open_bug("release 0.4.0 recorded nothing by which to notice a swap that keeps size and time")

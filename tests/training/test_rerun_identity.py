@@ -128,7 +128,6 @@ def test_a_jobs_seed_comes_from_its_record_and_not_from_the_token(make_cluster):
     assert drawn(cluster) == first != drawn(make_cluster(nodes=1))
 
 
-@pytest.mark.xfail(strict=True, reason="new")
 def test_a_new_token_changes_no_variable_of_a_job(make_cluster):
     program = """import os, drumline as dl
 dl.train(lambda gang: gang.track(rate=[os.environ["RATE"]]), workers=1, name="night"), exit(1)"""

@@ -1,6 +1,7 @@
 """A retry keeps finished work only if nothing that it used has changed, and its names mean its own runs."""
 
 import json
+import textwrap
 
 import pytest
 
@@ -167,11 +168,11 @@ def test_a_retry_that_trains_nothing_does_not_pass_a_later_nights_run(cluster, s
     assert cluster.run("import drumline as dl; print(dl.load_checkpoint('night').run)").stdout == "r2\n"
 
 
-def test_a_name_does_not_give_a_stage_that_was_removed_from_the_script(submit):
-    first, second = (LOADING.replace("RATE", rate) for rate in "12")
+def test_a_name_is_refused_if_an_edit_may_have_dropped_its_last_stage(submit):
+    stages = f"for RATE in STAGES:{textwrap.indent(LOADING, '    ')}"
     load = "try:\n    answer(weight())\nexcept dl.ResumeError as error:\n    answer(str(error))"
-    assert submit(first + second + load) == [2]
-    assert "the script has been edited" in submit(first + load)[0]
+    assert submit(stages.replace("STAGES", "[1, 2]") + load) == [2]
+    assert "the script has been edited" in submit(stages.replace("STAGES", "[1]") + load)[0]
 
 
 def test_an_edit_to_what_the_script_sets_in_a_module_is_noticed(submit):
@@ -270,7 +271,6 @@ answer(dl.load_checkpoint("night").run)
     assert runs == ["r1", "r2", "r2", "r1"]
 
 
-@pytest.mark.xfail(strict=True, reason="new")
 def test_metrics_are_those_of_the_run_that_the_name_means(cluster, submit):
     program = """
 def fit(gang):

@@ -3,7 +3,6 @@
 import pytest
 
 from tests.training.restarting import answer_of
-from tests.training.test_rerun_gaps import open_bug
 from tests.training.test_retry_edits import submit  # noqa: F401
 
 STAGES = """
@@ -26,7 +25,6 @@ def night(submit):  # noqa: F811
     return submit
 
 
-@open_bug("new")
 @pytest.mark.parametrize("load", LOADS.values(), ids=LOADS)
 def test_a_worker_loads_the_round_that_the_program_skipped(cluster, load):
     assert answer_of(cluster, f"{STAGES}stage(1), again or stage(2), lose_machine()\nanswer({load})") == [2]
@@ -38,7 +36,6 @@ def test_a_worker_between_two_rounds_loads_the_first(cluster, load):
     assert answer_of(cluster, program) == [1, 2]
 
 
-@open_bug("new")
 @pytest.mark.parametrize("loop", LOOPS.values(), ids=LOOPS)
 def test_a_while_loop_does_not_give_a_round_the_result_of_a_skipped_one(cluster, loop):
     program = f"""
@@ -65,7 +62,6 @@ lose_machine(), answer(weight(), dl.load_checkpoint("daily").run)
     assert answer_of(cluster, program) == [2, "r3"]
 
 
-@open_bug("new")
 def test_a_stage_that_was_taken_out_of_the_script_no_longer_has_the_name(cluster, night):
     use = "answer(weight(), *dl.train(lambda gang: weight(), workers=1).values)"
     assert night(f"{STAGES}stage(1)\nstage(2)\n{use}") == [2, 2]
@@ -73,13 +69,19 @@ def test_a_stage_that_was_taken_out_of_the_script_no_longer_has_the_name(cluster
     assert cluster.run("import drumline as dl; print(dl.load_checkpoint('daily').run)").stdout == "r1\n"
 
 
-@open_bug("new")
 def test_an_edited_script_that_leaves_out_a_stage_that_it_still_has_does_not_end_well(cluster):
     def submit_with(stages):
-        script = cluster.write(f"import drumline as dl{STAGES}for n in {stages}:\n    stage(n)\nexit(n - 1)", "a.py")
+        script = cluster.write(
+            f"import drumline as dl{STAGES}for n in {stages}:\n    stage(n)\nexit(n - 1)", "a.py"
+        )
         return cluster.cli("submit", "--key=night", script, check=False)
 
     assert submit_with([1, 2]).returncode == 1
     assert (refused := submit_with([1])).returncode and "checkpoints delete r2" in refused.output
     cluster.cli("checkpoints", "delete", "r2")
     assert submit_with([1]).returncode == 0
+
+
+def test_an_edit_below_a_skipped_stage_leaves_it_the_name(night):
+    program = f"{STAGES}stage(1)\nagain or stage(2)\nanswer(weight())"
+    assert night(program) == night(f"{program}\nprint('mended')") == [2]

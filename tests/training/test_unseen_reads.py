@@ -4,7 +4,6 @@ import sqlite3
 
 import pytest
 
-from tests.training.test_rerun_gaps import open_bug
 from tests.training.test_retry_edits import BOTH, FUNCTIONS, WRITE_ONLY, submit  # noqa: F401
 
 READERS = {
@@ -13,7 +12,7 @@ READERS = {
     "a child": "import subprocess\nrate = lambda: int(subprocess.check_output(['cat', path()]))",
     "sqlite": "import sqlite3\nrate = lambda: sqlite3.connect(path('.db')).execute('pragma user_version')"
     ".fetchone()[0]",
-    "duckdb": "import duckdb\nrate = lambda: int(duckdb.execute('from read_text(?)', [path()]).fetchone()[1])",
+    "duckdb": "import duckdb\nrate = lambda: int(duckdb.sql(f'from read_text({path()!r})').fetchone()[1])",
 }
 PATH = "import sys\ndef path(suffix=''): return f'{sys.argv[1]}/rate {7}{suffix}'\n"
 
@@ -23,12 +22,13 @@ def night(submit):  # noqa: F811
     return submit
 
 
-@open_bug("new")
 @pytest.mark.parametrize("reader", READERS.values(), ids=READERS)
 def test_an_edit_to_a_file_that_native_code_read_is_not_missed(cluster, night, reader):
     for rate, program in (1, BOTH), (2, BOTH), (3, WRITE_ONLY):
         (cluster.work / "rate 7").write_text(str(rate))
-        sqlite3.connect(cluster.work / "rate 7.db").execute(f"pragma user_version = {rate}").connection.close()
+        sqlite3.connect(cluster.work / "rate 7.db").execute(
+            f"pragma user_version = {rate}"
+        ).connection.close()
         assert night(program, {"model.py": PATH + reader + FUNCTIONS})[0] == rate
 
 
@@ -39,7 +39,6 @@ rate = lambda: len(platform.processor()) * 0 + 1"""
     assert first == second
 
 
-@open_bug("new")
 @pytest.mark.parametrize("library", ["xgboost", "lightgbm"])
 def test_a_booster_that_a_function_loads_from_a_file_counts(cluster, night, library):
     boosting = pytest.importorskip(library)

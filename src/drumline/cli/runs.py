@@ -43,7 +43,7 @@ def metrics(
     dir: Dir = None,
 ) -> None:
     """Print what a run gave to gang.report, with a row for each step."""
-    gangs = ask(dir, GetStatus()).gangs
+    gangs = sorted(ask(dir, GetStatus()).gangs, key=lambda gang: gang.ranked_at)
     found = [gang for gang in gangs if gang.name == name] or [gang for gang in gangs if gang.run == name]
     if not found:
         raise Error(f"there is no run named {name!r}: `drumline runs` lists them")

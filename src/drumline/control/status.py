@@ -170,6 +170,7 @@ class StatusBoard:
             saved_on=[node.id for node in self._copies.holders(artifact)] if artifact else [],
             is_from_backup=self.is_in_backup(record),
             is_deleted=record.deleted,
+            ranked_at=record.ranked_at,
             slots_needed=ticket.slots if ticket else record.size * record.slots_per_worker,
             slots_held=queue.reserved_slots(ticket) if ticket else gang.slots,
             members=members,

@@ -159,6 +159,7 @@ class GangStatus(Struct):
     nodes: list[NodeTimes] = []  # The slowest first.
     is_from_backup: bool = False  # The backup has it, so it needs no live node.
     is_deleted: bool = False
+    ranked_at: float = 0  # Of a name's runs, the newest has the highest.
     # The rest are set only while it runs.
     stall: str | None = None  # The ranks that seem to hang.
     rows_per_s: float | None = None

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator
 
 from msgspec import Struct
 
+from drumline.data.reruns.later_rounds import later_rounds
 from drumline.protocol.control_messages import FindCheckpoint
 from drumline.protocol.types import Artifact
 from drumline.runtime.reruns.job_log import AnyNote, JobLog
@@ -67,6 +68,8 @@ class LoadedModels:
 
     def add(self, question: FindCheckpoint, given: Artifact | None, member_of: int | None) -> None:
         own = self._log.own_run(question.name) or ""
+        if own and given and given.owner in (each.run for each in later_rounds(self._log, question.name)):
+            own = given.owner
         load = Load(question.name, question.prefers_finished, own, *_identity(given))
         with self._lock:
             if member_of is None:
@@ -91,8 +94,8 @@ class LoadedModels:
 
     def _has_changed(self, load: Load, index: int, attempt: int, is_retry: bool) -> bool:
         log, own = self._log, self._log.own_run(load.name)
-        if own and own != load.own:
-            return not self._was_skipped(load)
+        if own and own != load.own:  # The program may have skipped that round.
+            return all(each.run != load.own for each in later_rounds(log, load.name))
         if not is_retry or (own and load.run is None):
             return False
         given = (load.own, None) if load.run is None else (load.run, load.step)
@@ -107,15 +110,6 @@ class LoadedModels:
         if now and later and now.owner not in runs and load.name not in log.trained_by_workers:
             return False  # A later night may stem from this job's run, so the first answer stands.
         return now is not None and _identity(now) != given
-
-    def _was_skipped(self, load: Load) -> bool:
-        """Whether the job's run at that load was a later round on top of this attempt's last."""
-        notes, last = self._log.notes(AnyNote), self._log.last_ended(load.name)
-        after = {call.index: note.after for call, note in notes}
-        index = next((call.index for call, _ in notes if call.run == load.own), -1)
-        while index > last:
-            index = last if (before := after.get(index)) is None else before
-        return index == last
 
 
 def _identity(artifact: Artifact | None) -> tuple[str, int | None]:

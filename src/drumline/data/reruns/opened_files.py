@@ -8,6 +8,7 @@ from types import FrameType, ModuleType
 from typing import Any
 
 from drumline.data.reruns.side_files import MOST_FILES, UNSEEN
+from drumline.data.reruns.unseen_reads import is_unseen
 from drumline.protocol.types import NONCE_VARIABLE
 from drumline.runtime.context import current_worker
 from drumline.runtime.on_import import on_import
@@ -18,12 +19,18 @@ NATIVE_READ = "drumline.native_read"  # An audit event for each path that one of
 _NATIVE_READERS = {
     "polars": """read_avro read_csv read_csv_batched read_delta read_excel read_ipc read_ipc_stream read_json
         read_ndjson read_ods read_parquet scan_csv scan_delta scan_ipc scan_ndjson scan_parquet""",
+    "lightgbm": "Booster.__init__ Dataset.__init__",
+    "pyarrow": "input_stream memory_map OSFile",
     "pyarrow.csv": "open_csv read_csv",
     "pyarrow.dataset": "dataset",
     "pyarrow.feather": "read_feather read_table",
     "pyarrow.json": "read_json",
-    "pyarrow.parquet": "read_pandas read_table",
+    "pyarrow.parquet": "ParquetDataset.__init__ ParquetFile.__init__ read_pandas read_table",
+    "torch.jit": "load",
+    "xgboost": "Booster.load_model DMatrix.__init__",
 }
+_PATH_OPTIONS = "source", "path", "path_or_paths", "model_file", "fname", "data", "f"
+_WRITING_MODES = "w", "wb", "a", "ab"
 _NOT_DATA = (
     "/proc/",
     "/sys/",
@@ -45,18 +52,26 @@ def watch_native_readers() -> None:
 
 
 def _wrap_readers(names: list[str], module: ModuleType) -> None:
-    for name in filter(vars(module).__contains__, names):
-        watched = _watched(reader := vars(module)[name])
-        for holder in module, sys.modules[reader.__module__]:  # A pickle names the second.
-            setattr(holder, name, watched)
+    for name, _, method in (each.partition(".") for each in names):
+        if (reader := vars(module).get(name)) is None:
+            continue
+        if method:
+            setattr(reader, method, _watched(getattr(reader, method)))
+        elif isinstance(reader, type):  # A native class cannot be changed, and is built before `__init__`.
+            setattr(module, name, type(name, (reader,), {"__init__": _watched(lambda *_, **__: None)}))
+        else:
+            watched = _watched(reader)
+            for holder in module, sys.modules[reader.__module__]:  # A pickle names the second.
+                setattr(holder, name, watched)
 
 
 def _watched(reader: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(reader)
     def watched(*arguments: Any, **options: Any) -> Any:
-        source = arguments[0] if arguments else options.get("source")
+        given = *arguments, *map(options.get, (*_PATH_OPTIONS, "mode"))
+        source, *rest = [each for each in given if isinstance(each, str | os.PathLike | list | tuple)] or [()]
         for each in source if isinstance(source, list | tuple) else [source]:
-            if isinstance(each, str | os.PathLike):
+            if isinstance(each, str | os.PathLike) and not any(mode in _WRITING_MODES for mode in rest):
                 path = os.path.expanduser(os.fsdecode(each))
                 sys.audit(NATIVE_READ, os.path.join(path, "**") if os.path.isdir(path) else path)
         return reader(*arguments, **options)
@@ -96,6 +111,9 @@ def report_reads() -> None:
 
     def hook(event: str, arguments: tuple[Any, ...]) -> None:
         note_temporary(event, arguments)
+        if is_unseen(event, arguments) and UNSEEN not in reported and os.getpid() == executor:
+            reported.add(UNSEEN)
+            call_in_session(None, note_read, UNSEEN)
         if len(reported) > MOST_FILES or not is_read(event, arguments) or os.getpid() != executor:
             return
         path = data_path(arguments[0], folder)

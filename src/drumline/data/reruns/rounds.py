@@ -10,21 +10,26 @@ import sys
 import time
 from collections.abc import Iterator
 from types import FrameType
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec import Struct
 
 from drumline.data.logical.code_forms import parse
 from drumline.data.reruns.clock_readings import Interval
-from drumline.data.reruns.description import parts_of
+from drumline.data.reruns.description import describe, parts_of
 from drumline.data.reruns.fresh_names import digest_without, fresh_names
 from drumline.runtime.ownership import is_users
 from drumline.runtime.reruns import once
 
 _COMPREHENSIONS = ast.ListComp, ast.SetComp, ast.DictComp, ast.GeneratorExp
 _PLAIN = str, numbers.Number, dt.date, os.PathLike
-_Loop = tuple[list[str], str | None]  # Its variables, and the one that `enumerate` counts in.
 _MOST_ITEMS = 100  # Any more are data.
+
+
+class _Loop(NamedTuple):
+    variables: list[str]
+    counter: str | None = None  # The one that `enumerate` counts in.
+    is_while: bool = False  # Then its variables are those that it sets, which need not tell its rounds apart.
 
 
 class Round(Struct, frozen=True):
@@ -39,17 +44,26 @@ def current_round() -> Round:
 
 def round_at(frame: FrameType | None, stops_at_keys: bool) -> Round:
     loops: list[list[Any]] = []
+    is_named, called = True, None
     while frame and not (stops_at_keys and frame.f_globals is vars(once)):
         if is_users(frame.f_globals.get("__name__")):
-            for names, counter in _loops_at(frame):
+            for names, counter, is_while in _loops_at(frame):
                 variables = frame.f_globals | dict(frame.f_locals)
+                if is_while:
+                    arguments = _arguments_of(called) if called else []
+                    loops.append(list(filter(_may_name_a_round, [*map(variables.get, names), *arguments])))
+                    is_named = False
+                    continue
                 values = {name: _plain(variables.get(name)) for name in names if name != "_"}
                 # A count starts again with what is left of a list, so the items say more.
                 if counter and any(value is not None for name, value in values.items() if name != counter):
                     values.pop(counter, None)
                 loops.append(list(values.values()))
+            called = frame
         frame = frame.f_back
-    return Round(digest_without(fresh_names(parts_of(loops).texts), loops) if loops else "", all(loops))
+    return Round(
+        digest_without(fresh_names(parts_of(loops).texts), loops) if loops else "", is_named and all(loops)
+    )
 
 
 def _plain(value: Any, depth: int = 3) -> Any:
@@ -58,6 +72,16 @@ def _plain(value: Any, depth: int = 3) -> Any:
     if isinstance(value, list | tuple) and depth:
         return [_plain(each, depth - 1) for each in value[:_MOST_ITEMS]]
     return value if isinstance(value, _PLAIN) and not _is_of_this_attempt(value) else None
+
+
+def _arguments_of(frame: FrameType) -> list[Any]:
+    return list(map(frame.f_locals.get, frame.f_code.co_varnames[: frame.f_code.co_argcount]))
+
+
+def _may_name_a_round(value: Any) -> bool:
+    """Measurements and times of day are new in each attempt."""
+    is_plain = type(value) in (str, int, dt.date) or isinstance(value, os.PathLike)
+    return is_plain and not any(each.seconds % 3600 for each in describe(value).readings)
 
 
 def _is_of_this_attempt(value: Any) -> bool:
@@ -71,11 +95,12 @@ def _loops_at(frame: FrameType) -> list[_Loop]:
     line, _, column, _ = next(itertools.islice(frame.f_code.co_positions(), frame.f_lasti // 2, None))
     source = "".join(linecache.getlines(frame.f_code.co_filename, frame.f_globals))
     loops: list[_Loop] = []
-    for node, child in itertools.pairwise(_nodes_around(parse(source)[0], (line or 0, column or 0))):
+    place = line or 0, column or 0
+    for node, child in itertools.pairwise(_nodes_around(parse(source)[0], place)):
         if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda):
             loops = []
         elif isinstance(node, ast.While):
-            loops.append(([], None))
+            loops.append(_while_loop_of(node, place))
         elif isinstance(node, ast.For | ast.AsyncFor) and child in node.body:
             loops.append(_loop_of(node))
         elif isinstance(node, _COMPREHENSIONS) and not isinstance(child, ast.comprehension):
@@ -99,5 +124,15 @@ def _loop_of(loop: ast.For | ast.AsyncFor | ast.comprehension) -> _Loop:
     names = [node.id for node in ast.walk(loop.target) if isinstance(node, ast.Name)]
     match loop.target, loop.iter:
         case ast.Tuple(elts=[ast.Name(id=counter), _]), ast.Call(func=ast.Name(id="enumerate")):
-            return names, counter
-    return names, None
+            return _Loop(names, counter)
+    return _Loop(names)
+
+
+def _while_loop_of(loop: ast.While, place: tuple[int, int]) -> _Loop:
+    tested = {node.id for node in ast.walk(loop.test) if isinstance(node, ast.Name)}
+    stores = (
+        node for node in ast.walk(loop) if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store)
+    )
+    return _Loop(
+        sorted({each.id for each in stores if each.id in tested or each.lineno < place[0]}), is_while=True
+    )

@@ -10,6 +10,8 @@ import sys
 from collections.abc import Iterable, Mapping, Set
 from pathlib import Path
 
+from drumline.runtime.reruns.removals import was_removed
+
 MOST_FILES = 256  # Settings are read first. Any more are data.
 LARGEST_DIGESTED_BYTES = 16 << 20  # A larger file counts by its size and time.
 CLOCK_LAG_S = 1.0  # Files get their times from a coarse clock, so a change may seem to be this much earlier.
@@ -89,7 +91,12 @@ def at_named_places(texts: Set[str], paths: Iterable[str]) -> list[str]:
 
 
 def was_cleared(path: str, since: float) -> bool:
-    """Whether a file has gone since then, with all of its kind. A loop that keeps its newest leaves one."""
+    """Whether the program has removed a file, or its child all of that kind since then.
+
+    A loop that keeps its newest leaves one.
+    """
+    if was_removed(path):
+        return not os.path.exists(path)
     folder = next(each for each in Path(path).absolute().parents if os.path.isdir(each))
     if os.path.exists(path) or _changed_at(str(folder)) < since - CLOCK_LAG_S:
         return False

@@ -34,8 +34,6 @@ class AnyNote(Struct, frozen=True):
     keys: tuple[str, ...] = ()
     folder: str = ""  # That it wrote.
     attempt: int = 0  # That began its run.
-    after: int | None = None  # The index of the last run of its name that its attempt had come to, or -1.
-    script: str = ""  # A digest of the whole script.
 
 
 class JobLog:
@@ -91,17 +89,6 @@ class JobLog:
         while index in self.unfinished:
             index = self._run_before[index]
         return index
-
-    def followers(self, name: str) -> list[AnyNote]:
-        """The runs of that name which an earlier attempt finished after this one's last, by their notes.
-
-        The program may have skipped that round, and the name then means the later run.
-        """
-        own = self.last_run[name]
-        notes = {call.index: note for call, note in self.notes(AnyNote)}
-        later = (call for call in self.unclaimed if (call.name, call.state) == (name, "finished"))
-        found = (notes.get(call.index, AnyNote()) for call in later if call.index > own)
-        return [note for note in found if note.after in (own, None)]
 
     def runs_ahead(self) -> list[int]:
         """The unfinished runs to which the program is on its way back.

@@ -1,13 +1,18 @@
 """What the user may have changed before submitting a job again with its key."""
 
+import functools
 import hashlib
 import hmac
 import os
+from collections.abc import Callable
 from pathlib import Path
 
 from drumline.protocol.types import LAST_END_VARIABLE, NONCE_VARIABLE, SENT_VARIABLES
 
 _INCLUDED_VARIABLE = "DRUMLINE_INCLUDED"
+
+# By a run's name. Each says why the program must not end well as things stand, or nothing.
+doubts_at_end: dict[str, Callable[[], str]] = {}
 
 
 def digest_included_files(script: Path) -> None:
@@ -30,9 +35,17 @@ def last_end() -> float:
 
 
 def variable_digests(key: bytes) -> dict[str, str]:
-    """Of those from `submit --env`. They may be secrets, which a digest without a key could give away."""
+    """Of those from `submit --env`."""
     names = set(os.environ.get(SENT_VARIABLES, "").split()) - {LAST_END_VARIABLE, NONCE_VARIABLE}
-    return {name: hmac.digest(key, os.fsencode(os.getenv(name, "")), "sha256")[:8].hex() for name in names}
+    return {name: _secret_digest(os.fsencode(os.getenv(name, "")), key)[:8].hex() for name in names}
+
+
+@functools.cache
+def _secret_digest(value: bytes, key: bytes) -> bytes:
+    """Values may be secrets, so guessing must be slow. Release 0.4.0 used the token, which may change."""
+    if nonce := os.environ.get(NONCE_VARIABLE):
+        return hashlib.scrypt(value, salt=nonce.encode(), n=2**13, r=8, p=1)
+    return hmac.digest(key, value, "sha256")
 
 
 def changed_variables(old: dict[str, str], new: dict[str, str]) -> list[str]:

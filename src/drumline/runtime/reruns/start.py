@@ -10,10 +10,11 @@ from pathlib import Path
 from types import ModuleType
 
 from drumline.protocol.types import NONCE_VARIABLE
-from drumline.runtime.context import become_program
+from drumline.runtime.context import become_program, is_submitted
 from drumline.runtime.on_import import on_import
 from drumline.runtime.reruns.draws import record_draws
-from drumline.runtime.reruns.retries import digest_included_files
+from drumline.runtime.reruns.removals import record_removals
+from drumline.runtime.reruns.retries import digest_included_files, doubts_at_end
 
 
 def seed_generators() -> None:
@@ -52,4 +53,12 @@ if __name__ == "__main__":
     digest_included_files(Path(sys.argv[0]))
     seed_generators()
     record_draws()
-    run_as_main(sys.argv[0])
+    record_removals()
+    try:
+        run_as_main(sys.argv[0])
+    except SystemExit as ending:
+        if ending.code or not is_submitted():
+            raise
+    for doubt in list(doubts_at_end.values()):
+        if text := doubt():
+            sys.exit(f"drumline: {text}")

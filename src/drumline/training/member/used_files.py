@@ -7,7 +7,8 @@ from collections.abc import Callable
 from typing import Any
 
 from drumline.data.reruns import opened_files
-from drumline.data.reruns.side_files import MOST_FILES
+from drumline.data.reruns.side_files import MOST_FILES, UNSEEN
+from drumline.data.reruns.unseen_reads import is_unseen
 from drumline.training.member import own_files
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.messages import FilesUsed
@@ -45,7 +46,9 @@ def watch_files(link: DriverLink, call: int | None) -> Callable[[], None]:
 
     def hook(event: str, arguments: tuple[Any, ...]) -> None:
         opened_files.note_temporary(event, arguments)
-        if event == opened_files.NATIVE_READ:
+        if is_unseen(event, arguments):
+            add(read, UNSEEN)
+        elif event == opened_files.NATIVE_READ:
             add(read, arguments[0])
         elif event == "open" and not arguments[2] & os.O_APPEND:
             caller = sys._getframe().f_back

@@ -9,6 +9,7 @@ from msgspec import structs
 
 from drumline.data.reruns import side_files
 from drumline.data.reruns.description import have_functions, nodes_of
+from drumline.data.reruns.later_rounds import doubt_about, later_rounds
 from drumline.data.reruns.queries import QueriesNote, queries_of
 from drumline.data.reruns.write_history import write_history_of
 from drumline.errors import Error, GangFailedError, ResumeError, TaskError
@@ -16,6 +17,7 @@ from drumline.protocol.backup_messages import AwaitBackup
 from drumline.protocol.call_messages import RUN_ID, ReturnRun
 from drumline.protocol.control_messages import GetRun
 from drumline.runtime.reruns.job_log import JobLog, is_main_thread, job_log_of
+from drumline.runtime.reruns.retries import doubts_at_end
 from drumline.runtime.session import Session
 from drumline.training.driver.coordinator import Coordinator, FinishedRun, OtherRunError
 from drumline.training.driver.inputs import Inputs
@@ -77,9 +79,12 @@ class _Call:
         self._replaces: int | None = None
 
     def run(self) -> FinishedRun:
-        self._log.queries_begun += 1
+        log = self._log
+        log.queries_begun += 1
         finished = self._run()
-        self._log.trained_by_workers.discard(self._name or "")
+        if name := self._name:
+            log.trained_by_workers.discard(name)
+            doubts_at_end[name] = lambda: doubt_about(name, later_rounds(log, name))
         return finished
 
     def _run(self) -> FinishedRun:
@@ -149,7 +154,12 @@ class _Call:
         if not old.ended_at:
             self._note_end(call.index, old, None, time.time())
         elif old.precedes_retry:
-            if self._name and call.run and call.state == "finished" and not self._log.followers(self._name):
+            if (
+                self._name
+                and call.run
+                and call.state == "finished"
+                and not later_rounds(self._log, self._name)
+            ):
                 session.run(session.leader.call(ReturnRun(session.caller, call.run)))
             self._log.note(call.index, self._taken_over(old))
         return session.run(_coordinate(session, TrainCall(call.index, ended_run=call.run), match.spec))

@@ -14,6 +14,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from drumline.data.reruns.description import digest_of
+from drumline.data.reruns.later_rounds import doubt_about, later_rounds
 from drumline.data.reruns.loaded_models import find, loaded_models_of, own_question
 from drumline.data.reruns.queries import QueriesNote
 from drumline.data.reruns.rounds import current_round, round_at
@@ -23,7 +24,7 @@ from drumline.runtime.ownership import is_users
 from drumline.runtime.reruns.job_log import JobLog, current_keys
 from drumline.runtime.reruns.retries import last_end
 from drumline.training.reruns import upgrades
-from drumline.training.reruns.notes import TrainNote, script_digest
+from drumline.training.reruns.notes import TrainNote
 from drumline.training.reruns.uses import UsesNote
 
 MOST_ANSWERS = 1000  # To one question. A program that gets more is following a run of another job.
@@ -94,12 +95,9 @@ class Loads:
                     self._answered_again[name] = index
                     return run
             ahead = self._runs_ahead(name, index)
-            later = log.followers(name) if (own := log.own_run(name)) else []
-            if any(old.script not in ("", script_digest()) for old in later):
-                raise ResumeError(
-                    f"the script has been edited, and an earlier try went on to train {name!r} once more. "
-                    "The name may mean that run, if it was skipped, or this one. Use a new key"
-                )
+            later = later_rounds(log, name) if (own := log.own_run(name)) else []
+            if doubt := doubt_about(name, later):
+                raise ResumeError(doubt)
             if own and not later:
                 question = own_question(log, own)
             else:
@@ -135,12 +133,12 @@ class Loads:
         log, name, is_for_query = self._log, question.name, asker.is_for_query
         if name in log.trained_by_workers:
             return self._find(question)
-        if (own := log.own_run(name)) and log.last_run[name] not in log.unfinished:
-            return self._find(own_question(log, own))
         frame = sys._current_frames().get(threading.main_thread().ident or 0)
         now = round_at(frame, stops_at_keys=False)
         place = f"a worker at {_calling_place(frame)} {now.values[:12]}"
         with self._lock:
+            if log.own_run(name) and log.last_run[name] not in log.unfinished:
+                return self._own_round(name, place, is_for_query)
             answers = self._given_to_queries.setdefault((name, question.prefers_finished, place), {})
             if is_for_query and log.queries_begun in answers:
                 return answers[log.queries_begun]
@@ -156,6 +154,29 @@ class Loads:
             if is_for_query:
                 answers[log.queries_begun] = run
             return run
+
+    def _own_round(self, name: str, place: str, is_for_query: bool) -> str:
+        """The job's last run of the name, unless an earlier attempt had asked here only after later ones."""
+        log, later = self._log, later_rounds(self._log, name)
+        rounds = {log.last_ended(name): log.own_run(name) or ""} | {each.index: each.run for each in later}
+        own, last = min(rounds), max(rounds)
+        asked = [note for _, note in log.notes(LoadNote) if note.name == name and note.given_at]
+        here = {note.after for note in asked if note.keys[0] == place}
+        doubt = doubt_about(name, later)
+        if found := [index for index in rounds if index in here]:
+            index = found[0]
+        elif not log.nonce or ((doubt or not is_for_query) and any(note.after == own for note in asked)):
+            index = own  # The line may have been edited, and the program need not wait for a task.
+        else:
+            index = last
+        if doubt and index != own:
+            raise Error(doubt)
+        run = self._find(own_question(log, rounds[index]))
+        note = LoadNote(name, index, keys=(place, ""), answers=[(run, 1)], given_at=time.time())
+        if note.question not in self._noted:
+            self._noted[note.question] = log.new_index(), note
+            log.note(*self._noted[note.question])
+        return run
 
     def _choose_for_worker(self, question: FindCheckpoint, earlier: LoadNote | None, asker: Asker) -> str:
         """An earlier attempt's answer stands while its runs lie ahead. A run that is going is followed."""

@@ -1,8 +1,5 @@
 """What a job records of a `train` call, and how two such records compare."""
 
-import functools
-import linecache
-import sys
 from collections.abc import Iterable
 
 from msgspec import Struct
@@ -18,6 +15,7 @@ from drumline.data.reruns.description import (
     times_follow,
 )
 from drumline.data.reruns.fresh_names import digest_without, fresh_names, steady_digest
+from drumline.data.reruns.later_rounds import Site, current_site
 from drumline.data.reruns.rounds import Round, current_round
 from drumline.runtime.reruns.job_log import JobLog, current_keys, is_main_thread
 from drumline.runtime.reruns.retries import last_end, variable_digests
@@ -57,7 +55,7 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
     retried_at: float = 0  # When a retry last took it for its own.
     steady: str = ""  # The `steady_digest` of its function. Release 0.4.0 had no field from here on.
     in_round: Round | None = None
-    script: str = ""  # A digest of the whole script.
+    site: Site | None = None
     after: int | None = None  # The index of the last run of its name that its attempt had come to, or -1.
 
     @property
@@ -104,11 +102,6 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
         return ", ".join(names) or "a value that its function uses"
 
 
-@functools.cache
-def script_digest() -> str:
-    return digest_of(linecache.getlines(sys.modules["__main__"].__file__ or ""))
-
-
 def note_of(log: JobLog, fn: object, spec: TrainSpec, plans: dict[str, Plan]) -> tuple[TrainNote, set[str]]:
     """With the strings in the function. The plans' files must be fixed."""
     forms = {name: request_form(plan) for name, plan in plans.items()}
@@ -132,7 +125,7 @@ def note_of(log: JobLog, fn: object, spec: TrainSpec, plans: dict[str, Plan]) ->
         fresh=(fresh := fresh_names(parts.texts)),
         rest=digest_without(fresh, fn),
         steady=steady_digest(fresh, fn),
-        script=script_digest(),
+        site=current_site(),
         in_round=current_round(),
         after=log.last_run.get(spec.name or "", -1),
     )

@@ -1,0 +1,83 @@
+"""The runs of a name that an earlier attempt finished on top of this attempt's last.
+
+The program may be on its way to them, have skipped them by its own marks, or lack them after an edit.
+"""
+
+import ast
+import functools
+import linecache
+import sys
+import traceback
+
+from msgspec import Struct
+
+from drumline.data.logical.code_forms import parse
+from drumline.data.reruns.description import digest_of
+from drumline.runtime.reruns.job_log import JobLog
+
+
+class Site(Struct, frozen=True):
+    """Where the script makes a call."""
+
+    calls: set[str]  # A digest of each of its expressions that was running.
+    lines: int  # Up to the last of those.
+    above: str  # A digest of these lines.
+
+
+class _RunNote(Struct, frozen=True):
+    after: int | None = None  # Release 0.4.0 kept neither.
+    site: Site | None = None
+
+
+class LaterRound(Struct, frozen=True):
+    index: int
+    run: str
+    may_be_dropped: bool  # The script has been edited above its call.
+
+
+def current_site() -> Site:
+    main = vars(sys.modules["__main__"])
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()) if frame.f_globals is main)
+    ends = {list(frame.f_code.co_positions())[frame.f_lasti // 2][1::2] for frame in frames}
+    lines = max((line or 0 for line, _ in ends), default=len(_script()))
+    calls = {digest for end, digest in _calls().items() if end in ends}
+    return Site(calls, lines, digest_of(_script()[:lines]))
+
+
+def later_rounds(log: JobLog, name: str) -> list[LaterRound]:
+    """In order. One whose call has been taken out of the script is none, nor is any that was built on it."""
+    notes = {call.index: note for call, note in log.notes(_RunNote)}
+    own = log.last_ended(name)
+    own_site, chain, found = notes.get(own, _RunNote()).site, {own}, []
+    for call in log.unclaimed:
+        note = notes.get(call.index, _RunNote())
+        if call.run and (call.name, call.state) == (name, "finished") and call.index > own:
+            its_calls = note.site.calls - own_site.calls if note.site and own_site else set()
+            if note.after in (None, *chain) and its_calls.issubset(_calls().values()):
+                is_edited = bool(note.site and note.site.above != digest_of(_script()[: note.site.lines]))
+                chain.add(call.index)
+                found.append(LaterRound(call.index, call.run, is_edited))
+    return found
+
+
+def doubt_about(name: str, rounds: list[LaterRound]) -> str:
+    """Why it is not known whether the name means the last of them, if it is not."""
+    if not any(each.may_be_dropped for each in rounds):
+        return ""
+    return (
+        f"the script has been edited, and an earlier try went on to train {name!r} once more. The name may "
+        "mean that run, if it was skipped, or this try's. If the edit has dropped it, run `drumline "
+        f"checkpoints delete {' '.join(each.run for each in rounds)}` and retry. Otherwise use a new key"
+    )
+
+
+@functools.cache
+def _script() -> list[str]:
+    return linecache.getlines(sys.modules["__main__"].__file__ or "")
+
+
+@functools.cache
+def _calls() -> dict[tuple[int | None, ...], str]:
+    """By where each ends."""
+    nodes = (node for node in ast.walk(parse("".join(_script()))[0]) if isinstance(node, ast.Call))
+    return {(node.end_lineno, node.end_col_offset): digest_of(ast.dump(node))[:12] for node in nodes}
