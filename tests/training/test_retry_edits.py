@@ -283,3 +283,31 @@ dl.train(fit, dl.range(1), workers=1, name="night"), answer()
     for rate in "121":
         submit(program.replace("RATE", rate))
     assert [row["rate"] for row in cluster.json("metrics", "night")] == [1]
+
+
+VARIABLE_READS = {
+    "at import": "RATE = int(os.getenv('NIGHT_RATE', 1))\ndef rate(): return RATE",
+    "computed": "def rate(): return int(os.environ.get('night_rate'.upper(), 1))",
+    "scanned": "def rate(): return max([1, *(int(v) for k, v in os.environ.items() if k[:6] == 'NIGHT_')])",
+}
+
+
+@pytest.mark.xfail(strict=True, reason="new")
+@pytest.mark.parametrize("module", VARIABLE_READS.values(), ids=VARIABLE_READS)
+def test_a_variable_that_a_function_has_read_counts_whenever_it_matters(submit, module):
+    program = """import model
+def fit(gang):
+    gang.track(total=(total := np.zeros(1)))
+    for epoch in gang.epochs(1):
+        for batch in epoch.batches(1):
+            total += 1
+    return model.fit(gang)
+
+[result] = dl.train(fit, dl.range(5), workers=1, name="night").values
+dl.range(1).map_batches(model.score).write_parquet(top / "scores", overwrite=True)
+answer(result, dl.read_parquet(top / "scores").collect().item(), dl.load_checkpoint("night").run)
+"""
+    files = {"model.py": f"import os\n{module}{FUNCTIONS}"}
+    found = [submit(program, files, [f"--env=NIGHT_RATE={rate}"] if rate else []) for rate in (0, 2, 2, 3)]
+    assert found == [[1, 1, "r1"], [2, 2, "r2"], [2, 2, "r2"], [3, 3, "r3"]]
+    assert submit(WRITE_ONLY, files, ["--env=NIGHT_RATE=4"])[0] == 4
