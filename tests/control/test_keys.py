@@ -3,6 +3,7 @@
 import pytest
 
 from drumline.control.jobs import ENDED_JOBS_KEPT
+from drumline.control.schema import KeyRecord
 from drumline.errors import Error
 from drumline.protocol import control_messages as messages
 from drumline.protocol.call_messages import KeyFinishedError, ListCalls, NoteCall
@@ -181,3 +182,12 @@ def test_a_failed_run_stays_failed_until_the_retry_comes_back_to_it():
     retry = bench.submitted(key="night")
     assert bench.send(messages.FindCheckpoint("model")).result().artifact.owner == good.id
     assert retry.open_run(2, name="model").state == "open"
+
+
+def test_a_key_that_finished_under_an_earlier_release_is_kept_too():
+    done = (bench := Bench()).submitted(key="done")
+    bench.send(messages.DriverEnded(done.caller, 0), bench.nodes[bench.status().jobs[-1].node].peer)
+    [stored] = (key for key in bench.records if key.startswith(f"{KeyRecord.folder}/"))
+    del bench.records[stored]
+    bench.restart_controller()
+    assert stored in bench.records

@@ -1,6 +1,6 @@
 """Clusters' disks as each release left them, and putting them back.
 
-`python -m tests.formats.kept sqlite` (or `etcd`) adds this release's archive. Those of earlier releases stay.
+`python -m tests.formats.kept sqlite` (or `etcd`, or `job`) adds this release's archive. Earlier ones stay.
 """
 
 import asyncio
@@ -65,16 +65,30 @@ def keep(store):
             with _etcd_of(cluster) as etcd:
                 (cluster.dir / "etcd.json").write_bytes(msgspec.json.encode(asyncio.run(_dump_etcd(etcd))))
         cluster.down()
-        patterns = "nodes/*/node.json", "nodes/*/vault/*", "controllers/c0/records.sqlite*", "etcd.json"
-        with tarfile.open(HERE / f"{store}-{dl.__version__}.tar.gz", "w:gz") as archive:
-            for path in sorted(path for pattern in patterns for path in cluster.dir.glob(pattern)):
-                archive.add(path, path.relative_to(cluster.dir))
+        _archive(cluster, store)
+
+
+def keep_job():
+    with tempfile.TemporaryDirectory() as root, contextlib.closing(Cluster(root)) as cluster:
+        cluster.up(**SIZE)
+        (cluster.work / "hold").touch()
+        cluster.cli("submit", "--detach", "--key=night", shutil.copy(HERE / "job_program.py", cluster.work))
+        cluster.wait_for_status(lambda status: [len(gang["saved_on"]) for gang in status["gangs"]] == [3, 3])
+        cluster.down()
+        _archive(cluster, "job")
+
+
+def _archive(cluster, kind):
+    patterns = "nodes/*/node.json", "nodes/*/vault/*", "controllers/c0/records.sqlite*", "etcd.json"
+    with tarfile.open(HERE / f"{kind}-{dl.__version__}.tar.gz", "w:gz") as archive:
+        for path in sorted(path for pattern in patterns for path in cluster.dir.glob(pattern)):
+            archive.add(path, path.relative_to(cluster.dir))
 
 
 def put_back(store, release, cluster):
     """Replace all that a running cluster knows, and start it again."""
     cluster.wipe(*NODES)
-    if store == "sqlite":
+    if store != "etcd":
         cluster.wipe("c0")
     shutil.unpack_archive(HERE / f"{store}-{release}.tar.gz", cluster.dir, filter="data")
     if store == "etcd":
@@ -86,4 +100,4 @@ def put_back(store, release, cluster):
 
 
 if __name__ == "__main__":
-    keep(sys.argv[1])
+    keep_job() if sys.argv[1] == "job" else keep(sys.argv[1])

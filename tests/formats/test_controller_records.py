@@ -7,6 +7,8 @@ from msgspec.structs import replace
 
 from drumline.control import schema
 from drumline.data.reruns.clock_readings import Interval, Reading
+from drumline.data.reruns.later_rounds import Site
+from drumline.data.reruns.loaded_models import Load
 from drumline.data.reruns.program_code import Code
 from drumline.data.reruns.queries import KeptQuery, QueriesNote
 from drumline.data.reruns.rounds import Round
@@ -94,6 +96,25 @@ RECORDS_OF_0_5 = [
     schema.KeyRecord("digest", "work", has_finished=True),
     replace(RUN, ranked_at=150.0, may_reopen=True, may_replace=True),
 ]
+LOADS = [Load("teacher", False, "r1"), Load("night", True, "", "r2", 40)]
+LOADS_AND_SITES = [
+    UsesNote(5, Code({}, "included"), {"$RATE": "digest"}, loads=LOADS),
+    replace(TRAIN, site=Site({"call"}, 12, "above")),
+    replace(WRITE, loads=LOADS),
+    LoadNote("night", keys=("place", ""), answers=[("r2", 1)], given_at=170.0),
+]
+
+
+def test_the_notes_of_loads_and_sites_open_whole():
+    notes = FIXTURE.with_name("call-notes-5.bin").read_bytes()
+    kinds = UsesNote | TrainNote | WriteNote | LoadNote
+    assert msgspec.msgpack.decode(notes, type=list[kinds]) == LOADS_AND_SITES
+
+
+def test_a_stored_run_keeps_what_ended_its_last_generation():
+    records = msgspec.msgpack.decode(FIXTURE.with_name("run-endings-1.bin").read_bytes())
+    assert [run.ended_by for run in schema.load(records, schema.RunRecord)] == ["loss", "yield", "retry"]
+    assert [run.ended_by for run in stored(schema.RunRecord)] == ["loss"]
 
 
 def test_the_notes_of_uses_and_rounds_open_whole():

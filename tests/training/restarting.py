@@ -39,7 +39,7 @@ def train_and_lose_machine(rows, fit=None, name="held", before_loss=lambda: None
         before_loss(), lose_machine()
 
     if again:
-        (top / "hold").unlink()
+        (top / "hold").unlink(missing_ok=True)
     else:
         (top / "hold").touch()
         threading.Thread(target=once_saved).start()

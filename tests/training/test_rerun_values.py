@@ -1,13 +1,14 @@
 """Values that differ between a submitted program's attempts."""
 
 import datetime as dt
+import json
 import time
 import uuid
 
 import pytest
 
 from drumline.data.reruns.fresh_names import fresh_names
-from tests.training.restarting import answer_of
+from tests.training.restarting import PRELUDE, answer_of
 
 TOTAL = sum(range(100))
 USING_A_VALUE = """
@@ -77,6 +78,26 @@ answer(*train_and_lose_machine(dl.range(100), fit, before_loss=until_later_steps
     else:
         assert "cannot go on with run 'held': value is not the same" in found[0]
         assert [run["saved_step"] for run in cluster.json("checkpoints", "list") if run["name"]] == [4]
+
+
+@pytest.mark.parametrize(
+    ("use", "options", "total"),
+    [
+        ({}, "", TOTAL),
+        ({"set_up": "total += value"}, "", TOTAL + 2),
+        ({"epochs": "value"}, "", 2 * TOTAL),
+        ({"factor": "value if gang.step > 3 else 1"}, "shuffle=False", 2 * TOTAL - sum(range(40))),
+        ({}, "deterministic=False", TOTAL),
+    ],
+    ids=["only logged", "first state", "epochs", "later steps", "not compared"],
+)
+def test_a_run_that_was_refused_for_a_value_gives_the_right_total_in_a_retry(cluster, use, options, total):
+    program = f"{PRELUDE}{using(**use)}\nanswer(*train_and_lose_machine(dl.range(100), fit, {options}))"
+    command = "submit", "--key=night", cluster.write(program), "--", cluster.work
+    assert "cannot go on with run 'held': value is not the same" in cluster.cli(*command, check=False).output
+    assert [run["saved_step"] for run in cluster.json("checkpoints", "list") if run["name"]] == [4]
+    assert "starts anew after the restart, because value is not" in cluster.cli(*command).output
+    assert json.loads((cluster.work / "answer").read_text()) == [0, total]
 
 
 def test_a_run_with_a_fresh_id_goes_on_with_a_smaller_gang(make_cluster):

@@ -292,7 +292,6 @@ VARIABLE_READS = {
 }
 
 
-@pytest.mark.xfail(strict=True, reason="new")
 @pytest.mark.parametrize("module", VARIABLE_READS.values(), ids=VARIABLE_READS)
 def test_a_variable_that_a_function_has_read_counts_whenever_it_matters(submit, module):
     program = """import model

@@ -12,7 +12,7 @@ READERS = {
     "a child": "import subprocess\nrate = lambda: int(subprocess.check_output(['cat', path()]))",
     "sqlite": "import sqlite3\nrate = lambda: sqlite3.connect(path('.db')).execute('pragma user_version')"
     ".fetchone()[0]",
-    "duckdb": "import duckdb\nrate = lambda: int(duckdb.sql(f'from read_text({path()!r})').fetchone()[1])",
+    "duckdb": "import duckdb\nrate = lambda: duckdb.execute('from read_csv(?)', [path()]).fetchall()[0][0]",
 }
 PATH = "import sys\ndef path(suffix=''): return f'{sys.argv[1]}/rate {7}{suffix}'\n"
 

@@ -39,6 +39,9 @@ class ClusterState:
         self.copies = copies = Copies(outbox, nodes, self.allocator.table, term)
         self.jobs = jobs = Jobs(outbox, events, nodes, copies, schema.load(stored, schema.JobRecord))
         self.keys = Keys(outbox, schema.load(stored, schema.KeyRecord))
+        for job in jobs.all.values():
+            if job.record.state == "finished":  # Release 0.4.0 kept no key apart from its job.
+                self.keys.keep(job.record)
         jobs.on_new_key = self.keys.check_new
         self.archive = Archive(outbox, stored)
         self.generations = Generations(outbox, events, nodes, self.allocator, copies, jobs)

@@ -38,12 +38,15 @@ def pipeline(first=scanned):
 def signature(frame):
     return frame.height, frame.with_row_index().hash_rows().sum()
 """
-# A later attempt adopts a function's blocks only from a query with a name, such as a run gives its own.
-NAMED = """
-import functools
-from drumline.data.planner.query import Query
-Query.__init__ = functools.partialmethod(Query.__init__, name="rows")
+# A later attempt adopts a function's blocks only for a run, which is known to be the same call.
+TRAINED = """
+def gathered(gang):
+    return [pl.DataFrame(dict(batch)) for epoch in gang.epochs(1) for batch in epoch.batches(1000)]
+
+def collect(rows):
+    return pl.concat(dl.train(gathered, rows, workers=1, shuffle=False, checkpoint_every=10**6).values[0])
 """
+COLLECTED = "collect = dl.Dataset.collect\n"
 
 
 def start(cluster, body):
@@ -304,8 +307,9 @@ sys.exit("other rows were taken for the saved ones")
     ).wait()
 
 
+@pytest.mark.parametrize("use", [TRAINED, COLLECTED], ids=["trained", "collected"])
 @pytest.mark.parametrize("is_random", [False, True])
-def test_a_successor_adopts_only_what_matches_its_inputs(make_cluster, is_random):
+def test_a_successor_adopts_only_what_matches_its_inputs(make_cluster, is_random, use):
     cluster = make_cluster(nodes=4, slots=1)
     body = f"""
 def first(frame):
@@ -317,11 +321,11 @@ def held(frame):
         time.sleep(3600)
     return frame
 
-rows = dl.range(600_000, 48).map_batches(first).repartition(12, by="k").map_batches(held).collect()
+rows = collect(dl.range(600_000, 48).map_batches(first).repartition(12, by="k").map_batches(held))
 assert rows.height == 600_000
 assert rows.select("block", "f").n_unique() == 48, "two versions of a block were mixed"
 """
-    submit = cluster.start_cli("submit", cluster.write(PRELUDE + NAMED + body), "--", cluster.work)
+    submit = cluster.start_cli("submit", cluster.write(PRELUDE + use + body), "--", cluster.work)
     wait_for((cluster.work / "held").exists, "the second stage")
     [job] = cluster.wait_for_status(
         lambda status: [j for j in status["jobs"] if j["stages"][1:2] and j["stages"][1]["done"] == 11]
@@ -330,4 +334,4 @@ assert rows.select("block", "f").n_unique() == 48, "two versions of a block were
     cluster.wipe(job["node"])
     go(cluster)
     submit.wait()
-    assert scans(cluster) - before <= 48 * 2 / 4
+    assert scans(cluster) - before <= 48 * 2 / 4 if use is TRAINED else scans(cluster) - before >= 48

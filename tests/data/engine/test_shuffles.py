@@ -23,7 +23,7 @@ from drumline.data.scheduler.locations import ShuffleLocations
 from drumline.data.scheduler.stage import Stage
 from drumline.data.versions import CURRENT
 from drumline.storage.object_reader import Found
-from tests.data.engine.test_recovery import NAMED, PRELUDE, go, scans
+from tests.data.engine.test_recovery import COLLECTED, PRELUDE, TRAINED, go, scans
 from tests.support.waiting import wait_for
 
 MIB, GIB = 2**20, 2**30
@@ -271,7 +271,7 @@ def reducer(frame):
 
 Query.sum_buckets, count = sum_buckets, {MAPS} * 100
 rows = dl.range(count, {MAPS}).map_batches(noted).repartition(300, by="id").map_batches(reducer)
-ids = rows.collect()["id"]
+ids = collect(rows)["id"]
 assert ids.sort().to_list() == list(range(count))
 assert (ids.diff() < 0).sum() == 299, "a block is not in map order"
 assert any("split buckets" in stage.name for stage in session.progress.stages)
@@ -289,7 +289,7 @@ def scans_when_held(cluster):
 )
 def test_a_node_lost_around_a_second_pass_costs_only_its_own_maps(make_cluster, point, fault):
     cluster = make_cluster(nodes=4, slots=1)
-    program = cluster.start(PRELUDE + SHUFFLE, cluster.work, point)
+    program = cluster.start(PRELUDE + COLLECTED + SHUFFLE, cluster.work, point)
     before = scans_when_held(cluster)
     getattr(cluster, fault)(cluster.status()["nodes"][-1]["id"])
     go(cluster)
@@ -297,12 +297,13 @@ def test_a_node_lost_around_a_second_pass_costs_only_its_own_maps(make_cluster, 
     assert 0 < scans(cluster) - before <= MAPS * 2 / 4
 
 
-def test_a_successor_adopts_the_outputs_of_both_passes(make_cluster):
+@pytest.mark.parametrize("use", [TRAINED, COLLECTED], ids=["trained", "collected"])
+def test_a_successor_adopts_the_outputs_of_both_passes(make_cluster, use):
     cluster = make_cluster(nodes=4, slots=1)
-    submit = cluster.start_cli("submit", cluster.write(PRELUDE + NAMED + SHUFFLE), "--", cluster.work, "read")
+    submit = cluster.start_cli("submit", cluster.write(PRELUDE + use + SHUFFLE), "--", cluster.work, "read")
     before = scans_when_held(cluster)
     [job] = cluster.status()["jobs"]
     cluster.wipe(job["node"])
     go(cluster)
     submit.wait()
-    assert scans(cluster) - before <= MAPS * 2 / 4
+    assert scans(cluster) - before <= MAPS * 2 / 4 if use is TRAINED else scans(cluster) - before >= MAPS

@@ -7,8 +7,8 @@ from collections.abc import Callable
 from types import FrameType, ModuleType
 from typing import Any
 
-from drumline.data.reruns.side_files import MOST_FILES, UNSEEN
-from drumline.data.reruns.unseen_reads import is_unseen
+from drumline.data.reruns.side_files import MOST_FILES, UNSEEN, VARIABLE
+from drumline.data.reruns.unseen_reads import is_unseen, is_users_doing
 from drumline.protocol.types import NONCE_VARIABLE
 from drumline.runtime.context import current_worker
 from drumline.runtime.on_import import on_import
@@ -49,6 +49,29 @@ def watch_native_readers() -> None:
     """Python raises no audit event when native code opens a file."""
     for module, names in _NATIVE_READERS.items():
         on_import(module, functools.partial(_wrap_readers, names.split()))
+    _watch_variables()
+
+
+def _watch_variables() -> None:
+    """Nor when a variable is read. One that is not set may be sent with a retry."""
+    kind: Any = type(os.environ)
+    get, iterate, seen = kind.__getitem__, kind.__iter__, set[str]()
+    seen.update(os.environ.keys() - current_worker().environment.variables.keys())
+
+    def note(name: str) -> None:
+        if name not in seen and is_users_doing(sys._getframe(1).f_back):
+            seen.add(name)
+            sys.audit(NATIVE_READ, VARIABLE + name)
+
+    def get_watched(environment: object, name: Any) -> Any:
+        note(os.fsdecode(name))
+        return get(environment, name)
+
+    def iterate_watched(environment: object) -> Any:
+        note("")
+        return iterate(environment)
+
+    kind.__getitem__, kind.__iter__ = get_watched, iterate_watched
 
 
 def _wrap_readers(names: list[str], module: ModuleType) -> None:

@@ -50,8 +50,9 @@ def round_at(frame: FrameType | None, stops_at_keys: bool) -> Round:
             for names, counter, is_while in _loops_at(frame):
                 variables = frame.f_globals | dict(frame.f_locals)
                 if is_while:
-                    arguments = _arguments_of(called) if called else []
-                    loops.append(list(filter(_may_name_a_round, [*map(variables.get, names), *arguments])))
+                    arguments: list[Any] = _arguments_of(called) if called else []
+                    found = *map(variables.get, names), *arguments
+                    loops.append([each for each in found if _may_name_a_round(each)])
                     is_named = False
                     continue
                 values = {name: _plain(variables.get(name)) for name in names if name != "_"}

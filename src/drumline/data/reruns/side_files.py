@@ -11,6 +11,7 @@ from collections.abc import Iterable, Mapping, Set
 from pathlib import Path
 
 from drumline.runtime.reruns.removals import was_removed
+from drumline.runtime.reruns.retries import variable_digests
 
 MOST_FILES = 256  # Settings are read first. Any more are data.
 LARGEST_DIGESTED_BYTES = 16 << 20  # A larger file counts by its size and time.
@@ -20,6 +21,7 @@ _MOST_FOLDERS = 16
 ANY_CONTENT = "any"
 _PROGRAM = "<program>/"  # Stands for its folder, which is another in each attempt.
 UNSEEN = "unseen://"  # Stands for reads that cannot be checked later, as those of a URL cannot.
+VARIABLE = "$"  # With a name, it stands for a variable from `submit --env`. Alone, it stands for their names.
 
 
 def named_by(texts: Set[str]) -> set[str]:
@@ -63,7 +65,9 @@ def _script() -> str:
 
 def _name_of(path: str) -> str:
     program, absolute = os.path.join(os.path.dirname(_script()), ""), os.path.abspath(path)
-    is_inside = absolute.startswith(program) and not is_unseen(path) and not path.startswith(_PROGRAM)
+    is_inside = (
+        absolute.startswith(program) and not is_unseen(path) and not path.startswith((_PROGRAM, VARIABLE))
+    )
     return _PROGRAM + absolute.removeprefix(program) if is_inside else path
 
 
@@ -131,6 +135,9 @@ def _changed_at(name: str) -> float:
 
 
 def _digest(name: str) -> str:
+    if name.startswith(VARIABLE) and not os.path.lexists(name):
+        sent = variable_digests()
+        return sent.get(name[1:], "unset") if name[1:] else ascii(sorted(sent))
     if len(paths := _paths_of(name)) == 1:
         return _file_digest(paths[0], LARGEST_DIGESTED_BYTES)
     largest = LARGEST_DIGESTED_BYTES // max(1, len(paths))

@@ -7,7 +7,8 @@ from typing import Any
 from drumline.runtime.ownership import is_users
 
 _STARTS_NATIVE_CODE = {"ctypes.dlopen", "os.posix_spawn", "os.system", "sqlite3.connect", "subprocess.Popen"}
-_CALLS_THROUGH = {"ctypes", "os", "sqlite3", "subprocess"}  # Any other standard module has its own reasons.
+_CALLS_THROUGH = {"collections", "ctypes", "os", "sqlite3", "subprocess"}  # Others have their own reasons.
+_OTHER_STANDARD = sys.stdlib_module_names - _CALLS_THROUGH
 _IMPORTS = {"_frozen_importlib", "_frozen_importlib_external", "cloudpickle", "importlib", "pickle"}
 # These open their input through Python or a watched reader, or have none. Drumline uses the last row.
 _WATCHED_NAMES = """
@@ -24,12 +25,20 @@ def is_unseen(event: str, arguments: tuple[Any, ...]) -> bool:
     is_extension = event == "import" and arguments[1] is not None
     if not (is_extension or event in _STARTS_NATIVE_CODE):
         return False
-    package, is_for_user = _entry(sys._getframe(1).f_back)
-    if is_extension:  # Drumline imports what a pickled function names.
-        package = package or arguments[0].partition(".")[0]
-        return package not in (*_WATCHED, *sys.stdlib_module_names, "drumline")
-    is_known = package in _WATCHED or package in sys.stdlib_module_names - _CALLS_THROUGH
-    return is_for_user and not is_known
+    if not is_extension:
+        return is_users_doing(sys._getframe(1).f_back)
+    package = _entry(sys._getframe(1).f_back)[0]  # Drumline imports what a pickled function names.
+    return (package or arguments[0].partition(".")[0]) not in (
+        *_WATCHED,
+        *sys.stdlib_module_names,
+        "drumline",
+    )
+
+
+def is_users_doing(frame: FrameType | None) -> bool:
+    """Whether the user's code has called it directly, or through a library that is not known."""
+    package, is_for_user = _entry(frame)
+    return is_for_user and package not in _WATCHED and package not in _OTHER_STANDARD
 
 
 def _entry(frame: FrameType | None) -> tuple[str, bool]:

@@ -34,18 +34,20 @@ def last_end() -> float:
     return float(os.environ.get(LAST_END_VARIABLE, 0))
 
 
-def variable_digests(key: bytes) -> dict[str, str]:
-    """Of those from `submit --env`."""
+def variable_digests(key: bytes | None = None) -> dict[str, str]:
+    """Of those from `submit --env`. A job of release 0.4.0 has no nonce, and the token as their key."""
     names = set(os.environ.get(SENT_VARIABLES, "").split()) - {LAST_END_VARIABLE, NONCE_VARIABLE}
-    return {name: _secret_digest(os.fsencode(os.getenv(name, "")), key)[:8].hex() for name in names}
+    values = {name: os.fsencode(os.getenv(name, "")) for name in names}
+    if key and not os.environ.get(NONCE_VARIABLE):
+        return {name: hmac.digest(key, value, "sha256")[:8].hex() for name, value in values.items()}
+    return {name: _secret_digest(value) for name, value in values.items()}
 
 
 @functools.cache
-def _secret_digest(value: bytes, key: bytes) -> bytes:
-    """Values may be secrets, so guessing must be slow. Release 0.4.0 used the token, which may change."""
-    if nonce := os.environ.get(NONCE_VARIABLE):
-        return hashlib.scrypt(value, salt=nonce.encode(), n=2**13, r=8, p=1)
-    return hmac.digest(key, value, "sha256")
+def _secret_digest(value: bytes) -> str:
+    """A value may be a secret, so guessing it must be slow."""
+    salt = os.environ.get(NONCE_VARIABLE, "").encode()
+    return hashlib.scrypt(value, salt=salt, n=2**13, r=8, p=1, dklen=8).hex()
 
 
 def changed_variables(old: dict[str, str], new: dict[str, str]) -> list[str]:

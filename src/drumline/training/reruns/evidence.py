@@ -32,7 +32,11 @@ class Evidence:
             return "the run has ended, and it may matter in any step"
         if now.may_have_moved_from(old) or now.may_be_restart_of(old):
             return ""
-        return "it may be an edit for this retry" if old.precedes_retry else "it may matter in any later step"
+        if old.precedes_retry:
+            return "it may be an edit for this retry"
+        return (
+            "it may matter in any later step" if old.steady else ""
+        )  # Release 0.4.0 noted too little to say.
 
     def differs_by_fresh_names(self, old: TrainNote) -> bool:
         """And by nothing else. A file that is read by such a name may hold another round's input."""
