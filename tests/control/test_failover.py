@@ -365,3 +365,24 @@ def test_a_leader_that_cannot_write_takes_no_lease_from_a_program():
     assert len(program.pool().leases) == 8
     bench.unstick_disk()
     assert {lease.node for lease in program.pool().leases} == {"n0"}
+
+
+@pytest.mark.xfail(strict=True, reason="an adopted gang does not know its nodes")
+def test_a_gang_that_a_new_leader_adopted_waits_for_a_silent_nodes_members():
+    bench = Bench()
+    program = bench.program()
+    run = program.open_run(2)
+    admitted = program.admit(run)
+    bench.wait(1)
+    node = admitted.result().leases[0].node
+    bench.restart_controller()
+    program.reconnect()
+    bench.wait(30)
+    bench.nodes[node].is_silent = True
+    bench.wait(3)
+    assert [each.state for each in bench.status().nodes if each.id == node] == ["dead"]
+    restarted = program.admit(run, after=0)
+    bench.wait(0.5)
+    assert not restarted.done
+    bench.wait(3)
+    assert restarted.result().generation == 1

@@ -1,0 +1,89 @@
+"""Work that has lost its caller, or that its program has given up, does not finish after its successor."""
+
+import os
+import signal
+
+import pytest
+
+from tests.faults.hosts import CLIENT
+from tests.support.processes import is_running
+from tests.support.waiting import wait_for
+
+HEAD = """
+import os, pathlib, sys, time
+import drumline as dl
+from drumline.runtime.context import current_worker
+
+HERE = pathlib.Path(sys.argv[1])
+
+def note_first(text):
+    if is_first := not (HERE / "first").exists():
+        (HERE / "first").write_text(text)
+    return is_first
+
+def wait(name):
+    while not (HERE / name).exists():
+        time.sleep(0.02)
+
+dl.connect()
+"""
+
+TRAINS_IN_A_TASK = """
+@dl.remote
+def stage():
+    node = current_worker().node.id
+    def fit(gang):
+        for epoch in gang.epochs(2):
+            if note_first(node):
+                wait("never")
+    dl.train(fit, workers=1, name="model", resume=True)
+
+dl.get(stage.remote())
+"""
+
+WAITS_FOR_A_TASK = """
+@dl.remote
+def publish():
+    if note_first(str(os.getpid())):
+        wait("never")
+
+@dl.remote
+def report():
+    wait("go")
+    (HERE / "reported").touch()
+
+def fit(gang):
+    if not gang.generation:
+        (HERE / "member").write_text(str(os.getpid()))
+        report.remote()
+    dl.get(publish.remote())
+
+dl.train(fit, workers=1)
+print("trained")
+wait("reported")
+"""
+
+
+def first(cluster):
+    return wait_for(lambda: (path := cluster.work / "first").exists() and path.read_text(), "the first run")
+
+
+@pytest.mark.xfail(strict=True, reason="the controller does not hear that the worker was given up")
+def test_the_run_of_a_task_that_is_cut_off_from_its_program_ends_first(make_hosts):
+    hosts = make_hosts()
+    program = hosts.start(HEAD + TRAINS_IN_A_TASK, hosts.work)
+    node = first(hosts)
+    hosts.cut(node, CLIENT)
+    hosts.cut(CLIENT, node)
+    program.wait()
+
+
+@pytest.mark.xfail(strict=True, reason="a lost member's calls go on")
+def test_a_task_that_only_a_lost_member_waited_for_is_ended(cluster):
+    program = cluster.start(HEAD + WAITS_FOR_A_TASK, cluster.work)
+    orphan = int(first(cluster))
+    os.kill(int((cluster.work / "member").read_text()), signal.SIGKILL)
+    program.wait_for_output("trained")
+    assert not is_running(orphan)
+    (cluster.work / "go").touch()
+    program.wait()
