@@ -367,7 +367,6 @@ def test_a_leader_that_cannot_write_takes_no_lease_from_a_program():
     assert {lease.node for lease in program.pool().leases} == {"n0"}
 
 
-@pytest.mark.xfail(strict=True, reason="an adopted gang does not know its nodes")
 def test_a_gang_that_a_new_leader_adopted_waits_for_a_silent_nodes_members():
     bench = Bench()
     program = bench.program()

@@ -201,9 +201,12 @@ class Generations:
         held = self._table.add(lease, self._outbox.now)
         if lease.rank < 0:
             gang.relays[lease.rank] = held
-        elif (other := gang.members.setdefault(lease.rank, held)) is not held:
+            return
+        if (other := gang.members.setdefault(lease.rank, held)) is not held:
             gang.members[lease.rank], spare = sorted((held, other), key=lambda each: each.lease.copy)
             gang.spares[spare.lease.copy, lease.rank] = spare
+        if gang.members[lease.rank] is held:
+            gang.nodes |= {lease.node}
 
     def reply_placement(
         self, gang: GangRun, calls: list[RequestId], generation: int, members: dict[int, HeldLease]

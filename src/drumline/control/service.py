@@ -73,6 +73,7 @@ class ProgramService:
             messages.CancelJob: answering(self._cancel_job),
             messages.WantLeases: self._want_leases,
             messages.Lend: self._lend,
+            messages.GiveUpLease: answering(self._give_up_lease),
             messages.OpenRun: lambda call, request: runs.reply_run(call, runs.open(request)),
             messages.GetRun: lambda call, request: runs.reply_run(call, runs.get(request.run)),
             messages.AdmitGang: lambda call, request: generations.admit(call, run_of(request), request),
@@ -119,6 +120,13 @@ class ProgramService:
         # A new leader learns a node's leases only when the node reports.
         if lease.node in table.machines and lease.id not in table.leases:
             raise FencedError("this worker's lease has ended")
+
+    def _give_up_lease(self, request: messages.GiveUpLease) -> bool:
+        self._jobs.current(request.caller)
+        table, node = self._allocator.table, self._membership.records.get(request.lease.node)
+        if held := table.leases.get(request.lease.id):
+            self._allocator.pools.end(held)
+        return request.lease.node in table.machines or not node or node.state != "alive"
 
     def _close_job(self, request: messages.CloseJob) -> None:
         job = self._jobs.running.get(request.caller.job)

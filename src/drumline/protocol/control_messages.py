@@ -211,6 +211,13 @@ class Lend(Request[None], id=114):
     lent: bool
 
 
+class GiveUpLease(Request[bool], id=141):
+    """End a pool's lease whose node the program cannot reach. False until that node has reported."""
+
+    caller: Caller
+    lease: Lease
+
+
 # Runs.
 
 # A job's next attempt reads the files that its checkpoint pinned, so only a resume compares this term.

@@ -8,6 +8,7 @@ from typing import Any, Literal
 
 from drumline.daemons import allow_many_files
 from drumline.errors import ActorDiedError, Error
+from drumline.protocol.control_messages import GiveUpLease
 from drumline.protocol.node_messages import (
     SignalWorker,
     StartWorker,
@@ -97,6 +98,14 @@ class WorkerLinks:
         if lease.id not in self._stopping:
             self._stopping.add(lease.id)
             self._cluster.spawn(self._stop(lease))
+
+    async def give_up(self, lease: Lease) -> None:
+        """Returns once its worker can neither train nor commit a write, though it may still run."""
+        async for _ in attempts_async(math.inf, RETRY_INTERVAL_S):
+            with contextlib.suppress(Error):  # The job is over.
+                if not await self._cluster.leader.call(GiveUpLease(self._cluster.caller, lease)):
+                    continue
+            return
 
     def signal(self, lease: Lease, number: int) -> None:
         request = SignalWorker(self._cluster.caller, lease.id, number)

@@ -3,11 +3,8 @@
 import os
 import signal
 
-import pytest
-
 from tests.faults.hosts import CLIENT
 from tests.support.processes import is_running
-from tests.support.waiting import wait_for
 
 HEAD = """
 import os, pathlib, sys, time
@@ -19,6 +16,7 @@ HERE = pathlib.Path(sys.argv[1])
 def note_first(text):
     if is_first := not (HERE / "first").exists():
         (HERE / "first").write_text(text)
+        print("first", flush=True)
     return is_first
 
 def wait(name):
@@ -29,14 +27,23 @@ dl.connect()
 """
 
 TRAINS_IN_A_TASK = """
+def is_saved():
+    try:
+        return dl.load_checkpoint("model").step > 0
+    except dl.ResumeError:
+        return False
+
 @dl.remote
 def stage():
     node = current_worker().node.id
     def fit(gang):
         for epoch in gang.epochs(2):
-            if note_first(node):
-                wait("never")
-    dl.train(fit, workers=1, name="model", resume=True)
+            for batch in epoch.batches(1):
+                while gang.step == 5 and not is_saved():
+                    time.sleep(0.02)
+                if gang.step == 5 and note_first(node):
+                    wait("never")
+    dl.train(fit, dl.range(5), workers=1, name="model", resume=is_saved(), checkpoint_every=2)
 
 dl.get(stage.remote())
 """
@@ -64,24 +71,23 @@ wait("reported")
 """
 
 
-def first(cluster):
-    return wait_for(lambda: (path := cluster.work / "first").exists() and path.read_text(), "the first run")
+def first(cluster, program):
+    program.wait_for_output("first")
+    return (cluster.work / "first").read_text()
 
 
-@pytest.mark.xfail(strict=True, reason="the controller does not hear that the worker was given up")
 def test_the_run_of_a_task_that_is_cut_off_from_its_program_ends_first(make_hosts):
     hosts = make_hosts()
     program = hosts.start(HEAD + TRAINS_IN_A_TASK, hosts.work)
-    node = first(hosts)
+    node = first(hosts, program)
     hosts.cut(node, CLIENT)
     hosts.cut(CLIENT, node)
     program.wait()
 
 
-@pytest.mark.xfail(strict=True, reason="a lost member's calls go on")
 def test_a_task_that_only_a_lost_member_waited_for_is_ended(cluster):
     program = cluster.start(HEAD + WAITS_FOR_A_TASK, cluster.work)
-    orphan = int(first(cluster))
+    orphan = int(first(cluster, program))
     os.kill(int((cluster.work / "member").read_text()), signal.SIGKILL)
     program.wait_for_output("trained")
     assert not is_running(orphan)

@@ -12,6 +12,7 @@ from typing import Any
 from drumline.errors import ActorDiedError, Error, TaskCancelledError
 from drumline.protocol.types import Lease, NodeInfo
 from drumline.rpc.connection import Connection
+from drumline.rpc.frames import FencedError
 from drumline.runtime.collector import ObjectCollector
 from drumline.runtime.drains import Drains
 from drumline.runtime.leases import LeasePools
@@ -33,6 +34,7 @@ class Requester:
     def __init__(self, answer: Callable[[m.Answer], None], lease: Lease | None = None) -> None:
         self.answer, self.lease = answer, lease
         self.holds: dict[int, int] = {}  # A worker's, which end when it does.
+        self.questions: set[_Question] = set()  # That have no answer yet.
         self.waits: dict[str, list[str]] = {}  # Likewise, with the leases that each has lent.
 
 
@@ -134,6 +136,9 @@ class TaskManager:
             self.references.drop([actor.order.constructor.actor])
 
     def _join(self, connection: Connection, request: m.RegisterWorker) -> int:
+        if request.lease.id not in self._job.owners:
+            raise FencedError("the program has given this worker up")
+        self._job.joined.add(request.lease.id)
         self._requesters[connection] = requester = Requester(connection.notify, request.lease)
 
         def leave() -> None:
@@ -142,7 +147,12 @@ class TaskManager:
                 self._loans.mark(leases, (requester, wait), False)
             if request.lease.id in self._job.owners:  # Its reports would go nowhere, if it still lives.
                 self._job.workers.on_hang_up(request.lease)
+            awaited = [self.references.producer(ref) for each in requester.questions for ref in each.ids]
             self.references.drop([ref for ref, count in requester.holds.items() for _ in range(count)])
+            # Its successor makes these calls again, and theirs must be the last word.
+            for task in filter(None, awaited):
+                if task.call.role == "task" and not self.references.is_wanted(task):
+                    self._stop(task, force=True)
             self.act()
 
         connection.on_close(leave)
@@ -235,19 +245,25 @@ class TaskManager:
                 pool.dispatcher.insisted(order.id)
                 self._to_review[pool] = None
         for task in tasks:
-            if task is None or not task.pending or task.rebuilds:
-                continue
-            owner: WorkerOwner | None
-            if task.call.role == "task":
-                if owner := self._worker_pools.get(task.call.slots):
-                    owner.dispatcher.cancelled(task, order.force)
-            elif (owner := self._actors.get(task.call.actor)) and owner.calls.is_running(task):
-                continue  # Interrupting a method would leave the actor's state half changed.
-            self.references.settle(task, [m.failed(TaskCancelledError, f"{task.name} was cancelled")])
-            if owner:
-                self._to_review[owner] = None
-            if order.recursive:
-                tasks.extend(self.references.pending.get(child) for child in task.children or ())
+            if task and self._stop(task, order.force):
+                children = list(filter(None, map(self.references.pending.get, task.children or ())))
+                for child in children:
+                    child.is_left_running = not order.recursive
+                tasks.extend(children if order.recursive else ())
+
+    def _stop(self, task: TaskRecord, force: bool) -> bool:
+        if not task.pending or task.rebuilds:
+            return False
+        owner: WorkerOwner | None
+        if task.call.role == "task":
+            if owner := self._worker_pools.get(task.call.slots):
+                owner.dispatcher.cancelled(task, force)
+        elif (owner := self._actors.get(task.call.actor)) and owner.calls.is_running(task):
+            return False  # Interrupting a method would leave the actor's state half changed.
+        self.references.settle(task, [m.failed(TaskCancelledError, f"{task.name} was cancelled")])
+        if owner:
+            self._to_review[owner] = None
+        return True
 
     def _create_actor(self, requester: Requester, order: m.CreateActor) -> None:
         call = order.constructor
@@ -288,6 +304,7 @@ class TaskManager:
         if order.timeout_s is not None:
             question.timer = asyncio.get_running_loop().call_later(order.timeout_s, self._time_out, question)
         if order.timeout_s != 0:
+            requester.questions.add(question)
             self._lend(question, True)
 
     def _read(self, requester: Requester, order: m.ReadValue) -> None:
@@ -302,6 +319,7 @@ class TaskManager:
         self.act()
 
     def _answer(self, question: _Question) -> None:
+        question.requester.questions.discard(question)
         if question.timer:
             question.timer.cancel()
         if question.lent:

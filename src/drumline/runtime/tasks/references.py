@@ -33,6 +33,7 @@ class TaskRecord(Struct, eq=False, gc=False):
     losses: int = 0
     suspect: bool = False  # It was in a batch whose worker died.
     children: list[int] | None = None
+    is_left_running: bool = False  # By a cancel of its caller alone.
     runs: int = 0  # How often it has been sent to a worker.
     made_in: Run | None = None
     notes: Notes | None = None
@@ -102,6 +103,10 @@ class ReferenceTable:
     def producer(self, ref: int) -> TaskRecord | None:
         entry = self._entries.get(ref)
         return entry.task if entry else None
+
+    def is_wanted(self, task: TaskRecord) -> bool:
+        entries = filter(None, map(self._entries.get, task.results))
+        return task.is_left_running or any(entry.holds for entry in entries)
 
     def put(self, ref: int, value: Value | None) -> None:
         self._entries[ref] = entry = _Reference(ref, None)

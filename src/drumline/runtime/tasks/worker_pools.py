@@ -38,6 +38,7 @@ class JobState:
         # Each lasts while a process may call it, or a task or an actor may run again.
         self.definitions = weakref.WeakValueDictionary[str, Definition]()
         self.owners: dict[str, WorkerOwner] = {}  # By lease.
+        self.joined: set[str] = set()  # Of those leases, the ones whose workers can act on the cluster.
         self.readers: defaultdict[str, set[str]] = defaultdict(set)  # The nodes with a copy of each object.
         self.cluster_slots = self.waiting_workers = 0
 
@@ -93,6 +94,10 @@ async def _run_worker(
     job.act(owner)
     end = await asyncio.shield(link.end)
     del job.owners[lease.id]
+    if lease.id in job.joined:
+        job.joined.remove(lease.id)
+        if not link.is_end_confirmed and lease.kind != "gang" and lease.node in job.pools.cluster.nodes:
+            await job.workers.give_up(lease)  # Before its calls run again.
     return ActorExit(end.cause, link.death(), end.detail, link.is_end_confirmed)
 
 

@@ -1,0 +1,11 @@
+# A lost member's task finished after its successor's
+
+**Found by** an independent check of a recorded history (a model).
+
+**How it showed.** Rank 0 waited after each epoch for a task that published a table. It was killed while the first was slow, and that task committed after the next generation's last: 100 for 300, with exit code 0.
+
+**Cause.** A dead worker's refs were dropped, but its tasks went on.
+
+**Fix.** A task that a dead worker was waiting for is killed, unless another process holds its result. Other tasks go on: their caller may have saved a checkpoint since, and will not call them again.
+
+**Test.** `tests/faults/scenarios/test_orphans.py`.
