@@ -1,7 +1,9 @@
 """Only a commit that the records lack condemns them. Other signs of a lost history wait for an operator."""
 
+import msgspec
 import pytest
 
+from drumline.control import schema
 from drumline.control.records.interface import RESTORED_KEY
 from drumline.errors import ClusterUnavailableError
 from drumline.protocol import control_messages as messages
@@ -137,3 +139,21 @@ def test_a_disk_that_was_rolled_back_is_noticed_while_every_witness_is_away():
     roll_back(bench, disk, ["n0", "n1"])
     with pytest.raises(ClusterUnavailableError):
         step(bench)
+
+
+@pytest.mark.parametrize("proof", ["it has seen term 9", "it holds the saved step 2 of r1"])
+def test_a_verdict_of_an_earlier_release_that_rests_on_no_commit_is_only_a_doubt(proof):
+    train(bench := Bench(), 1)
+    [record] = schema.load(bench.records, schema.ClusterRecord)
+    record.stale = (
+        f"the controller's disk is old or was emptied: node n0 knows more, as {proof}. It serves nothing"
+    )
+    bench.restart_controller(bench.records | {f"cluster/{record.id}": msgspec.msgpack.encode((1, record))})
+    bench.wait(1)
+    with pytest.raises(
+        ClusterUnavailableError, match="confirm-records" if "term" in proof else "serves nothing"
+    ):
+        step(bench)
+    if "term" in proof:
+        bench.send(messages.ConfirmRecords()).result()
+        assert step(bench) == 1

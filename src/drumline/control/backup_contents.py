@@ -98,9 +98,11 @@ class Contents:
         known = self._record.adopted.get(copy.run, (copy.claim, copy.version))
         return not _is_original(copy, gang.record) and (copy.claim, copy.version) >= known
 
-    def of_deleted_runs(self) -> list[tuple[int, int]]:
+    def marks(self) -> list[tuple[int, int]]:
+        """For `deleted/`. A reader may still have a run whose copies have all gone."""
+        unmarked = (run for run in self._record.unmarked if self._runs.is_deleted(f"r{run}"))
         copies = (copy for id, copies in self.known.items() if self._runs.is_deleted(id) for copy in copies)
-        return sorted({(copy.run, copy.claim) for copy in copies})
+        return sorted({(run, self._record.claim) for run in [*unmarked, *(copy.run for copy in copies)]})
 
     def is_listed(self, run: str) -> bool:
         return any(copy.run == number_of(run) for copy in self.copies)

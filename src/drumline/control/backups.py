@@ -30,6 +30,7 @@ COPY_INTERVAL_S = 300.0  # Of a running run, and of looking at an idle backup.
 CHECK_INTERVAL_S = 24 * 3600.0  # Of reading a copy back.
 FRESH_S = 0.5
 PATIENCE_S, KEYS_PATIENCE_S = 300.0, 10.0
+FIRST_LISTING_S = 10.0  # For which a new leader waits for a backup that is silent.
 SILENCE_S = 60.0  # Longer than any one request of the agent to the backup should take.
 RETRY_S, LONGEST_RETRY_S = 2.0, 30.0
 NO_JOB = "-"
@@ -118,6 +119,11 @@ class Backups:
         if before:
             self._state.events.add("backup changed", cluster.id, f"from {before} to {place or 'none'}")
 
+    def note_copied_records(self) -> None:
+        if self._record:
+            self._record.needs_listing = True
+            self._outbox.save(self._record)
+
     def holds(self, record: RunRecord) -> bool:
         """Whether a run's checkpoint could be restored, as far as is known."""
         if self._view:
@@ -126,8 +132,10 @@ class Backups:
 
     def prepare_for(self, request: object) -> None:
         """Hold a request for a run until the backup's runs are known, and its checkpoint is on nodes."""
-        if isinstance(request, Submit) and request.key and self._record and not self._record.was_read:
-            self._check_usable(is_known=False)  # It may hold that key.
+        if self._record and isinstance(request, Submit) and request.key and not self._record.is_closed:
+            if not self._record.was_read:  # It may hold that key.
+                self._check_usable(is_known=False)
+            self._await_listing(self._record)
         if not isinstance(request, OpenRun | FindCheckpoint | GetRun | GetMetrics | DeleteCheckpoint):
             return
         if self._record and isinstance(request, OpenRun | DeleteCheckpoint):
@@ -135,13 +143,16 @@ class Backups:
         if self._record and isinstance(request, OpenRun | FindCheckpoint):
             # The backup may know more than records that an operator has just confirmed.
             is_listed = self._view and not self._view.claim.absence
-            is_checked = bool(is_listed) or self._record.epoch == self._state.cluster.epoch
-            self._check_usable(is_known=self._record.was_read and is_checked and not self._to_adopt())
-            # Until it is claimed, another cluster may still be adding and deleting runs.
-            is_fresh = self._record.is_closed or self._outbox.now - self._listed_at <= FRESH_S
-            if not is_fresh and not self._problem("", SILENCE_S):
-                self._wants_listing = True
-                raise NotYet
+            is_trusted = self._record.epoch == self._state.cluster.epoch and not self._record.needs_listing
+            self._check_usable(
+                self._record.was_read and bool(is_listed or is_trusted) and not self._to_adopt()
+            )
+            self._await_listing(self._record)
+        if self._record and isinstance(request, DeleteCheckpoint):
+            gang = self._runs.all.get(request.run)
+            if gang and gang.record.name is not None:
+                self._record.unmarked.append(number_of(request.run))
+                self._outbox.save(self._record)
         runs, gang, record = self._runs.all, None, None
         if isinstance(request, GetRun | GetMetrics):
             gang = runs.get(request.run)
@@ -169,6 +180,17 @@ class Backups:
         if isinstance(request, DeleteCheckpoint):  # A gang is refused anyway.
             raise ClusterUnavailableError("a new cluster changes its backup only once a node has joined it")
 
+    def _await_listing(self, record: BackupRecord) -> None:
+        """Another cluster may be changing it, or it may show that the records were rolled back."""
+        now = self._outbox.now
+        if record.is_closed:
+            is_fresh = bool(self._view) or now > FIRST_LISTING_S
+        else:
+            is_fresh = now - self._listed_at <= FRESH_S
+        if not is_fresh and not self._problem("", SILENCE_S):
+            self._wants_listing = True
+            raise NotYet
+
     def _check_usable(self, is_known: bool) -> None:
         if self._refusal:
             raise ClusterUnavailableError(self._refusal)
@@ -189,10 +211,7 @@ class Backups:
             f"It lacks run {each.id} of {each.name!r}, which no live node holds." for each in self._lost()
         ]
         notes += [f"It also has {copy.folder}, which {_STRAY}." for copy in view.contents.strays]
-        wanted = (each for runs in by_name(self._runs.all).values() for each in wanted_of(runs))
-        if due := [
-            each.id for each in wanted if self._has_holders(each) and not view.contents.can_stand_in(each)
-        ]:
+        if due := [each.id for each in self._uncopied(view)]:
             notes.append(
                 f"It does not yet hold {', '.join(due)}. Keep the cluster up until `up` no longer says so."
             )
@@ -257,14 +276,32 @@ class Backups:
     def _await_removal(self, request: messages.AwaitRemoval) -> None:
         view, run = self._view, request.run
         is_gone = view and not view.claim.absence and run not in view.contents.known and self._subject != run
-        if not self._record or (is_gone and not self._refusal and not self._failures.get("")):
+        if not self._record:
             return
+        is_marked = number_of(run) not in self._record.unmarked
+        if view and is_gone and is_marked and not self._refusal and not self._failures.get(""):
+            return self._await_successors(run, view)
         if problem := self._refusal or self._problem(OLD_COPIES, PATIENCE_S, LONGEST_RETRY_S, SILENCE_S):
             raise ClusterUnavailableError(
                 f"the checkpoint of {run} is deleted from the nodes, but may still be in the backup, where a "
                 f"new cluster would find it. The controller goes on trying: {problem}"
             )
         raise NotYet
+
+    def _await_successors(self, run: str, view: _View) -> None:
+        """Its name may now mean a run that had left the backup."""
+        for each in self._uncopied(view):
+            if each.state != "open":
+                if problem := self._problem(each.id, PATIENCE_S, LONGEST_RETRY_S, SILENCE_S):
+                    raise ClusterUnavailableError(
+                        f"the checkpoint of {run} is deleted, but the backup lacks run {each.id} of "
+                        f"{each.name!r}. The controller goes on trying: {problem}"
+                    )
+                raise NotYet
+
+    def _uncopied(self, view: _View) -> list[RunRecord]:
+        wanted = (each for runs in by_name(self._runs.all).values() for each in wanted_of(runs))
+        return [each for each in wanted if self._has_holders(each) and not view.contents.can_stand_in(each)]
 
     def _problem(self, subject: str, silence_s: float, for_s: float = 0, within_s: float = 1e9) -> str | None:
         """A failure of the subject or of the whole backup, which has lasted `for_s` and is recent."""
@@ -293,6 +330,9 @@ class Backups:
         self._refusal = refusal
         if not refusal:
             self._state.keys.adopt(request.listing.keys)
+        if record.needs_listing and not refusal and not view.claim.absence:
+            record.needs_listing = False
+            self._outbox.save(record)
         self._subject, order = next(self._orders(), ("", None))
         if view.claim.absence:
             self._note_failure("", view.claim.absence)
@@ -321,9 +361,18 @@ class Backups:
             # It has read one backup and is given another, whose runs may have the same ids.
             record.adopted, record.was_read, record.is_closed = {}, True, True
             self._outbox.save(record)
+        deleted_under = dict(sorted(listing.deleted))  # The highest claim, by run.
         for run, (number, _) in () if record.is_closed else record.adopted.items():
-            if (run, number) in listing.deleted and f"r{run}" in self._runs.all:  # By the backup's owner.
+            if deleted_under.get(run, 0) >= number and f"r{run}" in self._runs.all:  # By the backup's owner.
                 self._runs.delete_checkpoint(f"r{run}")
+        unmarked = [
+            run
+            for run in record.unmarked
+            if self._runs.is_deleted(f"r{run}") and (run, record.claim) not in listing.deleted
+        ]
+        if unmarked != record.unmarked:
+            record.unmarked = unmarked
+            self._outbox.save(record)
         claim = Claim(self._state, record, listing)
         self._view = _View(listing, claim, Contents(self._state, record, copies, claim.numbers))
         return self._view
@@ -340,6 +389,8 @@ class Backups:
             self._note_failure(self._subject, "its copy was written, but the backup does not list it whole")
         elif isinstance(order, messages.WriteKeys) and not view.listing.keys.issuperset(order.keys):
             self._note_failure(KEYS, "jobs' keys were written, but the backup does not list them")
+        elif isinstance(order, messages.DeleteCopies) and set(order.deleted) - set(view.listing.deleted):
+            self._note_failure(OLD_COPIES, "a run's mark in deleted/ could not be written")
         elif order:
             self._failures.pop(self._subject, None)
             if isinstance(order, messages.CheckCopy | messages.RestoreCopy):
@@ -380,7 +431,8 @@ class Backups:
         for copy in sorted(view.contents.to_adopt(), key=lambda copy: copy.run):
             self._runs.adopt(_record_of(request.runs[copy.folder], copy))
             record.adopted[copy.run] = copy.claim, copy.version
-        cluster.runs = max([cluster.runs, *(copy.run for copy in view.listing.copies)])
+        listed = [*(copy.run for copy in view.listing.copies), *(run for run, _ in view.listing.deleted)]
+        cluster.runs = max([cluster.runs, *listed])
         self._outbox.save(cluster)
         if request.runs or not record.was_read:
             self._state.events.add("backup read", cluster.id, f"it holds {len(record.adopted)} run(s)")
@@ -444,8 +496,9 @@ class Backups:
         wanted = {name: wanted_of(runs) for name, runs in by_name(self._runs.all).items()}
         if (keys := self._missing_keys(view)) and self._may_try(KEYS):
             yield KEYS, messages.WriteKeys(keys)
-        if (folders := contents.surplus(wanted)) and self._may_try(OLD_COPIES):
-            yield OLD_COPIES, messages.DeleteCopies(folders, contents.of_deleted_runs())
+        folders, marks = contents.surplus(wanted), contents.marks()
+        if (folders or marks) and self._may_try(OLD_COPIES):
+            yield OLD_COPIES, messages.DeleteCopies(folders, marks)
         records = [record for records in wanted.values() for record in records]
         # Newest first, or a cluster that is lost meanwhile would leave a name with only its older run.
         due = [record for record in reversed(records) if self._is_due(record, contents)]

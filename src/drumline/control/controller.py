@@ -11,7 +11,7 @@ from drumline.control.moves import Moves
 from drumline.control.node_service import NodeService
 from drumline.control.outbox import Outbox
 from drumline.control.preemption import Preemption
-from drumline.control.records.interface import RESTORED_KEY
+from drumline.control.records.interface import COPIED_START, RESTORED_KEY
 from drumline.control.schema import ClusterRecord
 from drumline.control.service import NEEDS_CURRENT_RECORDS, ProgramService, check_size
 from drumline.control.state import ClusterState
@@ -76,6 +76,9 @@ class Controller:
         state.events.add("leader elected", cluster.id, f"term {state.term}")
         if RESTORED_KEY in stored:
             staleness.doubt_records("they were copied or restored from a backup", state)
+        if any(each.startswith(COPIED_START) for each in restarts - cluster.checked_restarts):
+            self.backups.note_copied_records()
+        staleness.lift_old_verdict(state)
         outbox.when_durable(self._announce)
 
     @property

@@ -178,6 +178,8 @@ class BackupRecord(Record):
     was_read: bool = False
     is_closed: bool = False  # The cluster may have runs of its own, so it adopts no more.
     adopted: dict[int, tuple[int, RunVersion]] = {}  # By run: the claim and version of its copy.
+    unmarked: list[int] = []  # Runs that an operator has deleted, of which the backup does not say so yet.
+    needs_listing: bool = False  # The records are a copy, and have not been compared with the backup since.
 
 
 class CallRecord(Record):

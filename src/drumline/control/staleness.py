@@ -4,11 +4,14 @@ Nodes are told only what is durable. So a commit that the records lack proves th
 else that they lack, such as a restart, only puts them in doubt.
 """
 
+import re
 from collections.abc import Iterator
 
 from drumline.control.schema import Doubt, is_run_id, number_of
 from drumline.control.state import ClusterState
 from drumline.protocol.control_messages import Register
+
+_VERDICT_WITHOUT_COMMIT = re.compile(r"node \S+ knows more, as it (has reached|runs|has seen term) [^.]+")
 
 
 def newer_copy(report: Register, state: ClusterState) -> str | None:
@@ -59,6 +62,14 @@ def doubt_records(reason: str, state: ClusterState) -> Doubt:
         state.outbox.save(cluster)
         state.events.add("records in doubt", cluster.id, f"{reason}. See `drumline confirm-records`")
     return cluster.doubt
+
+
+def lift_old_verdict(state: ClusterState) -> None:
+    """0.4.0 condemned records for any sign of a lost history. Nodes will say again if there is a commit."""
+    if sign := _VERDICT_WITHOUT_COMMIT.search(state.cluster.stale or ""):
+        state.cluster.stale = None
+        doubt_records(sign[0], state)
+        state.outbox.save(state.cluster)
 
 
 def catch_up(report: Register, state: ClusterState) -> None:

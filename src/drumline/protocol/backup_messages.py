@@ -32,7 +32,7 @@ class BackupListing(Struct, frozen=True):
     copies: list[RunCopy]
     deleted: list[
         tuple[int, int]
-    ] = []  # Runs that were deleted, each with a claim under which it was copied.
+    ] = []  # Runs that were deleted, each with a claim that is not below its copies'.
     keys: set[str] = set()  # Digests that stand for the keys of finished jobs.
 
 
@@ -152,7 +152,7 @@ class GetBackupPlace(Request[str | None], id=1508):
 
 
 class AwaitRemoval(Request[None], id=1509):
-    """Answers once a deleted run has left the backup. Raises `ClusterUnavailableError` if that fails."""
+    """Answers once the backup is up to date after a deletion. Raises if that keeps failing."""
 
     run: str
 

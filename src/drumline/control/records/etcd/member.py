@@ -25,7 +25,7 @@ from drumline.control.records.etcd.rejoin import (
 )
 from drumline.control.records.etcd.term import HEAD_KEY, Head, check_not_behind, check_records
 from drumline.control.records.etcd.wal import read_log_end
-from drumline.control.records.interface import ControllerPeer, RecordsError
+from drumline.control.records.interface import COPIED_START, ControllerPeer, RecordsError
 from drumline.rpc.certificates import Credentials
 from drumline.rpc.retry import every
 
@@ -172,7 +172,9 @@ class EtcdMember:
             case Resume():
                 log.info("no quorum is running, so starting from this disk")
         if isinstance(action, Resume | StartEmpty):
-            self.restarts.add(secrets.token_hex(8))
+            heard = [self.standing, *current_standings(contacts).values()]
+            are_copies = not any(each and (each.sealed or each.serving) for each in heard)
+            self.restarts.add((COPIED_START if are_copies else "") + secrets.token_hex(8))
         self._is_damaged = False  # Until it has been checked again.
         self._process.start(members, founding=action == Bootstrap())
         return keeps_seat

@@ -1,0 +1,107 @@
+"""A cluster that only reads the backup, or whose records may be old, goes by what the backup holds now."""
+
+import pytest
+
+from drumline.control.backups import RETRY_S
+from drumline.control.records.interface import COPIED_START
+from drumline.errors import ClusterUnavailableError
+from drumline.protocol.backup_messages import AwaitRemoval
+from drumline.protocol.control_messages import DeleteCheckpoint, FindCheckpoint
+from tests.backup.test_decisions import Backup, Cluster, _distinct_cluster_ids  # noqa: F401
+from tests.backup.test_evidence import cluster, step  # noqa: F401
+
+# ruff: noqa: F811
+
+
+def delete(cluster, *runs):
+    for run in runs:
+        cluster.answer(cluster.send(DeleteCheckpoint(run)))
+    for run in runs:
+        cluster.answer(cluster.send(AwaitRemoval(run)))
+
+
+def test_a_reader_drops_a_run_that_was_deleted_after_it_had_left_the_backup(cluster):
+    reader = Cluster(cluster.backup)
+    assert step(reader) == 2
+    for number in 3, 4:
+        cluster.answer(cluster.await_backup(cluster.train(number)))
+    delete(cluster, "r2", "r3", "r4")
+    reader.wait(1)
+    assert step(reader) == 1
+
+
+def test_a_deletion_is_not_confirmed_until_readers_can_see_it(cluster):
+    cluster.send(DeleteCheckpoint("r2")).result()
+    removal = cluster.send(AwaitRemoval("r2"))
+    for folder in cluster.next_order().folders:  # The mark is not written.
+        del cluster.backup.copies[folder]
+    cluster.work()
+    cluster.wait(RETRY_S + 1)
+    assert not removal.done
+    cluster.answer(removal)
+    assert cluster.backup.deleted == [(2, 1)]
+
+
+def test_a_deletion_is_confirmed_only_once_the_run_that_the_name_now_means_is_in_the_backup(cluster):
+    cluster.answer(cluster.await_backup(cluster.train(3)))
+    for run in "r2", "r3":
+        cluster.send(DeleteCheckpoint(run)).result()
+    removal, order = cluster.send(AwaitRemoval("r3")), cluster.next_order()
+    cluster.backup.copies.clear()
+    cluster.backup.deleted += order.deleted
+    order = cluster.next_order()
+    cluster.wait(1)
+    assert not removal.done
+    cluster.backup.write(order)
+    cluster.answer(removal)
+
+
+def test_a_rebuilt_cluster_does_not_give_a_deleted_runs_id_again(cluster):
+    reader = Cluster(cluster.backup)
+    delete(cluster, "r2")
+    reader.wait(1)
+    assert step(reader) == 1
+    new = Cluster(cluster.backup)
+    new.answer(new.await_backup(new.train(3)))
+    reader.wait(1)
+    assert step(reader) == 3
+
+
+def test_a_reader_lists_the_backup_again_before_it_takes_a_key(cluster):
+    reader = Cluster(cluster.backup)
+    reader.wait(1)
+    submitted = reader.submit(key="night")
+    reader.wait(0.2)
+    assert not submitted.done
+    reader.answer(submitted)
+
+
+def with_old_records(cluster, *restarts):
+    old = dict(cluster.records)
+    cluster.answer(cluster.await_backup(cluster.train(3)))
+    for node in cluster.nodes.values():
+        node.copies = {each: revision for each, revision in node.copies.items() if each.owner != "r3"}
+    cluster.restart_controller(old, restarts=frozenset(restarts))
+    cluster.wait(1)
+
+
+def test_records_that_were_rolled_back_unnoticed_answer_nothing_before_the_backup_has(cluster):
+    with_old_records(cluster)
+    with pytest.raises(ClusterUnavailableError, match="knows more of run r3"):
+        step(cluster)
+
+
+def test_three_controllers_copied_folders_answer_nothing_while_the_backup_is_away(cluster):
+    with_old_records(cluster, f"{COPIED_START}1")
+    cluster.backup = Backup()
+    for _ in range(2):
+        with pytest.raises(ClusterUnavailableError, match="cannot be read"):
+            step(cluster)
+        cluster.restart_controller()
+
+
+def test_a_backup_that_hangs_holds_up_a_new_leader_only_briefly(cluster):
+    cluster.restart_controller()
+    found = cluster.send(FindCheckpoint("model"))
+    cluster.wait(11)
+    assert found.result().artifact.step == 2
