@@ -1,7 +1,5 @@
 """Integer arithmetic gives the right number in Polars' type, or is refused. Only hashing code wraps round."""
 
-import contextlib
-
 import polars as pl
 import polars.selectors as cs
 import pytest
@@ -108,16 +106,40 @@ def test_a_check_sees_no_row_that_an_earlier_step_removes(rows):
     assert rows.join(dl.from_polars(ROWS[1:2, ["sold"]]), on="sold").filter(is_even).count() == 1
 
 
+def other_kinds(small, large):
+    """`small` is an Int32, and `large` an Int64."""
+    lists, records, wide = pl.concat_list(small, -small), pl.struct(x=small), large.cast(pl.Int128)
+    least = (-small // 1_500_000_000 * 128).cast(pl.Int8)
+    return {
+        "list.eval": lists.list.eval(pl.element() * 2),
+        "nested eval": lists.list.eval(pl.concat_list(pl.element()).list.eval(pl.element() * 2)),
+        "list.agg": lists.list.agg(pl.element().max() * 2),
+        "with_fields": records.struct.with_fields(pl.field("x") * 2, y=1 + pl.field("x")),
+        "lists": lists + lists,
+        "array": lists.list.to_array(2) * 2,
+        "struct": records * 2,
+        "arr.sum": pl.concat_arr(small, small).arr.sum(),
+        "list.diff": lists.list.diff(),
+        "two infinities": ((small * 2) * 1.0).clip(float("-inf"), float("inf")).fill_nan(float("nan")),
+        "128 bits": wide * large * large - 1,
+        "abs": least.abs(),
+        "negation": -least,
+    }
+
+
 @pytest.mark.xfail(strict=True, reason="these kinds of arithmetic are not checked")
-@pytest.mark.parametrize(
-    "expression",
-    [
-        pl.concat_list(cents).list.eval(pl.element() * 2).list.first(),
-        ((cents * 2) * 1.0).clip(float("-inf"), float("inf")),
-        big.cast(pl.Int128) * big * big,
-    ],
-    ids=["in a list", "beside two infinities", "128 bits"],
-)
-def test_any_other_arithmetic_is_right_or_refused(expression):
-    with contextlib.suppress(dl.PlanError):
-        assert dl.from_polars(ROWS).select(expression.cast(pl.Float64)).collect()[0, 0] in (3e9, 1e54)
+@pytest.mark.parametrize("kind", other_kinds(cents, big))
+def test_other_kinds_of_arithmetic_are_refused_if_they_do_not_fit(rows, kind):
+    with pytest.raises(dl.PlanError, match="does not fit"):
+        rows.select(other_kinds(cents, big)[kind]).collect()
+
+
+@pytest.mark.parametrize("kind", other_kinds(cents, big))
+def test_other_kinds_of_arithmetic_that_fit_are_as_in_polars(rows, kind):
+    expression = other_kinds(sold.cast(pl.Int32) - 400 // 3, sold.cast(pl.Int64) * 10**9)[kind]
+    if kind in ("abs", "negation"):
+        expression = sold.cast(pl.Int16).neg().abs() if kind == "abs" else -sold.cast(pl.Int16)
+    guarded = pl.when(cents < 0).then(other_kinds(cents, big)[kind])
+    for each in (expression, guarded):
+        assert_frame_equal(rows.select(each).collect(), ROWS.select(each))
+    assert_frame_equal(rows.group_by("key").agg(expression).collect(), ROWS.group_by("key").agg(expression))
