@@ -120,14 +120,13 @@ def other_kinds(small, large):
         "struct": records * 2,
         "arr.sum": pl.concat_arr(small, small).arr.sum(),
         "list.diff": lists.list.diff(),
-        "two infinities": ((small * 2) * 1.0).clip(float("-inf"), float("inf")).fill_nan(float("nan")),
+        "two infinities": (small * 2 % 7 * 1.0).clip(float("-inf"), float("inf")).fill_nan(float("nan")),
         "128 bits": wide * large * large - 1,
         "abs": least.abs(),
         "negation": -least,
     }
 
 
-@pytest.mark.xfail(strict=True, reason="these kinds of arithmetic are not checked")
 @pytest.mark.parametrize("kind", other_kinds(cents, big))
 def test_other_kinds_of_arithmetic_are_refused_if_they_do_not_fit(rows, kind):
     with pytest.raises(dl.PlanError, match="does not fit"):

@@ -179,7 +179,7 @@ def test_a_copy_that_is_newer_than_the_listing_is_compared_whole_whatever_the_cl
     first_false, shift_ns = local._first_false, ahead_s * 10**9
 
     def shifted(file, by_ns):
-        number, changed_ns, links, seen_ns = file.version
+        number, changed_ns, links, seen_ns, _ = file.version
         return file._replace(version=local.Inode(number, changed_ns + by_ns, links, seen_ns + by_ns))
 
     def by_another_clock(claims):

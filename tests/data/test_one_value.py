@@ -313,10 +313,7 @@ def test_an_asof_join_does_not_round_its_keys():
     [
         pl.Series([{"a": 1}] * 2, dtype=pl.Map(pl.String, pl.Int128)),
         pl.Series([{"a": "x"}] * 2, dtype=pl.Map(pl.String, pl.Categorical)),
-        pytest.param(
-            pl.Series([[], []], dtype=pl.Array(pl.Int64, 0)),
-            marks=pytest.mark.xfail(strict=True, reason="Polars cannot read arrays of no width from IPC"),
-        ),
+        pl.Series([[], []], dtype=pl.Array(pl.Int64, 0)),
     ],
     ids=lambda column: str(column.dtype),
 )
@@ -336,14 +333,24 @@ def test_two_programs_get_the_same_sides_though_a_file_arrives_between_them(tmp_
     assert sides[0].join(sides[1], on="trip").is_empty()
 
 
-@pytest.mark.xfail(strict=True, reason="a function's types are learned only for the steps that follow it")
 def test_the_batches_of_a_function_have_one_schema():
     assert {each.schema["note"] for each in dl.range(20_000, 4).map_batches(annotate).iter_batches()} == {
         pl.String()
     }
 
 
-@pytest.mark.xfail(strict=True, reason="a number fills every numeric column, where Polars leaves Float16 out")
+def test_a_functions_files_whose_column_has_only_nulls_are_read_with_its_type(tmp_path):
+    rows = dl.range(20_000, 40).map_batches(annotate)
+    rows.write_parquet(tmp_path)
+    same(dl.read_parquet(tmp_path).collect(), rows.collect())
+
+
+@pytest.mark.xfail(strict=True, reason="a function's types are not learned for a write")
+def test_a_functions_files_have_one_schema(tmp_path):
+    dl.range(20_000, 40).map_batches(annotate).write_parquet(tmp_path)
+    assert {pl.read_parquet_schema(path)["note"] for path in tmp_path.glob("*.parquet")} == {pl.String()}
+
+
 def test_fill_null_fills_the_columns_that_polars_does():
     rows = pl.DataFrame({"half": [None, 1.0]}, {"half": pl.Float16})
     assert_frame_equal(dl.from_polars(rows).fill_null(0).collect(), rows.fill_null(0))
@@ -357,13 +364,13 @@ def test_pandas_reads_a_partition_whose_key_is_null(tmp_path):
     assert len(pd.read_parquet(tmp_path)) == 2
 
 
-@pytest.mark.xfail(
-    strict=True, reason="Polars drops the fraction of a second when it casts a time of day to text"
-)
 def test_a_partitions_folder_has_the_whole_time_of_day(tmp_path):
     rows = pl.DataFrame({"at": [dt.time(1, 2, 3, 500_000)], "n": 1})
     dl.from_polars(rows).write_parquet(tmp_path, partition_by="at")
     assert [folder.name for folder in tmp_path.glob("at=*")] == ["at=01%3A02%3A03.500"]
+    assert_frame_equal(dl.read_parquet(tmp_path).collect(), rows)
+    next(tmp_path.glob("at=*")).rename(tmp_path / "at=01%3A02%3A03")  # As 0.4.0 named it.
+    assert_frame_equal(dl.read_parquet(tmp_path).collect(), rows)
 
 
 def test_a_reader_beside_a_side_of_its_split_sees_later_files(tmp_path):

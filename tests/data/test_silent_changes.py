@@ -258,9 +258,6 @@ def test_a_row_of_texts_that_equals_the_header_is_kept_or_refused(tmp_path):
         assert read(dl.read_csv(write(tmp_path / "a.csv", rows.write_csv()))).height == 3
 
 
-@pytest.mark.xfail(
-    strict=True, raises=dl.DataLostError, reason="a new ctime counts as a change, whatever moved it"
-)
 def test_a_file_may_get_another_mode_after_it_was_listed(tmp_path):
     source = dl.read_csv(path := write(tmp_path / "a.csv", "n\n1\n")).plan.source
     splits, listed = source.splits(source.pin(), 1 << 20), path.stat().st_ctime_ns
@@ -285,3 +282,26 @@ def test_a_last_line_that_is_no_record_needs_no_line_end(tmp_path, tail):
     for name in "abc":
         write(tmp_path / name, "x,y\n1,2\n" + tail * (name == "c"))
     assert read(dl.read_csv(tmp_path, comment_prefix="#")).height == 3
+
+
+def test_times_with_seven_digits_may_stand_beside_the_last_day(tmp_path):
+    path = write(tmp_path / "a.csv", "t,n\n2027-01-04T10:00:00.1234567,1\n9999-12-31T00:00:00.0000000,2\n")
+    assert read(dl.read_csv(path, try_parse_dates=True)).height == 2
+
+
+def test_hive_schema_leaves_a_stored_column_alone(tmp_path):
+    rows = pl.DataFrame({"day": [dt.datetime(2027, 1, 4, 10)]})
+    rows.write_parquet(tmp_path / "day=2027-01-04/a.parquet", mkdir=True)
+    assert read(dl.read_parquet(tmp_path, hive_schema={"day": pl.Date})).equals(rows)
+
+
+def test_a_trailing_slash_names_the_folder_beside_an_object(s3_store):
+    s3_store.objects |= {"days": b"n\n1\n", "days/a.csv": b"n\n2\n"}
+    assert read(dl.read_csv("s3://bucket/days/", storage_options=s3_store.options())).rows() == [(2,)]
+
+
+def test_times_with_seven_digits_keep_them_unless_a_file_has_the_last_day(tmp_path):
+    write(tmp_path / "a.csv", "t,n\n2027-01-04T10:00:00.1234567,1\n")
+    assert read(dl.read_csv(tmp_path, try_parse_dates=True))["t"].dt.nanosecond().item() == 123_456_700
+    write(tmp_path / "b.csv", "t,n\n9999-12-31T23:59:59.9999999,2\n")
+    assert read(dl.read_csv(tmp_path, try_parse_dates=True))["t"].dt.year().to_list() == [2027, 9999]

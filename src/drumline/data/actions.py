@@ -81,12 +81,12 @@ def head(plan: Plan, n: int) -> pl.DataFrame:
 
 def schema(plan: Plan) -> pl.Schema:
     """The first rows show it, unless a column has only nulls there."""
-
-    async def read_on(query: Query) -> pl.Schema | None:
-        return await learn_schema(query, "last", await plan_last_stage(query))
-
     first = head(plan, 0).schema
-    return first if codec.is_exact(first) else _run(plan, read_on) or first
+    return first if codec.is_exact(first) else _run(plan, _learned_schema) or first
+
+
+async def _learned_schema(query: Query) -> pl.Schema | None:
+    return await learn_schema(query, "last", await plan_last_stage(query))
 
 
 def iter_batches(plan: Plan) -> Generator[pl.DataFrame, None, None]:
@@ -98,7 +98,11 @@ def iter_batches(plan: Plan) -> Generator[pl.DataFrame, None, None]:
         async def take() -> pl.DataFrame | None:
             return await anext(frames, None)
 
+        known = plan.schema
         while (frame := session.run(take())) is not None:
+            if plan.schema is None and not codec.is_exact(frame.schema):
+                known = known or run_query(session, query.pinned, _learned_schema) or frame.schema
+                frame = codec.refined(frame, known)
             yield frame
         query.warn_of_bad_records()
     finally:

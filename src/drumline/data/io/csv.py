@@ -144,6 +144,9 @@ class CsvFormat:
             if texts is not None and (doubt := advice.on_last_row(texts, layout.notation, ())):
                 raise RecordError(text.offset + int(rows.starts[-1]), doubt)
 
+    def noted_keys(self, storage: Storage, files: Sequence[File]) -> set[str]:
+        return set()
+
     def sample(self, storage: Storage, file: File, declared: Mapping[str, Any] | None) -> dict[str, Any]:
         """For each column the kinds of its texts, from which the rules choose a type."""
         with self.decoder.open(storage, file) as text:

@@ -83,6 +83,9 @@ class Format(Protocol):
     def sample(self, storage: Storage, file: File, declared: Mapping[str, Any] | None) -> dict[str, Any]:
         """The file's columns, with Null where their type does not show. An empty file has none."""
 
+    def noted_keys(self, storage: Storage, files: Sequence[File]) -> set[str]:
+        """The columns that these files do not hold, but note as the keys of their partitions."""
+
     def read(self, pieces: Sequence[Piece], request: ReadRequest) -> Iterator[pl.DataFrame]: ...
 
 
@@ -123,11 +126,14 @@ class FileSource:
         chosen = {**(options.overrides if isinstance(options.overrides, Mapping) else {}), **(declared or {})}
         chosen |= options.hive_schema or {}
         self._folder_keys = hive.keys() & self._stored.keys()
-        retyped = {
-            key: dtype
-            for key, dtype in pl.Schema(options.hive_schema or {}).items()
+        asked = {
+            key: each
+            for key, each in pl.Schema(options.hive_schema or {}).items()
             if key in self._folder_keys
         }
+        # A column that the files really hold keeps its type.
+        noted = self.format.noted_keys(self.storage, self.sampled_files) if asked else ()
+        retyped = {key: dtype for key, dtype in asked.items() if key in noted}
         sampled, found, self._stored = sampled | retyped, found | retyped, self._stored | retyped
         check_dates(
             folders, {key: hive[key] for key in hive if key not in chosen and key not in self._stored}

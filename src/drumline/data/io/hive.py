@@ -20,6 +20,11 @@ def partition_of(folder: str) -> dict[str, str | None]:
     return {unquote(key): None if value in _NULLS else unquote(value) for key, value in pairs}
 
 
+def as_text(key: pl.Series) -> pl.Series:
+    """As a folder names it. A cast would drop a time of day's fraction of a second."""
+    return key.dt.to_string("%H:%M:%S%.f") if key.dtype == pl.Time else key.cast(pl.String)
+
+
 def folder_of(path: str) -> str:
     return path.rpartition("/")[0]
 

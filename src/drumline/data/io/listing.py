@@ -52,6 +52,9 @@ class Listing:
                 "For data in memory, use dl.from_polars."
             )
         self.named = [_absolute(os.fspath(path)) for path in listed]
+        self._slashed = {
+            name for name, path in zip(self.named, listed, strict=True) if str(path).endswith("/")
+        }
         if not self.named:
             raise InputError("The list of input files is empty.")
         if len({path.startswith(SCHEME) for path in self.named}) > 1:
@@ -98,7 +101,8 @@ class Listing:
             is_pattern = self._glob and WILDCARD.search(path) is not None
             may_be_name = self.storage.is_local or not is_pattern or "[" in path
             file = self.storage.find(path) if may_be_name else None
-            if file and (file.size or self.storage.is_local or not search.is_folder(path)):
+            may_be_folder = file and not self.storage.is_local and (not file.size or path in self._slashed)
+            if file and not (may_be_folder and search.is_folder(path)):
                 files.append(file)
                 continue
             root, found = path, []

@@ -239,7 +239,8 @@ def _digests(wanted: Sequence[tuple[File, Ranges | None]]) -> list[bytes]:
             error, size, modified_ns, *inode = status
             if error not in (0, errno.ENOENT):
                 raise InputError(f"{file.path}: cannot be read: {os.strerror(error)}.")
-            _check(file, None if error else File(file.path, size, modified_ns, Inode._make([*inode, 0])))
+            if error or not _is_same(file, File(file.path, size, modified_ns, Inode._make([*inode, 0, ()]))):
+                _check(file, None if error else _look_up(file.path))  # That also has its mode and owner.
             state.update(memoryview(data)[at : (at := at + sum(stop - start for start, stop in ranges))])
     return [state.digest() for state in states]
 
@@ -270,7 +271,9 @@ def _is_same(listed: File, now: File) -> bool:
     if new.changed_ns == old.changed_ns:
         # Mounted object stores give the mtime as the ctime, and may number their inodes anew at any time.
         return new.number == old.number or new.changed_ns == now.modified_ns
-    return new.number == old.number and new.links != old.links  # A hard link moves the ctime too.
+    # A hard link, `chmod` or `chown` moves the ctime too.
+    is_explained = new.links != old.links or bool(old.access and new.access and new.access != old.access)
+    return new.number == old.number and is_explained
 
 
 def _same_time(one_ns: int, other_ns: int) -> bool:
@@ -287,5 +290,6 @@ def _look_up(path: str) -> File | None:
 
 
 def _file(path: str, status: os.stat_result) -> File:
-    inode = Inode(status.st_ino, status.st_ctime_ns, status.st_nlink, time.time_ns())
+    access = status.st_mode, status.st_uid, status.st_gid
+    inode = Inode(status.st_ino, status.st_ctime_ns, status.st_nlink, time.time_ns(), access)
     return File(path, status.st_size, status.st_mtime_ns, inode)

@@ -44,7 +44,8 @@ class FrameSource:
             raise ResumeError(f"{self.label} has other rows than it had when the run began.")
         size, height = int(self._frame.estimated_size()), self._frame.height
         count = max(1, min(height, -(-size // min(target_bytes, FRAME_BYTES))))
-        return [Split(size // count, self._frame[start:stop]) for start, stop in _even_ranges(height, count)]
+        frame = _cast(self._frame, {name: pl.List(each.inner) for name, each in self._no_width().items()})
+        return [Split(size // count, frame[start:stop]) for start, stop in _even_ranges(height, count)]
 
     def read(
         self,
@@ -55,7 +56,13 @@ class FrameSource:
         options: ScanOptions = PLAIN_SCAN,
     ) -> Iterator[pl.DataFrame]:
         for split in splits:
-            yield narrow(split.place, columns, predicate)
+            yield narrow(_cast(split.place, self._no_width()), columns, predicate)
+
+    def _no_width(self) -> dict[str, Any]:
+        """Polars cannot unpickle arrays of no width, so they travel as lists."""
+        return {
+            name: each for name, each in self.schema.items() if isinstance(each, pl.Array) and not each.size
+        }
 
 
 class RangeSource:
@@ -93,6 +100,10 @@ class RangeSource:
             for first in range(start, max(stop, start + 1), step):
                 end = min(first + step, stop)  # The numbers have no name, which would keep them in memory.
                 yield narrow(pl.int_range(first, end, eager=True).to_frame("id"), columns, predicate)
+
+
+def _cast(frame: pl.DataFrame, types: dict[str, Any]) -> pl.DataFrame:
+    return frame.cast(pl.Schema(types)) if types else frame
 
 
 def _even_ranges(rows: int, count: int) -> Iterator[tuple[int, int]]:

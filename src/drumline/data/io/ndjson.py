@@ -79,6 +79,9 @@ class NdjsonFormat:
                         raise RecordError(_offset_of(texts[doubt[0]], data), doubt[1])
         return self
 
+    def noted_keys(self, storage: Storage, files: Sequence[File]) -> set[str]:
+        return set()
+
     def sample(self, storage: Storage, file: File, declared: Mapping[str, Any] | None) -> dict[str, Any]:
         rows = TRUSTED_ROWS if declared else self.sampled_rows
         types = self._guess(storage, file, rows)

@@ -18,10 +18,10 @@ import polars as pl
 import polars.selectors as cs
 import pyarrow as pa
 
-from drumline.data.io import parquet_arrow
+from drumline.data.io import parquet_arrow, parquet_keys
 from drumline.data.io.drift import ColumnRules, FarTimes, OnlyNulls, convert, in_microseconds, spelled_as
 from drumline.data.io.files import ReadRequest
-from drumline.data.io.hive import folder_of, partition_of, partition_values
+from drumline.data.io.hive import as_text, folder_of, partition_of, partition_values
 from drumline.data.io.listing import Piece
 from drumline.data.io.parquet_footer import POLARS_ERRORS, Columns, Footer, byte_range
 from drumline.data.io.parquet_groups import RowGroup, row_groups, runs
@@ -63,6 +63,10 @@ class ParquetFormat:
             empty = {name: OnlyNulls(footer.schema[name]) for name in footer.all_null_columns()}
             far = parquet_arrow.far_columns(footer, stream, list(footer.schema))
             return footer.columns.with_keys | empty | {name: FarTimes(footer.schema[name]) for name in far}
+
+    def noted_keys(self, storage: Storage, files: Sequence[File]) -> set[str]:
+        notes = footer_entries(storage, files, parquet_keys.NOTE)
+        return {key.name for _, note in notes for key in parquet_keys.noted(note).values()}
 
     def read(self, pieces: Sequence[Piece], request: ReadRequest) -> Iterator[pl.DataFrame]:
         reader = _Reader(self.rules, request)
@@ -158,9 +162,13 @@ class _Reader:
         if not named:
             return footer
         if (columns, folder) not in self._keyed:
-            noted = {name: key.cast(pl.String).item() for name, key in columns.keys.items()}
             # A note is more exact than the name that was made from it, which cannot show an empty text.
-            kept = {name for name, text in noted.items() if (text or None) == named.get(name)}
+            # Before release 0.5.0, a time of day's name had whole seconds.
+            kept = {
+                name
+                for name, key in columns.keys.items()
+                if named.get(name) in (as_text(key).item() or None, key.cast(pl.String).item() or None)
+            }
             news = {name: request.schema[name] for name in named if name not in kept}
             self._keyed = {(columns, folder): columns.with_values(partition_values(folder, news))}
         footer = copy.copy(footer)

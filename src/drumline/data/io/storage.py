@@ -21,6 +21,7 @@ class Inode(NamedTuple):
     changed_ns: int  # The ctime, which no program can set.
     links: int
     seen_ns: int  # When this was read, by the reading host's clock.
+    access: tuple[int, ...] = ()  # Its mode, owner and group, if they were read.
 
 
 class File(NamedTuple):
@@ -75,7 +76,7 @@ def changed(file: File, now: File | None) -> DataLostError:
     else:
         how = (
             "has its old size and time, but since the job listed it, it has been replaced or overwritten, "
-            "or given another owner or mode"
+            "or its owner or mode was set to what it had been"
         )
     return DataLostError(
         f"The input file {file.path} {how}. "

@@ -8,7 +8,7 @@ what is computed from `hash()`, and what lies within a `cast(dtype, wrap_numeric
 import copy
 import json
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, replace
 from typing import TypeVar
 
@@ -29,13 +29,14 @@ from drumline.data.logical.trees import (
     to_tree,
 )
 from drumline.data.logical.window_nodes import Totals, Window, name_of
+from drumline.data.operators.codec import DataType, map_leaves
 from drumline.errors import PlanError
 
 Node = TypeVar("Node", bound=Plan)
 
 _MAY_WRAP = re.compile(
     r'"op": ?"(?:Plus|Minus|Multiply)"|"(?:Product|CumProd|Pow|SumHorizontal|SumBy|Diff)"|"function": ?"Sum"'
-    r'|"ListExpr": ?"Sum"'
+    r'|"(?:List|Array)Expr": ?"Sum"|"function": ?"(?:Abs|Negate)"'
 )
 _FAILED_CAST = re.compile(r"(?s)conversion from `i128` to `([iu])(\d+)` failed.*?values: \[(-?\d+)")
 _FAILED_PRODUCT = re.compile(r"(?s)conversion from `i16` to `i8` failed.*?values: \[31415\b")
@@ -53,6 +54,7 @@ _TAKE_WIDE = (
     *_WRAPPING,
 )
 _GUARD_CHARACTERS = 20_000  # Each link of a chain of `&` repeats the ones before it, and so may double it.
+_INNER = "__drumline_inner:"  # Begins the name of a column that stands for an element or a field.
 _WIDEST = pl.Int128, pl.UInt128
 _ADVICE = (
     "Cast an operand to a wider type first, as in pl.col(x).cast(pl.Int64) * y, or to pl.Float64. If it is "
@@ -63,7 +65,7 @@ _ADVICE = (
 def refusal(error: BaseException) -> PlanError | None:
     """In the user's terms, if the error is that of a check."""
     if _FAILED_PRODUCT.search(str(error)):
-        return PlanError(f"a product or power does not fit in its type. {_ADVICE}")
+        return PlanError(f"a product, a power or a result of 128 bits does not fit in its type. {_ADVICE}")
     if found := _FAILED_CAST.search(str(error)):
         dtype = f"{'U' * (found[1] == 'u')}Int{found[2]}"
         return PlanError(f"a result is {found[3]}, which does not fit in {dtype}. {_ADVICE}")
@@ -194,9 +196,76 @@ class _Checker:
                 return self._choice(choice, _Checker.exact)
             case {"Function": {"function": "Product" | {"CumProd": _} | {"Pow": "Generic"}}}:
                 return self._product(node)
+            case {"Eval": {"variant": variant}} if tagged(variant)[0] != "Cumulative":
+                return self._within_rows(node)
+            case {"StructEval": _}:
+                return self._within_rows(node)
+            case {"BinaryExpr": {"op": op}} if op in _WRAPPING and '{"Hash":' not in json.dumps(node):
+                if (made := self._of_other_types(node)) is not None:
+                    return made
+            case {"Function": {"function": {"ListExpr": {"Diff": _}}}}:
+                if (made := self._of_other_types(node)) is not None:
+                    return made
         row_wise: list[Tree] = []
         with_operands(node, row_wise.append)
         return with_children(node, (self if row_wise else _Checker(self.schema)).exact)
+
+    def _within_rows(self, node: Tree) -> Tree:
+        """Checks what is evaluated in a row's list or struct, as if its elements or fields were columns."""
+        kind, body = tagged(node)
+        dtype, outer = self._type(body["expr"]), self.exact(body["expr"])
+        if isinstance(dtype, pl.Struct):
+            inner = {_INNER + field.name: field.dtype for field in dtype.fields}
+        else:
+            inner = {_INNER: dtype.inner} if isinstance(dtype, pl.List | pl.Array) else {}
+
+        def as_element(each: Tree) -> Tree:
+            match each:
+                case {"Column": str(name)} if name in inner:
+                    return {"Field": [name.removeprefix(_INNER)]} if kind == "StructEval" else "Element"
+            return each
+
+        def check(given: Tree) -> Tree:
+            tree = _with_inner_columns(given, kind, inner.keys())
+            if re.search(r'\{"Field":', json.dumps(tree)) and kind == "StructEval":  # Several at once.
+                return given
+            return rewrite(_Checker(pl.Schema({**self.schema, **inner})).exact(tree), as_element)
+
+        given = body["evaluation"]
+        made = given if not inner else list(map(check, given)) if kind == "StructEval" else check(given)
+        outer = outer if made == given else to_tree(self._guarded(from_tree(outer)))
+        return {kind: body | {"expr": outer, "evaluation": made}}
+
+    def _of_other_types(self, node: Tree) -> Tree | None:
+        """Arithmetic on whole lists, arrays or structs of integers, or on integers that cannot be widened."""
+        text = json.dumps(node, ensure_ascii=False)
+        types = [self.schema.get(name) for name in re.findall(r'"Column": "([^"]*)', text)]
+        is_plain = all(each is not None and not each.is_nested() and each not in _WIDEST for each in types)
+        if is_plain and not re.search(r'Int128|"Function"|"Agg"|"Eval"|"Cast"|"Series"|"Scalar"', text):
+            return None  # Asking Polars for the type would take long at each level of a long sum of floats.
+        if (dtype := self._type(node)) in _WIDEST and not is_constant(node):
+            result, floats = self._with_floats(node)
+            wraps = (from_tree(floats) - from_tree(result).cast(pl.Float64)).abs() > 2.0**120
+            return to_tree(_unless(self._guarded(wraps), from_tree(result)))
+        if not dtype.is_nested() or map_leaves(dtype, _wide_type) == dtype:
+            return None
+
+        def widened(operand: Tree) -> Tree:
+            wide = map_leaves(self._type(operand), _wide_type)
+            return to_tree(from_tree(self.exact(operand)).cast(wide))
+
+        return to_tree(self._guarded(from_tree(with_children(node, widened))).cast(dtype))
+
+    def _with_floats(self, node: Tree) -> tuple[Tree, Tree]:
+        """A run of arithmetic on 128-bit integers with its operands checked, and the same run in floats."""
+        match node:
+            case {"BinaryExpr": {"op": op} as both} if op in _WRAPPING and self._type(node) in _WIDEST:
+                left, right = self._with_floats(both["left"]), self._with_floats(both["right"])
+                exact, floats = (
+                    {"left": one, "right": other} for one, other in zip(left, right, strict=True)
+                )
+                return {"BinaryExpr": both | exact}, {"BinaryExpr": both | floats}
+        return (tree := self.exact(node)), to_tree(from_tree(tree).cast(pl.Float64))
 
     def window_call(self, call: Tree) -> Tree:
         """It must stay one call, so its result may be wide."""
@@ -223,11 +292,17 @@ class _Checker:
         match node:
             case {"Ternary": choice}:
                 return self._choice(choice, _Checker._widened)
-            case {"Function": {"function": {"SumHorizontal": _}}} | {"BinaryExpr": _}:
+            case {"Function": {"function": {"SumHorizontal": _} | "Abs"}} | {"BinaryExpr": _}:
                 return with_children(node, self._widened)
+            case {"Function": {"function": "Negate", "input": [values]}}:  # Polars cannot negate 128 bits.
+                return to_tree(from_tree(self._widened(values)) * from_tree(_as_wide(to_tree(pl.lit(-1)))))
             case {"Function": {"function": {"ListExpr": _}, "input": [lists]}}:
                 items = from_tree(self.exact(lists)).cast(pl.List(pl.Int128))
                 return to_tree(items.list.sum())
+            case {"Function": {"function": {"ArrayExpr": _}, "input": [arrays]}}:
+                return to_tree(
+                    from_tree(self.exact(arrays)).arr.to_list().cast(pl.List(pl.Int128)).list.sum()
+                )
         call = node["Function"]
         values, *others = call["input"]
         return {"Function": call | {"input": [_Checker(self.schema)._widened(values), *others]}}
@@ -290,6 +365,8 @@ def _is_link(node: Tree) -> bool:
             return True
         case {"Function": {"function": {"SumHorizontal": _} | {"Diff": _} | {"ListExpr": "Sum"}}}:
             return True
+        case {"Function": {"function": {"ArrayExpr": "Sum"} | "Abs" | "Negate"}}:
+            return True
     return tagged(node)[0] == "Ternary"
 
 
@@ -301,6 +378,30 @@ def _wraps_on_top(node: Tree) -> bool:
         case {"BinaryExpr": {"op": "FloorDivide", "left": one, "right": other}}:
             return _wraps_on_top(one) or _wraps_on_top(other)
     return _is_link(node)
+
+
+def _with_inner_columns(node: Tree, kind: str, names: Collection[str]) -> Tree:
+    """With columns for the elements or fields of this evaluation, and not of one that lies within it."""
+    match node:
+        case "Element" if kind == "Eval":
+            return {"Column": _INNER}
+        case {"Field": [str(name)]} if kind == "StructEval" and _INNER + name in names:
+            return {"Column": _INNER + name}
+        case {"Literal": _} | {"Column": _}:
+            return node
+        case {"Alias": [value, name]}:
+            return {"Alias": [_with_inner_columns(value, kind, names), name]}
+        case dict() if kind in node:
+            return {kind: node[kind] | {"expr": _with_inner_columns(node[kind]["expr"], kind, names)}}
+        case dict():
+            return {key: _with_inner_columns(value, kind, names) for key, value in node.items()}
+        case list():
+            return [_with_inner_columns(each, kind, names) for each in node]
+    return node
+
+
+def _wide_type(dtype: DataType) -> DataType:
+    return pl.Int128 if dtype.is_integer() and dtype not in _WIDEST else dtype
 
 
 def _of_floats(call: Tree) -> pl.Expr:

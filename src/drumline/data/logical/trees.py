@@ -1,6 +1,7 @@
 """Polars expressions as the JSON trees that Polars writes, for taking them apart."""
 
 import json
+import math
 import re
 import sys
 from collections.abc import Callable, Iterator
@@ -8,6 +9,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any
 
+import msgspec
 import polars as pl
 
 Tree = Any
@@ -15,7 +17,7 @@ Tree = Any
 # Polars writes NaN and both infinities as JSON's null, and cannot read that back.
 NOT_FINITE = re.compile(r'(\{"Float\d*":)null')
 _NAMESPACES = ("ArrayExpr", "Boolean", "Categorical", "ListExpr", "Range", "StringExpr", "StructExpr")
-_TIMES_INFINITY = {"[nan]": 0.0, "[inf]": 1.0, "[-inf]": -1.0}
+_TIMES_INFINITY = {"nan": 0.0, "inf": 1.0, "-inf": -1.0}
 _PROBE = "__drumline_probe"
 
 
@@ -29,32 +31,38 @@ def finite_tree(serialized: str) -> Tree:
 
 
 def readable_tree(expression: pl.Expr) -> Tree | None:
-    """With a product that gives its NaNs or infinities. None if it has several kinds of them."""
+    """With a product for each NaN and infinity. None if one is no plain literal."""
     text = expression.meta.serialize(format="json")
     if not NOT_FINITE.search(text):
         return json.loads(text)
-    values, pending = list[Any](), [expression]
-    while pending:
-        if NOT_FINITE.search((each := pending.pop()).meta.serialize(format="json")):
-            if each.meta.is_literal():
-                values.append(pl.select(each).to_series().to_list())
-            pending += each.meta.pop()
-    kinds = {str(each) for each in values}
-    if len(values) != len(NOT_FINITE.findall(text)) or len(kinds) != 1 or not kinds <= _TIMES_INFINITY.keys():
+    values = list(_not_finite(msgspec.msgpack.decode(expression.meta.serialize())))  # This form keeps them.
+    if len(values) != len(NOT_FINITE.findall(text)):
         return None
-    # Unlike a quotient, a product of literals takes the type of its context, as the literal would.
-    product = pl.lit(sys.float_info.max) * pl.lit(2.0) * pl.lit(_TIMES_INFINITY[kinds.pop()])
+
+    def product() -> pl.Expr:
+        """Unlike a quotient, a product of literals takes the type of its context, as the literal would."""
+        return pl.lit(sys.float_info.max) * pl.lit(2.0) * pl.lit(_TIMES_INFINITY[str(values.pop(0))])
 
     def computed(node: Tree) -> Tree:
         match node:
             case {"Literal": {"Dyn": {"Float": None}}}:
-                return to_tree(product)
+                return to_tree(product())
             case {"Literal": {"Scalar": {"Float64": None}}}:
-                return to_tree(product.cast(pl.Float64))
+                return to_tree(product().cast(pl.Float64))
+            case {"Literal": {"Scalar": {"Float32": None}}}:
+                return to_tree(product().cast(pl.Float32))
         return node
 
     tree = rewrite(json.loads(text), computed)
-    return None if NOT_FINITE.search(json.dumps(tree, separators=(",", ":"))) else tree
+    return None if values else tree
+
+
+def _not_finite(node: Tree) -> Iterator[float]:
+    if isinstance(node, float) and not math.isfinite(node):
+        yield node
+    elif isinstance(node, dict | list):
+        for child in node.values() if isinstance(node, dict) else node:
+            yield from _not_finite(child)
 
 
 def from_tree(tree: Tree) -> pl.Expr:

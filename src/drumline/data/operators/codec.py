@@ -18,6 +18,7 @@ from drumline.errors import PlanError
 DataType = pl.DataType | pl.datatypes.DataTypeClass
 
 _STACKED = b"stacked"  # Ends the id of a codec that stacks columns.
+_NO_WIDTH = "__drumline_array_of_no_width"
 _FEW_PIECES = 16  # Arrow reads up to this many as fast as `FlatPieces` does.
 
 
@@ -31,6 +32,22 @@ def map_leaves(dtype: DataType, change: Callable[[DataType], DataType]) -> DataT
     if isinstance(dtype, pl.Map):
         return pl.Map(map_leaves(dtype.key, change), map_leaves(dtype.value, change))
     return change(dtype)
+
+
+def _with_empty_arrays(dtype: Any, is_stored: bool) -> Any:
+    """Polars cannot read an array of no width from a stream, so a codec's id has a marked struct for it."""
+    match dtype:
+        case pl.Array(size=0) if is_stored:
+            return pl.Struct({_NO_WIDTH: _with_empty_arrays(dtype.inner, is_stored)})
+        case pl.Struct(fields=[only]) if only.name == _NO_WIDTH:
+            return pl.Array(_with_empty_arrays(only.dtype, is_stored), 0)
+        case pl.Struct():
+            return pl.Struct({each.name: _with_empty_arrays(each.dtype, is_stored) for each in dtype.fields})
+        case pl.Array():
+            return pl.Array(_with_empty_arrays(dtype.inner, is_stored), dtype.size)
+        case pl.List():
+            return pl.List(_with_empty_arrays(dtype.inner, is_stored))
+    return dtype
 
 
 def _portable(dtype: DataType) -> DataType:
@@ -72,7 +89,10 @@ class Codec:
         self.empty = pl.DataFrame(schema=schema)
         self._arrow_schema = self.portable(self.empty).to_arrow().schema
         self._stacking = Stacking(self._arrow_schema) if is_stacked else None
-        self.empty.write_ipc_stream(stream := io.BytesIO())
+        named = {name: _with_empty_arrays(dtype, is_stored=True) for name, dtype in schema.items()}
+        (self.empty if named == schema else pl.DataFrame(schema=named)).write_ipc_stream(
+            stream := io.BytesIO()
+        )
         self.id = stream.getvalue() + _STACKED * is_stacked
 
     @cached_property
@@ -115,7 +135,9 @@ def codec_for(frame: pl.DataFrame, is_stacked: bool = False) -> Codec:
 
 @lru_cache(maxsize=64)
 def codec_of(schema_id: bytes) -> Codec:
-    return codec_for(pl.read_ipc_stream(schema_id.removesuffix(_STACKED)), schema_id.endswith(_STACKED))
+    stored = pl.read_ipc_stream(schema_id.removesuffix(_STACKED)).schema
+    columns = tuple((name, _with_empty_arrays(dtype, is_stored=False)) for name, dtype in stored.items())
+    return _codec_for(columns, schema_id.endswith(_STACKED))
 
 
 def digest(portable: Iterable[pl.DataFrame]) -> str:
@@ -205,6 +227,13 @@ def can_stand_for(vague: DataType, exact: DataType) -> bool:
             for a, b in zip(vague.fields, exact.fields, strict=True)
         )
     return vague in (pl.Null, exact)
+
+
+def refined(frame: pl.DataFrame, schema: pl.Schema) -> pl.DataFrame:
+    """With the schema's types for the columns whose own say nothing, since they have no value."""
+    own = frame.schema
+    vague = (name for name in own if name in schema and can_stand_for(own[name], schema[name]))
+    return conform(frame, pl.Schema({**own, **{name: schema[name] for name in vague}}))
 
 
 def conform(frame: pl.DataFrame, schema: pl.Schema) -> pl.DataFrame:

@@ -6,7 +6,7 @@ from urllib.parse import quote
 import polars as pl
 
 from drumline.data.io.folders import is_leftover
-from drumline.data.io.hive import NULL_FOLDER
+from drumline.data.io.hive import NULL_FOLDER, as_text
 from drumline.data.operators.context import Context, Frames
 from drumline.errors import PlanError
 
@@ -33,7 +33,7 @@ def by_folder(frame: pl.DataFrame, keys: Sequence[str]) -> Iterator[tuple[str, p
     check_keys(keys, frame.schema)
     names = pl.selectors.by_name(keys)
     parts = frame.partition_by(names)
-    texts = pl.concat(part.head(1) for part in parts).select(names.cast(pl.String))
+    texts = pl.DataFrame([as_text(key) for key in pl.concat(part.head(1) for part in parts).select(names)])
     for values, part in zip(texts.iter_rows(named=True), parts, strict=True):
         yield "".join(f"{_folder_name(key, values[key])}/" for key in keys), part
 
