@@ -19,7 +19,8 @@ still run once, so `n` nested steps cost at most `n` passes over the input, wher
 A step needs a fence only if its input's order is loose: a shuffle lies beneath it with no fence between. An aggregate counts as going by order
 unless it is known not to. A draw always needs one, since it goes by partitions too.
 
-**Cost.** Columns and rows that only later steps drop are carried through the step. An input with other uses is computed again for them.
+**Cost.** Columns and rows that only later steps drop are carried through the step. An input with other uses is computed again for them,
+back to [its last function](bugs/function-ran-twice-in-a-query.md).
 The nightly job's rows, from 1 GB of logs, are the same and in the same order as in 0.4.0.
 
 **Not covered.** Sums of floats can differ in their last bits between two uses. A function whose result depends on where its frames are cut has

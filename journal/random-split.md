@@ -14,7 +14,7 @@ do not help, because they compare attempts within one query. This was found by r
 Only the last was built (`data/planner/random_split.py`). Float and nested columns are left out of the digest unless there
 are no others, so that added noise, which moves no row, is not refused.
 
-The notes live in the driver, so they did not compare two programs. Since version 5 of the record, a draw
+The notes live in the driver, so they did not compare two programs. Since version 5 of the record, a draw after an unordered function
 [goes by the values within each frame](bugs/split-after-an-unordered-function.md), and the sides [share one listing](bugs/late-file-in-a-split.md).
 
 ## Splitting a side again

@@ -7,7 +7,8 @@
 **Cause.** Readers cut a partition at 32 or 8 MiB, whatever followed.
 
 **Fix.** A partition that is one of the user's blocks is merged just before a function. Where it is stored on the way, a note
-keeps its bounds. A block of over 128 MiB now raises `OutOfSpaceError`, also if an expression has widened it that far. The test of
-widening expressions watched frames through such a function, and now puts another function first.
+keeps its bounds. A first fix refused blocks of over 128 MiB, which stopped `repartition(64)` on 10 GB. The user chose the size,
+so the limit is now an eighth of the machine's memory, and such a block passes its slot's share. A block that expressions make
+eight times as large, and over 128 MiB, still comes in parts, as the manual of 0.4.0 said.
 
-**Test.** `tests/data/test_one_value.py`: `test_a_function_gets_large_blocks_whole` and the two tests after it.
+**Test.** `tests/data/test_one_value.py`: `test_a_function_gets_large_blocks_whole` and the three tests after it.

@@ -11,7 +11,8 @@ cut floats to integers.
 in the same way first, and holds every frame to them. The first frames are thus made twice, and all are if a column is always
 Null. Storing the rows first would have ended streaming.
 Refusing every other difference of types broke programs that cast after a pandas function, so that is
-left to the next store, except before a `concat` that relies on the first frames.
+left to the next store, except before a `concat` that relies on the first frames. `iter_batches` learns the types once it meets a
+Null column. A write and `dl.train` do not, since that would call every function twice on its first frames.
 
 **Test.** `tests/data/test_one_value.py`: `test_a_column_that_begins_with_nulls_has_its_type_in_every_frame` and the two tests
 after it.

@@ -8,10 +8,9 @@ join they gave 2,642, and after swapped names the rows were regrouped by the wro
 **Cause.** The search for the pending repartition stopped at materialized rows, followed only a join's left side, and went by the
 key's first name.
 
-**Fix.** `logical/regrouping.py` carries the keys forward through renames, aliases, both sides of a join and `materialize`, and
-refuses keys that are lost or disagree. A repartition that 0.4.0 did not add stays out of the fingerprint, so saved runs resume.
-A sort beside a `materialize` is refused, since regrouping
-would silently undo it for functions that need no whole keys. It costs a shuffle.
+**Fix.** `logical/regrouping.py` carries the keys forward through renames, aliases, both sides of a join and `materialize`. A
+repartition that 0.4.0 did not add stays out of the fingerprint, so saved runs resume. It costs a shuffle. Regrouping would undo
+a sort beside a `materialize`, and cannot serve two sides with other keys. Refusing those stopped programs that 0.4.0 ran, so the
+function gets all their rows as one block, which keeps every key whole and the order too.
 
-**Test.** `tests/data/test_one_value.py`: `test_a_function_gets_keys_whole` and
-`test_sides_that_were_repartitioned_by_other_keys_are_refused`.
+**Test.** `tests/data/test_one_value.py`: `test_a_function_gets_keys_whole` and the two tests after it.

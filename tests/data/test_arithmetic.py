@@ -142,3 +142,17 @@ def test_other_kinds_of_arithmetic_that_fit_are_as_in_polars(rows, kind):
     for each in (expression, guarded):
         assert_frame_equal(rows.select(each).collect(), ROWS.select(each))
     assert_frame_equal(rows.group_by("key").agg(expression).collect(), ROWS.group_by("key").agg(expression))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="these kinds are not checked")
+@pytest.mark.parametrize(
+    "expression",
+    [
+        pl.concat_list(cents, cents).list.eval(pl.element().sum()),
+        big.cast(pl.Duration("ns")) * 100,
+    ],
+    ids=["a sum in a list", "a duration"],
+)
+def test_any_other_arithmetic_that_does_not_fit_is_refused(expression):
+    with pytest.raises(dl.PlanError, match="does not fit"):
+        dl.from_polars(ROWS).select(expression).collect()

@@ -8,6 +8,7 @@ from polars.testing import assert_frame_equal
 
 import drumline as dl
 from drumline.data.planner import sizes
+from drumline.data.planner.split_mixes import _may_be_cut_otherwise as may_be_cut_otherwise
 
 pytestmark = pytest.mark.usefixtures("connected")
 c = pl.col
@@ -89,3 +90,32 @@ def test_a_dataset_has_the_same_rows_beside_any_other(seed):
 @pytest.mark.parametrize("seed", range(15))
 def test_swapped_sides_other_names_and_materialize_change_no_row(seed):
     same(*(datasets(seed, IN_ANY_ORDER, detours)[-1].collect() for detours in (False, True)))
+
+
+def through_a_function(one, other, draw, detours):
+    return one.map_batches(lambda frame: frame, schema=one.schema if draw % 2 else None)
+
+
+@pytest.mark.parametrize("seed", range(15))
+def test_a_function_that_several_datasets_use_changes_the_rows_of_none(seed):
+    made = datasets(seed, [*IN_ANY_ORDER[:3], *BY_ORDER[:2], BY_ORDER[5], *[through_a_function] * 3])
+    together = dl.concat(rows.select("id", part=at) for at, rows in enumerate(made)).collect()
+    for at in (3, 5, 6):
+        same(together.filter(part=at).select("id"), made[at].collect().select("id"))
+
+
+@pytest.mark.parametrize("seed", range(15))
+def test_a_split_has_the_sides_of_0_4_or_is_known_not_to(seed, monkeypatch):
+    def held_out():
+        steps = [*IN_ANY_ORDER[:5], *BY_ORDER[3:], *[through_a_function] * 2]
+        return [rows.random_split([0.8, 0.2])[1] for rows in datasets(seed, steps)[1:5]]
+
+    kept = {
+        at: side.collect()
+        for at, side in enumerate(held_out())
+        if not may_be_cut_otherwise(side.plan.inputs[0])
+    }
+    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "4")
+    for at, side in enumerate(held_out()):
+        if at in kept:
+            same(kept[at], side.collect())

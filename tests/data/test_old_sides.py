@@ -1,10 +1,13 @@
 """A split keeps the sides that it had in 0.4.0. Where it cannot, a model of then is not scored on it."""
 
+from weakref import WeakKeyDictionary
+
 import numpy as np
 import polars as pl
 import pytest
 
 import drumline as dl
+from drumline.data.planner import split_mixes
 from tests.training.programs import order_sensitive
 
 pytestmark = pytest.mark.usefixtures("connected")
@@ -91,3 +94,17 @@ def test_a_model_of_0_4_is_not_scored_on_sides_that_have_changed(tmp_path, monke
     for version in "45":
         monkeypatch.setenv(VERSION, version)
         assert all(step() for step in steps)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a draw goes by the stored ticks, and only one program's units are compared"
+)
+def test_two_programs_give_a_time_one_side_whatever_its_unit(monkeypatch):
+    def held_out(unit):
+        monkeypatch.setattr(split_mixes, "_used", WeakKeyDictionary())  # As in a new program.
+        days = dl.range(100).with_columns(
+            day=(c("id") * 1000).cast(pl.Datetime("us")).dt.cast_time_unit(unit)
+        )
+        return days.random_split([0.5, 0.5], by="day")[1].collect()["id"]
+
+    assert held_out("us").equals(held_out("ns"))

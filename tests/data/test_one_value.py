@@ -423,3 +423,18 @@ def test_a_function_that_is_not_deterministic_has_one_value_in_a_query(uses, bef
     source = before(dl.range(100, 3))
     one, other = uses(source, source.map_batches(with_ids))
     assert one.join(other, on="u", how="semi").count() == 100
+
+
+@pytest.mark.xfail(
+    strict=True, reason="behind a fence, a function whose input is shared is planned otherwise"
+)
+def test_a_function_has_one_value_behind_two_fences_beside_its_input():
+    rows = (source := dl.range(100).with_columns(n=1)).map_batches(with_ids)
+    assert firsts(rows.join(source, on="id")).join(firsts(rows), on="u", how="semi").count() == 100
+
+
+@pytest.mark.xfail(strict=True, reason="the columns to fill are chosen before a function's types are known")
+def test_fill_null_after_a_function_fills_the_columns_that_polars_does():
+    rows = pl.DataFrame({"half": [None, 1.0]}, {"half": pl.Float16})
+    got = dl.from_polars(rows).map_batches(lambda frame: frame).fill_null(0).collect()
+    assert_frame_equal(got, rows.fill_null(0))

@@ -1,0 +1,13 @@
+# A chmod of an input ended the job
+
+**Found by** a check of the limits that the manual and the journal listed (a model).
+
+**How it showed.** A job raised `DataLostError` after its files got another mode.
+
+**Cause.** A new ctime counted as a change, since it is the only sign of a file that was overwritten with its old size and time.
+
+**Fix.** The listing keeps the mode and owner. On the same inode, a change to them explains a new ctime, as a new hard link does.
+An overwrite in place that keeps the size and time and also changes the mode now passes. A `chmod` to the mode that the file had
+leaves only the ctime, like such an overwrite, so it still ends the job.
+
+**Test.** `tests/data/test_silent_changes.py`: `test_a_file_may_get_another_mode_after_it_was_listed`.

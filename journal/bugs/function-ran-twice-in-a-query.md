@@ -1,0 +1,16 @@
+# A function that draws ids had two values in one query
+
+**Found by** an independent check of the changes to the planner and the readers (a model).
+
+**How it showed.** A function added random ids, and a join of its rows with their own first rows was empty. Release 0.4.0 ran it
+once.
+
+**Cause.** A step that is [planned alone](../one-value.md) got its own copy of all beneath it, functions too.
+
+**Fix.** No filter or selection moves past a function, so its copies are planned alike unless something else uses its input.
+`fences.share_functions` replaces them with one, whose frames are stored with their partitions and estimates, so that no later
+step is planned otherwise. It costs storing those rows. Comparing the copies' digests was rejected, since it would refuse a
+harmless timestamp. A function still runs twice behind two such steps if one of them also uses its input.
+
+**Test.** `tests/data/test_one_value.py`: `test_a_function_that_is_not_deterministic_has_one_value_in_a_query`, and an expected
+failure after it.
