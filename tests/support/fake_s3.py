@@ -4,6 +4,7 @@ import contextlib
 import functools
 import hashlib
 import re
+import socket
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import NamedTuple
@@ -36,15 +37,23 @@ class FakeS3:
 @contextlib.contextmanager
 def serve():
     with ThreadingHTTPServer(("127.0.0.1", 0), _Handler) as server:
-        server.s3 = FakeS3(server.server_port)
+        server.s3, server.connections = FakeS3(server.server_port), []
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
         yield server.s3
         server.shutdown()
+        # Clients are cached by their endpoint, so a later server on this port would be passed by.
+        for connection in server.connections:
+            with contextlib.suppress(OSError):
+                connection.shutdown(socket.SHUT_RDWR)
 
 
 class _Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
+
+    def setup(self):
+        super().setup()
+        self.server.connections.append(self.connection)
 
     def answer(self):
         self.s3, url = self.server.s3, urlsplit(self.path)
