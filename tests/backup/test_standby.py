@@ -1,14 +1,15 @@
 """A cluster that only reads the backup, or whose records may be old, goes by what the backup holds now."""
 
 import pytest
+from msgspec.structs import replace
 
 from drumline.control.backups import RETRY_S
 from drumline.control.records.interface import COPIED_START
 from drumline.errors import ClusterUnavailableError
-from drumline.protocol.backup_messages import AwaitRemoval
-from drumline.protocol.control_messages import DeleteCheckpoint, FindCheckpoint
+from drumline.protocol.backup_messages import AwaitKeys, AwaitRemoval, BackupProgress
+from drumline.protocol.control_messages import DeleteCheckpoint, DriverEnded, FindCheckpoint
 from tests.backup.test_decisions import Backup, Cluster, _distinct_cluster_ids  # noqa: F401
-from tests.backup.test_evidence import cluster, step  # noqa: F401
+from tests.backup.test_evidence import cluster, folder_of, step  # noqa: F401
 
 # ruff: noqa: F811
 
@@ -105,3 +106,23 @@ def test_a_backup_that_hangs_holds_up_a_new_leader_only_briefly(cluster):
     found = cluster.send(FindCheckpoint("model"))
     cluster.wait(11)
     assert found.result().artifact.step == 2
+
+
+def test_a_reader_says_that_it_does_not_back_up_a_finished_key(cluster):
+    reader = Cluster(cluster.backup)
+    program = reader.submitted(key="night")
+    reader.send(DriverEnded(program.caller, 0), reader.nodes[reader.status().jobs[-1].node].peer)
+    with pytest.raises(ClusterUnavailableError, match="only reads"):
+        reader.answer(reader.send(AwaitKeys()))
+
+
+def test_a_damaged_copy_gives_way_to_its_repair(cluster):
+    backup, damaged = cluster.backup, folder_of(cluster.backup, 2)
+    backup.copies["a repair"] = replace(backup.copies[damaged], folder="a repair")
+    backup.runs["a repair"] = backup.runs[damaged]
+    new = Cluster(backup)
+    found = new.send(FindCheckpoint("model"))
+    assert new.next_order().folder == damaged
+    new.send(BackupProgress("it is damaged", is_damage=True))
+    new.wait(0.1)
+    assert new.answer(found).artifact.step == 2

@@ -210,3 +210,17 @@ def test_a_node_that_takes_its_address_to_the_other_host_does_not_make_the_two_o
     bench.register("n1")
     program = bench.program()
     assert not program.admit(program.open_run(1)).done
+
+
+@pytest.mark.xfail(strict=True, reason="the record moves on before the holders have noted the commit")
+def test_the_last_saved_checkpoint_counts_if_both_holders_of_an_unconfirmed_one_are_lost():
+    bench = Bench()
+    program, run = start(bench)
+    program.commit(run, 1, holders=["n2", "n3"]).result()
+    bench.wait(0.2)
+    bench.nodes["n0"].is_slow = bench.nodes["n1"].is_slow = True
+    answer = program.commit(run, 2, holders=["n0", "n1"])
+    assert not answer.done
+    bench.kill("n0"), bench.kill("n1")
+    bench.wait(130)
+    assert saved_step(bench) == 1

@@ -261,11 +261,10 @@ class Backups:
                 raise NotYet
 
     def _await_keys(self, _: object) -> None:
-        """A cluster that only reads another's backup writes none."""
-        if not (self._record and self._record.is_closed) or (
-            self._view and not self._missing_keys(self._view)
-        ):
+        if not self._record or (self._view and not self._missing_keys(self._view)):
             return
+        if not self._record.is_closed and self._view and not self._view.claim.is_uncontested:
+            raise ClusterUnavailableError("this cluster only reads it until it begins or deletes a run")
         if problem := self._refusal or self._problem(KEYS, SILENCE_S, for_s=KEYS_PATIENCE_S):
             raise ClusterUnavailableError(problem)
         raise NotYet
@@ -413,9 +412,22 @@ class Backups:
         if request.problem:
             if request.is_damage and isinstance(self._order, messages.CheckCopy):
                 self._damaged.add(self._order.folder)
-            self._note_failure(self._subject, request.problem, request.is_damage)
+            if (
+                request.is_damage
+                and isinstance(self._order, messages.RestoreCopy)
+                and self._has_twin(self._order.folder)
+            ):
+                self._damaged.add(self._order.folder)
+            else:
+                self._note_failure(self._subject, request.problem, request.is_damage)
             self._subject, self._order = "", None
             self._state.copies.spare(None)
+
+    def _has_twin(self, folder: str) -> bool:
+        """A cluster may have been lost between a damaged copy's repair and its removal."""
+        copies = self._view.contents.known.get(self._subject, []) if self._view else []
+        versions = [each.version for each in copies if each.folder == folder]
+        return any(each.is_whole and each.version in versions and each.folder != folder for each in copies)
 
     def _note_failure(self, subject: str, problem: str, is_damage: bool = False) -> None:
         now, last = self._outbox.now, self._failures.get(subject)
