@@ -1,0 +1,107 @@
+"""What the program sets in a module reaches workers. What a module's functions keep is each process's own."""
+
+import pytest
+
+GUESSED = pytest.mark.xfail(strict=True, reason="settings are told from state by their names and defaults")
+
+# A module, what the program does with it, and what a worker then asks it. All must come to 2.
+SETTINGS = {
+    "setter_that_checks_its_keys": (
+        "CONFIG = {}\ndef configure(**given):\n    assert 'x' not in CONFIG\n    CONFIG.update(given)",
+        "m.configure(rate=2)",
+        "m.CONFIG.get('rate')",
+    ),
+    "setter_without_arguments": (
+        "_rate = 1\ndef parse():\n    global _rate\n    _rate = 2\ndef rate(): return _rate",
+        "m.parse()",
+        "m.rate()",
+    ),
+    "setter_that_keeps_the_old_value": (
+        "RATE = None\ndef configure(rate=None):\n    global RATE\n    RATE = rate or RATE",
+        "m.configure(2)",
+        "m.RATE",
+    ),
+    "assignment_over_a_lazy_default": (
+        "RATE = None\ndef rate():\n    global RATE\n    if RATE is None:\n        RATE = 1\n    return RATE",
+        "m.RATE = 2",
+        "m.rate()",
+    ),
+    "setter_over_a_lazy_default": (
+        "_all = None\ndef load(rate):\n    global _all\n    _all = {'rate': rate}\n"
+        "def get(key):\n    if _all is None:\n        load(1)\n    return _all[key]",
+        "def main():\n    m.load(2)\n    assert m.get('rate') == 2\nmain()",
+        "m.get('rate')",
+    ),
+    "edit_of_what_a_getter_made": (
+        "_all = None\ndef get():\n    global _all\n    _all = _all or {'rate': 1}\n    return _all",
+        "def main():\n    chosen = m.get()\n    chosen['rate'] = 2\nmain()",
+        "m.get()['rate']",
+    ),
+    "entry_beside_a_counter": (
+        "_ALL = {'calls': 0}\ndef get():\n    _ALL['calls'] += 1\n    return _ALL.setdefault('rate', 1)",
+        "from m import _ALL as ALL\nALL.update(rate=2)\nm.get()",
+        "m.get()",
+    ),
+    "method_of_an_object": (
+        "class Config:\n    _rate = None\n    def set(self, rate): self._rate = rate\n"
+        "    @property\n    def rate(self):\n        self._rate = self._rate or 1\n        return self._rate\n"
+        "config = Config()",
+        "m.config.set(2)",
+        "m.config.rate",
+    ),
+}
+
+# The program asks first. A worker must then find what it would if the program had not.
+STATE = {
+    "counter_from_one": ("n = 1\ndef ask():\n    global n\n    n += 1\n    return n == 2", "m.ask()"),
+    "owner_with_a_default": (
+        "OWNER = 'nobody'\ndef ask():\n    global OWNER\n    if OWNER == 'nobody':\n"
+        "        OWNER = os.getpid()\n    return OWNER == os.getpid()",
+        "m.ask()",
+    ),
+    "guard_in_the_script": (
+        "PID = None\ndef set_up():\n    global PID\n    PID = os.getpid()",
+        "(m.PID or m.set_up() or m.PID) == os.getpid()",
+    ),
+    "cache_of_a_default_argument_and_an_alias": (
+        "SEEN = {'': 0}\ndef ask(key, seen=SEEN):\n    known = seen\n    if key not in known:\n"
+        "        known[key] = os.getpid()\n    return known[key] == os.getpid()",
+        "m.ask('a')",
+    ),
+    "helpers_that_test_and_fill": (
+        "PIDS, READY = [0], 'no'\ndef is_ready(): return READY == 'yes'\n"
+        "def fill(pid):\n    global READY\n    READY, PIDS[0] = 'yes', pid\n"
+        "def ask(pid):\n    if not is_ready():\n        fill(pid)\n    return PIDS == [pid]",
+        "m.ask(os.getpid())",
+    ),
+    "decorator": (
+        "CALLS = [0]\ndef counted(f):\n    def wrapper():\n        CALLS.append(1)\n        return f()\n"
+        "    return wrapper\n@counted\ndef ask(): return CALLS == [0, 1]",
+        "m.ask()",
+    ),
+    "helper_that_is_handed_the_cache": (
+        "PIDS = {0: 0}\ndef once(cache, key): return cache.setdefault(key, os.getpid())\n"
+        "def ask(): return once(PIDS, 1) == os.getpid()",
+        "m.ask()",
+    ),
+}
+
+
+def answer(cluster, module, program, question):
+    cluster.write(f"import os\n{module}\n", "m.py")
+    lines = "import os, drumline as dl, m", f"ask = lambda: {question}", program
+    actor = "Asker = dl.remote(type('Asker', (), {'ask': lambda self: ask()}))"
+    return cluster.run("\n".join([*lines, actor, "print(dl.get(Asker.remote().ask.remote()))"])).stdout
+
+
+@GUESSED
+@pytest.mark.parametrize("case", SETTINGS)
+def test_a_setting_reaches_workers(shared_cluster, case):
+    assert answer(shared_cluster, *SETTINGS[case]) == "2\n"
+
+
+@GUESSED
+@pytest.mark.parametrize("case", STATE)
+def test_state_is_each_processs_own(shared_cluster, case):
+    module, question = STATE[case]
+    assert answer(shared_cluster, module, "assert ask()", question) == "True\n"
