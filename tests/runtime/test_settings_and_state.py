@@ -2,8 +2,6 @@
 
 import pytest
 
-GUESSED = pytest.mark.xfail(strict=True, reason="settings are told from state by their names and defaults")
-
 # A module, what the program does with it, and what a worker then asks it. All must come to 2.
 SETTINGS = {
     "setter_that_checks_its_keys": (
@@ -94,13 +92,11 @@ def answer(cluster, module, program, question):
     return cluster.run("\n".join([*lines, actor, "print(dl.get(Asker.remote().ask.remote()))"])).stdout
 
 
-@GUESSED
 @pytest.mark.parametrize("case", SETTINGS)
 def test_a_setting_reaches_workers(shared_cluster, case):
     assert answer(shared_cluster, *SETTINGS[case]) == "2\n"
 
 
-@GUESSED
 @pytest.mark.parametrize("case", STATE)
 def test_state_is_each_processs_own(shared_cluster, case):
     module, question = STATE[case]

@@ -17,6 +17,7 @@ from typing import Any
 import cloudpickle
 
 from drumline.errors import PicklingError
+from drumline.runtime.imports import keepers
 
 ALIGNMENT = 64
 _COUNT = struct.Struct("<cI")
@@ -25,6 +26,7 @@ _PLAIN_TYPES = frozenset({type(None), bool, int, float, str, bytes})
 
 
 def _reduce_code(code: CodeType) -> tuple[Any, ...]:
+    keepers.sent.add((code.co_filename, code.co_firstlineno))
     return _named_code, (*cloudpickle.Pickler.dispatch_table[CodeType](code), code.co_filename)
 
 

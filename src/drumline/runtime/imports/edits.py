@@ -3,20 +3,21 @@
 import pickle
 import sys
 from collections.abc import Iterable, Mapping
-from types import ModuleType
 from typing import Any, NamedTuple, NoReturn
 
 from drumline.errors import PicklingError
-from drumline.runtime.imports.own_state import is_own_state
+from drumline.runtime.imports.keepers import Keeper, Kept
 from drumline.runtime.imports.variables import ABSENT, Change, Path
 
 MOST_BYTES = 64 * 2**20  # For each module.
+MOST_KEPT_BYTES = 2**18  # Of its variables that have keepers. Most are caches, which no worker will use.
 
 
 class Edit(NamedTuple):
     path: Path
     pickled: bytes | None  # None if it was deleted.
     is_refill: bool
+    keepers: frozenset[Keeper] = frozenset()
 
 
 Edits = dict[str, tuple[Edit, ...]]  # By module.
@@ -47,25 +48,18 @@ for _name in "add", "sub", "mul", "truediv":
     setattr(Unsent, f"__r{_name}__", Unsent._refuse)
 
 
-def edits_of(module: ModuleType, changes: Iterable[Change], imported: Mapping[int, str]) -> tuple[Edit, ...]:
+def edits_of(
+    module: str, changes: Iterable[tuple[Change, Kept]], imported: Mapping[int, str]
+) -> tuple[Edit, ...]:
     """`imported` names the objects that the module's import made, by id. A worker has its own of each."""
-    edits, room, staying = [], MOST_BYTES, set()
-    for change in changes:
-        if is_own_state(module, change):
-            continue
+    edits, room = [], {False: MOST_BYTES, True: MOST_KEPT_BYTES}
+    for change, (keepers, by_script) in changes:
         if id(change.value) in imported and not change.is_refill:
-            change = change._replace(value=_Variable(module.__name__, imported[id(change.value)]))
-        if edit := _edit(module.__name__, change, room):
-            edits.append(edit)
-            room -= len(edit.pickled or b"")
-        else:
-            staying.add(_private_group(change.path))
-    # What was set up beside a handle that stays behind describes that handle.
-    return tuple(edit for edit in edits if _private_group(edit.path) not in staying - {None})
-
-
-def _private_group(path: Path) -> Path | None:
-    return path[:-1] if type(path[-1]) is str and path[-1].startswith("_") else None
+            change = change._replace(value=_Variable(module, imported[id(change.value)]))
+        if not by_script and (edit := _edit(module, change, room[bool(keepers)])):
+            edits.append(edit._replace(keepers=keepers))
+            room[bool(keepers)] -= len(edit.pickled or b"")
+    return tuple(edits)
 
 
 class _Variable:
@@ -100,7 +94,8 @@ def _edit(module: str, change: Change, room: int) -> Edit | None:
         if refs:  # Every later call would keep their values and actors alive.
             raise PicklingError(f"{what} has refs or actors in it, which travel only as arguments")
     except PicklingError as error:
-        if change.is_refill or change.before is None or change.before is ABSENT:
+        is_too_large = isinstance(error.__context__, OverflowError)
+        if (change.is_refill and not is_too_large) or change.before is None or change.before is ABSENT:
             return None  # A connection, a lock or the like, of which each process makes its own.
         pickled = pickle.dumps(Unsent(str(error)))
     return Edit(change.path, pickled, change.is_refill)

@@ -2,13 +2,16 @@
 
 import contextlib
 import os
+import threading
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import starmap
 from types import ModuleType
 from typing import Any, NamedTuple
 
+from drumline.runtime.imports import tripwires
 from drumline.runtime.imports.edits import Edit, Edits, Unsent, value_of
+from drumline.runtime.imports.keepers import Keeper
 from drumline.runtime.imports.recording import record
 from drumline.runtime.imports.variables import swap
 
@@ -26,10 +29,10 @@ class Setting(NamedTuple):
         large: dict[bytes, int] = {}
 
         def outlined(edit: Edit) -> tuple[Any, ...]:
-            path, pickled, is_refill = edit
-            if pickled and len(pickled) > LARGE_BYTES:
-                return path, large.setdefault(pickled, len(large)), is_refill
-            return path, pickled, is_refill
+            path, pickled, *rest = edit
+            if edit.pickled and len(edit.pickled) > LARGE_BYTES:
+                return path, large.setdefault(edit.pickled, len(large)), *rest
+            return path, pickled, *rest
 
         return (self.folder, {name: list(map(outlined, each)) for name, each in self.edits.items()}), list(
             large
@@ -37,8 +40,8 @@ class Setting(NamedTuple):
 
     @classmethod
     def joined(cls, outline: tuple[Any, ...], large: list[bytes]) -> "Setting":
-        def whole(path: tuple[Any, ...], pickled: bytes | int | None, is_refill: bool) -> Edit:
-            return Edit(path, large[pickled] if isinstance(pickled, int) else pickled, is_refill)
+        def whole(path: tuple[Any, ...], pickled: bytes | int | None, *rest: Any) -> Edit:
+            return Edit(path, large[pickled] if isinstance(pickled, int) else pickled, *rest)
 
         return cls(outline[0], {name: tuple(starmap(whole, each)) for name, each in outline[1].items()})
 
@@ -49,14 +52,24 @@ class _Layer:
 
     edits: Edits
     made: dict[str, list[tuple[Edit, Any]]] = field(default_factory=dict)
+    called: set[Keeper] = field(default_factory=set)
 
     def catch_up(self) -> None:
         for name, edits in self.edits.items():
             if name in record.modules and name not in self.made:
                 self.made[name] = []
-                values = [(edit, value_of(name, edit)) for edit in edits]  # This may import modules.
+                wanted = (edit for edit in edits if edit.keepers.isdisjoint(self.called))
+                values = [(edit, value_of(name, edit)) for edit in wanted]  # This may import modules.
                 del self.made[name]  # So that the modules are in the order in which they were edited.
                 self.made[name] = _swap_all(name, values)
+        if keepers := {each for edits in self.edits.values() for edit in edits for each in edit.keepers}:
+            tripwires.lay(keepers - self.called)
+
+    def take_back(self, keeper: Keeper) -> None:
+        for name, values in reversed(self.made.items()):
+            _swap_all(name, [each for each in values if keeper in each[0].keepers])
+            values[:] = [each for each in values if keeper not in each[0].keepers]
+        self.called.add(keeper)
 
     def flip(self) -> None:
         """Take the edits back, or make them again. Two modules may share an object, so the order matters."""
@@ -76,6 +89,7 @@ def _swap_all(name: str, values: list[tuple[Edit, Any]]) -> list[tuple[Edit, Any
 class Follower:
     def __init__(self) -> None:
         self._layer = _Layer({})
+        self._lock = threading.RLock()
         self._home: str | None = None
         self._stands_for: tuple[str | None, str | None] = None, None  # The folder it is in, and the caller's.
 
@@ -92,7 +106,15 @@ class Follower:
         if edits != self._layer.edits:
             self._layer.flip()
             self._layer = _Layer(edits)
+            record.sources.inherit(edits)
             self._layer.catch_up()
+
+    def on_call(self, path: str, line: int) -> None:
+        """A keeper is about to run."""
+        if (path, line) not in self._layer.called:
+            with self._lock:
+                self._layer.take_back((path, line))
+                tripwires.lift((path, line))
 
     @contextlib.contextmanager
     def importing(self, module: ModuleType, source: bytes, before: Edits | None) -> Iterator[None]:
@@ -100,7 +122,7 @@ class Follower:
         outer = self._layer
         if is_other := before is not None and before != outer.edits:
             outer.flip()
-            self._layer = _Layer(before or {})
+            self._layer = _Layer(before or {}, called=set(outer.called))
         try:
             self._layer.catch_up()
             with record.importing(module, source):

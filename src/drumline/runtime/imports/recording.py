@@ -9,7 +9,9 @@ from types import ModuleType
 
 from drumline.runtime.imports import variables
 from drumline.runtime.imports.edits import Edit, Edits, edits_of
-from drumline.runtime.imports.variables import Snapshot, Watch
+from drumline.runtime.imports.keepers import Kept
+from drumline.runtime.imports.sources import Sources
+from drumline.runtime.imports.variables import Change, Snapshot, Watch
 from drumline.runtime.notebooks import present_cell
 from drumline.runtime.ownership import is_installed
 
@@ -24,7 +26,9 @@ class Imported:
         self._baseline = variables.snapshot_of(module)
         self._watch: Watch | None = None
         self._edits: tuple[Edit, ...] = ()
-        self._changed: set[str] = set()
+        self._changes: list[Change] = []
+        self._kept: list[Kept] = []
+        self._version: object = None  # Of the sources in which those keepers were found.
         self._codes = [(function, function.__code__) for function in variables.functions_of(module)]
 
     def was_patched(self) -> bool:
@@ -37,9 +41,20 @@ class Imported:
             self.source = file.read()
         self._codes = [(function, function.__code__) for function in variables.functions_of(self.module)]
 
-    def edits(self, within_import: bool) -> tuple[Edit, ...]:
-        if self._watch and not self._watch.has_changed():
-            return self._edits
+    def edits(self, within_import: bool, sources: Sources) -> tuple[Edit, ...]:
+        if has_changed := not self._watch or self._watch.has_changed():
+            self._compare(within_import)
+        if has_changed or (self._changes and not within_import and self._version != sources.version):
+            kept = [sources.kept(self.module, each) for each in self._changes]
+            if has_changed or kept != self._kept:
+                chosen = {id(each.value) for each in self._changes}
+                made = ((name, old) for name, old in self._baseline.items() if id(old.value) in chosen)
+                imported = {id(old.value): name for name, old in made if old.is_marker}
+                self._edits = edits_of(self.module.__name__, zip(self._changes, kept, strict=True), imported)
+            self._kept, self._version = kept, sources.version
+        return self._edits
+
+    def _compare(self, within_import: bool) -> None:
         if self._watch is None and self.before is None:
             self._doubt_literals()
         self._watch, now = Watch(self.module), variables.variables_of(self.module)
@@ -47,19 +62,15 @@ class Imported:
         if within_import:
             # An import has added its code to a registry. The same import does so in a worker.
             added = [each for each in changes if len(each.path) > 1 or each.is_refill]
-            added = [each for each in added if each.path[0] not in self._changed]
+            changed = {each.path[0] for each in self._changes}
+            added = [each for each in added if each.path[0] not in changed]
             is_code = not all(
                 each.value is variables.ABSENT or variables.is_plain(each.value) for each in added
             )
             names = {each.path[0] for each in added if is_code}
             self._baseline |= {name: Snapshot(now[name]) for name in names}
             changes = [each for each in changes if each.path[0] not in names]
-        self._changed = {each.path[0] for each in changes}
-        chosen = {id(each.value) for each in changes}
-        made = ((name, old) for name, old in self._baseline.items() if id(old.value) in chosen)
-        imported = {id(old.value): name for name, old in made if old.is_marker}
-        self._edits = edits_of(self.module, changes, imported)
-        return self._edits
+        self._changes = changes
 
     def _doubt_literals(self) -> None:
         """A value that is not what the source says may have been set before this record began."""
@@ -75,6 +86,7 @@ class Record:
 
     def __init__(self) -> None:
         self.modules: dict[str, Imported] = {}
+        self.sources = Sources()
         self._thread = threading.local()
         self.on_patched: list[Callable[[str], object]] = []  # Given the module's name.
         self._cell = 0
@@ -99,7 +111,9 @@ class Record:
             modules = [
                 each for each in self.modules.copy().items() if sys.modules.get(each[0]) is each[1].module
             ]
-            return {name: edits for name, each in modules if (edits := each.edits(within_import))}
+            self.sources.update(modules)
+            found = ((name, each.edits(within_import, self.sources)) for name, each in modules)
+            return {name: edits for name, edits in found if edits}
         finally:
             thread.is_busy = False
 

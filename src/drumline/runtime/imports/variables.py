@@ -1,7 +1,9 @@
 """Finds what has been changed in a module's variables, and makes the same changes in another process."""
 
+import contextlib
 import dataclasses
 import enum
+import functools
 import operator
 import pathlib
 import types
@@ -12,6 +14,7 @@ from typing import Any, NamedTuple
 from drumline.runtime.ownership import is_users
 
 MOST_ENTRIES = 2000  # For each variable. Beyond them, only a container's length is watched.
+MOST_NEW_ENTRIES = 100  # A container with more travels whole.
 DEEPEST = 6
 MOST_ARRAY_BYTES = 2**18  # Each call reads the arrays that are watched.
 
@@ -109,8 +112,9 @@ class Snapshot:
             yield from self._changes_within(path, self.contents)
 
     def _changes_within(self, path: Path, contents: Collection[Any]) -> Iterator[Change]:
-        entries = {} if self.parts is None else dict(_entries(contents))
-        if self.parts is None:
+        has_grown = len(contents) > self.length + MOST_NEW_ENTRIES
+        entries = {} if self.parts is None or has_grown else dict(_entries(contents))
+        if self.parts is None or has_grown:
             is_other = len(contents) != self.length
         elif isinstance(contents, Mapping):  # Only keys that another process has too can name a place.
             is_other = any(type(key) not in _SCALARS for key in entries.keys() | self.parts.keys())
@@ -147,14 +151,24 @@ def functions_of(module: types.ModuleType) -> list[types.FunctionType]:
 
 def functions_in(values: Iterable[Any]) -> list[types.FunctionType]:
     functions: dict[types.FunctionType, None] = {}
-    for value in values:
+    pending = list(values)
+    for value in pending:
         if type(value) in (staticmethod, classmethod):
             value = value.__func__
+        elif type(value) is types.MethodType:
+            pending.append(value.__func__)
         elif type(value) is property:
-            value = value.fget
-        while type(value) is types.FunctionType and value not in functions:
+            pending += value.fget, value.fset
+        elif type(value) is functools.cached_property:
+            pending.append(value.func)
+        elif type(value) is functools._lru_cache_wrapper:
+            pending.append(value.__wrapped__)
+        if type(value) is types.FunctionType and value not in functions:
             functions[value] = None
-            value = vars(value).get("__wrapped__")
+            pending.append(vars(value).get("__wrapped__"))
+            for cell in value.__closure__ or ():
+                with contextlib.suppress(ValueError):  # Its variable is not yet set.
+                    pending.append(cell.cell_contents)
     return list(functions)
 
 

@@ -1,0 +1,79 @@
+"""The user's code that this process has, and the keepers that have been found in it."""
+
+import linecache
+import sys
+from collections.abc import Sequence
+from types import FrameType, ModuleType
+from typing import Any, Protocol
+
+from drumline.runtime.imports import keepers
+from drumline.runtime.imports.edits import Edits
+from drumline.runtime.imports.keepers import Kept
+from drumline.runtime.imports.places import File, Program
+from drumline.runtime.imports.variables import Change, Path
+from drumline.runtime.notebooks import present_cell
+
+MOST_REMEMBERED = 10_000
+
+
+class _Module(Protocol):
+    module: ModuleType
+    source: bytes
+
+
+class Sources:
+    """It reads nothing until a variable has changed."""
+
+    def __init__(self) -> None:
+        self.version: object = None
+        self._modules: Sequence[tuple[str, _Module]] = ()
+        self._files: dict[str, File] = {}
+        self._program: Program | None = None
+        self._found: dict[tuple[str, Path, bool], Kept] = {}
+        self._inherited: dict[tuple[str, Path], Kept] = {}
+
+    def update(self, modules: Sequence[tuple[str, _Module]]) -> None:
+        if self.version != (version := (len(modules), len(keepers.sent), present_cell())):
+            self.version, self._modules, self._program, self._found = version, modules, None, {}
+
+    def inherit(self, edits: Edits) -> None:
+        """A worker passes on what its caller found, which had the script's variables to go by."""
+        self._inherited = {(name, edit.path): Kept(edit.keepers) for name in edits for edit in edits[name]}
+
+    def kept(self, module: ModuleType, change: Change) -> Kept:
+        if (inherited := self._inherited.get((module.__name__, change.path))) == Kept():
+            return inherited
+        if (key := (module.__name__, change.path, change.is_refill)) not in self._found:
+            if len(self._found) > MOST_REMEMBERED:
+                self._found.clear()
+            program = self._program = self._program or Program([*self._of_modules(), *_scripts()])
+            self._found[key] = found = keepers.kept(program, module, change)
+            return found
+        return self._found[key]
+
+    def _of_modules(self) -> list[File]:
+        known, self._files = self._files, {}
+        for name, each in self._modules:
+            file = known.get(name)
+            if not (file and file.source is each.source and file.namespace is vars(each.module)):
+                file = File(each.module.__file__ or "", each.source, vars(each.module))
+            self._files[name] = file
+        return list(self._files.values())
+
+
+def _scripts() -> list[File]:
+    """A worker has the script's variables only in the functions that it is running."""
+    namespaces: dict[str, dict[str, Any]] = {}
+    for top in sys._current_frames().values():
+        frame: FrameType | None = top
+        while frame:
+            if (
+                frame.f_globals.get("__name__") == "__main__"
+                and frame.f_globals.get("__package__") != "drumline"
+            ):
+                namespaces[frame.f_code.co_filename] = frame.f_globals
+            frame = frame.f_back
+    files = [File(path, "".join(linecache.getlines(path)), each, True) for path, each in namespaces.items()]
+    main = vars(sys.modules["__main__"])
+    cells = main.get("_ih", ()) if present_cell() else ()
+    return [*(File(f"cell {at}", cell, main, True) for at, cell in enumerate(cells)), *files]

@@ -1,0 +1,282 @@
+"""What each function of a source file reads, changes and calls, as far as its text says."""
+
+import ast
+import enum
+import functools
+import warnings
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+MOST_MEANINGS = 8  # Of one local name.
+
+Function = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
+Chain = tuple[Any, ...]  # A global's name, a `Parameter` or an `Import`, and then attributes, keys and steps.
+
+_BUILDS = "__init__", "__post_init__", "__setstate__"
+_OVERWRITES = {"update", "clear"}
+_CHANGES = _OVERWRITES | {"add", "append", "appendleft", "discard", "extend", "insert", "move_to_end"}
+_CHANGES |= {"pop", "popitem", "popleft", "remove", "reverse", "setdefault", "sort"}
+
+
+class Step(enum.Enum):
+    ANY = enum.auto()  # A key that is computed.
+    CONTENTS = enum.auto()  # What a method such as `append` changes, if its object is a container.
+    CALL = enum.auto()
+
+
+class Parameter(NamedTuple):
+    position: int
+    name: str
+
+
+class Import(NamedTuple):
+    module: str
+
+
+class Use(NamedTuple):
+    chain: Chain
+    line: int
+
+
+class Call(NamedTuple):
+    callee: Chain
+    line: int
+    arguments: dict[int | str, list[Chain]]
+
+
+@dataclass(eq=False)
+class Body:
+    """A function without those that it defines, or a file's top level, whose line is 0."""
+
+    line: int
+    outer: "Body | None" = None
+    owner: tuple[str, ...] = ()  # The class that its first parameter stands for.
+    has_arguments: bool = False
+    only_stores: bool = True  # It stores what it is handed, and returns nothing.
+    has_imports: bool = False
+    reads: list[Use] = field(default_factory=list)
+    writes: list[Use] = field(default_factory=list)
+    resets: set[Use] = field(default_factory=set)  # The writes that leave no value.
+    calls: list[Call] = field(default_factory=list)
+    results: list[Chain] = field(default_factory=list)
+
+
+def parsed(source: bytes | str) -> ast.Module:
+    try:
+        with warnings.catch_warnings(action="ignore"):  # The user saw them when it was first compiled.
+            return ast.parse(source)
+    except (SyntaxError, ValueError):
+        return ast.Module([], [])
+
+
+def first_line(node: Function) -> int:
+    """As its code has it."""
+    return min(each.lineno for each in (node, *getattr(node, "decorator_list", ())))
+
+
+@functools.cache
+def bodies_of(source: bytes | str) -> list[Body]:
+    reader = _Reader(Body(0), {}, [])
+    try:
+        reader.visit(parsed(source))
+    except RecursionError:
+        return []
+    return reader.bodies
+
+
+class _Reader(ast.NodeVisitor):
+    def __init__(self, body: Body, meanings: dict[str, list[Chain]], bodies: list[Body]) -> None:
+        self._body, self.bodies = body, bodies
+        self._meanings = meanings  # Of names that are not simply globals.
+        self._globals: set[str] = set()
+        self._locals: set[str] = set()
+        self._classes: tuple[str, ...] = ()
+        self._is_builder = False
+        bodies.append(body)
+
+    def _chains(self, node: ast.AST | None) -> list[Chain]:
+        """What an expression may stand for."""
+        match node:
+            case ast.Name(name):
+                return self._meanings.get(name, [(name,)])
+            case ast.Attribute(value, "__class__") | ast.Call(ast.Name("type" | "vars"), [value]):
+                return self._chains(value)
+            case ast.Attribute(value, "__dict__") | ast.NamedExpr(_, value):
+                return self._chains(value)
+            case ast.Attribute(value, name):
+                return self._within(value, name)
+            case ast.Subscript(value, key) | ast.Call(ast.Name("getattr"), [value, key, *_]):
+                return self._within(value, _key(key))
+            case ast.Call(ast.Name("globals")):
+                return [(Import(""),)]
+            case ast.Call(ast.Attribute(value, "get" | "setdefault") as callee, [key, *_]):
+                return self._within(value, _key(key)) + self._within(callee, Step.CALL)
+            case ast.Call(callee):
+                return self._within(callee, Step.CALL)
+            case ast.BoolOp(_, values):
+                return [chain for value in values for chain in self._chains(value)]
+            case ast.IfExp(_, first, second):
+                return self._chains(first) + self._chains(second)
+        return []
+
+    def _within(self, node: ast.AST, step: Any) -> list[Chain]:
+        return [(*chain, step) for chain in self._chains(node)][:MOST_MEANINGS]
+
+    def _bind(self, name: str, chains: list[Chain]) -> None:
+        known = self._meanings.get(name, [(name,)]) if name in self._locals or not self._body.line else []
+        self._locals.add(name)
+        self._meanings[name] = list(dict.fromkeys(known + chains))[:MOST_MEANINGS]
+
+    def _read(self, chains: list[Chain], node: Any) -> None:
+        self._body.reads += (Use(chain, node.lineno) for chain in chains)
+
+    def _write(self, chains: list[Chain], node: Any, value: ast.AST | None) -> None:
+        uses = [Use(chain, node.end_lineno) for chain in chains]
+        self._body.writes += uses
+        if value is None or (isinstance(value, ast.Constant) and value.value is None):
+            self._body.resets.update(uses)
+        elif any(not isinstance(chain[0], Parameter) or self._body.owner for chain in chains):
+            parts = list(ast.walk(value))
+            is_handed = any(isinstance(each, ast.Name) and each.id in self._locals for each in parts)
+            self._body.only_stores &= is_handed and not any(isinstance(each, ast.Call) for each in parts)
+
+    def _assign(self, target: ast.AST, value: ast.AST | None, node: Any) -> None:
+        match target:
+            case ast.Name(name) if name in self._globals:
+                self._write([(Import(""), name)], node, value)
+            case ast.Name(name):
+                self._bind(name, self._chains(value))
+            case ast.Tuple(targets) | ast.List(targets):
+                values = value.elts if isinstance(value, ast.Tuple) else []
+                for at, each in enumerate(targets):
+                    self._assign(each, values[at] if len(values) == len(targets) else value, node)
+            case ast.Attribute(ast.Name(name)) if self._is_builder and name == "self":
+                pass  # It is another object than any that a module has.
+            case ast.Attribute() | ast.Subscript():
+                self._write(self._chains(target), node, value)
+                self._visit_operands(target)
+
+    def _visit_operands(self, node: ast.AST) -> None:
+        """All of a chain's expression but the chain itself."""
+        if isinstance(node, ast.Subscript):
+            self.visit(node.slice)
+        if isinstance(node, ast.Attribute | ast.Subscript):
+            self._visit_operands(node.value)
+        elif not isinstance(node, ast.Name):
+            self.visit(node)
+
+    def _visit_chain(self, node: ast.Name | ast.Attribute | ast.Subscript) -> None:
+        if isinstance(node.ctx, ast.Load):
+            self._read(self._chains(node), node)
+            self._visit_operands(node)
+        else:  # The target of `for`, `with` or `del`.
+            self._assign(node, None if isinstance(node.ctx, ast.Del) else ast.Constant(...), node)
+
+    visit_Name = visit_Attribute = visit_Subscript = _visit_chain
+
+    def visit_Assign(self, node: ast.Assign | ast.AnnAssign | ast.NamedExpr) -> None:
+        if node.value:
+            self.visit(node.value)
+            for target in node.targets if isinstance(node, ast.Assign) else [node.target]:
+                self._assign(target, node.value, node)
+
+    visit_AnnAssign = visit_NamedExpr = visit_Assign
+
+    def visit_AugAssign(self, node: ast.AugAssign) -> None:
+        self.visit(node.value)
+        self._read(self._chains(node.target), node)
+        self._assign(node.target, ast.Constant(...), node)
+
+    def visit_Call(self, node: ast.Call) -> None:
+        arguments: dict[int | str, ast.expr] = dict(enumerate(node.args))
+        arguments |= {each.arg or "**": each.value for each in node.keywords}
+        for argument in arguments.values():
+            self.visit(argument)
+        match node.func, node.args:
+            case ast.Name("setattr"), [holder, key, value]:
+                self._write(self._within(holder, _key(key)), node, value)
+            case ast.Attribute(holder, method), _ if method in _CHANGES:
+                self._visit_change(node, holder, method, arguments)
+            case ast.Attribute(holder, "get"), [key, *_]:
+                self._read(self._within(holder, _key(key)), node)
+                self._visit_operands(holder)
+            case _:
+                self.visit(node.func)
+        handed = {at: chains for at, each in arguments.items() if (chains := self._chains(each))}
+        self._body.calls += (Call(callee, node.lineno, handed) for callee in self._chains(node.func))
+
+    def _visit_change(
+        self, node: ast.Call, holder: ast.expr, method: str, arguments: dict[int | str, ast.expr]
+    ) -> None:
+        keys: list[Any] = [Step.CONTENTS]
+        if method == "setdefault" and node.args:
+            keys = [_key(node.args[0])]
+        elif method == "update" and all(type(at) is str and at != "**" for at in arguments):
+            keys = list(arguments)
+        chains = [chain for key in keys for chain in self._within(holder, key)]
+        if method in _OVERWRITES:
+            self._write(chains, node, ast.Tuple(list(arguments.values())) if arguments else None)
+        else:
+            self._read(chains, node)
+            self._write(chains, node, ast.Constant(...))
+        self._visit_operands(holder)
+
+    def visit_Return(self, node: ast.Return | ast.Yield | ast.YieldFrom) -> None:
+        if node.value or not isinstance(node, ast.Return):
+            self._body.only_stores = False
+            self._body.results += self._chains(node.value)
+        self.generic_visit(node)
+
+    visit_Yield = visit_YieldFrom = visit_Return
+
+    def visit_Global(self, node: ast.Global) -> None:
+        self._globals.update(node.names)
+        for name in node.names:
+            self._meanings.pop(name, None)
+
+    def visit_Import(self, node: ast.Import | ast.ImportFrom) -> None:
+        self._body.has_imports |= bool(self._body.line)
+        for each in node.names:
+            if isinstance(node, ast.ImportFrom):
+                chain: Chain = Import("." * node.level + (node.module or "")), each.name
+            else:
+                chain = (Import(each.name if each.asname else each.name.partition(".")[0]),)
+            if self._body.line:
+                self._bind(each.asname or each.name.partition(".")[0], [chain])
+
+    visit_ImportFrom = visit_Import
+
+    def visit_ClassDef(self, node: ast.ClassDef) -> None:
+        meanings, self._classes = dict(self._meanings), (*self._classes, node.name)
+        self.generic_visit(node)
+        self._meanings, self._classes = meanings, self._classes[:-1]
+
+    def visit_FunctionDef(self, node: Function) -> None:
+        decorators, given = getattr(node, "decorator_list", []), node.args
+        for each in decorators:
+            self.visit(ast.copy_location(ast.Call(each, [], []), each))
+        is_static = any(isinstance(each, ast.Name) and each.id == "staticmethod" for each in decorators)
+        body = Body(first_line(node), self._body, () if is_static else self._classes)
+        placed = given.posonlyargs + given.args
+        names = [each.arg for each in (*placed, *given.kwonlyargs, given.vararg, given.kwarg) if each]
+        body.has_arguments = len(names) > bool(body.owner)
+        defaults = [*[None] * (len(placed) - len(given.defaults)), *given.defaults, *given.kw_defaults]
+        meanings = {
+            name: [chain for chain in chains if not isinstance(chain[0], Parameter)]
+            for name, chains in self._meanings.items()
+        }
+        for at, name in enumerate(names):
+            meanings[name] = [
+                (Parameter(at, name),),
+                *self._chains(defaults[at] if at < len(defaults) else None),
+            ]
+        reader = _Reader(body, meanings, self.bodies)
+        reader._locals, reader._is_builder = set(names), getattr(node, "name", "") in _BUILDS
+        for statement in [ast.Return(node.body)] if isinstance(node, ast.Lambda) else node.body:
+            reader.visit(statement)
+
+    visit_AsyncFunctionDef = visit_Lambda = visit_FunctionDef
+
+
+def _key(node: ast.AST) -> Any:
+    return node.value if isinstance(node, ast.Constant) else Step.ANY
