@@ -247,18 +247,31 @@ def test_functions_that_autoreload_has_patched_reach_workers(shared_cluster):
     assert run(shared_cluster, CELLS + program, patched="def minutes(): return 1") == ["1", "60"]
 
 
-LARGE = pytest.mark.xfail(strict=True, reason="a change inside a large array is not seen")
-
-
-@pytest.mark.parametrize("length", [2, pytest.param(10**6, marks=LARGE)])
+@pytest.mark.parametrize("length", [2, 10**6])
 def test_an_array_of_a_module_that_is_changed_in_place_reaches_workers(shared_cluster, length):
     program = """
     import drumline as dl, scales
-    for scales.MEANS[-1] in 3, 4, 0:
-        print(dl.get(dl.remote(lambda: scales.MEANS[-1]).remote()))
+    task = dl.remote(lambda: scales.MEANS[1])
+    for scales.MEANS[1] in 3, 0:
+        print(*every_way(lambda: str(scales.MEANS[1])))
+    for scales.MEANS[:] in 4, 5:
+        print(dl.get(task.remote()))
     """
     scales = f"import numpy as np\nMEANS = np.zeros({length})"
-    assert run(shared_cluster, program, scales=scales) == ["3.0", "4.0", "0.0"]
+    expected = ["3.0 3.0 3.0 3.0 3.0", "0.0 0.0 0.0 0.0 0.0", "4.0", "5.0"]
+    assert run(shared_cluster, program, scales=scales) == expected
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="later calls of a task only sample a large array"
+)
+def test_one_item_of_a_large_array_reaches_a_tasks_later_calls(shared_cluster):
+    program = """
+    import drumline as dl, table
+    task = dl.remote(lambda: table.ITEMS[1])
+    print(*(dl.get(task.remote()) for table.ITEMS[1] in (3, 4)))
+    """
+    assert run(shared_cluster, program, table="import numpy as np\nITEMS = np.zeros(10**6)") == ["3.0 4.0"]
 
 
 def test_what_a_modules_own_code_keeps_for_its_process_stays_behind(shared_cluster):
@@ -352,14 +365,27 @@ def test_public_state_that_a_helper_sets_up_stays_behind(shared_cluster):
     assert run(shared_cluster, program, helped=helped) == ["True True"]
 
 
-@pytest.mark.xfail(strict=True, reason="the fingerprint of a run's data leaves out what was set in modules")
-def test_a_function_has_another_fingerprint_under_another_setting(shared_cluster):
+def test_a_resume_under_another_setting_is_refused_but_not_for_a_start_time(shared_cluster):
+    scaling = "RATE, started = 1, 0\ndef scale(rows): return print(started) or rows * RATE"
     program = """
-    import drumline as dl, scaling
-    from drumline.data.logical.digests import Digester
-    print(len({Digester().digest(scaling.scale) for scaling.RATE in (2, 3)}))
+    import time, drumline as dl, scaling
+    def fit(gang):
+        gang.track(seen=(seen := []))
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(10):
+                assert len(seen) < stop
+                seen.append(1)
+    data = dl.range(50).map_batches(scaling.scale)
+    for scaling.RATE, stop in (2, 3), (3, 9), (2, 9):
+        scaling.started = time.time()
+        try:
+            dl.train(fit, data, workers=1, name="scaled", resume=stop > 3, checkpoint_every=1)
+            print("outcome: finished")
+        except dl.Error as error:
+            print("outcome:", type(error).__name__)
     """
-    assert run(shared_cluster, program, scaling="RATE = 1\ndef scale(rows): return rows * RATE") == ["2"]
+    outcomes = [line[9:] for line in run(shared_cluster, program, scaling=scaling) if "outcome" in line]
+    assert outcomes == ["TaskError", "ResumeError", "finished"]
 
 
 def test_what_a_module_above_drumline_set_in_its_own_import_stays_behind(shared_cluster):
@@ -379,9 +405,6 @@ def test_what_a_module_above_drumline_set_in_its_own_import_stays_behind(shared_
     assert run(shared_cluster, program, first=first) == ["(True, True)"]
 
 
-@pytest.mark.xfail(
-    strict=True, reason="public state that only other code tests and sets up looks like a setting"
-)
 def test_state_that_each_process_sets_up_on_demand_from_outside_stays_behind(shared_cluster):
     outside = "import os\nPID = None\ndef set_up():\n    global PID\n    PID = os.getpid()"
     program = """
@@ -392,7 +415,6 @@ def test_state_that_each_process_sets_up_on_demand_from_outside_stays_behind(sha
     assert run(shared_cluster, program, outside=outside) == ["True True"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the program's list replaces the worker's")
 def test_what_a_workers_own_import_added_to_a_list_outlasts_another_setting(shared_cluster):
     program = """
     import os, drumline as dl, registry
@@ -406,7 +428,6 @@ def test_what_a_workers_own_import_added_to_a_list_outlasts_another_setting(shar
     assert run(shared_cluster, program, registry="NAMES = []\nRATE = 0", plugin=plugin) == ["{True}"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each generation takes the settings anew")
 def test_a_gang_restarts_with_the_settings_that_it_began_with(shared_cluster):
     program = """
     import os, threading, time, drumline as dl, rates

@@ -2,6 +2,8 @@
 
 import pytest
 
+from tests.runtime.test_as_the_program import run
+
 # A module, what the program does with it, and what a worker then asks it. All must come to 2.
 SETTINGS = {
     "setter_that_checks_its_keys": (
@@ -42,10 +44,27 @@ SETTINGS = {
     ),
     "method_of_an_object": (
         "class Config:\n    _rate = None\n    def set(self, rate): self._rate = rate\n"
-        "    @property\n    def rate(self):\n        self._rate = self._rate or 1\n        return self._rate\n"
+        "    @property\n    def rate(self):\n        self._rate = self._rate or 1\n"
+        "        return self._rate\n"
         "config = Config()",
         "m.config.set(2)",
         "m.config.rate",
+    ),
+    "setter_that_the_worker_calls_too": (
+        "CONFIG = {'rate': 1, 'rank': 0}\ndef configure(**given):\n    for key, value in given.items():\n"
+        "        assert key in CONFIG\n        CONFIG[key] = value",
+        "m.configure(rate=2)",
+        "m.configure(rank=1) or m.CONFIG['rate']",
+    ),
+    "loop_of_overrides": (
+        "RATE = None\ndef rate():\n    global RATE\n    RATE = RATE or 1\n    return RATE",
+        "for key, value in {'RATE': 2}.items():\n    setattr(m, key, value)",
+        "m.rate()",
+    ),
+    "loader_that_only_the_program_calls": (
+        "WORDS = []\ndef load():\n    if not WORDS:\n        WORDS.extend('ab')",
+        "m.load()",
+        "len(m.WORDS)",
     ),
 }
 
@@ -82,6 +101,23 @@ STATE = {
         "def ask(): return once(PIDS, 1) == os.getpid()",
         "m.ask()",
     ),
+    "large_cache": (
+        "CACHE = {}\ndef pid(key):\n    try:\n        return CACHE[key]\n    except KeyError:\n"
+        "        CACHE[key] = os.getpid()\n        return CACHE[key]",
+        "{m.pid(key) for key in range(200_000)} == {os.getpid()}",
+    ),
+    "singleton": (
+        "class One:\n    _it = None\n    def __new__(cls):\n        if cls._it is None:\n"
+        "            cls._it = super().__new__(cls)\n            cls._it.pid = os.getpid()\n"
+        "        return cls._it",
+        "m.One().pid == os.getpid()",
+    ),
+    "context_manager": (
+        "import contextlib\nTIMES = {}\n@contextlib.contextmanager\ndef timed(what):\n    yield\n"
+        "    TIMES[what] = TIMES.get(what, 0) + 1\n"
+        "def ask():\n    with timed('a'):\n        pass\n    return TIMES == {'a': 1}",
+        "m.ask()",
+    ),
 }
 
 
@@ -101,3 +137,30 @@ def test_a_setting_reaches_workers(shared_cluster, case):
 def test_state_is_each_processs_own(shared_cluster, case):
     module, question = STATE[case]
     assert answer(shared_cluster, module, "assert ask()", question) == "True\n"
+
+
+def test_a_keeper_in_the_script_or_another_module_counts_for_every_kind_of_call(shared_cluster):
+    program = """
+    import os, drumline as dl, state, helpers
+    def read():
+        if state.first is None:
+            state.first = os.getpid()
+        return str(state.first == helpers.second() == os.getpid())
+    print(read(), *every_way(read))
+    """
+    helpers = """
+    import os, state
+    def second():
+        state.second = state.second or os.getpid()
+        return state.second
+    """
+    assert run(shared_cluster, program, state="first = second = None", helpers=helpers) == [
+        " ".join(["True"] * 6)
+    ]
+
+
+def test_a_kept_value_that_is_too_large_is_refused_by_name_where_it_is_only_read(shared_cluster):
+    module = "WORDS = []\ndef load():\n    if not WORDS:\n        WORDS.extend(range(200_000))"
+    program = "m.load()\ndef refusal():\n    try:\n        len(m.WORDS)\n"
+    program += "    except dl.Error as error:\n        return str(error)"
+    assert answer(shared_cluster, module, program, "'m.WORDS' in refusal()") == "True\n"

@@ -14,7 +14,6 @@ def night(submit):  # noqa: F811
     return submit
 
 
-@open_bug("the values of a module behind an import inside fn are not compared")
 def test_a_retry_notices_a_setting_behind_an_import_in_fn(night):
     files = {"settings.py": "RATE = 0", "model.py": "import settings\ndef rate(): return settings.RATE"}
     program = """import settings
@@ -29,7 +28,6 @@ answer(*dl.train(fit, workers=1, name="night").values)
     assert [night(program.replace("VALUE", value), files) for value in "12"] == [[1], [2]]
 
 
-@open_bug("a reading of the clock in a module counts as input, even if it is only printed")
 def test_a_start_time_in_a_module_does_not_train_a_finished_run_again(night):
     program = """import util
 util.started = time.time()

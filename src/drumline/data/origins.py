@@ -5,20 +5,23 @@ import sys
 from pathlib import Path
 
 from drumline.data.io.files import FileSource
-from drumline.data.logical.digests import Digester
-from drumline.data.logical.fingerprint import calls_functions
+from drumline.data.logical.digests import Digester, set_variables_in
+from drumline.data.logical.fingerprint import calls_functions, settings_of
 from drumline.data.logical.pinning import Pinned
+from drumline.data.logical.plan import Scan, walk
 from drumline.runtime.ownership import installed_releases, is_users
 
 CHOICE = "origin"  # Its name in a block stream's record.
 
 
 def origin_of(pinned: Pinned) -> str:
-    """A digest of the files' inodes or ETags and, if it has functions, of all libraries and modules."""
+    """A digest of the files' inodes or ETags and, if it has functions, of libraries, modules and settings."""
     files = [source.versions_in(pin) for source, pin in pinned.pins.items() if isinstance(source, FileSource)]
-    return Digester().digest(
-        [files, [installed_releases(), _modules()] if calls_functions(pinned.plan) else []]
-    )
+    if not calls_functions(pinned.plan):
+        return Digester().digest([files, []])
+    nodes = (node for node in walk(pinned.plan) if not isinstance(node, Scan))
+    variables = set_variables_in([settings_of(node) for node in nodes])
+    return Digester().digest([files, [installed_releases(), _modules(), *variables.items()]])
 
 
 def _modules() -> list[tuple[str, bytes]]:

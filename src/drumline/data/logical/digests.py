@@ -16,13 +16,15 @@ import pickle
 import secrets
 import sys
 import types
-from collections.abc import Iterable, Iterator
+from collections import ChainMap
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
 import polars as pl
 import xxhash
 
+from drumline.data.logical import set_variables
 from drumline.data.logical.code_forms import Syntax, assignments, code_form
 from drumline.data.logical.trees import NOT_FINITE, deep_recursion
 from drumline.data.operators import codec
@@ -30,6 +32,7 @@ from drumline.errors import Error
 from drumline.protocol.types import NONCE_VARIABLE
 from drumline.runtime.code_names import READS_ATTRIBUTE, READS_GLOBAL, names_used
 from drumline.runtime.context import is_submitted
+from drumline.runtime.imports.edits import Edits
 from drumline.runtime.imports.recording import record
 from drumline.runtime.ownership import is_users
 from drumline.runtime.tasks.refs import ObjectRef
@@ -188,27 +191,47 @@ class CallDigester(Digester):
     also counts by the modules' variables that it names and the program has set, which workers get too.
     """
 
+    _reached: Sequence[types.FunctionType] = ()
+
+    def digest(self, value: object) -> str:
+        if any(edit.keepers for edits in self._edits.values() for edit in edits):
+            self._reached = _FunctionFinder(value).functions
+        return super().digest(value)
+
     def _function(self, function: types.FunctionType) -> Iterator[Any]:
         yield from super()._function(function)
         if not os.environ.get(NONCE_VARIABLE):  # Release 0.4.0 began the job, and its notes lack the rest.
             return
-        if _counts_by_name(own := function.__globals__.get("__name__")):
+        if _counts_by_name(function.__globals__.get("__name__")):
             yield f"{function.__module__}.{function.__qualname__}".encode()
             return
-        variables, attributes = (
-            names_used(function.__code__, how) for how in (READS_GLOBAL, READS_ATTRIBUTE)
-        )
-        yield {
-            f"{module}.{name}": getattr(sys.modules.get(module), name, None)
-            for module, name in self._set_variables
-            if name in attributes or (module == own and name in variables)
-        }
+        yield self._set_values(set_variables.named_by(function, self._edits, self._reached))
+
+    def _set_values(self, values: dict[str, Any]) -> dict[str, Any]:
+        return values
 
     @functools.cached_property
-    def _set_variables(self) -> list[tuple[str, str]]:
-        return sorted(
-            {(module, str(edit.path[0])) for module, edits in record.edits().items() for edit in edits}
-        )
+    def _edits(self) -> Edits:
+        return record.edits()
+
+
+class _FunctionFinder(Digester):
+    def __init__(self, value: object) -> None:
+        super().__init__()
+        self.functions: list[types.FunctionType] = []
+        self.digest(value)
+
+    def _function(self, function: types.FunctionType) -> Iterator[Any]:
+        if not _counts_by_name(function.__globals__.get("__name__")):
+            self.functions.append(function)
+        return super()._function(function)
+
+
+def set_variables_in(value: object) -> dict[str, Any]:
+    """What the program has set in its modules for the functions in a value, apart from start times."""
+    functions = _FunctionFinder(value).functions if (edits := record.edits()) else []
+    found = (set_variables.named_by(each, edits, functions) for each in functions)
+    return set_variables.without_clock_readings(dict(sorted(ChainMap(*found).items())))
 
 
 def _content_of(reference: ObjectRef[Any] | ActorHandle) -> str:

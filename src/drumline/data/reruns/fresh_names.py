@@ -12,6 +12,7 @@ from collections.abc import Iterable
 from typing import Any
 
 from drumline.data.logical.digests import CallDigester
+from drumline.data.logical.set_variables import without_clock_readings
 from drumline.data.reruns.clock_readings import ClockDigester, Interval, stamps_in
 from drumline.runtime.reruns.draws import drawn_in
 
@@ -29,6 +30,9 @@ class _MaskingDigester(CallDigester):
             return f"uuid {self.form(str(value))}"
         form = super().form(value)
         return self._names.sub("\0", form) if type(value) is str else form
+
+    def _set_values(self, values: dict[str, Any]) -> dict[str, Any]:
+        return without_clock_readings(values)
 
 
 class _SteadyDigester(ClockDigester):

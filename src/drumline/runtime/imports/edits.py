@@ -94,7 +94,7 @@ def _edit(module: str, change: Change, room: int) -> Edit | None:
         if refs:  # Every later call would keep their values and actors alive.
             raise PicklingError(f"{what} has refs or actors in it, which travel only as arguments")
     except PicklingError as error:
-        is_too_large = isinstance(error.__context__, OverflowError)
+        is_too_large = isinstance(error.__context__, OverflowError) and not change.path[0].startswith("_")
         if (change.is_refill and not is_too_large) or change.before is None or change.before is ABSENT:
             return None  # A connection, a lock or the like, of which each process makes its own.
         pickled = pickle.dumps(Unsent(str(error)))

@@ -17,6 +17,9 @@ from drumline.runtime.imports.variables import swap
 
 LARGE_BYTES = 10_000
 
+# Modules' lists, with what imports that the program never made have added. Its values of them lack that.
+_added_here: list[tuple[list[Any], list[Any]]] = []
+
 
 class Setting(NamedTuple):
     """What a call takes along from the process that made it."""
@@ -53,6 +56,7 @@ class _Layer:
     edits: Edits
     made: dict[str, list[tuple[Edit, Any]]] = field(default_factory=dict)
     called: set[Keeper] = field(default_factory=set)
+    wired: set[str] = field(default_factory=set)
 
     def catch_up(self) -> None:
         for name, edits in self.edits.items():
@@ -63,7 +67,8 @@ class _Layer:
                 del self.made[name]  # So that the modules are in the order in which they were edited.
                 self.made[name] = _swap_all(name, values)
         if keepers := {each for edits in self.edits.values() for edit in edits for each in edit.keepers}:
-            tripwires.lay(keepers - self.called)
+            tripwires.lay(keepers - self.called, new := list(record.modules.keys() - self.wired))
+            self.wired.update(new)
 
     def take_back(self, keeper: Keeper) -> None:
         for name, values in reversed(self.made.items()):
@@ -83,7 +88,18 @@ def _swap_all(name: str, values: list[tuple[Edit, Any]]) -> list[tuple[Edit, Any
             edit = edit._replace(is_refill=False)
         with contextlib.suppress(LookupError, AttributeError):  # Its import made no such place here.
             displaced.append((edit, swap(record.modules[name].module, edit.path, value, edit.is_refill)))
+    for items, added in _added_here if displaced else ():
+        with contextlib.suppress(Exception):  # Comparing the items runs their own code.
+            items += [each for each in added if each not in items]
     return displaced[::-1]
+
+
+@contextlib.contextmanager
+def _noting_additions() -> Iterator[None]:
+    values = (value for each in record.modules.copy().values() for value in list(vars(each.module).values()))
+    lengths = [(value, len(value)) for value in values if type(value) is list]
+    yield
+    _added_here.extend((items, items[length:]) for items, length in lengths if len(items) > length)
 
 
 class Follower:
@@ -125,12 +141,16 @@ class Follower:
             self._layer = _Layer(before or {}, called=set(outer.called))
         try:
             self._layer.catch_up()
-            with record.importing(module, source):
+            with (
+                record.importing(module, source),
+                _noting_additions() if before is None else contextlib.nullcontext(),
+            ):
                 yield
         finally:
             if is_other:
                 self._layer.flip()
                 self._layer = outer
+                outer.wired.clear()  # The import may have tripped some wires.
                 outer.flip()
         outer.catch_up()
 

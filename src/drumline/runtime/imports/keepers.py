@@ -4,6 +4,7 @@ A worker has the program's value of a variable until it calls a keeper, and its 
 program has set outright has no keepers. journal/what-workers-inherit.md says why.
 """
 
+import os
 from collections.abc import Iterator
 from types import ModuleType
 from typing import Any, NamedTuple
@@ -38,7 +39,7 @@ def kept(program: Program, module: ModuleType, change: Change) -> Kept:
     guards = {code for each in writes for code in search.guards(each)}
     keepers = [code for code in guards | {each.code for each in writes} if guards and code.body.line]
     return Kept(
-        frozenset(code.key for code in keepers if not code.file.is_script),
+        frozenset((os.path.abspath(file.path), body.line) for file, body in keepers if not file.is_script),
         any(code.file.is_script and code.key in sent for code in guards),
     )
 

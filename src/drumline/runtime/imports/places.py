@@ -75,10 +75,11 @@ class Program:
     def _link(self, code: Code) -> None:
         file, body = code
         if body not in file.callees or body.has_imports or file.is_script:
+            uses: list[Call | Use] = [*body.calls, *body.reads]  # To read a property is to call it.
             file.callees[body] = [
                 (use, key)
-                for use in (*body.calls, *body.reads)  # To read a property is to call it.
-                for trail in self.trails(code, use[0])
+                for use in uses
+                for trail in self.trails(code, use.chain)
                 if isinstance(use, Call) or type(trail.value) is property
                 for key in _keys_of(trail.value)
             ]

@@ -1,6 +1,7 @@
 """The user's code that this process has, and the keepers that have been found in it."""
 
 import linecache
+import os
 import sys
 from collections.abc import Sequence
 from types import FrameType, ModuleType
@@ -67,13 +68,14 @@ def _scripts() -> list[File]:
     for top in sys._current_frames().values():
         frame: FrameType | None = top
         while frame:
-            if (
-                frame.f_globals.get("__name__") == "__main__"
-                and frame.f_globals.get("__package__") != "drumline"
-            ):
+            if frame.f_globals.get("__name__") == "__main__" and not _is_drumlines(frame):
                 namespaces[frame.f_code.co_filename] = frame.f_globals
             frame = frame.f_back
     files = [File(path, "".join(linecache.getlines(path)), each, True) for path, each in namespaces.items()]
     main = vars(sys.modules["__main__"])
     cells = main.get("_ih", ()) if present_cell() else ()
     return [*(File(f"cell {at}", cell, main, True) for at, cell in enumerate(cells)), *files]
+
+
+def _is_drumlines(frame: FrameType) -> bool:
+    return frame.f_code.co_filename.startswith(os.path.join(sys.modules["drumline"].__path__[0], ""))

@@ -18,12 +18,12 @@ _WIRE = "__import__('drumline.runtime.imports.following', fromlist=['follower'])
 _laid: dict[Keeper, dict[FunctionType, CodeType]] = defaultdict(dict)  # With the code that each had.
 
 
-def lay(keepers: set[Keeper]) -> None:
-    modules = list(record.modules.values())
-    sources = {each.module.__file__: each.source for each in modules}
+def lay(keepers: set[Keeper], modules: list[str]) -> None:
+    """In the functions that these modules have, which a decorator of another may have made."""
+    sources = {each.module.__file__: each.source for each in record.modules.copy().values()}
     if not (keepers := {each for each in keepers if each[0] in sources}):
         return
-    for function in (each for imported in modules for each in functions_of(imported.module)):
+    for function in (each for name in modules for each in functions_of(record.modules[name].module)):
         path, _ = key = key_of(function)
         if key in keepers and function not in _laid[key]:
             code, lines = function.__code__, frozenset(line for each, line in keepers if each == path)

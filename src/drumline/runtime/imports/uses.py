@@ -39,7 +39,7 @@ class Use(NamedTuple):
 
 
 class Call(NamedTuple):
-    callee: Chain
+    chain: Chain
     line: int
     arguments: dict[int | str, list[Chain]]
 

@@ -11,12 +11,12 @@ from collections.abc import Collection, Iterable, Iterator, Mapping
 from itertools import chain
 from typing import Any, NamedTuple
 
+from drumline.runtime.imports.arrays import is_array, mark_of
 from drumline.runtime.ownership import is_users
 
 MOST_ENTRIES = 2000  # For each variable. Beyond them, only a container's length is watched.
 MOST_NEW_ENTRIES = 100  # A container with more travels whole.
 DEEPEST = 6
-MOST_ARRAY_BYTES = 2**18  # Each call reads the arrays that are watched.
 
 Path = tuple[Any, ...]  # A variable's name, and then keys, indexes or attributes.
 ABSENT = object()
@@ -59,14 +59,6 @@ def _contents(value: object) -> Collection[Any] | None:
     return _Slots(value) if dataclasses.is_dataclass(kind) else None
 
 
-def _bytes_of(value: Any) -> bytes | None:
-    """Of a small NumPy array."""
-    kind = type(value)
-    if (kind.__module__, kind.__name__) != ("numpy", "ndarray") or value.dtype.hasobject:
-        return None
-    return value.tobytes() if value.nbytes <= MOST_ARRAY_BYTES else None
-
-
 def _is_dunder(key: object) -> bool:
     return type(key) is str and key.startswith("__") and key.endswith("__")
 
@@ -85,7 +77,7 @@ class Snapshot:
     def __init__(self, value: Any, room: list[int] | None = None, depth: int = 0) -> None:
         room = room or [MOST_ENTRIES]
         self.value, self.contents = value, _contents(value) if depth < DEEPEST else None
-        self.bytes = _bytes_of(value)
+        self.bytes = mark_of(value)
         self.length = 0 if self.contents is None else len(self.contents)
         self.parts: dict[Any, Snapshot] | None = None
         if self.contents is not None and self.length <= room[0]:
@@ -106,7 +98,7 @@ class Snapshot:
         if value is not self.value:
             if not (type(value) is type(self.value) in _SCALARS and repr(value) == repr(self.value)):
                 yield Change(path, value, self.value)
-        elif self.bytes is not None and self.bytes != _bytes_of(value):
+        elif self.bytes is not None and self.bytes != mark_of(value):
             yield Change(path, value, value, is_refill=True)
         elif self.contents is not None:
             yield from self._changes_within(path, self.contents)
@@ -212,7 +204,7 @@ class Watch:
             return True
         if len(now) != len(self._seen) or any(map(operator.is_not, now, self._seen)):
             return True
-        if self._arrays and any(part.bytes != _bytes_of(part.value) for part in self._arrays):
+        if self._arrays and any(part.bytes != mark_of(part.value) for part in self._arrays):
             return True
         return bool(self._large) and list(map(len, self._large)) != self._lengths
 
@@ -230,7 +222,7 @@ def swap(module: types.ModuleType, path: Path, value: Any, is_refill: bool) -> A
     for key in path if is_refill else path[:-1]:
         if (holder := part_of(holder, key)) is ABSENT:
             raise LookupError(key)
-    if is_refill and _bytes_of(holder) is not None:
+    if is_refill and is_array(holder):
         before, holder[...] = holder.copy(), value
         return before
     if is_refill:

@@ -11,6 +11,7 @@ from typing import Any, Literal, NoReturn, Self, overload
 from drumline.errors import Error
 from drumline.protocol.types import Lease, Preload
 from drumline.runtime.connecting import current_client
+from drumline.runtime.imports import arrays
 from drumline.runtime.imports.following import Setting, follower
 from drumline.runtime.notebooks import present_cell
 from drumline.runtime.serialization import dumps, is_plain
@@ -40,6 +41,7 @@ class _Options:
     preload: tuple[str, ...] = ()
     threads: int = 1
     inline: bool = False
+    setting: "SentSetting | None" = None
 
     def changed(self, allowed: tuple[str, ...], changes: dict[str, Any]) -> Self:
         least = {"slots": 0, "max_retries": -1, "max_restarts": -1, "num_returns": 1, "threads": 1}
@@ -71,6 +73,10 @@ class _Definable:
 
     def __getstate__(self) -> dict[str, Any]:
         return vars(self) | {"_hold": None, "_cell": 0}
+
+    @property
+    def is_defined(self) -> bool:
+        return self._hold is not None
 
     def define(self, client: Client) -> None:
         if self._cell != (cell := present_cell()):  # A cell may have defined anew what it refers to.
@@ -105,8 +111,10 @@ class SentSetting:
         self.keys = tuple(key for key, _ in self._parts.values())
 
     @classmethod
-    def present(cls, client: Client) -> "SentSetting":
-        """Keep it until the call has been posted."""
+    def present(cls, client: Client, *, is_thorough: bool = True) -> "SentSetting":
+        """Keep it until the call has been posted. Only a thorough one reads all of large arrays."""
+        if is_thorough:
+            arrays.rehash()
         setting = follower.setting()
         newest = newest if (newest := cls._newest) and newest._client is client else None
         if not (newest and newest._setting == setting):
@@ -189,9 +197,10 @@ class RemoteFunction(_RemoteCode):
     def remote(self, /, *args: Any, **kwargs: Any) -> Any:
         """Start a task, and return a ref to its result at once; with `num_returns`, a list of refs."""
         client, code, options = current_client(), self._code, self._options
+        is_first = not code.is_defined
         code.define(client)
         call, _refs = _new_call(client, code.key, "task", options, args, kwargs)
-        call.setting = (_setting := SentSetting.present(client)).keys
+        call.setting = (_setting := SentSetting.present(client, is_thorough=is_first)).keys
         call.retry_exceptions, call.name = bool(options.retry_exceptions), options.name or ""
         return _submit(client, call)
 
@@ -212,6 +221,10 @@ class ActorClass(_RemoteCode):
     def __call__(self, *args: Any, **kwargs: Any) -> NoReturn:
         raise TypeError(f"an actor is made with {self._code.name}.remote(...)")
 
+    def _in(self, setting: SentSetting) -> Self:
+        """For Drumline's own actors, which may start long after the call that they serve."""
+        return type(self)(self._code, replace(self._options, setting=setting))
+
     def remote(self, /, *args: Any, **kwargs: Any) -> "ActorHandle":
         """Start an actor and return its handle. Unless it has a name, it ends with its last handle."""
         client, code, options = current_client(), self._code, self._options
@@ -221,7 +234,7 @@ class ActorClass(_RemoteCode):
             raise ValueError("an actor that is given a lease ends with it, so it cannot have max_restarts")
         if options.lease and options.lease.caller.job != client.job:
             raise Error("a lease can be used only in the job that holds it")
-        call.setting = (_setting := SentSetting.present(client)).keys
+        call.setting = (_setting := options.setting or SentSetting.present(client)).keys
         call.actor, call.name = client.new_ids(1), options.label or ""
         description = pickle.dumps((code.name, _methods(code.target), options.max_retries, options.inline))
         placement = options.lease, Preload(tuple(options.preload), options.threads)

@@ -108,7 +108,8 @@ class Generation:
     def remote(self, actor: type) -> ActorClass:
         """Relays are forked from the members' warm parent, so a node needs no second one."""
         preload = (self._owner.spec.member_class.__module__, *self._spec.libraries)
-        return remote(actor).options(inline=True, preload=preload, threads=self._spec.threads)
+        placed = remote(actor).options(inline=True, preload=preload, threads=self._spec.threads)
+        return placed._in(self._owner.setting)
 
     def launch_for(self, sender: Sender, peers: list[Peer], relay: str | None) -> Launch:
         resumption = self._start.resumption(sender.rank, len(peers)) if self._start else None

@@ -10,6 +10,7 @@ from drumline.errors import Error
 from drumline.protocol.status_messages import GangProgress
 from drumline.protocol.types import Artifact
 from drumline.runtime.session import Session
+from drumline.runtime.tasks.remote import SentSetting
 from drumline.training.checkpoints.format import Position
 from drumline.training.checkpoints.pace import CheckpointPace
 from drumline.training.checkpoints.reader import CheckpointReader
@@ -61,6 +62,7 @@ class RunState:
 
     def __init__(self, session: Session, call: TrainCall, spec: TrainSpec) -> None:
         self.session, self.call, self.spec = session, call, spec
+        self.setting = SentSetting.present(session.client)  # For every generation and copy.
         self.pace, self.restarts = CheckpointPace(spec.checkpoint_s), Restarts(spec.max_restarts)
         self.check = RepeatCheck(session, self.warn_once)
         self.judge = Judge()  # Of new copies. It remembers which variables are timings.
