@@ -13,9 +13,30 @@ once to each worker, and the lineage keeps it, so a task that runs again sees wh
 | **Compare by identity at each call** | Chosen |
 
 A module is imported on a worker under the differences that its import saw in the program, so `from settings import RATE` copies the same value in both.
-State that a module keeps for its own process stays behind, because a worker that inherited `ready = True` would skip its own set-up, and one that inherited a counter would
-repeat ids. Telling that by private names alone [failed](bugs/process-state-was-cloned.md). It is now told by the module's code, which reads such state before it sets it, while a setter only sets. Code that an import adds to a registry
-stays behind, because the worker's own import adds it again.
+Code that an import adds to a registry stays behind, because the worker's own import adds it again.
+
+## Settings and state
+
+A worker that inherits `ready = True` skips its own set-up, and one that inherits a counter repeats ids. But `configure(rate=2)` must arrive.
+Both are a module's function changing the module's variable. They differ in whether the worker runs that function too.
+
+| Option | Why it lost |
+|---|---|
+| Go by private names, empty defaults and the order of reads in the bytecode | It [failed](bugs/process-state-was-cloned.md) [twice](bugs/a-modules-cache-reaches-workers.md). Setters that check their input were dropped, and counters that start at 1 were cloned |
+| Send only what code outside the module changes, and refuse a worker that reads the rest | A cache's first read is such a read. Seeing who changes a dict also needs a hook on every call in the program |
+| Repeat the program's calls on each worker | They write files, and call `train` |
+| Work out what the function that is sent can reach | Registries, callbacks and later calls of an actor hide most of it |
+| **Send the value, and take it back when the worker calls a function that keeps it** | Chosen |
+
+So the call is observed. On a worker, each keeper has one more line at its top until its first call, and the program's own code is never touched.
+Keepers are found in the source: the functions that change the variable, and those that look at it before they call one. A variable has none if
+nothing looks before it writes, or if the script assigns it or hands a value to a setter. That lets `DEVICE = "cpu"` outlast a getter with a lazy default.
+A keeper in the script travels whole and cannot be watched, so its variable stays behind once it has been sent.
+
+Finding keepers is still a reading of code. One that is missed leaves a worker with the program's value, as a forked child would be. One too many leaves it with
+the module's own, but only if it calls that function. Reruns and resumes count a variable if a function names it and no keeper is reached.
+
+## Cost
 
 The comparison reads every variable of the user's modules at each `remote` call of a function or class, and not at an actor's methods. That took 52 µs for 21 modules with 800 variables in all (the best of five runs of `timeit`, on a busy host). It stops at 2,000 entries
-for a variable, at arrays of 256 KiB, and at libraries' objects. [The manual](../docs/tasks.md#variables-of-your-modules) lists what that misses.
+for a variable, and at libraries' objects. It samples an array over 256 KiB, and hashes it only for a query, a gang, an actor or a function's first call. [The manual](../docs/tasks.md#variables-of-your-modules) lists what that misses.

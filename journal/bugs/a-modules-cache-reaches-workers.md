@@ -7,7 +7,7 @@ flag and was filled twice, and all workers got one generator. No release had thi
 
 **Cause.** A container that was changed in place never counted as a process's own state, and nor did a flag that starts as `True`.
 
-**Fix.** The new entries of a container, and all of a private one, stay behind if a function of the module fills it and either also reads it or has no
-arguments. This is still an inference from code. Where it errs, workers have the module's own value, as in 0.4.0.
+**Fix.** A wider guess from the bytecode mended these cases and dropped setters that fill a dict. A worker now
+[gets its own value back](../what-workers-inherit.md#settings-and-state) when it calls the cache's function. Up to 256 KiB of a module's caches travel in vain.
 
 **Test.** `tests/runtime/test_modules_caches.py`.

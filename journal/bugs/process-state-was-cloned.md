@@ -9,11 +9,10 @@ An actor that had been in a module's variable was never freed, and a large value
 **Cause.** Only private names and flags stayed behind. Edits were undone in the order in which they were made, keys were
 not watched, and each setting held its own copy of every value, with its refs.
 
-**Fix.** What a module's functions read and then set stays behind, if it is private or starts out empty. Keeping back
-everything that its functions set was rejected, since `configure(rate)` would then be lost without a word. The program's
-own assignment to such state is not sent either. Edits are undone in reverse, keys are watched, any reload retires pooled
+**Fix.** A worker [gets its own value back](../what-workers-inherit.md#settings-and-state) when it calls a function that keeps the variable.
+A first fix went by private names and empty defaults, and both cloned state and dropped settings. Edits are undone in reverse, keys are watched, any reload retires pooled
 workers, and markers travel by name. Refs do not travel, and a large value is kept and sent once. A module above
 `import drumline` sent what its own import had computed, so only names that it binds once, to an immutable literal, are doubted.
 
 **Test.** `tests/runtime/test_as_the_program.py`: from `test_what_a_modules_own_code_keeps_for_its_process_stays_behind` on.
-Public state that only code outside its module tests still travels, since nothing tells it from a setting. That test is expected to fail.
+Also `tests/runtime/test_settings_and_state.py`.
