@@ -341,3 +341,22 @@ def test_a_function_is_freed_with_its_last_caller_and_call():
         assert tracemalloc.get_traced_memory()[0] < 20 * 2**20
     finally:
         tracemalloc.stop()
+
+
+def test_a_cancel_that_lands_in_a_finalizer_still_stops_its_task(connected, tmp_path):
+    class Slow:
+        def __del__(self):
+            (tmp_path / "begun").touch()
+            time.sleep(30)
+
+    def task():
+        Slow()
+        try:
+            time.sleep(30)
+        except KeyboardInterrupt:
+            (tmp_path / "stopped").touch()
+
+    ref = dl.remote(task).remote()
+    wait_for((tmp_path / "begun").exists)
+    dl.cancel(ref)
+    wait_for((tmp_path / "stopped").exists)

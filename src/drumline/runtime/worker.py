@@ -2,6 +2,8 @@
 
 import contextlib
 import signal
+import sys
+import threading
 
 # Loaded once in the node's warm parent, so that no worker pays for them.
 import numpy  # noqa: F401
@@ -20,6 +22,15 @@ from drumline.runtime.modules import adopt_environment
 from drumline.runtime.tasks.messages import Define, RunCalls
 from drumline.runtime.tasks.runner import Runner
 
+INTERRUPT_AGAIN_S = 0.05
+
+
+def _keep_interrupt(lost: "sys.UnraisableHookArgs") -> None:
+    """Python drops an exception in a finalizer or a weak reference's callback, as every import runs."""
+    if lost.exc_type is not KeyboardInterrupt:
+        return sys.__unraisablehook__(lost)
+    threading.Timer(INTERRUPT_AGAIN_S, signal.pthread_kill, (threading.get_ident(), signal.SIGINT)).start()
+
 
 def main(site: WorkerSite, key: bytes, gate: Gate) -> None:
     """Serve the first caller, on this thread, until it hangs up."""
@@ -28,6 +39,7 @@ def main(site: WorkerSite, key: bytes, gate: Gate) -> None:
     gate.close()
     channel = Channel(callers[0])
     signal.signal(signal.SIGINT, signal.default_int_handler)  # How a running task is cancelled.
+    sys.unraisablehook = _keep_interrupt
     with contextlib.suppress(frames.ConnectionLostError, KeyboardInterrupt):
         environment = channel.receive(Setup).environment
         enter_worker(WorkerContext(*astuple(site), key, environment))  # type: ignore[call-arg]
