@@ -28,7 +28,8 @@ INTERRUPT_AGAIN_S = 0.05
 def _keep_interrupt(lost: "sys.UnraisableHookArgs") -> None:
     """Python drops an exception in a finalizer or a weak reference's callback, as every import runs."""
     if lost.exc_type is not KeyboardInterrupt:
-        return sys.__unraisablehook__(lost)
+        sys.__unraisablehook__(lost)
+        return
     threading.Timer(INTERRUPT_AGAIN_S, signal.pthread_kill, (threading.get_ident(), signal.SIGINT)).start()
 
 
