@@ -10,7 +10,9 @@
 later restarts. Cutting the file back was rejected, since other ranks and programs may append to it too. A log that was first
 written after the checkpoint is not noticed. It costs one `stat` for each log and snapshot.
 Only reads inside the loop are stopped. Stopping those below it was tried and undone: a fully trained run that only plotted its
-log failed after one restart, with no final checkpoint. So a total that is added up there is still wrong.
+log failed after one restart, with no final checkpoint. So a total that is added up there is still wrong, and a
+notice says so. No safe cut exists: a lost process leaves no record of which bytes it wrote, and after a move the file is another machine's.
+Removing only bytes that the repeated steps write again would miss every line with a time, and could race with another rank's line.
 
 **Test.** `tests/training/test_own_files.py`. Its earlier test that such a log may be read back stated the bug, and no longer
 reads it.

@@ -122,15 +122,15 @@ def test_parameters_may_be_frozen_after_wrapping():
     assert steps(make) == 9
 
 
-@pytest.mark.xfail(strict=True, raises=dl.TaskError, reason="a new reducer's first step must be synchronised")
 def test_a_static_graph_restarts_under_no_sync():
     def make(gang):
-        model = wrapped(gang, torch.nn.Linear(1, 1), static_graph=True)
+        model = wrapped(gang, torch.nn.Linear(3, 2), torch.nn.Linear(2, 1), static_graph=True)
 
         def step(number):
             with model.no_sync() if number % 4 else contextlib.nullcontext():
-                model(torch.ones(1)).backward()
+                model(torch.randn(3)).backward()
+            return [each.grad.tolist() for each in model.parameters()]
 
         return step
 
-    steps(make, "unsynchronised")
+    assert steps(make, "unsynchronised") == steps(make)

@@ -277,3 +277,43 @@ def test_choosing_another_function_in_mid_epoch_leaves_the_first_as_it_is():
         9,
         3,
     )
+
+
+@pytest.mark.parametrize("make", [np.array, list, dict.fromkeys])
+def test_choosing_another_table_in_mid_epoch_leaves_the_first_as_it_is(make):
+    def fit(gang, is_edited):
+        low, high, box = make([1]), make([2]), argparse.Namespace()
+        other, another = make([3]), make([4])
+        for epoch in gang.epochs(1):
+            chosen = used = high if is_edited else low
+            box.table = another if is_edited else other
+            for _ in epoch.batches(10):
+                if not is_edited:
+                    crash_once_saved(gang, f"table {make.__name__}", 2)
+                seen = [int(*each) for each in (chosen, used, low, high, other, another)], len(box.table)
+        return seen[0]
+
+    options = {"workers": 2, "name": f"table {make.__name__}", "checkpoint_every": 2, "max_restarts": 0}
+    with pytest.raises(dl.GangFailedError):
+        dl.train(lambda gang: fit(gang, False), dl.range(120), **options)
+    found = dl.train(lambda gang: fit(gang, True), dl.range(120), resume=True, **options).values[0]
+    assert found == [2, 2, 1, 2, 3, 4]
+
+
+@pytest.mark.parametrize("warms_up", [False, True])
+def test_a_longer_lambda_schedule_does_not_begin_at_a_rate_of_zero(warms_up):
+    torch = pytest.importorskip("torch")
+
+    def fit(gang, epochs):
+        kinds = torch.optim.lr_scheduler
+        optimiser, rates = torch.optim.SGD([torch.zeros(1, requires_grad=True)], lr=1.0), []
+        scheduler = kinds.LambdaLR(optimiser, lambda epoch: 1 - epoch / epochs)
+        if warms_up:
+            scheduler = kinds.SequentialLR(optimiser, [kinds.ConstantLR(optimiser, 0.125), scheduler], [1])
+        for _ in gang.epochs(epochs + warms_up):
+            rates.append(optimiser.param_groups[0]["lr"])
+            optimiser.step()
+            scheduler.step()
+        return rates
+
+    assert resumed(fit, f"lambda {warms_up}", (2,), (4,))[0][-4:] == [1, 0.5, 0.5, 0.25]

@@ -181,3 +181,21 @@ def test_closing_the_epochs_ends_a_loop_that_took_them_by_next():
         return total
 
     assert first_then_resumed(fit, "closed") == 40
+
+
+def test_a_loop_whose_end_could_go_unnoticed_gets_no_second_copy():
+    def held(gang):
+        pairs = enumerate(gang.epochs(2))
+        for _ in pairs:
+            found = gang._steps._copying._obstacle()
+            break
+        return found
+
+    def plain(gang):
+        epochs = gang.epochs(2)
+        for _ in enumerate(epochs):
+            found = gang._steps._copying._obstacle()
+            break
+        return found
+
+    assert "holds the iterator" in train(held).values[0] and train(plain).values[0] is None

@@ -1,6 +1,7 @@
 """Warm starts, edited resumes and evaluation give what Lightning gives alone."""
 
 import importlib.util
+import sys
 
 import polars as pl
 import pytest
@@ -143,3 +144,36 @@ def test_a_setting_that_a_callback_changed_survives_a_restart():
 def test_the_history_has_each_validation_once(options, steps):
     metrics = train(lambda gang: trainer(gang, 3, **options).fit(line())).metrics
     assert metrics.drop_nulls("rows")["step"].to_list() == steps
+
+
+def test_a_warm_start_is_scored_before_any_training():
+    from drumline.lightning import Trainer
+
+    def first(gang):
+        Trainer(gang, batch_size=5, max_epochs=1).fit(model := line())
+        return model.slope.item()
+
+    def scored(gang):
+        Trainer(gang, batch_size=5, max_epochs=1).test(model := line(), verbose=False)
+        return model.slope.item()
+
+    assert 0 != train(first, name="scored").values[0] == train(scored, init_from="scored").values[0]
+
+
+def test_each_accumulated_batch_is_weighed_by_its_own_rows():
+    from drumline.lightning import Trainer
+
+    def fit(gang):
+        def note(module):
+            step.append(gang.all_gather(gang.batch_rows))
+            return gang.rank
+
+        step, model = [], line()
+        model.training_step = lambda batch: (model.slope * note(model)).sum()
+        model.configure_optimizers = lambda: sys.modules["torch"].optim.SGD(model.parameters(), 1)
+        Trainer(gang, batch_size=8, max_epochs=1, accumulate_grad_batches=3).fit(model)
+        return model.slope.item(), step
+
+    slope, lengths = dl.train(fit, dl.range(37), workers=2).values[0]
+    assert len({a == b for a, b in lengths}) == 2
+    assert -slope == pytest.approx(sum(b / (a + b) for a, b in lengths) / 3)

@@ -111,3 +111,34 @@ def test_no_rank_calls_the_users_state_dict_more_often_than_another(connected):
         return counted.calls
 
     assert len(set(dl.train(fit, dl.range(80), workers=2, checkpoint_every=1000).values)) == 1
+
+
+@pytest.mark.parametrize(("source", "first"), [("file", 12), ("file", 17), ("elsewhere", 17), ("hidden", 17)])
+def test_a_resume_goes_on_after_a_setting_of_set_up_is_mended(connected, tmp_path, source, first):
+    def read():
+        return float((tmp_path / "rate").read_text() if source == "file" else os.readlink(tmp_path / "link"))
+
+    def fit(gang):
+        rate = None if source == "hidden" else read()
+        gang.track(weights=(weights := np.zeros(1)))
+        for epoch in gang.epochs(2):
+            for _ in epoch.batches(5):
+                if read() > 1:
+                    crash_once_saved(gang, name, 12, at=22)
+                weights += gang.all_reduce(np.array([(rate or read()) * (gang.step >= first)]))
+        return weights.item()
+
+    def attempt(rate, **options):
+        (tmp_path / "rate").write_text(rate)
+        (tmp_path / "link").unlink(missing_ok=True)
+        (tmp_path / "link").symlink_to(rate)
+        return dl.train(fit, dl.range(120), workers=2, name=name, checkpoint_every=12, **options).values[0]
+
+    name = f"mended {source} {first}"
+    with pytest.raises(dl.GangFailedError, match="restarts"):
+        attempt("9", max_restarts=0)
+    if source == "hidden":
+        with pytest.raises(dl.GangFailedError, match="came out differently"):
+            attempt("1", resume=True)
+    else:
+        assert attempt("1", resume=True) == 2 * (24 - first)

@@ -1,5 +1,6 @@
 """`init_from` keeps this run's encoders, and gives weights only to the codes that they were trained for."""
 
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import numpy as np
@@ -117,3 +118,60 @@ def test_a_grown_table_trains_as_if_it_had_always_had_the_new_codes(kind, is_nes
         step(objects, [1, 3])
     if kind != "Adafactor":  # Its steps depend on means over the whole table.
         assert torch.equal(now["table"].weight, always["table"].weight)
+
+
+@pytest.mark.parametrize(
+    ("cities", "size", "is_refused"),
+    [("RRO", 3, True), ("OOR", 3, False), ("OOORRP", 3, False), ("RRO", 5, False)],
+)
+def test_an_untracked_vocabulary_must_keep_the_codes_of_a_table(connected, cities, size, is_refused):
+    def night(cities, **options):
+        rows = dl.from_polars(pl.DataFrame({"city": list(cities)}))
+        coded = dl.Vocabulary.fit(rows, "city").transform(rows)
+        dl.train(lambda gang: gang.track(table=np.zeros(size)), coded, workers=1, **options)
+
+    night("OOR", name="cities")
+    with pytest.raises(dl.ResumeError, match="codes that 'city' had") if is_refused else nullcontext():
+        night(cities, init_from="cities")
+
+
+def test_an_array_of_figures_is_not_replaced_unless_it_is_blank(connected):
+    def night(means, **options):
+        def fit(gang):
+            gang.track(means=means, weights=(weights := means + 1))
+            for _ in gang.epochs(1):
+                weights += 1
+            return means.tolist(), weights.tolist()
+
+        return dl.train(fit, workers=1, **options).values[0]
+
+    night(np.array([1.0, 2.0]), name="means")
+    assert (
+        night(np.zeros(2), init_from="means")
+        == night(np.array([1.0, 2.0]), init_from="means")
+        == ([1, 2], [4, 5])
+    )
+    with pytest.raises(dl.ResumeError, match="replace the tracked means"):
+        night(np.array([5.0, 6.0]), init_from="means")
+
+
+@pytest.mark.parametrize("tracked", ["never", "with it", "later"])
+def test_an_optimiser_takes_the_last_rate_only_along_with_its_scheduler(connected, tracked):
+    torch = pytest.importorskip("torch")
+
+    def fit(gang):
+        optimiser = torch.optim.SGD([torch.zeros(1, requires_grad=True)], lr=1.0)
+        scheduler, rates = torch.optim.lr_scheduler.ExponentialLR(optimiser, 0.5), []
+        gang.track(optimiser=optimiser, **{"scheduler": scheduler} if tracked == "with it" else {})
+        if tracked == "later":
+            gang.track(scheduler=scheduler)
+        for _ in gang.epochs(2):
+            rates.append(optimiser.param_groups[0]["lr"])
+            optimiser.step()
+            scheduler.step()
+        return rates
+
+    dl.train(fit, workers=1, name=tracked)
+    assert dl.train(fit, workers=1, init_from=tracked).values[0] == (
+        [1, 0.5] if tracked == "never" else [0.25, 0.125]
+    )

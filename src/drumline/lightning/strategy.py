@@ -24,7 +24,10 @@ class _Strategy(DDPStrategy):
 
     def setup(self, trainer: Any) -> None:
         """The module is built by now. Just before this, Lightning would restore a `ckpt_path`."""
-        if trainer.state.fn == TrainerFn.FITTING:
+        is_scored = (
+            not trainer.ckpt_path and (initial := self._gang._tracker.initial) and "model" in initial.tracked
+        )
+        if trainer.state.fn == TrainerFn.FITTING or is_scored:
             self.warm_start(self.lightning_module)
         super().setup(trainer)
 
@@ -33,6 +36,17 @@ class _Strategy(DDPStrategy):
         wrapped = super()._setup_model(model)
         wrapped.register_comm_hook(self._gang, weigh_by_rows)
         return wrapped
+
+    def backward(self, closure_loss: torch.Tensor, *arguments: Any, **options: Any) -> torch.Tensor:
+        """A rank has one weight for all the batches that it accumulates, so each gets its own share here."""
+        gang, module = self._gang, self.lightning_module
+        accumulates = module.automatic_optimization and module.trainer.accumulate_grad_batches > 1
+        if accumulates and gang._tracker.began_in >= 4 and (rows := gang.batch_rows) is not None:
+            lengths = gang.all_gather(rows)
+            if 0 < min(lengths) < max(lengths):
+                closure_loss = closure_loss * (rows * gang.size / sum(lengths))
+                gang._tracker.gradient_weights.add_batch(max(lengths) - rows)
+        return super().backward(closure_loss, *arguments, **options)
 
     def post_backward(self, closure_loss: torch.Tensor) -> None:
         """DDP averages only the parameters that were trainable when it wrapped the model."""

@@ -17,6 +17,7 @@ from drumline.torch.gradients import never_held, weigh_equally
 from drumline.training.member.handle import Gang
 
 _prepared: WeakSet[DistributedDataParallel] = WeakSet()
+_put_off: WeakSet[DistributedDataParallel] = WeakSet()
 _first_flags: WeakKeyDictionary[DistributedDataParallel, list[tuple[torch.Tensor, bool]]] = (
     WeakKeyDictionary()
 )
@@ -47,6 +48,10 @@ def _before_forward(ddp: DistributedDataParallel, _: object) -> None:
         _prepared.add(ddp)
         with _as_wrapped(ddp):
             _prepare(ddp)
+    if ddp.static_graph and (ddp in _put_off or not ddp._static_graph_delay_allreduce_enqueued):
+        # A new reducer learns the graph in its first step, which must be a synchronised one.
+        ddp._static_graph_delay_allreduce_enqueued = not ddp.require_backward_grad_sync
+        (_put_off.discard if ddp.require_backward_grad_sync else _put_off.add)(ddp)
     if (used := vars(ddp)["_used_unsynced"]) and ddp.require_backward_grad_sync and torch.is_grad_enabled():
         # Tell the reducer which parameters were used under `no_sync`, in case that was before a restart.
         with _as_wrapped(ddp):

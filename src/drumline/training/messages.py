@@ -24,6 +24,10 @@ class InitialState(Struct, frozen=True):
     anchors: Packed
     pieces: dict[str, bytes]
     set_up: Packed | None = None
+    codes: dict[str, tuple[int, str]] = {}
+    recoded: dict[
+        str, int
+    ] = {}  # Of those, the columns that have other codes in this run, with their number.
 
 
 class MemberSpec(Struct, frozen=True):
@@ -41,6 +45,9 @@ class MemberSpec(Struct, frozen=True):
     call: int | None = None  # Its index in a submitted program, which then hears what the members use.
     may_shrink: bool = False  # Whether `min_workers` is below `workers`.
     last_recorded: int = 0  # The last lost step of which rank 0 had sent a `StepSummary` by itself.
+    codes: dict[str, tuple[int, str]] = {}
+    schemas: bytes = b""  # A pickle of each dataset's, if it is known, for a share with no rows.
+    own_state: dict[str, bytes | None] = {}  # As `OwnStateFound` told an earlier generation's driver.
 
 
 class Sender(Struct, frozen=True):
@@ -167,6 +174,15 @@ class StepSummary(FromMember[None], id=1007):
     unsaved: list[str]
     samples: dict[str, list[list[float]]] = {}  # If 0.3.0 began the run: what it may have sampled, by name.
     is_alone: bool = False
+    carried: str = ""  # If only a sum stands for the model: one digest of all that the variables lead to.
+    files: str = ""  # One digest of the files that set-up has read.
+    set_up: str = ""  # If it is alone: one of the plain values that set-up has made.
+
+
+class OwnStateFound(FromMember[None], id=1013):
+    """Ranks that joined a single one have come to differ in these, which they took from it."""
+
+    differences: dict[str, bytes | None]
 
 
 class FilesUsed(FromMember[None], id=1012):

@@ -75,6 +75,9 @@ class StepRecord(Struct, frozen=True):
     digests: dict[str, str]
     model: str
     unsaved: list[str]
+    carried: str = ""
+    files: str = ""
+    set_up: str = ""
 
     @classmethod
     def of(cls, ranks: Sequence[StepSummary]) -> "StepRecord":
@@ -85,6 +88,9 @@ class StepRecord(Struct, frozen=True):
             {name: _joined([each.digests.get(name, "") for each in ranks]) for name in names},
             _joined([each.model for each in ranks]),
             list(dict.fromkeys(name for each in ranks for name in each.unsaved)),
+            _joined([each.carried for each in ranks]),
+            _joined([each.files for each in ranks]),
+            ranks[0].set_up,
         )
 
 
@@ -143,7 +149,8 @@ class Repeats:
         if first.arithmetic != repeat.arithmetic:
             return OTHER_ARITHMETIC
         # A timing leaves the model alone. With no digest of the model, some other array must vouch for it.
-        if first.model != repeat.model or not (first.model or first.digests.keys() - differing):
+        has_other_model = first.model != repeat.model or not (first.model or first.digests.keys() - differing)
+        if has_other_model and not (first.carried and first.carried == repeat.carried):
             return Differs(sorted(differing))
         earlier = [earlier_repeat.digests] if earlier_repeat else None
         return self.judge.compare([first.digests], [repeat.digests], earlier)

@@ -130,6 +130,7 @@ class RankState(Struct, frozen=True):
     # The rest are new in format 4.
     began_in: int = 3  # The format of the run's first checkpoint, or 3 for an earlier one.
     set_up: Packed | None = None  # The constants of tracked objects and schedulers, as the loop began.
+    codes: dict[str, tuple[int, str]] = {}  # Of the training rows' vocabularies: see `data.codes`.
     left_epoch: LeftEpoch | None = None  # Only in a final checkpoint.
 
     def digests(self) -> Iterator[str]:

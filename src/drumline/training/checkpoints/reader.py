@@ -43,7 +43,9 @@ class CheckpointReader:
     async def initial_state(self) -> InitialState:
         state = self.manifest.ranks[0]
         pieces = await self.read([*state.tracked.values(), state.anchors, *filter(None, [state.set_up])])
-        return InitialState(self.saved.artifact.owner, state.tracked, state.anchors, pieces, state.set_up)
+        return InitialState(
+            self.saved.artifact.owner, state.tracked, state.anchors, pieces, state.set_up, state.codes
+        )
 
     def position_for(self, workers: int) -> Position:
         """Where a gang of this size goes on."""

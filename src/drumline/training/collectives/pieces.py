@@ -187,7 +187,8 @@ class PieceTable:
 def cut(rows: int, piece_rows: int) -> tuple[int, int]:
     """How many pieces a batch has, and the length of all but the last. An empty batch is one piece."""
     count = min(-(-rows // piece_rows), MOST_PIECES) or 1
-    return count, -(-rows // count)
+    length = -(-rows // count)
+    return -(-rows // length) if rows else 1, length
 
 
 def _check_size(size: int) -> None:

@@ -37,6 +37,7 @@ from drumline.training.failures import GenerationLostError, YieldedError
 from drumline.training.messages import Launch, MemberProgress, Sender, SnapshotTaken, StepSummary
 from drumline.training.move_messages import AwaitRelays, HandedOver, LeftLoop, StateDigested
 from drumline.training.relay_messages import FromRelay
+from drumline.training.repeats import RepeatAgainError, some_of
 
 OUTPUT_WAIT_S = 1.0
 
@@ -247,6 +248,11 @@ class Generation:
                 return self._copies.on_message(connection, message)
             case StepSummary() if not self._outcome.done():
                 self._on_summary(message)
+            case messages.OwnStateFound(differences=found):
+                self._owner.own_state |= found
+                again = RepeatAgainError(f"its ranks came to differ in {some_of(found.keys())}")
+                self.handle(state.DriverFailed(again))
+                return None
             case messages.FilesUsed() if (reports := self._owner.call.files_used) is not None:
                 reports.append(message)
             case messages.MemberHeartbeat(awaits_call=True):

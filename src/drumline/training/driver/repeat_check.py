@@ -55,6 +55,7 @@ class RepeatCheck:
         self._moving: set[str] = set()  # What differs from the record before that.
         self._early: list[StepSummary] = []  # Rank 0's own, which came before that.
         self._sent_last = 0
+        self._inherited: list[StepRecord | None] = []  # From the run that this one resumes.
         self._session, self._warn = session, warn
         self._repeats, self._of_other_code = Repeats(), Repeats()
         self._old: list[OldSummary] = []
@@ -75,6 +76,7 @@ class RepeatCheck:
             if stored.run == run.id or self._has_code_of(stored):
                 self._repeats, self._old = Repeats(stored.steps), stored.summaries
                 self.last = LastStep(stored.last)
+                self._inherited = [*stored.steps, stored.last] if stored.run != run.id else []
             else:
                 self._of_other_code, self._old_of_other_code = Repeats(stored.steps), stored.summaries
             self._workers, self._last_stored_step = stored.workers, max(self._repeats.records, default=0)
@@ -106,6 +108,12 @@ class RepeatCheck:
         if self.on_record:
             self.on_record(record, self._workers)
         self._send_soon()
+        if any(
+            each.files not in ("", record.files)
+            for each in self._repeats.records.values()
+            if each in self._inherited
+        ):
+            self._of_other_code, self._repeats, self.last = self._repeats, Repeats(), LastStep()
         self._compare_with_other_code(record)
         self._act_on(record)
         before, self._newest = self._newest or record, record
@@ -168,7 +176,16 @@ class RepeatCheck:
         """One rank that rounds differently changes rank 0's numbers too, so all ranks' arithmetic counts."""
         while self._early and self._newest:
             record = replace(StepRecord.of([self._early.pop(0)]), arithmetic=self._newest.arithmetic)
+            first = self.last.record
+            is_edited = (
+                first
+                and first in self._inherited
+                and (first.files, first.set_up) != (record.files, record.set_up)
+            )
             match self.last.add(record, self._repeats.judge, self._moving):
+                case Undecided(names) | Differs(names) if is_edited:
+                    self._warn_of_edit(names, record.position.step)
+                    self.last = LastStep(record)
                 case Undecided(names):
                     raise RepeatAgainError(f"{some_of(names)} came out differently, as a timing would")
                 case Differs(names):
@@ -200,8 +217,8 @@ class RepeatCheck:
         self._warn(
             "edited",
             f"got other values for {some_of(names)} in step {step - 1} than before it was resumed. Its "
-            "function or a value that it uses has changed. If that should not affect the steps, some state "
-            "was not saved",
+            "function, or a value or file that it uses, has changed. If that should not affect the steps, "
+            "some state was not saved",
         )
 
     def _has_code_of(self, stored: StoredSummaries) -> bool:

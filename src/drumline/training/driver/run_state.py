@@ -1,10 +1,13 @@
 """The arguments of one `train` call, and the driver's state that outlives each generation."""
 
+import pickle
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 
 from msgspec.structs import replace
 
+from drumline.data import codes
 from drumline.data.block_stream import Plan
 from drumline.errors import Error
 from drumline.protocol.status_messages import GangProgress
@@ -78,6 +81,7 @@ class RunState:
         )
         self.recorder = Recorder(session, self.progress, self.inputs, self.warn_once)
         self.required_workers: int | None = None  # Set if the saved state has refused another size.
+        self.own_state: dict[str, bytes | None] = {}  # In the saved checkpoint, if a single rank saved it.
         self.after_saved: Callable[[], None] = lambda: None  # The running generation's.
         self._warned: set[str] = set()
 
@@ -90,11 +94,24 @@ class RunState:
             first_checkpoint_s=self.pace.interval_s,
             tickets=self.inputs.tickets,
             threads=min(threads, spec.slots_per_worker),
-            initial=spec.initial if not start and isinstance(spec.initial, InitialState) else None,
+            initial=None if start else self._initial,
+            codes=self._codes,
+            own_state=self.own_state,
+            schemas=pickle.dumps({name: plan.schema for name, plan in spec.plans.items()}),
             last_recorded=self.check.last.step,
             may_shrink=spec.min_workers < spec.workers,
             call=None if self.call.files_used is None else self.call.index,
         )
+
+    @cached_property
+    def _codes(self) -> codes.Codes:
+        return codes.codes_of(self.spec.plans.get("data"))
+
+    @cached_property
+    def _initial(self) -> InitialState | None:
+        if not isinstance(initial := self.spec.initial, InitialState):
+            return None
+        return replace(initial, recoded=codes.recoded(self.spec.plans.get("data"), initial.codes))
 
     async def records(self) -> Mapping[str, Sequence[bytes]]:
         return await self.inputs.records()
@@ -104,7 +121,7 @@ class RunState:
 
     def on_saved(self, artifact: Artifact) -> None:
         self.restarts.on_saved()
-        self.required_workers = None
+        self.required_workers, self.own_state = None, {}
         self.check.on_saved(artifact)
         self.progress.saved_step = artifact.step
         self.progress.step = max(self.progress.step, artifact.step)  # The members' reports may lag.

@@ -15,6 +15,10 @@ def to_array(series: pl.Series) -> NDArray[Any]:
     return _convert(series, series)
 
 
+def empty_batch(schema: pl.Schema | None) -> dict[str, NDArray[Any]]:
+    return {name: to_array(pl.Series(name, dtype=dtype)) for name, dtype in (schema or {}).items()}
+
+
 def _convert(series: pl.Series, column: pl.Series) -> NDArray[Any]:
     """`series` is the whole `column`, or the items or a field inside it."""
     dtype = series.dtype

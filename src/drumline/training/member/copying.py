@@ -59,7 +59,7 @@ class Copying:
         self.handed = handed = launch.hand_over  # Until it has joined.
         self.compared_at = handed.compared_at if handed else -1
         self._launch, self._link, self._group, self._store = launch, link, group, store
-        self._snapshots, self._state = snapshots, WholeState(tracker)
+        self._snapshots, self._state, self._carrier = snapshots, WholeState(tracker), tracker.carrier
         self._logs = (
             group.rank == group.team[0] and "data" in launch.spec.tickets and launch.spec.deterministic
         )
@@ -128,6 +128,8 @@ class Copying:
         for each in RECURRING_SIGNALS:
             if callable(signal.getsignal(each)):
                 return f"it handles {each.name}, which could interrupt a new copy's writes"
+        if self._carrier.hides_its_end():  # Both copies would run the code below the loop.
+            return "a variable holds the iterator of a loop over epochs that has a `break` or `return`"
         if None in self._group.log.sections.values():
             limit = f"{MOST_CALLS:,} calls or {MOST_BYTES >> 20} MiB"
             return f"the code above its batch loop exchanges more than {limit}"

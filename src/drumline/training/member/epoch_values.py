@@ -26,6 +26,7 @@ class EpochValues:
         self.saved_marks = tracker.marks_in(resumption.state) if resumption else ()
         self.remade: Marks = {}  # What that code changed, in the last epoch that was watched.
         self._at_epoch_start: Marks | None = None
+        self._choices: dict[int, tuple[str, Any]] = {}
 
     def watch_epoch(self) -> None:
         self._at_epoch_start, self.remade = marks_of(self._tracker.leaves()), {}
@@ -36,9 +37,10 @@ class EpochValues:
         if not (is_needed or snapshots.start or before is not None):
             return {}, {}
         marks = marks_of(leaves := self._tracker.leaves())
+        self._choices = self._chosen()
         if before is not None:
             self.remade = {name: mark for name, mark in marks.items() if mark != before.get(name)}
-        self._at_epoch_start, snapshots.marks = None, list(marks.values())
+        self._at_epoch_start, snapshots.marks = None, [*marks.values(), *self._choices]
         snapshots.start_cost_s += monotonic() - began
         return leaves, marks
 
@@ -51,18 +53,54 @@ class EpochValues:
         is_resumed: bool,
     ) -> None:
         """Call after `note`, in the checkpoint's epoch."""
-        saved, first, made = resumption.state, self.saved_marks, {}
+        saved, first, made, choices = resumption.state, self.saved_marks, {}, {}
         if saved.carried and not (first or resumption.saved.artifact.final):
             self._snapshots.marks = None
             if is_resized:
                 _refuse("its epoch", "began under release 0.3.0. Change the size in a later epoch")
         elif saved.epoch_start and (is_resized or is_resumed):
             made = {name: _copy_of(leaves[name]) for name, mark in marks.items() if mark not in first}
+            choices = dict(each for mark, each in self._choices.items() if mark not in first)
         elif saved.epoch_start:
             self._snapshots.marks = first  # They describe the values that are now restored.
         self._tracker.restore("batches", True)
+        if choices:  # Those that the batch loop has not rebound since.
+            kept = (name for mark, (name, _) in self._chosen().items() if mark in first)
+            self._tracker.carrier.assign({name: choices[name] for name in kept if name in choices})
         if made:
+            self._part(leaves, made)
             self._renew(made, is_resized)
+
+    def _chosen(self) -> dict[int, tuple[str, Any]]:
+        """The variables that hold objects of set-up, by a mark of which one. Leaves name each object once."""
+        carrier = self._tracker.carrier
+        variables, nodes = carrier.live_variables(), carrier.baseline.nodes
+        paths = {
+            name: Leaf(f"is {nodes[id(each)].path}", None)
+            for name, each in variables.items()
+            if id(each) in nodes and kind_of(each) in (*CONTAINERS, "array", "whole", "generator")
+        }
+        return {mark: (name, variables[name]) for name, mark in marks_of(paths).items()}
+
+    def _part(self, fresh: dict[str, Leaf], made: dict[str, tuple[Any, Any]]) -> None:
+        """An object of set-up has other uses, so it is never filled with another's values, or copied."""
+        carrier = self._tracker.carrier
+        leaves = leaves_of(variables := carrier.live_variables(), self._tracker.objects)
+        for name in [name for name in made if name in leaves]:
+            (value, slot), new = leaves[name], fresh[name].value
+            is_filled = kind_of(value) in (*CONTAINERS, "array") and type(value) is not FunctionType
+            if name not in made or value is new or not is_filled:
+                continue
+            if carrier.baseline.nodes.keys().isdisjoint((id(value), id(new))):
+                continue
+            below = {each: leaves[each] for each in leaves if each == name or each.startswith(f"{name}.")}
+            if slot and all(mark in self.saved_marks for mark in marks_of(below).values()):
+                holder, kind = slot[0], kind_of(slot[0])
+                if kind in CONTAINERS and (held := contents(holder, kind)).get(slot[1]) is value:
+                    put_back(holder, kind, held | {slot[1]: new})
+            for each in [each for each in made if each == name or each.startswith(f"{name}.")]:
+                del made[each]
+        carrier.assign(variables)
 
     def _renew(self, made: dict[str, tuple[Any, Any]], is_resized: bool) -> None:
         carrier = self._tracker.carrier

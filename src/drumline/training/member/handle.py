@@ -52,6 +52,8 @@ class Gang:
     def step(self) -> int:
         """The batches finished, over all epochs. In set-up, those that this generation goes on from."""
         steps = self._steps
+        if steps.is_in_set_up:
+            steps.has_shown_step = True
         return steps.step if steps.shown_step is None else steps.shown_step
 
     @property

@@ -16,6 +16,7 @@ from drumline.runtime.on_import import on_import
 from drumline.runtime.ownership import is_users
 
 WRITTEN_EARLIER = "drumline.written_earlier"  # An audit event for each file that a checkpoint knew.
+MOST_SETTINGS_BYTES = 2**20  # Of a larger file that set-up reads, only the size is compared.
 _EVENTS = frozenset({"open", "os.rename", "os.remove"})
 _Version = tuple[int, int, int] | None  # None if there is no such file.
 
@@ -30,6 +31,8 @@ class OwnFiles:
         self._files: dict[str, tuple[_Version, int | None]] = {}
         self._unchecked: set[str] = set()
         self.writes = 0
+        self._read_in_set_up: set[str] = set()
+        self.of_set_up = ""  # One digest of the files that set-up has read, once it is over.
         self.checks_logs = True  # Not below the loop, where a run that is fully trained may plot its log.
         # The files that the loop appends to, and whether each has other lines than a run with no restart.
         self._logs: dict[str, bool] = {}
@@ -41,9 +44,23 @@ class OwnFiles:
                     self._on_event(event, arguments, sys._getframe().f_back)
                 except GangFailedError as error:
                     halt_for(error)
+            elif event == "open" and not (self.is_in_loop or self.of_set_up or isinstance(arguments[0], int)):
+                self._on_set_up_open(os.fsdecode(arguments[0]), arguments[2], sys._getframe().f_back)
 
         sys.addaudithook(hook)
         on_import("torch", self._watch_torch)
+
+    def end_set_up(self) -> None:
+        self.of_set_up, digest = "being read", xxh3_64()
+        for path in sorted(self._read_in_set_up):
+            size = (_version_of(path) or (0, 0))[1]
+            digest.update(f"{_digest_of(path) if size <= MOST_SETTINGS_BYTES else size} ".encode())
+        self.of_set_up = digest.hexdigest()
+
+    def _on_set_up_open(self, path: str, flags: int, caller: FrameType | None) -> None:
+        is_input = flags & os.O_ACCMODE == os.O_RDONLY and not path.startswith(("/proc/", "/sys/", "/dev/"))
+        if is_input and len(self._read_in_set_up) < MOST_FILES and _is_named_by_user(path, caller):
+            self._read_in_set_up.add(os.path.abspath(path))
 
     def digests(self) -> dict[str, int]:
         """A file is read only once for each time that it is written."""
@@ -108,12 +125,15 @@ class OwnFiles:
         self._logs.pop(name, None)
 
     def _check_log(self, path: Any) -> None:
-        if self.checks_logs and self._logs and self._logs.get(name := self._name_of(path)):
-            raise GangFailedError(
-                f"the training function reads back {name}, to which its loop appends, but since a restart "
-                "that file has the lines of lost steps too, or lacks some. Keep what you read in a variable, "
-                "or read the file in the program. To go on regardless, resume with deterministic=False"
-            )
+        if not (self._logs and self._logs.get(name := self._name_of(path))):
+            return
+        problem = (
+            f"the training function reads back {name}, to which its loop appends, but since a restart that "
+            "file has the lines of lost steps too, or lacks some. Keep what you read in a variable"
+        )
+        if self.checks_logs:
+            raise GangFailedError(f"{problem}. To go on regardless, resume with deterministic=False")
+        print(f"drumline: {problem}", file=sys.stderr)
 
     def _check(self, path: Any) -> None:
         if not self._unchecked or (name := self._name_of(path)) not in self._unchecked:

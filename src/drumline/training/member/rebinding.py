@@ -1,7 +1,7 @@
 """Following a tracked name to the object that the function has since put in its place."""
 
 import sys
-from collections.abc import Callable, Collection
+from collections.abc import Collection, Mapping
 from functools import partial
 from types import FrameType
 from typing import Any, NoReturn
@@ -18,7 +18,7 @@ from drumline.training.member.in_place import has_state_dict, is_array
 
 MOST_ENTRIES = 4096  # In a container that is searched for a tracked object.
 MOST_DEPTH = 4
-Reader = Callable[[], dict[Any, Any]]
+Reader = partial[dict[Any, Any]]
 
 
 class Holders:
@@ -28,7 +28,23 @@ class Holders:
         self.first, found = obj, _places_of(obj, name, [call.frame for call in calls_below(top)])
         namesakes = [(read, key) for read, key in found if _is_called(key, name)]
         self._name, self._places, self._is_named = name, namesakes or found, bool(namesakes)
+        self._is_in_variables = all(read.func is read_variables for read, _ in found)
+        self._passed_as: list[str] = []
         self._left: object = None  # The first object's summary, once the name has left it.
+
+    def note_calls(self, variables: Mapping[str, Any]) -> None:
+        """Call where a loop begins, with the variables of the functions around it."""
+        held = {id(read().get(key)) for read, key in self._places} - {id(None)}
+        self._passed_as = [name for name, each in variables.items() if id(each) in held]
+
+    def in_helper(self, obj: Any, live: Mapping[str, Any]) -> Any:
+        """What a helper has made of `obj`, if that is never read again, as in `w = train_epoch(w)`."""
+        if not self._is_in_variables or any(each is obj for each in live.values()):
+            return obj
+        found = {name: live[name] for name in self._passed_as if self._is_alike(live.get(name))}
+        named = [each for name, each in found.items() if name.partition(".")[2] == self._name]
+        distinct = list({id(each): each for each in named or found.values()}.values())
+        return self.as_tracked(distinct[0]) if len(distinct) == 1 else obj
 
     def current(self, last: object, tracked: Collection[int]) -> Any:
         """Return what stands in the object's place, or else `last`. `tracked` has the ids of all."""

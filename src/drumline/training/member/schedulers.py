@@ -8,12 +8,14 @@ start, after the same has been shown to give the saved rate with the earlier con
 import copy
 import sys
 import warnings
+from bisect import bisect_right
 from collections.abc import Hashable
 from typing import Any
 
 from drumline.errors import ResumeError
 from drumline.training.member.carried.baseline import Baseline
 from drumline.training.member.carried.kinds import PLAIN
+from drumline.training.member.carried.marks import marks_below
 
 Path = tuple[Hashable, ...]
 # The attributes of a scheduler and of those inside it, and then its optimiser's groups.
@@ -22,7 +24,7 @@ _NOT_RECURSIVE = "LambdaLR", "CosineAnnealingWarmRestarts", "CyclicLR", "OneCycl
 
 
 class Schedulers:
-    """Make it where the loop begins. `first` is for checkpoints."""
+    """Make it where the loop begins. `first` and `lambdas` are for checkpoints."""
 
     def __init__(self, baseline: Baseline) -> None:
         self._baseline, module = baseline, sys.modules.get("torch.optim.lr_scheduler")
@@ -36,13 +38,41 @@ class Schedulers:
             if id(node.obj) not in inner and not _is_one_of(node.obj, "ReduceLROnPlateau")
         }
         self.first: dict[Path, State] = {baseline.nodes[key].path: each for key, each in self._first.items()}
+        # Marks of their functions, with the values that those refer to.
+        self.lambdas: dict[Path, list[int]] = {
+            baseline.nodes[key].path: sorted(marks_below({"": functions}).values())
+            for key in self._first
+            if (functions := _functions_in(baseline.nodes[key].obj))
+        }
 
-    def follow_edits(self, saved: dict[Path, State]) -> None:
-        """Call after each restore, with the checkpoint's `first`."""
+    def follow_edits(self, saved: dict[Path, State], lambdas: dict[Path, list[int]]) -> None:
+        """Call after each restore, with the checkpoint's `first` and `lambdas`."""
         for path, then in saved.items():
             now = self._first.get(id(scheduler := self._baseline.find(path)), then)
             if (now[0], _rates(now)) != (then[0], _rates(then)):
                 _follow(scheduler, ".".join(map(str, path)), then, now)
+        for path, marks in self.lambdas.items():
+            if lambdas.get(path, marks) != marks:
+                _follow_function(self._baseline.find(path))
+
+
+def _functions_in(scheduler: Any) -> list[Any]:
+    return [function for each in _family(scheduler) for function in getattr(each, "lr_lambdas", ())]
+
+
+def _follow_function(scheduler: Any) -> None:
+    """The saved rate of a `LambdaLR` came from its old function. One that the loop has set stays."""
+    chain = [scheduler]
+    while _is_one_of(last := chain[-1], "SequentialLR"):
+        chain.append(last._schedulers[bisect_right(last._milestones, last.last_epoch)])
+    groups = scheduler.optimizer.param_groups
+    if _is_one_of(last, "LambdaLR") and [group["lr"] for group in groups] == list(last._last_lr):
+        with warnings.catch_warnings(action="ignore"):
+            rates = last.get_lr()
+        for group, rate in zip(groups, rates, strict=True):
+            group["lr"] = rate
+        for each in chain:
+            each._last_lr = list(rates)
 
 
 def _follow(scheduler: Any, name: str, then: State, now: State) -> None:

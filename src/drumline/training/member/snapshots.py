@@ -37,7 +37,7 @@ class Snapshots:
         self, launch: Launch, link: DriverLink, group: CollectiveGroup, store: Store, tracker: Tracker
     ) -> None:
         self._link, self._group, self._store, self._tracker = link, group, store, tracker
-        self._threads = launch.spec.threads
+        self._threads, self._codes = launch.spec.threads, launch.spec.codes
         self._paces = launch.sender.rank == 0  # Whether this rank decides when snapshots are taken.
         self.one_model = OneModel(launch, group, tracker)
         self.summaries_s = 0.0  # Spent since the last snapshot. It counts towards the next one's cost.
@@ -154,6 +154,7 @@ class Snapshots:
             state,
             threads=self._threads,
             rows=rows,
+            codes=self._codes,
             epoch_start=start,
             marks=marks,
             batch_count=self.batch_count,

@@ -1,5 +1,6 @@
 """A member's step controller: where its loop stands, and what happens between two steps."""
 
+import pickle
 import sys
 import weakref
 from collections.abc import Callable, Generator, Iterator
@@ -17,6 +18,7 @@ from drumline.training.checkpoints.format import Position
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.loader.arrays import join
 from drumline.training.loader.batches import Loader
+from drumline.training.loader.column_types import empty_batch
 from drumline.training.loader.resizing import Resize, Resizes
 from drumline.training.member.awaited_order import AwaitedOrder
 from drumline.training.member.carried.bytecode import iterator_place
@@ -29,7 +31,7 @@ from drumline.training.member.map_reduce.purity import Purity, refuse_in_piece
 from drumline.training.member.map_reduce.sharing import Function, MapReduce
 from drumline.training.member.relay_switch import RelaySwitch
 from drumline.training.member.reporter import Reporter
-from drumline.training.member.resizing import schedules
+from drumline.training.member.resizing import counts, schedules
 from drumline.training.member.resizing.resizer import Resizer
 from drumline.training.member.resizing.survey import Survey
 from drumline.training.member.snapshots import Snapshots
@@ -76,9 +78,10 @@ class StepController:
         self._link, self._group, self._tracker, self._snapshots = link, group, tracker, snapshots
         self._copying, self._switch, self._save_order = copying, switch, save_order
         self.guarded, self.halt_for, self.one_model = link.guarded, link.halt_for, snapshots.one_model
-        self.reporter = Reporter(link, group)
+        self.reporter, self._schemas = Reporter(link, group), spec.schemas
         self.loaders = {name: Loader(ticket, group.rank) for name, ticket in spec.tickets.items()}
-        self.pieces = MapReduce(group, Purity(group, tracker, self.one_model.arithmetic), spec.seed)
+        purity = Purity(group, tracker, self.one_model.arithmetic)
+        self.pieces = MapReduce(group, purity, spec.seed, keeps_draw=tracker.began_in >= 4)
         self._summariser = Summariser(link, group.rank, tracker, snapshots, spec)
         self._values = EpochValues(tracker, snapshots, resumption)
         self._left = LeftEpochs(tracker, snapshots)
@@ -104,6 +107,7 @@ class StepController:
         # Where the training function is.
         self._epochs_called = False
         self._stage: Stage = "set-up"
+        self.is_in_set_up, self.has_shown_step = True, False  # The second is of set-up alone.
         self._is_open = False  # Whether the loop is a trainer's.
         self._index, self._began = start.epoch, (0.0, 0)  # Of the epoch, with its first time and step.
         self._calls_before = 0  # The collective calls before that epoch.
@@ -123,7 +127,7 @@ class StepController:
         self._survey: Survey | None = None
         self.resizer: Resizer | None = None  # After a change of size, until the first step has ended.
         if resumption and resumption.compared:
-            self.resizer = Resizer(resumption, spec.seed, link, group, tracker, snapshots.tell)
+            self.resizer = Resizer(resumption, spec, link, group, tracker, snapshots.tell)
             tracker.resize = self.resizer.restore
 
         tracker.has_lost_steps = not (handed or self._had_finished)
@@ -236,7 +240,8 @@ class StepController:
         resizes: Resizes = ()
         if dataset == "data" and not self._start.epoch and self._start.resizes:  # It is dealt as it began.
             resizes = (Resize(self._start.resizes[0].workers, 0, 0),)
-        return join([batch for batch, _ in self._read(dataset, 0, None, SHARE_BATCH_ROWS, 0, resizes)])
+        batches = [batch for batch, _ in self._read(dataset, 0, None, SHARE_BATCH_ROWS, 0, resizes)]
+        return join(batches or [empty_batch(pickle.loads(self._schemas)[dataset])])
 
     def batches(self, epoch: Epoch, size: int, reading: Reading) -> Iterator[Batch]:
         group = self._group
@@ -311,6 +316,7 @@ class StepController:
         if self._next_batch is None or resizes != self._resizes:
             self.epoch_rows = 0
         self._resizes, self._batch_size, self.reporter.batch_size = resizes, size, size
+        self.guarded(self._group.background.finish)  # A call might write into what is restored.
         self.guarded(self._enter_batches, epoch, size)
         self._join()
         self._copying.before_steps(self.step)
@@ -501,8 +507,13 @@ class StepController:
     def _enter_epochs(self, count: int) -> None:
         self._stage = "in the loop"
         end_set_up()
+        self.guarded(self._group.background.finish)
         self.guarded(self.one_model.at_loop_start)
         tracker, was_saved_here = self._tracker, self._start.batch is None or self._start.epoch >= count
+        self.is_in_set_up = False
+        if self.has_shown_step:  # A copy of the step itself says where this generation began.
+            exempt = self.step, self._link.sender.generation, self._group.size
+            self.guarded(tracker.pin_integers, self.step, exempt)
         self.guarded(tracker.arrive, "epochs", self._epochs_iterator())
         if self.resizer:
             self.resizer.note_set_up()
@@ -538,6 +549,8 @@ class StepController:
         self._left.on_epoch_end(self._next_batch)
         self.pieces.end_batches()
         self.guarded(self._tracker.watch_holders)
+        if self._tracker.habits.copied_counts:
+            self.guarded(counts.check, self._tracker, self._group)
         self._snapshots.drop_start()
         self._vote_on_start(self.step - first_step, monotonic() - began_at, self._next_epoch > self._index)
         self.collective(self._group.mark, "epoch end")
@@ -562,7 +575,8 @@ class StepController:
 
     def _end_step(self, rows: int) -> None:
         group, reporter, every_steps = self._group, self.reporter, self._snapshots.every_steps
-        if self.resizer and self.guarded(self.resizer.check_step):
+        if self.resizer:
+            self.guarded(self.resizer.check_step)
             self.resizer = self._tracker.resize = None
         self.step += 1
         self.guarded(self._tracker.watch_holders)

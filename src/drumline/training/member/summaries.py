@@ -3,10 +3,12 @@
 import math
 from collections import defaultdict
 from collections.abc import Mapping
+from functools import cached_property
 from itertools import islice
 from time import monotonic, thread_time
 
 import numpy as np
+from msgspec.structs import replace
 
 from drumline.training.checkpoints.format import Position
 from drumline.training.member.carried.arrays import Path, arrays_in, is_dense
@@ -15,6 +17,8 @@ from drumline.training.member.carried.digests import (
     digest_of_parts,
     numbers_in,
 )
+from drumline.training.member.carried.kinds import PLAIN
+from drumline.training.member.carried.marks import marks_of, summary_of
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.snapshots import Snapshots
 from drumline.training.member.tracking import Tracker
@@ -26,6 +30,7 @@ MOST_NAMES = 32  # For one tracked object. Past that, neighbouring arrays share 
 # Rank 0's later summaries take this share of the time, of which so much may be saved up. Each counts as
 # taking some time at least, which spares the driver.
 LATE_SHARE, MOST_SAVED_UP_S, LEAST_COST_S = 0.005, 0.05, 0.00025
+SETTINGS_DEPTH = 3
 MOST_SHARE = 0.05  # For a loop that keeps writing files.
 
 
@@ -99,13 +104,25 @@ class Summariser:
             digests |= {name: digest_of_parts(found.values())} if tracker.watch else _by_name(found)
         parts = [digest(each) for each in one_model.parameters()] + [of_sum] * bool(size)
         model = digest_of_parts(parts) if parts else ""
+        is_only_a_sum = bool(size) and len(parts) == 1 and not digests
+        carried = digest_of_parts(map(str, marks_of(tracker.leaves()).values())) if is_only_a_sum else ""
         if model and not digests:
             digests[f"an all_reduce of {size} numbers" if size else "the model's parameters"] = model
         samples = self._samples() if self._sampled_steps and not is_alone else {}
         sender, unsaved = self._link.sender, tracker.unsaved
-        self._link.notify(
-            StepSummary(sender, position, one_model.arithmetic, digests, model, unsaved, samples, is_alone)
+        summary = StepSummary(
+            sender, position, one_model.arithmetic, digests, model, unsaved, samples, is_alone
         )
+        set_up = self._of_set_up if is_alone else ""
+        self._link.notify(replace(summary, carried=carried, files=tracker.files.of_set_up, set_up=set_up))
+
+    @cached_property
+    def _of_set_up(self) -> str:
+        """Of the plain values near set-up's variables. They show an edit to an environment variable, say."""
+        baseline = self._tracker.carrier.baseline
+        near = (node.held for node in baseline.nodes.values() if len(node.path) <= SETTINGS_DEPTH)
+        values = (each for held in (baseline.roots, *near) for each in held.values() if type(each) in PLAIN)
+        return digest_of_parts(sorted(ascii(summary_of(each)) for each in values))
 
     def _samples(self) -> dict[str, list[list[float]]]:
         """0.3.0 did not follow every rebound name, so it may have sampled the first object instead."""

@@ -1,7 +1,7 @@
 """One rank's state, tracked and carried: what goes into a snapshot, and what comes back from a checkpoint."""
 
 from collections.abc import Callable, Collection, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from types import FrameType
 from typing import Any, Literal
 
@@ -11,10 +11,11 @@ from msgspec.structs import replace
 from drumline.errors import ResumeError
 from drumline.training.checkpoints.format import VERSION, Origin, Packed, RankState
 from drumline.training.checkpoints.packing import pack, unpack
-from drumline.training.member import in_place, tracked_constants, warm_start
+from drumline.training.member import in_place, step_constants, tracked_constants, warm_start
 from drumline.training.member.carried.arrays import Path, arrays_in, memory_of
 from drumline.training.member.carried.carrier import Capture, Carrier
 from drumline.training.member.carried.marks import Leaf, leaves_of, marks_below
+from drumline.training.member.first_rates import FirstRates
 from drumline.training.member.generators import generator_states, restore_generators
 from drumline.training.member.gradient_weights import GradientWeights
 from drumline.training.member.own_files import OwnFiles
@@ -30,10 +31,11 @@ NO_VALUE = object()
 
 @dataclass
 class Habits:
-    """How the loop has gone so far, which says what a `break` means."""
+    """What a member has learnt of the loop, and a restart must know too."""
 
     steps_call: bool = True  # Whether the last step made a collective call of its own.
     cut_at: int | None = None  # The batch at which the last epoch was left.
+    copied_counts: dict[str, float] = field(default_factory=dict)  # See `resizing.counts`.
 
 
 class Tracker:
@@ -76,6 +78,9 @@ class Tracker:
         # What set-up made, as the loop began: by tracked name, and of the schedulers.
         self._constants: dict[str, tracked_constants.Constants] = {}
         self._schedulers: Schedulers | None = None
+        self._integers: step_constants.Integers | None = None
+        self._figures: dict[str, warm_start.Digests] = {}  # Of arrays, before `init_from` fills any.
+        self._rates = FirstRates()
         self.renewed: set[str] = set()  # Those that a resume took from set-up, though they were saved.
         self._given: dict[str, tracked_constants.Constants] = {}  # The floats, before `init_from` fills any.
         self._shapes: dict[str, dict[str, str]] = {}  # Of set-up's arrays, by tracked name and path.
@@ -135,6 +140,8 @@ class Tracker:
             self._follow(name, obj)
             if name in new and isinstance(obj, dict | list) and not self._has_looped:
                 self._given[name] = tracked_constants.figures_in(obj)
+            if name in new and not (self._has_looped or in_place.has_state_dict(obj)):
+                self._figures[name] = warm_start.digests_of_figures(obj)
             if not self._has_looped:
                 self._note_shapes(name, dict(arrays_in(in_place.state_of(obj))))
                 if self._sees_tracked_early:
@@ -142,11 +149,18 @@ class Tracker:
         if initial := self.initial:
             kept = unpack(initial.anchors, initial.pieces)
             new = [name for name in new if name not in self._filled]
-            given = unpack(initial.set_up, initial.pieces).get("given", {}) if initial.set_up else {}
+            set_up = unpack(initial.set_up, initial.pieces) if initial.set_up else {}
+            given, figures = set_up.get("given", {}), set_up.get("figures", {})
+            self._rates.note(objects[name] for name in new)
             for name, state in warm_start.initial_states(new, self.objects, initial).items():
                 if name in given and name in self._given:
                     warm_start.check_figures(name, state, given[name], self._given[name], initial.run)
+                if name in figures and name in self._figures:
+                    warm_start.check_arrays(name, state, figures[name], self._figures[name], initial.run)
+                warm_start.check_codes(name, state, initial)
                 _load(name, objects[name], state, kept.get((name, "track"), {}))
+            if self.began_in >= 4:
+                self._rates.settle(self.objects.values())
         for name, obj in objects.items():
             self._anchors[name, "track"] = in_place.find_anchors(obj)
             packed = saved.tracked[name] if saved and at_once else self._owed.get(name)
@@ -167,6 +181,13 @@ class Tracker:
         module.load_state_dict(saved, strict=False)
         (self._filled.discard if misfits or shapes.keys() - saved.keys() else self._filled.add)(name)
 
+    def pin_integers(self, step: int, exempt: Collection[int]) -> None:
+        """Call before the loop begins, if set-up has read `gang.step`. A resume counts from its own step."""
+        saved, carrier = None if self._tracked_wins else self._saved, self.carrier
+        first = unpack(saved.set_up, self._pieces).get("integers") if saved and saved.set_up else None
+        self._integers = step_constants.pin(variables := carrier.variables_here(), step, first, exempt)
+        carrier.assign(variables)
+
     def enter(self, point: Point, restore: bool, source: object = None) -> None:
         """Call inside `source`, a loop's iterator. `restore` says that the checkpoint is from this loop."""
         self.arrive(point, source)
@@ -174,7 +195,12 @@ class Tracker:
 
     def arrive(self, point: Point, source: object) -> None:
         """The first half of `enter`, which changes no state."""
+        if point == "epochs":
+            self.files.end_set_up()
         self._has_looped = self.files.is_in_loop = True
+        variables = self.carrier.variables_here() if self._holders else {}
+        for holders in self._holders.values():
+            holders.note_calls(variables)
         if point == "batches":
             self.carrier.enter_batches(source)
             return
@@ -229,7 +255,9 @@ class Tracker:
             now = self.marks_by_name() if self._tracked_wins else {}
             self._load_tracked(saved, point, [name for name in loaded if now[name] != loaded[name]])
         if self._schedulers and saved.set_up and (self._tracked_wins or self.resize):
-            self._schedulers.follow_edits(unpack(saved.set_up, self._pieces)["schedulers"])
+            self._schedulers.follow_edits(
+                (set_up := unpack(saved.set_up, self._pieces))["schedulers"], set_up.get("lambdas", {})
+            )
         if with_generators:
             restore_generators(states := unpack(saved.generators, self._pieces))
             if self._settings and "settings" in states:
@@ -315,6 +343,8 @@ class Tracker:
     ) -> tuple[RankState, dict[str, memoryview]]:
         pieces: dict[str, memoryview] = {}
         states = self.states()
+        moved = self._in_helpers() if value is NO_VALUE else {}
+        states |= {name: in_place.state_of(obj) for name, obj in moved.items()}
         tracked = {name: pack(state, f"tracked {name!r}", pieces) for name, state in states.items()}
         arrays, carried = _arrays_in(states), None
         generators, capture = self._at_loop_end or (self._process_state(), None)
@@ -323,7 +353,9 @@ class Tracker:
             if capture and not is_last:
                 capture = Capture("it reads batches after it has left its loop over the epochs")
             capture = capture or self.carrier.capture(arrays, in_epoch and not is_last, is_last)
-            rebound = [name for name, obj in self.objects.items() if obj is not self._holders[name].first]
+            rebound = [
+                name for name, obj in (self.objects | moved).items() if obj is not self._holders[name].first
+            ]
             carried, self.unsaved = capture.pack(arrays, rebound, pieces), capture.unsaved
         generators["gradient weights"] = self.gradient_weights.state()
         generators["habits"] = vars(self.habits)
@@ -340,7 +372,16 @@ class Tracker:
             began_in=self.began_in,
         )
         if self._schedulers:
-            set_up = {"tracked": self._constants, "given": self._given, "schedulers": self._schedulers.first}
+            set_up: dict[str, Any] = {
+                "tracked": self._constants,
+                "given": self._given,
+                "schedulers": self._schedulers.first,
+            }
+            set_up |= {
+                "integers": self._integers,
+                "figures": self._figures,
+                "lambdas": self._schedulers.lambdas,
+            }
             state = replace(state, set_up=pack(set_up, "the constants of set-up", pieces))
         if (initial := self.initial) and self._has_looped:
             state = replace(state, origin=Origin(initial.run, initial.tracked, initial.anchors))
@@ -359,6 +400,11 @@ class Tracker:
         return self.objects | {
             name: each.as_tracked(self.objects[name]) for name, each in self._holders.items()
         }
+
+    def _in_helpers(self) -> dict[str, Any]:
+        live = self.carrier.variables_here() if self._holders and not self.watch else {}
+        found = {name: each.in_helper(self.objects[name], live) for name, each in self._holders.items()}
+        return {name: obj for name, obj in found.items() if obj is not self.objects[name]}
 
     def watch_holders(self) -> None:
         """Call after each step and epoch. To see that an object goes on changing takes two looks at it."""

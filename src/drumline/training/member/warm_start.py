@@ -14,6 +14,8 @@ import numpy as np
 from drumline.data.api import Scaler, Vocabulary
 from drumline.errors import ResumeError
 from drumline.training.checkpoints.packing import unpack
+from drumline.training.member.carried.arrays import Path, arrays_in
+from drumline.training.member.carried.digests import array_digest, numbers_in
 from drumline.training.member.carried.kinds import PLAIN, kind_of
 from drumline.training.member.in_place import children, has_state_dict, is_array, is_torch, state_of
 from drumline.training.member.tracked_constants import Constants, constants_in
@@ -21,6 +23,7 @@ from drumline.training.messages import InitialState
 
 # By the id of a saved object: the object, so that the id stays its own, and what stands in for it.
 Seen = dict[int, tuple[Any, Any]]
+Digests = dict[Path, str]
 Growth = set[tuple[int, int]]  # The earlier and the present size of each column that has gained codes.
 
 
@@ -52,6 +55,41 @@ def check_figures(name: str, saved: Any, then: Constants, now: Constants, run: s
                 f"tracked {'.'.join(map(str, (name, *path)))} is {now[path]}, and init_from would replace it "
                 f"with the {first} that run {run} never changed. To keep this run's value, set it after the "
                 "call to track, or use a dl.Scaler. To take the other run's, leave it out before that call"
+            )
+
+
+def digests_of_figures(obj: Any) -> Digests:
+    """Of NumPy's arrays of floats. One that repeats a single number only waits to be filled."""
+    return {
+        path: array_digest(each)
+        for path, each in arrays_in(obj)
+        if isinstance(each, np.ndarray) and each.dtype.kind == "f" and _has_figures(each)
+    }
+
+
+def _has_figures(array: np.ndarray) -> bool:
+    return bool(array.min() != array.max() if array.size > 1 else array.any())
+
+
+def check_arrays(name: str, saved: Any, then: Digests, now: Digests, run: str) -> None:
+    """As `check_figures`."""
+    for path, ended in digests_of_figures(saved).items() if then != now else ():
+        if then.get(path) == ended != now.get(path, ended):
+            raise ResumeError(
+                f"init_from would replace the tracked {'.'.join(map(str, (name, *path)))} with other "
+                f"numbers, which run {run} never changed. To keep this run's, set them after the call to "
+                "track, or use a dl.Scaler. To take the other run's, track an array of zeros"
+            )
+
+
+def check_codes(name: str, saved: Any, initial: InitialState) -> None:
+    """An array that has a place for each of a column's earlier codes would now get other values' codes."""
+    for column, size in initial.recoded.items():
+        if any(size in each.shape for _, each in numbers_in(saved)):
+            raise ResumeError(
+                f"the rows do not keep the codes that {column!r} had in run {initial.run}, so that run's "
+                f"tracked {name!r} would stand for other values. Track the Vocabulary, and fit the next one "
+                "with extends=. Until then, leave out init_from. If the two are unrelated, rename the column"
             )
 
 

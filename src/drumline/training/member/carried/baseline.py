@@ -56,6 +56,7 @@ class SeenObject:
     digest: Hashable = None  # Of a whole object or an array. Else, what `progress_of` said.
     hooks: int = 0  # Of a tensor.
     requires_grad: bool = False
+    shape: tuple[int, ...] | None = None  # Of a NumPy array.
     attributes: dict[str, Any] | None = None  # Of a whole object that is restored in place.
     storage: Hashable = None  # Of an array. Assigning to a tensor's `data` gives it another.
     copy: Any = None  # Of a small array, a Polars table, a buffer or a cache's entries.
@@ -130,6 +131,7 @@ class Baseline:
 
     def _note_array(self, node: SeenObject, saved_anyway: Collection[Hashable]) -> None:
         array = node.obj
+        node.shape = array.shape if isinstance(array, np.ndarray) else None
         node.requires_grad = getattr(array, "requires_grad", False)
         node.hooks, node.storage = arrays.hooks_of(array), arrays.storage_of(array)[0]
         if not (arrays.memory_of(array) in saved_anyway or arrays.is_read_only(array)):

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from functools import cache, lru_cache
 from itertools import pairwise
 from types import CodeType
+from typing import Any
 
 from drumline.runtime.code_names import names_used
 
@@ -101,7 +102,9 @@ def has_exit(code: CodeType, loop: int) -> bool:
     """Say whether the body of that `for` loop ever takes its iterator off the value stack."""
     head, depths = _index_at(code, loop), _depths(code)
     body = range(head + 1, _index_at(code, _instructions(code)[head].argval))
-    return any(depths.get(index, depths[head]) < depths[head] for index in body)
+    pops = (index for index in body if _instructions(code)[index].opname in ("POP_TOP", "POP_ITER"))
+    is_taken = any(depths.get(index, depths[head]) < depths[head] for index in body)
+    return is_taken or any(depths.get(index) == depths[head] for index in pops)  # The last may take it.
 
 
 def statements_between(code: CodeType, loop: int, offset: int) -> int:
@@ -121,6 +124,54 @@ def flag_set_before(code: CodeType, offset: int) -> str | None:
     *_, load, store = (each for each in before if each.opname not in ("EXTENDED_ARG", "NOP"))
     is_flag = load.opname in ("LOAD_CONST", "LOAD_COMMON_CONSTANT") and load.argrepr == "True"
     return store.argval if is_flag and store.opname in ("STORE_FAST", "STORE_DEREF") else None
+
+
+@cache
+def deleted_in(code: CodeType, loops: frozenset[int]) -> frozenset[str]:
+    """The variables that those `for` loops delete. The compiler checks each later read of one."""
+    ends = {each.offset: each.argval for each in _instructions(code) if each.offset in loops}
+    return frozenset(
+        each.argval
+        for each in _instructions(code)
+        if each.opname in ("DELETE_FAST", "DELETE_DEREF")
+        and any(at < each.offset < end for at, end in ends.items())
+    )
+
+
+@cache
+def totals_in(code: CodeType) -> frozenset[str]:
+    """Those that are set once and then added to, and that an `all_reduce` or `sum(all_gather())` adds up."""
+    instructions, summed, sums = _instructions(code), set[str](), list[dis.Instruction]()
+    for call in (each for each in instructions if each.opname.startswith("CALL")):
+        inside = [each for each in instructions if _lies_in(each, call)]
+        words = {each.argval if isinstance(each.argval, str) else each.argrepr for each in inside}
+        is_sum = "all_reduce" in words or {"sum", "all_gather"} <= words
+        if is_sum and not any(_lies_in(each, call) for each in sums):
+            sums.append(call)
+            if words.isdisjoint(("mean", "min", "max", "/")):
+                summed.update(*(_reads_and_writes(each)[0] for each in inside))
+    stores = [
+        (name, before.opname == "BINARY_OP" and before.argrepr in ("+", "+="))
+        for before, each in pairwise(instructions)
+        for name in _reads_and_writes(each)[1]
+    ]
+    return frozenset(name for name in summed if (name, True) in stores and stores.count((name, False)) == 1)
+
+
+def _lies_in(inner: dis.Instruction, outer: dis.Instruction) -> bool:
+    if not (inner.positions and outer.positions) or None in (*inner.positions, *outer.positions):
+        return False
+    ours: Any = inner.positions
+    theirs: Any = outer.positions
+    return bool(theirs[::2] <= ours[::2] and ours[1::2] <= theirs[1::2])
+
+
+def literals_of(code: CodeType) -> list[object]:
+    """From Python 3.14, small integers are not among the constants."""
+    return [
+        *code.co_consts,
+        *(each.argval for each in _instructions(code) if each.opname == "LOAD_SMALL_INT"),
+    ]
 
 
 def lines_that_read(code: CodeType, names: set[str]) -> list[int]:

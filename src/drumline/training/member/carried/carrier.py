@@ -15,6 +15,7 @@ from drumline.training.checkpoints.packing import pack, unpack
 from drumline.training.member.carried import arrays, frames, leaving, operands
 from drumline.training.member.carried.arrays import Path
 from drumline.training.member.carried.baseline import Baseline
+from drumline.training.member.carried.bytecode import deleted_in, literals_of, totals_in
 from drumline.training.member.carried.frames import ActiveCall
 from drumline.training.member.carried.kinds import Globals, contents, count_as_users, kind_of, put_back
 from drumline.training.member.carried.reader import ChangeReader
@@ -117,6 +118,13 @@ class Carrier:
         made = (each for each in self._variables(self._batches.first).values() if id(each) not in self._older)
         self._remade.update(each for each in made if type(each) is GeneratorType)
 
+    def hides_its_end(self) -> bool:
+        """Say whether a `break` could leave the epochs unnoticed, since a variable holds their iterator."""
+        if not (leaving.can_leave(self._epoch_calls) and (source := self._epochs.source())):
+            return False
+        held = {id(each) for call in self._epoch_calls for each in frames.read_variables(call.frame).values()}
+        return not held.isdisjoint(map(id, (source, *frames.wrappers_of(source))))
+
     @property
     def can_leave_batches(self) -> bool:
         return leaving.can_leave(self._batches.first)
@@ -182,6 +190,7 @@ class Carrier:
             "batch counts": counts if in_epoch else [],
             "epoch counts": self._epoch_counts(in_epoch) if wrappers else [],
             "operands": [name for name in variables if operands.PREFIX in name],
+            "deleted": sorted(self._deletable(outer + calls).keys() - variables.keys()),
         }
         if is_last and self.was_left_early and self._first_counts:  # The counters have gone.
             if any(
@@ -216,10 +225,25 @@ class Carrier:
                 if node := self.baseline.nodes.get(id(self.baseline.find(path))):
                     put_back(node.obj, node.kind, contents(node.obj, node.kind) | numbers)
         self._write(calls, values)
+        for name, (frame, variable) in self._deletable(calls).items():
+            if name in loop.get("deleted", ()) and name in variables:
+                if variable in frame.f_code.co_cellvars + frame.f_code.co_freevars:
+                    del frames.cell_of(frame, variable).cell_contents
+                else:
+                    operands.unbind(frame, variable)
         if counts := loop["batch counts" if in_epoch else "epoch counts"]:
             counters = self._counters(self._batches if in_epoch else self._epochs)
             for counter, count in zip(counters, counts, strict=False):
                 frames.set_count(counter, count)
+
+    def _deletable(self, calls: list[ActiveCall]) -> dict[str, tuple[FrameType, str]]:
+        """The live variables that a loop around the steps may delete."""
+        labels = {frame: label for label, frame in self._frames(calls).items()}
+        return {
+            f"{labels[frame]}.{name}": (frame, name)
+            for frame, site in calls
+            for name in site.live & deleted_in(frame.f_code, site.loops | {site.own_loop or -1})
+        }
 
     def _check_operands(
         self, variables: Mapping[str, Any], saved: Collection[str], calls: list[ActiveCall]
@@ -235,7 +259,7 @@ class Carrier:
             value = value.__self__ if isinstance(value, MethodType | BuiltinMethodType) else value
             if id(value) in self.baseline.nodes or kind_of(value) == "fixed" or isroutine(value):
                 continue
-            is_literal = any(each is value for each in frame.f_code.co_consts)
+            is_literal = any(each is value for each in literals_of(frame.f_code))
             if is_literal and not any(each is value for each in named.values()):
                 continue
             if frame in takers or id(value) in reached:
@@ -249,6 +273,16 @@ class Carrier:
         """Those of the frames that wait for a batch, and the globals that their code uses."""
         calls, roots = self._waiting_calls(), self.baseline.roots
         return self._variables(calls) | {name: each for name, each in roots.items() if type(each) is Globals}
+
+    def totals(self) -> set[str]:
+        """Set-up's variables that are only ever added to, and that their function sums over the ranks."""
+        found = self._frames(self._waiting_calls()).items()
+        names = {f"{label}.{name}" for label, frame in found for name in totals_in(frame.f_code)}
+        return names & self.baseline.roots.keys()
+
+    def variables_here(self) -> dict[str, Any]:
+        """Only those that may be read from where each frame waits now."""
+        return self._variables(self._batches.first if self._leaving else frames.calls_below(self.top))
 
     def assign(self, values: Mapping[str, Any]) -> None:
         """Set variables, by the names that `live_variables` gives them."""

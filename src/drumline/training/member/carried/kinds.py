@@ -1,6 +1,7 @@
 """How each kind of object is looked into, and how its contents are put back."""
 
 import argparse
+import contextlib
 import datetime
 import decimal
 import enum
@@ -58,6 +59,7 @@ _CODE = (types.ModuleType, type, types.FunctionType)
 _DESCRIPTORS = (staticmethod, classmethod, property)
 WEAK: tuple[Any, ...] = (weakref.ReferenceType, *weakref.ProxyTypes)
 CACHE = functools._lru_cache_wrapper
+_LAZY: Any = getattr(types, "LazyImportType", None)  # From Python 3.15.
 _HEAP_TYPE, _IMMUTABLE_TYPE = 1 << 9, 1 << 8
 # Each process keeps its own of these in a DistributedDataParallel: the native reducer, flags that describe
 # it, and lists that are made again for every exchange.
@@ -266,9 +268,13 @@ _DELETE = object()
 
 def _attributes(obj: Any) -> dict[str, Any]:
     if isinstance(obj, Globals):
-        return {name: obj.namespace[name] for name in global_names(obj.code) if name in obj.namespace}
+        used = {
+            name: _imported(obj.namespace[name]) for name in global_names(obj.code) if name in obj.namespace
+        }
+        return {name: each for name, each in used.items() if type(each) is not _LAZY}
     if isinstance(obj, type | types.ModuleType):
-        return {name: each for name, each in vars(obj).items() if not name.startswith(("__", "_abc_", "@"))}
+        named = (item for item in vars(obj).items() if not item[0].startswith(("__", "_abc_", "@")))
+        return {name: each for name, each in named if type(each) is not _LAZY}
     if _is_script_module(obj):
         inner = sys.modules["torch"]._C._jit_debug_module_iterators(obj)["named_attributes"]
         return {name: each for name, each in inner if type(each) in PLAIN or kind_of(each) == "array"}
@@ -276,6 +282,14 @@ def _attributes(obj: Any) -> dict[str, Any]:
     if "_used_unsynced" in found:  # `drumline.torch` has made this wrapper fit to be carried.
         return {name: each for name, each in found.items() if name not in _OF_ONE_PROCESS}
     return found
+
+
+def _imported(value: Any) -> Any:
+    """A `lazy import` is carried out, so that the state of a module of the user's is seen from the start."""
+    if type(value) is _LAZY:
+        with contextlib.suppress(ImportError):
+            return value.resolve()
+    return value
 
 
 def _is_script_module(obj: object) -> bool:

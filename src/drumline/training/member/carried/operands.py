@@ -55,6 +55,20 @@ def write(frame: FrameType, values: Mapping[str, Any]) -> None:
             slot.value = id(values[name])
 
 
+def unbind(frame: FrameType, name: str) -> None:
+    """As `del`, which no view of a frame's variables offers on every Python. The value is never freed."""
+    _word_of(frame, _first_variable() + frame.f_code.co_varnames.index(name)).value = _unbound()
+
+
+@functools.cache
+def _unbound() -> int:
+    def probe(marker: object) -> int:
+        del marker
+        return _word_of(sys._getframe(), _first_variable()).value
+
+    return probe(object())
+
+
 def _slots(frame: FrameType) -> dict[str, ctypes.c_size_t]:
     """A name says which expression waits, so that an edited one never gets another's operands."""
     code = frame.f_code

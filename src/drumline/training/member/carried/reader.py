@@ -19,6 +19,7 @@ from drumline.training.member.carried import (
     by_value,
     caches,
     instances,
+    logs,
     overlaps,
     random_states,
 )
@@ -111,6 +112,8 @@ class ChangeReader(StoredUnpickler):
                 return global_generators(imports_torch=name == "torch.random")[name]
             case "epoch", index:
                 return self._epoch_at(index)
+            case "log", name, *how if log := logs.reopen(name, *how):
+                return log
             case ("array" | "view", number, *_) if number in self._arrays:
                 return self._arrays[number]
             case "array", number, (name, index), autograd:

@@ -4,6 +4,7 @@ An object of the baseline is pickled as its path, and gets its contents back in 
 by value. All entries share one memo, so two names for one object stay two names for one object.
 """
 
+import gc
 import inspect
 import io
 import itertools
@@ -25,6 +26,7 @@ from drumline.training.member.carried import (
     by_value,
     caches,
     instances,
+    logs,
     overlaps,
     random_states,
 )
@@ -62,6 +64,7 @@ from drumline.training.member.generators import global_generators
 Change = tuple[Any, ...]  # A path, a kind, and then what that kind needs.
 # Kinds of change beside those of objects, and names of streams beside those of variables.
 VARIABLE, SETS, EXTRAS, OVERLAPS, HOOKS = "variable", "<sets>", "<extras>", "<overlaps>", "<hooks>"
+_DICT_ITERATORS = frozenset(map(type, (iter({0: 0}.values()), iter({0: 0}.items()), iter(OrderedDict()))))
 _EMPTY_IF_FALSE = frozenset({dict, list, set, OrderedDict})
 
 
@@ -206,6 +209,8 @@ class ChangeWriter(ModulePickler):
             self._note_keys(self._name, itertools.islice(obj, 1))
         if type(obj) in (tuple, list, dict):  # Most calls are for these, so they skip the tests below.
             return None
+        if type(obj) in _DICT_ITERATORS and any(isinstance(each, dict) for each in gc.get_referents(obj)):
+            self._obstruct(self._name, "an iterator over a dict's values, whose link to that dict")
         if seen := self._seen.get(id(obj)):
             return seen[1]
         if named := self._named.get(id(obj)):
@@ -368,6 +373,8 @@ class ChangeWriter(ModulePickler):
         array = node.obj
         if arrays.hooks_of(array) != node.hooks:
             self._obstruct(node.path[0], "a tensor whose hooks have changed in the loop, and they")
+        if node.shape is not None and node.shape != array.shape:
+            self._obstruct(node.path[0], "an array that was given another shape in place, which")
         if id(array) in self._moved:
             place = self._data(array, str(node.path[0]))
             self._made[place] = array
@@ -415,7 +422,7 @@ class ChangeWriter(ModulePickler):
         # Code above the loop asks for its batches again.
         if not (is_drumlines and isinstance(obj, Iterator)):
             self._leave_out(self._name, obj)
-        return ("missing",)
+        return ("log", *found) if (found := logs.describe(obj)) else ("missing",)
 
     def _leave_out(self, name: Hashable, obj: Any) -> None:
         is_iterator, what = hasattr(type(obj), "__next__"), type(obj).__name__

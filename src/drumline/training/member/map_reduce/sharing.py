@@ -28,6 +28,7 @@ from drumline.training.collectives.pieces import (
 )
 from drumline.training.collectives.relay.exchange import RelayExchange
 from drumline.training.collectives.stamp import DTYPES, SHOWN_DIMENSIONS, Call
+from drumline.training.member.carried.baseline import is_same
 from drumline.training.member.map_reduce.constants import code_of, constants_of
 from drumline.training.member.map_reduce.purity import Findings, Purity, Rows
 from drumline.training.member.map_reduce.seeds import PieceSeeds
@@ -53,7 +54,7 @@ class MapReduce:
     compute all of a member's pieces before that member has even woken.
     """
 
-    def __init__(self, group: CollectiveGroup, purity: Purity, seed: int) -> None:
+    def __init__(self, group: CollectiveGroup, purity: Purity, seed: int, keeps_draw: bool) -> None:
         self.is_computing = False
         # Until two copies of this rank have been compared, each call ends by computing the same piece in
         # both. Their scratch space would otherwise hold whichever piece each had taken last.
@@ -61,10 +62,10 @@ class MapReduce:
         self.purity = purity
         self.findings: defaultdict[str, Findings] = defaultdict(Findings)  # By function.
         self.expects_batch = False  # Whether the last step's batch was given to it.
-        self._group, self._seed, self._seeds = group, str(seed).encode(), PieceSeeds()
+        self._group, self._seed, self._seeds = group, str(seed).encode(), PieceSeeds(keeps_draw)
         self._member = group.team.index(group.rank)
         # This step's epoch and index, its batch and that batch's columns, until the batch is used.
-        self._batch: tuple[tuple[int, int], Rows, list[Array]] | None = None
+        self._batch: tuple[tuple[int, int], Rows, Rows] | None = None
         self._shelved: dict[int, _Shelved] = {}  # By key.
         self._other_calls = self._key = 0
         self._place: Place | None = None
@@ -76,7 +77,7 @@ class MapReduce:
         if self._batch and self.expects_batch:
             self.expects_batch = False
             self._shelved.pop(_shelf_of(*self._batch[0]).key, None)
-        self._batch = (epoch, index), batch, list(batch.values())
+        self._batch = (epoch, index), batch, dict(batch)
         if self.expects_batch and (shelf := _shelf_of(epoch, index)).key not in self._shelved:
             self._shelve(shelf, batch)
 
@@ -223,7 +224,7 @@ class MapReduce:
 
     def _shelf_for(self, batch: Rows) -> tuple[Shelf, _Shelved]:
         given = self._batch
-        if not given or batch is not given[1] or list(map(id, batch.values())) != list(map(id, given[2])):
+        if not given or batch is not given[1] or not is_same(batch, given[2]):
             self._other_calls, self._key = self._other_calls + 1, self._key + 1
             shelf = Shelf(STEP_SHELVES + self._other_calls % (SHELVES - STEP_SHELVES), self._key)
             self._table.put(

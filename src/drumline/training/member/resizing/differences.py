@@ -10,6 +10,7 @@ import numpy as np
 from drumline.training.member.carried import arrays
 from drumline.training.member.carried.kinds import kind_of
 from drumline.training.member.carried.marks import Leaf, summary_of
+from drumline.training.member.tracking import Tracker
 
 # By name: a bit for each element of a float array that differs, or None for the whole value.
 Differences = dict[str, bytes | None]
@@ -47,15 +48,18 @@ def merged(each: Collection[Differences]) -> Differences:
     return found
 
 
-def measurements(leaves: Mapping[str, Leaf]) -> set[str]:
-    """The floats, such as losses and times, and the lists of them. Also all that a metric object holds."""
+def measurements(leaves: Mapping[str, Leaf], tracker: Tracker) -> set[str]:
+    """The floats, such as losses and times, and the lists of them. Also all that a metric object holds.
+
+    A total of the whole run that the function adds up over the ranks is none, since each rank's part counts.
+    """
     metric = getattr(sys.modules.get("torchmetrics"), "Metric", ())
     in_metrics = tuple(f"{name}." for name, leaf in leaves.items() if isinstance(leaf.value, metric))
     return {
         name
         for name, (value, slot) in leaves.items()
         if name.startswith(in_metrics) or (slot and _is_measurement(value))  # A gradient has no slot.
-    }
+    } - tracker.carrier.totals()
 
 
 def statistics(leaves: Mapping[str, Leaf]) -> set[str]:

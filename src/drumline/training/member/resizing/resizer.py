@@ -13,11 +13,11 @@ from drumline.training.member import in_place
 from drumline.training.member.carried.marks import Leaf, Marks, leaves_of, marks_of
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.generators import global_generators
-from drumline.training.member.resizing import differences
+from drumline.training.member.resizing import counts, differences
 from drumline.training.member.resizing.differences import Differences, Reference, merged
 from drumline.training.member.resizing.scratch import ScratchTest
 from drumline.training.member.tracking import Tracker
-from drumline.training.messages import Resumption
+from drumline.training.messages import MemberSpec, OwnStateFound, Resumption
 from drumline.training.repeats import some_of
 
 
@@ -30,13 +30,14 @@ class Resizer:
     def __init__(
         self,
         resumption: Resumption,
-        seed: int,
+        spec: MemberSpec,
         link: DriverLink,
         group: CollectiveGroup,
         tracker: Tracker,
         tell: Callable[[str], None],
     ) -> None:
-        self._resumption, self._seed, self._tell = resumption, seed, tell
+        self._resumption, self._seed, self._tell = resumption, spec.seed, tell
+        self._known = spec.own_state
         self._link, self._group, self._tracker = link, group, tracker
         self._scratch = ScratchTest(self._refuse)
         self.has_poisoned = False  # On any rank.
@@ -44,8 +45,8 @@ class Resizer:
         self.older: set[str] | None = None  # In mid-epoch, what the code above the batch loop did not make.
         self._made: Marks = {}  # In mid-epoch, before the restore.
         # One old rank has no other to differ from, so the new ranks are compared after their first step.
+        # If they differ in what they took from it, the gang starts again, and knows what to poison.
         self._inherited: Marks | None = None  # Until then: what that rank's loop had changed.
-        self._gradients: dict[str, Any] = {}  # That rank's. One that is replaced was not added to.
         states = [resumption.state, *resumption.compared]
         # The names whose contents differ, for those that no comparison in place will see.
         self._uncompared = {
@@ -75,6 +76,8 @@ class Resizer:
                 entropy = [self._seed, self._group.rank, self._resumption.position.step, number]
                 _reseed(leaves[name].value, int(np.random.SeedSequence(entropy).generate_state(1)[0]))
         rest = {name: bits for name, bits in found.items() if name not in generators}
+        if self._resumption.workers == 1:
+            rest |= self._known
         # A `state_dict` may be a copy of the object's state, so poisoning it would test nothing.
         if names := [name for name in rest if name.partition(".")[2].startswith("state_dict()")]:
             self._refuse(names)
@@ -82,21 +85,18 @@ class Resizer:
         self.has_poisoned = bool(rest)
         tracker.carrier.assign(variables)
         if self._resumption.workers == 1:
-            made, marks = tracker.marks_in(self._resumption.state), marks_of(leaves)
+            known = {name: leaf for name, leaf in leaves.items() if name not in rest}
+            made, marks = tracker.marks_in(self._resumption.state), marks_of(known)
             self._inherited = {
                 name: mark
                 for name, mark in marks.items()
                 if mark != self._set_up.get(name) and (name in (self.older or marks) or mark not in made)
             }
-            self._gradients = {name: leaf.value for name, leaf in leaves.items() if name.endswith(".grad")}
         self._tell_of(measured)
 
     def note_batches(self, marks: Marks, remade: Collection[str]) -> None:
         """Call before the first batch, with the marks that the code above it left, and what it changed."""
         self.older, self._made = marks.keys() - set(remade), marks
-        for name in remade:
-            if self._inherited and marks[name] == self._set_up.get(name):  # It was reset.
-                self._inherited.pop(name, None)
 
     def _seeded_by_rank(self, generators: set[str]) -> set[str]:
         """Those that set-up, or the code above the batch loop, seeds otherwise on some rank."""
@@ -112,17 +112,22 @@ class Resizer:
                 "each row from before the change of size once"
             )
 
-    def check_step(self) -> bool:
-        """Call at the end of each step, until it says that all is well."""
-        leaves = self._leaves(variables := self._tracker.carrier.live_variables())
-        self._scratch.check(leaves)
-        inherited, self._inherited = self._inherited, None
-        if not (own := inherited is not None and self._parted(leaves, inherited)):
-            return True
-        self._scratch.poison(leaves, own)
-        self.has_poisoned = True
-        self._tracker.carrier.assign(variables)
-        return False
+    def check_step(self) -> None:
+        """Call at the end of the first step."""
+        self._scratch.check(leaves := self._leaves(self._tracker.carrier.live_variables()))
+        if (inherited := self._inherited) is None:
+            return
+        if own := self._parted(leaves, inherited):
+            self._link.halt(None if self._group.rank else OwnStateFound(self._link.sender, own))
+        resting = {
+            name: leaves[name] for name in inherited if name in leaves and counts.size_of(leaves[name])
+        }
+        sizes = {
+            name: counts.size_of(leaves[name])
+            for name, mark in marks_of(resting).items()
+            if mark == inherited[name]
+        }
+        self._tracker.habits.copied_counts = self._group.broadcast(sizes)
 
     def _parted(self, leaves: dict[str, Leaf], inherited: Marks) -> Differences:
         """What every rank took from the one old rank, and an added rank has now changed in its own way."""
@@ -130,18 +135,21 @@ class Resizer:
         marks = marks_of({name: leaves[name] for name in inherited if name in leaves})
         first = group.broadcast(marks)
         own = {name for name, mark in marks.items() if mark not in (inherited[name], first.get(name))}
-        own -= {
-            name for name in own if self._gradients.get(name, leaves[name].value) is not leaves[name].value
-        }
         names = set().union(
             *group.all_gather(own - differences.generators(leaves) - differences.statistics(leaves))
         )
-        measured = set.intersection(*group.all_gather(names & differences.measurements(leaves)))
+        measured = set.intersection(
+            *group.all_gather(names & differences.measurements(leaves, self._tracker))
+        )
         self._tell_of(measured)
         rest = {name: leaves[name] for name in sorted(names - measured) if name in leaves}
         found = merged(group.all_gather(group.broadcast(Reference(rest)).differences(rest)))
         # A `state_dict` only shows what its object holds, which has its own name here.
-        return {name: bits for name, bits in found.items() if ".state_dict()" not in name}
+        return {
+            name: bits
+            for name, bits in found.items()
+            if ".state_dict()" not in name and name not in self._known
+        }
 
     def check_return(self, value: object) -> None:
         """Call if the function returns without a step."""
@@ -167,7 +175,7 @@ class Resizer:
             leaves = self._leaves(tracker.carrier.live_variables())
             reference = reference or Reference(leaves)
             found.append(reference.differences(leaves))
-            not_measured |= leaves.keys() - differences.measurements(leaves)
+            not_measured |= leaves.keys() - differences.measurements(leaves, tracker)
             if state is not states[0] and (self._group.rank or state is not states[-1]):
                 made = () if self.older is None else tracker.marks_in(state)
                 changed |= {

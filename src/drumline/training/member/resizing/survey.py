@@ -18,7 +18,7 @@ class Survey:
     def obstacles(self, epoch: int, made: Marks) -> list[str]:
         """Every rank must call it. `made` has what the code above the batch loop would make again."""
         leaves = self._tracker.leaves()
-        kept = differences.measurements(leaves) | differences.statistics(leaves)
+        kept = differences.measurements(leaves, self._tracker) | differences.statistics(leaves)
         kept |= differences.generators(leaves)
         marks = marks_of({name: leaf for name, leaf in leaves.items() if name not in kept})
         changed = {

@@ -1,0 +1,13 @@
+# A total of floats lacked the ranks that had left
+
+**Found by** an independent check of the limits that the manual listed (a model).
+
+**How it showed.** After a gang shrank, a sum over the ranks was 6,013,483 for 7,998,000.
+
+**Cause.** Every float that differs by rank was taken for an estimate.
+
+**Fix.** A variable that set-up makes, that is only added to, and that its function passes to a summing `all_reduce` is refused as
+an integer is. Refusing all floats would keep every loop with a running loss from shrinking. Adding the leavers' parts to the
+others would spoil a mean over steps. So a total in a container, or of one epoch, is still an estimate that the program names.
+
+**Test.** `tests/training/test_own_counts.py`, and the open half in `test_open_bugs.py`.

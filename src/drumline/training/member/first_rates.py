@@ -1,0 +1,61 @@
+"""The rates of tracked optimisers under `init_from`."""
+
+import sys
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+from drumline.training.member.in_place import children
+
+Groups = list[dict[str, Any]]
+MOST_DEPTH = 3
+_SCHEDULED = ("lr", "initial_lr", "max_lr", "min_lr", "max_momentum", "base_momentum")
+
+
+class FirstRates:
+    """An optimiser gets the other run's last rates only along with a tracked scheduler that explains them.
+
+    A new scheduler would compute its rates from those, so that a cosine would stay at 0.
+    """
+
+    def __init__(self) -> None:
+        self._of_set_up: list[tuple[Any, Groups]] = []
+        self._put_aside: list[tuple[Any, Groups]] = []  # The other run's, for a scheduler tracked later.
+
+    def note(self, objects: Iterable[Any]) -> None:
+        """Call before they are filled."""
+        if torch := sys.modules.get("torch"):
+            found = (each for each in _inside(objects) if isinstance(each, torch.optim.Optimizer))
+            self._of_set_up = [(each, _settings(each)) for each in found]
+
+    def settle(self, tracked: Iterable[Any]) -> None:
+        """Call after they are filled, with all that is tracked."""
+        if not (self._of_set_up or self._put_aside):
+            return
+        for optimiser, groups in self._of_set_up:
+            self._put_aside.append((optimiser, _settings(optimiser)))
+            _set(optimiser, groups)
+        scheduled = {id(getattr(each, "optimizer", None)) for each in _inside(tracked)}
+        for optimiser, groups in self._put_aside:
+            if id(optimiser) in scheduled:
+                _set(optimiser, groups)
+        self._of_set_up = []
+        self._put_aside = [each for each in self._put_aside if id(each[0]) not in scheduled]
+
+
+def _inside(objects: Iterable[Any], depth: int = 0) -> Iterator[Any]:
+    for each in objects:
+        yield each
+        if depth < MOST_DEPTH:
+            yield from _inside(children(each).values(), depth + 1)
+
+
+def _settings(optimiser: Any) -> Groups:
+    """What schedulers set or keep there. Some optimisers keep their state in a group too."""
+    return [{name: group[name] for name in _SCHEDULED if name in group} for group in optimiser.param_groups]
+
+
+def _set(optimiser: Any, groups: Groups) -> None:
+    for group, settings in zip(optimiser.param_groups, groups, strict=False):
+        for name in _SCHEDULED:
+            group.pop(name, None)
+        group.update(settings)
