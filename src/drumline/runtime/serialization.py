@@ -5,10 +5,12 @@ import functools
 import importlib
 import inspect
 import io
+import operator
 import pickle
 import struct
 import sys
 import threading
+import types
 from collections import ChainMap
 from collections.abc import Callable, Iterable, Iterator
 from types import CodeType, ModuleType
@@ -63,6 +65,8 @@ class ModulePickler(cloudpickle.Pickler):  # type: ignore[misc]
         cls = type(obj)
         if issubclass(cls, ModuleType) and cls is not ModuleType and (name := obj.__name__) in sys.modules:
             return importlib.import_module, (name,)
+        if cls is getattr(types, "LazyImportType", None):  # Python 3.15's `lazy import`.
+            return operator.getitem, ((obj.resolve(),), 0)
         if cls is functools.cached_property:  # Before Python 3.12 it holds a lock.
             return cls, (obj.func,), {"attrname": obj.attrname}
         return cloudpickle.Pickler.reducer_override(self, obj)
