@@ -321,7 +321,6 @@ def test_a_copy_that_keeps_failing_is_one_event_and_is_forgiven_once_it_works(cl
     assert cluster.backup.steps() == [(1, 30)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy keeps the rank that its run had then")
 def test_a_run_that_a_retry_returned_is_the_newest_on_a_new_cluster_too(cluster):
     program = cluster.program()
     first, second = (
@@ -329,5 +328,9 @@ def test_a_run_that_a_retry_returned_is_the_newest_on_a_new_cluster_too(cluster)
     )
     for run in first, second:
         program.admit(run).result(), program.commit(run, 1, final=True).result(), cluster.work()
-    program.call(ReturnRun(program.caller, first.id)), cluster.work()
-    assert Cluster(cluster.backup).meaning("model")[0].owner == first.id
+    for index, run in (0, first), (1, second):
+        program.call(ReturnRun(program.caller, run.id))
+        awaited = program.send(AwaitBackup(program.caller.job, index))
+        assert not awaited.done
+        cluster.answer(awaited)
+        assert Cluster(cluster.backup).meaning("model")[0].owner == run.id

@@ -1,21 +1,15 @@
 """Known gaps in what a resume, a retry or a restart recognises. README.md describes each."""
 
-import ast
-import json
 import os
-from functools import partial
-from html import escape
 
 import polars as pl
 import pytest
 
 import drumline as dl
-from drumline.data.logical import digests
 from drumline.data.logical.pinning import pin
-from drumline.data.planner import query, record
-from drumline.data.resuming import code_digest, has_other_origin
-from tests.training.programs import order_sensitive
-from tests.training.restarting import PRELUDE, answer_of
+from drumline.data.planner import record
+from drumline.data.resuming import has_other_origin
+from tests.training.restarting import answer_of
 
 
 def open_bug(reason):
@@ -91,14 +85,6 @@ def test_once_is_not_repeated_by_an_unfinished_key_on_a_new_cluster(make_cluster
     assert (tmp_path / "bills").read_text() == "x"
 
 
-@open_bug("an included file has another path and time in each attempt")
-def test_a_run_on_an_included_table_goes_on(cluster):
-    pl.DataFrame({"id": range(100)}).write_csv(table := cluster.work / "table.csv")
-    program = "answer(*train_and_lose_machine(dl.read_csv(pathlib.Path(__file__).with_name('table.csv'))))"
-    cluster.cli("submit", f"--include={table}", cluster.write(PRELUDE + program), "--", cluster.work)
-    assert json.loads((cluster.work / "answer").read_text())[0] == 4
-
-
 @open_bug("only an unfinished run keeps the temporary folder that it first read")
 def test_a_finished_run_on_rows_in_a_fresh_folder_is_kept(cluster):
     program = """import tempfile
@@ -107,55 +93,3 @@ dl.train(summing(), dl.read_parquet(stage), workers=1, name="night")
 lose_machine(), answer(dl.load_checkpoint("night").run)
 """
     assert answer_of(cluster, program) == ["r1"]
-
-
-@open_bug("a notebook compiles each statement alone, so the cell's source does not seem to be the function's")
-def test_a_docstring_in_a_notebooks_cell_does_not_count(tmp_path):
-    def digest(docstring):
-        source = f"import math\ndef root(x):\n    {docstring}\n    return math.sqrt(x)\n"
-        (path := tmp_path / f"cell {len(docstring)}.py").write_text(source)
-        namespace = {"__name__": "__main__"}
-        for statement in ast.parse(source).body:
-            exec(compile(ast.Module([statement], []), str(path), "exec"), namespace)
-        return code_digest(namespace["root"])
-
-    assert digest("") == digest('"""The square root."""')
-
-
-def resumes(rows):
-    try:
-        return dl.train(order_sensitive(2), rows, workers=1, name="old", resume=True)
-    except dl.ResumeError:
-        return None
-
-
-@pytest.fixture
-def as_0_3(connected, monkeypatch):
-    """Begins a run with that release's record, and with whatever else is patched meanwhile."""
-
-    def begin(rows):
-        monkeypatch.setattr(query, "QueryRecord", partial(record.QueryRecord, 3))
-        dl.train(order_sensitive(1), rows, workers=1, name="old")
-        monkeypatch.undo()
-
-    return begin
-
-
-@open_bug("release 0.3.0 gave an unused column another type, which the fingerprint holds")
-def test_a_run_of_0_3_resumes_on_a_csv_file_with_decimal_commas(tmp_path, as_0_3):
-    (path := tmp_path / "trips.csv").write_text("id;risk\n" + "1;1,17E-07\n" * 100)
-    rows = dl.read_csv(path)
-    rows.plan.source.sampled_schema = pl.Schema({"id": pl.Int64, "risk": pl.String})
-    as_0_3(rows.select("id"))
-    assert resumes(dl.read_csv(path).select("id"))
-
-
-@open_bug("release 0.3.0 took a package on PYTHONPATH for the user's, and its fingerprint holds the code")
-def test_a_run_of_0_3_resumes_with_a_package_from_another_folder(as_0_3, monkeypatch):
-    def rows():
-        return dl.range(100).map_batches(lambda frame: frame + len(escape("a")))
-
-    counts_by_name = digests._counts_by_name
-    monkeypatch.setattr(digests, "_counts_by_name", lambda name: name != "html" and counts_by_name(name))
-    as_0_3(rows())
-    assert resumes(rows())

@@ -2,6 +2,7 @@
 
 import json
 
+import polars as pl
 import pytest
 
 import drumline as dl
@@ -289,3 +290,26 @@ def test_once_needs_no_cluster_in_a_program_that_was_not_submitted(tmp_path):
     assert [dl.once(str(tmp_path), lambda: number) for number in (1, 2)] == [1, 1]  # noqa: B023
     with pytest.raises(TypeError, match="takes a string and a function"):
         dl.once("key", 1)
+
+
+def test_a_run_on_an_included_table_goes_on(cluster):
+    pl.DataFrame({"id": range(100)}).write_csv(table := cluster.work / "table.csv")
+    program = "answer(*train_and_lose_machine(dl.read_csv(pathlib.Path(__file__).with_name('table.csv'))))"
+    cluster.cli("submit", f"--include={table}", cluster.write(PRELUDE + program), "--", cluster.work)
+    assert json.loads((cluster.work / "answer").read_text())[0] == 4
+
+
+def test_a_retry_keeps_its_run_on_an_included_table_until_that_is_edited(cluster):
+    program = """
+rows = dl.read_csv(pathlib.Path(__file__).with_name("table.csv"))
+part, rest = rows.random_split([0.5, 0.5])
+count = part.count() + dl.get(dl.remote(lambda: rest.count()).remote())
+result = dl.train(summing(), rows, workers=1, name="night")
+answer(count, result.values[0][1], dl.load_checkpoint("night").run), sys.exit(3)
+"""
+    script, found = cluster.write(PRELUDE + program), []
+    for value in 1, 1, 2:
+        pl.DataFrame({"id": [value] * 10}).write_csv(table := cluster.work / "table.csv")
+        cluster.cli("submit", "--key=night", f"--include={table}", script, "--", cluster.work, check=False)
+        found.append(json.loads((cluster.work / "answer").read_text()))
+    assert found == [[10, 10, "r1"], [10, 10, "r1"], [10, 20, "r2"]]

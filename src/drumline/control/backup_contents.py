@@ -122,6 +122,9 @@ def wanted_of(runs: dict[str, GangRun]) -> list[RunRecord]:
     A run without a checkpoint is among them if it is the newest, since it makes `resume=True` refuse.
     """
     trained = [gang for gang in runs.values() if gang.record.generations and not gang.record.deleted]
+    # A copy keeps the rank that its run had then, so one that a retry has passed would come first.
+    last_of_job = {gang.record.job: gang for gang in trained}
+    trained = [gang for gang in trained if not gang.record.is_passed or last_of_job[gang.record.job] is gang]
     saved = [gang for gang in trained if gang.owns_checkpoint]
     finished = [gang for gang in saved if gang.record.state == "finished"]
     running = [gang for gang in trained if gang.record.state == "open"]

@@ -259,6 +259,11 @@ class Backups:
                         f"backup: {problem}"
                     )
                 raise NotYet
+        if self._view and not (self._refusal or self._problem(OLD_COPIES, SILENCE_S)):
+            contents, runs = self._view.contents, self._runs.of_job(request.job)
+            passed = (contents.whole.get(each.record.id) for each in runs if each.record.is_passed)
+            if any(copy and copy.folder in contents.surplus({record.name: wanted}) for copy in passed):
+                raise NotYet
 
     def _await_keys(self, _: object) -> None:
         if not self._record or (self._view and not self._missing_keys(self._view)):

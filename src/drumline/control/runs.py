@@ -142,10 +142,13 @@ class Runs:
         )
         if named[-1] is not gang:
             record.ranked_at = named[-1].record.ranked_at + 1e-5
-            self._outbox.save(record)
+            for each in named[named.index(gang) :]:
+                each.record.is_passed = each is not gang
+                self._outbox.save(each.record)
 
     def _rank(self, record: RunRecord) -> None:
         """Make it the newest of its name, even if the clock has gone back."""
+        record.is_passed = False
         record.ranked_at = self._last_rank = max(self._events.wall_clock(), self._last_rank + 1e-3)
 
     def adopt(self, record: RunRecord) -> None:

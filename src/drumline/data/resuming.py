@@ -7,6 +7,8 @@ from contextlib import closing, suppress
 from dataclasses import replace
 from functools import cache
 
+import polars as pl
+
 from drumline.data import origins
 from drumline.data.actions import materialize_pinned
 from drumline.data.io.files import FileSource
@@ -14,6 +16,7 @@ from drumline.data.io.folders import is_leftover, is_partition
 from drumline.data.io.listing import decode_pins
 from drumline.data.io.source import Source
 from drumline.data.logical import fingerprint, overflow
+from drumline.data.logical.code_forms import digesting_as
 from drumline.data.logical.digests import Digester
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.optimizer import rebuild
@@ -45,6 +48,29 @@ def terms(plan: Plan | None, with_files: str) -> dict[str, str]:
     """What a resumed run must share. `with_files` is the fingerprint of the plan's block stream."""
     data = {DATA_TERM: fingerprint.fingerprint(plan, ()), FILES_TERM: with_files} if plan else _NO_DATA
     return {FINGERPRINT_TERM: str(fingerprint.VERSION), **data}
+
+
+def earlier_terms(plan: Plan | None) -> list[dict[str, str]]:
+    """The other terms that releases 0.3.0 and 0.4.0 may have given this very plan on these files."""
+    if plan is None:
+        return []
+    pins, found = list(pin(plan).pins.values()), []
+    for release, each in ("0.4", plan), ("0.3", plan), ("0.3", _with_sources(plan, _without_decimal_commas)):
+        present = digesting_as.set(release)  # type: ignore[arg-type]
+        try:
+            found.append(terms(each, fingerprint.fingerprint(each, pins)))
+        finally:
+            digesting_as.reset(present)
+    return found
+
+
+def _without_decimal_commas(source: FileSource) -> FileSource:
+    """Release 0.3.0 took `1,17E-07` for a text, if no other number had a comma. `check_rows` sees any use."""
+    if source.operator == "read_csv":
+        source, types = copy.copy(source), source.sampled_schema.items()
+        texts = {name: pl.String() for name, dtype in types if dtype == pl.Float64 and name in source.guessed}
+        source.sampled_schema = pl.Schema(source.sampled_schema | texts)
+    return source
 
 
 def code_digest(function: object) -> str | None:

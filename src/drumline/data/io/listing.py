@@ -8,6 +8,7 @@ import msgspec
 
 from drumline.data.io.destination import Destination
 from drumline.data.io.folders import WILDCARD, FolderSearch, Leftovers
+from drumline.data.io.included import as_found, as_pinned
 from drumline.data.io.local import LocalStorage
 from drumline.data.io.s3 import S3Storage
 from drumline.data.io.s3_client import SCHEME
@@ -146,7 +147,7 @@ def _unfinished(marker: str, advice: str) -> InputError:
 
 
 def encode_pins(files: list[File]) -> bytes:
-    stored = [(file.path, file.size, file.modified_ns) for file in files]
+    stored = [(file.path, file.size, file.modified_ns) for file in as_pinned(files)]
     return bytes([_PIN_FORMAT]) + msgspec.msgpack.encode(stored)
 
 
@@ -155,7 +156,7 @@ def decode_pins(pinned: bytes) -> list[File]:
         raise ResumeError(
             f"The saved list of input files has format {pinned[0]}, which this version cannot read."
         )
-    return msgspec.msgpack.decode(memoryview(pinned)[1:], type=list[File])
+    return as_found(msgspec.msgpack.decode(memoryview(pinned)[1:], type=list[File]))
 
 
 def cut(files: list[File], target_bytes: int) -> list[Split]:

@@ -8,6 +8,7 @@ import msgspec
 import xxhash
 
 from drumline.data.io.files import FileSource
+from drumline.data.io.included import is_included
 from drumline.data.io.listing import encode_pins
 from drumline.data.io.storage import File, Inode
 from drumline.errors import InputError
@@ -36,7 +37,7 @@ class FixedFiles(FileSource):
 
     def versions(self) -> bytes:
         """These tell a file from a replacement of the same size and time."""
-        found = (file.version for file in self.files())
+        found = (None if is_included(file) else file.version for file in self.files())
         return msgspec.msgpack.encode([each[:2] if isinstance(each, Inode) else each for each in found])
 
     @property

@@ -146,6 +146,13 @@ class Coordinator:
         except OldRunError:
             self._is_old, request.old_terms = True, await old_terms(self._inputs.training_plan) | options
             return await session.leader.call(request)
+        except OtherDataError:
+            for earlier in await asyncio.to_thread(resuming.earlier_terms, self._inputs.training_plan):
+                if earlier | options != request.terms:
+                    request.terms = earlier | options
+                    with contextlib.suppress(OtherDataError):
+                        return await session.leader.call(request)
+            raise
 
     async def _train_or_fail(self, run: Run) -> None:
         session = self._session
