@@ -321,16 +321,17 @@ def test_a_copy_that_keeps_failing_is_one_event_and_is_forgiven_once_it_works(cl
     assert cluster.backup.steps() == [(1, 30)]
 
 
-def test_a_run_that_a_retry_returned_is_the_newest_on_a_new_cluster_too(cluster):
+@pytest.mark.parametrize("retries", [1, 2])
+def test_a_run_that_a_retry_returned_is_the_newest_on_a_new_cluster_too(cluster, retries):
     program = cluster.program()
     first, second = (
         cluster.answer(program.send(OpenRun(program.caller, at, "model", 1, 1, {}, False))) for at in (0, 1)
     )
     for run in first, second:
         program.admit(run).result(), program.commit(run, 1, final=True).result(), cluster.work()
-    for index, run in (0, first), (1, second):
+    for index, run in enumerate([first, second][:retries]):
         program.call(ReturnRun(program.caller, run.id))
         awaited = program.send(AwaitBackup(program.caller.job, index))
         assert not awaited.done
         cluster.answer(awaited)
-        assert Cluster(cluster.backup).meaning("model")[0].owner == run.id
+    assert Cluster(cluster.backup).meaning("model")[0].owner == run.id

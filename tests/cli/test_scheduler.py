@@ -93,3 +93,17 @@ def test_a_lower_gang_saves_yields_and_goes_on_with_its_bits(cluster):
     (c.work / "go").touch()
     assert "total" in high.wait().stdout and "gave its slots to job j2" in low.wait().stdout
     assert said(low, "total") == said(c.cli("submit", program, slots, never), "total")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job's id is given again")
+def test_submit_does_not_take_a_rebuilt_clusters_job_for_its_own(make_cluster):
+    cluster = make_cluster(nodes=1)
+    night = cluster.start_cli(
+        "submit", cluster.write("import time\nprint('begun', flush=True), time.sleep(600)")
+    )
+    night.wait_for_output("begun")
+    os.kill(night.pid, signal.SIGSTOP)
+    cluster.wipe("c0", "n0"), cluster.up()
+    cluster.cli("submit", cluster.write("print('a report')"))
+    os.kill(night.pid, signal.SIGCONT)
+    assert night.wait(check=False).returncode == 69 and "another cluster" in night.output
