@@ -95,7 +95,6 @@ def test_a_lower_gang_saves_yields_and_goes_on_with_its_bits(cluster):
     assert said(low, "total") == said(c.cli("submit", program, slots, never), "total")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job's id is given again")
 def test_submit_does_not_take_a_rebuilt_clusters_job_for_its_own(make_cluster):
     cluster = make_cluster(nodes=1)
     night = cluster.start_cli(

@@ -60,10 +60,12 @@ class ClusterClient:
 
 
 @contextlib.asynccontextmanager
-async def connected(dir: Path | None) -> AsyncIterator[ClusterClient]:
+async def connected(dir: Path | None, keeps_to_cluster: bool = True) -> AsyncIterator[ClusterClient]:
     endpoint = endpoint_of(dir)
     key = endpoint.token.encode()
-    client = ClusterClient(LeaderLink(endpoint.addresses, key), ConnectionPool(key))
+    client = ClusterClient(
+        LeaderLink(endpoint.addresses, key, keeps_to_cluster=keeps_to_cluster), ConnectionPool(key)
+    )
     try:
         yield client
     finally:

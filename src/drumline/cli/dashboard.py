@@ -41,7 +41,7 @@ async def _serve(dir: Path | None, host: str, port: int) -> None:
     ips = [str(found[4][0]) for found in socket.getaddrinfo(host or None, port, flags=socket.AI_PASSIVE)]
     is_encrypted = any(encrypts(endpoint.token.encode(), ip) for ip in ips)
     tls = _tls_for(host, endpoint, dir) if is_encrypted else None
-    async with connected(dir) as client:
+    async with connected(dir, keeps_to_cluster=False) as client:
         app = make_app(endpoint.token, client.ask, partial(read_tail, client))
         runner = web.AppRunner(app, access_log=None, shutdown_timeout=1)
         await runner.setup()

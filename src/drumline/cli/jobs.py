@@ -28,7 +28,7 @@ from drumline.protocol import sealed_variables
 from drumline.protocol.backup_messages import AwaitKeys
 from drumline.protocol.call_messages import KeyFinishedError
 from drumline.protocol.control_messages import DATASET_VERSION_VARIABLE, CancelJob, ListNodes, Submit
-from drumline.protocol.leader_link import LEADER_TIMEOUT_S
+from drumline.protocol.leader_link import LEADER_TIMEOUT_S, ReplacedClusterError
 from drumline.protocol.node_messages import ArtifactPart
 from drumline.protocol.status_messages import GetEvents, GetStatus, JobStatus
 from drumline.protocol.types import Artifact, NodeInfo, Program
@@ -194,6 +194,8 @@ async def _hand_in(
 async def _follow(client: ClusterClient, id: str, is_whole: bool = True) -> int:
     try:
         job = await relay_output(client, id, _write_output, True, is_whole)
+    except ReplacedClusterError:
+        raise
     except ClusterUnavailableError as error:
         advice = f"Job {id} goes on when it is back: see `drumline logs --follow {id}`"
         raise ClusterUnavailableError(f"{error}. {advice}") from None

@@ -21,6 +21,10 @@ LEADER_TIMEOUT_S = 120.0
 Ping = asyncio.Future[Leader] | None  # On a connection that may be broken.
 
 
+class ReplacedClusterError(ClusterUnavailableError):
+    pass
+
+
 async def _find_leader(connection: Connection) -> float:
     await connection.call(FindLeader(BUILD))
     return 0
@@ -33,6 +37,7 @@ class LeaderLink:
     answers with a higher term. If it answers a new connection and still not the old one, the old one is
     broken and is replaced, unless the link `never_hangs_up`: that would end a program's job or its leases.
     `ping` returns the seconds to add to the usual wait before the next one.
+    One that `keeps_to_cluster` refuses a cluster that replaces its first, and so gives out ids again.
     """
 
     def __init__(
@@ -43,8 +48,10 @@ class LeaderLink:
         greet: Callable[[Connection, Leader], Awaitable[None]] | None = None,
         ping: Callable[[Connection], Coroutine[None, None, float]] = _find_leader,
         never_hangs_up: bool = False,
+        keeps_to_cluster: bool = False,
     ) -> None:
-        self._never_hangs_up = never_hangs_up
+        self._never_hangs_up, self._keeps_to_cluster = never_hangs_up, keeps_to_cluster
+        self._cluster: str | None = None
         self._addresses, self._key, self._routes, self._greet = addresses, key, routes, greet
         self.connection: Connection | None = None
         self._ready = asyncio.Event()
@@ -144,9 +151,14 @@ class LeaderLink:
         return None
 
     async def _introduce(self, connection: Connection, leader: Leader) -> None:
+        if self._keeps_to_cluster and self._cluster not in (None, leader.cluster):
+            where = ", ".join(self._addresses)
+            raise ReplacedClusterError(
+                f"another cluster is now at {where}, and has none of the first one's jobs"
+            )
         if self._greet:
             await self._greet(connection, leader)
-        self.connection = connection
+        self.connection, self._cluster = connection, leader.cluster
         self._ready.set()
 
     async def _search(self, above_term: int, echo: Ping = None) -> tuple[Connection, Leader] | None:

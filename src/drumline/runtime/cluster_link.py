@@ -72,7 +72,9 @@ class ClusterLink:
     async def _attach(self, addresses: Sequence[str]) -> str:
         """Open or join the job, and return this machine's address as the nodes can reach it."""
         is_new = isinstance(self._job, OpenJob)
-        self.leader = LeaderLink(addresses, self.key, self.routes, self._greet, never_hangs_up=True)
+        self.leader = LeaderLink(
+            addresses, self.key, self.routes, self._greet, never_hangs_up=True, keeps_to_cluster=True
+        )
         if is_new:
             try:
                 await self.leader.wait(REFUSED_TIMEOUT_S)
