@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from drumline.data.logical.code_forms import parse
 from drumline.data.reruns.description import digest_of
-from drumline.runtime.reruns.job_log import JobLog
+from drumline.runtime.reruns.job_log import JobLog, is_main_thread
 
 
 class Site(Struct, frozen=True):
@@ -39,7 +39,7 @@ def current_site() -> Site:
     main = vars(sys.modules["__main__"])
     frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()) if frame.f_globals is main)
     ends = {list(frame.f_code.co_positions())[frame.f_lasti // 2][1::2] for frame in frames}
-    lines = max((line or 0 for line, _ in ends), default=len(_script()))
+    lines = max((line or 0 for line, _ in ends), default=0) if is_main_thread() else len(_script())
     calls = {digest for end, digest in _calls().items() if end in ends}
     return Site(calls, lines, digest_of(_script()[:lines]))
 

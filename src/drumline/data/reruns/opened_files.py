@@ -56,11 +56,11 @@ def _watch_variables() -> None:
     """Nor when a variable is read. One that is not set may be sent with a retry."""
     kind: Any = type(os.environ)
     get, iterate, seen = kind.__getitem__, kind.__iter__, set[str]()
-    seen.update(os.environ.keys() - current_worker().environment.variables.keys())
+    of_node = os.environ.keys() - current_worker().environment.variables.keys()
 
     def note(name: str) -> None:
         if name not in seen and is_users_doing(sys._getframe(1).f_back):
-            seen.add(name)
+            seen.update([name] if name else ["", *of_node])  # The names alone show one that is sent later.
             sys.audit(NATIVE_READ, VARIABLE + name)
 
     def get_watched(environment: object, name: Any) -> Any:

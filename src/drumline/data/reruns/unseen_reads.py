@@ -22,6 +22,8 @@ _WATCHED = set(_WATCHED_NAMES.split())
 
 def is_unseen(event: str, arguments: tuple[Any, ...]) -> bool:
     """For an audit hook: whether the event starts a program, a database or another library's native code."""
+    if event == "os.fork":  # As for the workers of a `DataLoader`.
+        return _entry(sys._getframe(1).f_back)[1]
     is_extension = event == "import" and arguments[1] is not None
     if not (is_extension or event in _STARTS_NATIVE_CODE):
         return False
