@@ -11,7 +11,7 @@ READERS = {
     "memory map": "import pyarrow as pa\nrate = lambda: int(pa.memory_map(path()).read())",
     "a child": "import subprocess\nrate = lambda: int(subprocess.check_output(['cat', path()]))",
     "a fork": "import multiprocessing\ndef read(_): return int(open(path()).read())\n"
-    "def rate():\n    with multiprocessing.get_context('fork').Pool(1) as pool: return pool.map(read, [0])[0]",
+    "def rate():\n    with multiprocessing.Pool(1) as pool: return pool.map(read, [0])[0]",
     "sqlite": "import sqlite3\nrate = lambda: sqlite3.connect(path('.db')).execute('pragma user_version')"
     ".fetchone()[0]",
     "duckdb": "import duckdb\nrate = lambda: duckdb.execute('from read_csv(?)', [path()]).fetchall()[0][0]",
