@@ -1,0 +1,53 @@
+"""What the controller does about a node that gives trouble, and a program that it has not heard from."""
+
+import pytest
+
+from drumline.protocol import control_messages as messages
+from drumline.protocol.drain_messages import Drain
+from tests.control.harness import Bench
+
+pytestmark = pytest.mark.xfail(strict=True, reason="open")
+
+
+def nodes_of(admission):
+    return {lease.node for lease in admission.result().leases}
+
+
+def admit_past(program, workers, crashing, run=None, after=-1):
+    run = run or program.open_run(workers, terms={"seed": "0"})
+    return program.send(messages.AdmitGang(program.caller, run.id, after, None, crashing=crashing))
+
+
+def test_all_who_choose_nodes_pass_over_one_on_which_members_keep_dying_and_status_says_why():
+    bench = Bench(slots=4)
+    assert "n0" not in nodes_of(admit_past(bench.program(), 3, ["n0"]))
+    assert "n0" not in nodes_of(admit_past(bench.program(), 3, []))
+    (batch := bench.program()).want(4)
+    assert "n0" not in {lease.node for lease in batch.pool().leases}
+    for _ in range(4):
+        bench.submit().result()
+    assert "n0" not in {job.node for job in bench.status().jobs}
+    assert [node.trouble for node in bench.status().nodes] == ["members of job j1 keep dying", *[None] * 3]
+    batch.want(10)
+    assert len(batch.pool().leases) == 10, "it is still better than none"
+
+
+def test_a_gang_keeps_its_kind_of_processor_though_members_keep_dying_on_it():
+    bench = Bench(nodes=2)
+    bench.kill("n1")
+    run = (program := bench.program()).open_run(2, terms={"seed": "0"})
+    assert nodes_of(admit_past(program, 2, [], run)) == {"n0"}
+    bench.nodes["n1"].processor = "another kind"
+    bench.register("n1")
+    assert nodes_of(admit_past(program, 2, ["n0"], run, after=0)) == {"n0"}
+
+
+def test_a_drain_waits_for_a_busy_program_that_a_new_leader_has_not_heard_from():
+    bench = Bench()
+    program = bench.submitted()
+    program.call(messages.Attach(program.caller, True, {"python": "3"}))
+    [other, *_] = bench.nodes.keys() - {bench.status().jobs[0].node}
+    bench.restart_controller()
+    bench.send(Drain(other, "asked")).result()
+    bench.wait(200)
+    assert "word from job" in str(bench.send(Drain(other, "asked")).result())

@@ -1,0 +1,45 @@
+"""A call waits for slots that can come, and says so if they cannot."""
+
+import os
+import signal
+
+import pytest
+
+pytestmark = pytest.mark.xfail(strict=True, reason="open")
+
+
+def test_a_rank_that_waits_for_its_own_gangs_slots_times_out_with_the_cause(shared_cluster):
+    program = """
+    import drumline as dl
+    Scorer = dl.remote(type("Scorer", (), {"score": lambda self: 1})).options(slots=1)
+    def fit(gang):
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(1):
+                gang.rank or dl.get(Scorer.remote().score.remote())
+    slots = sum(node.slots for node in dl.connect().nodes.values())
+    dl.train(fit, dl.range(slots), workers=slots, step_timeout=4, max_restarts=0)
+    """
+    error = shared_cluster.run(program, check=False, timeout=40).stderr
+    assert "step_timeout passed" in error and "that only its own job can free" in error
+
+
+def test_a_task_waits_for_the_only_node_that_is_large_enough(cluster):
+    join = (
+        "node",
+        "--dir=large",
+        "--id=large",
+        f"--controllers={cluster.address}",
+        "--slots=5",
+        "--memory=32MB",
+    )
+    cluster.start_cli(*join, env={"DRUMLINE_TOKEN": cluster.token})
+    pid = cluster.wait_for_status(
+        lambda now: [each["pid"] for each in now["nodes"] if each["id"] == "large"]
+    )[0]
+    os.kill(pid, signal.SIGKILL)
+    cluster.wait_for_node("large", "dead")
+    program = """
+    import drumline as dl
+    print(*map(len, dl.wait([dl.remote(int).options(slots=5).remote()], timeout=1)))
+    """
+    assert cluster.run(program).stdout == "0 1\n"
