@@ -1,4 +1,4 @@
-# A rank that waited for a hung task was never timed out
+# A rank that waited for a hung task was never named
 
 **Found by** an independent check of the faults that the journal and the manual listed (a model).
 
@@ -6,7 +6,7 @@
 
 **Cause.** Any wait in `dl.get` counted as progress.
 
-**Fix.** It counts as the rank's own work, except while the job's tasks have no slot. A step that waits for a task
-longer than `step_timeout` needs a larger one.
+**Fix.** The wait is named as any stall is, but does not time out, since a rank may rightly wait an hour for an evaluation and nothing tells that from a hang.
+A first fix let it time out, which restarted such gangs until they failed. `dl.get(timeout=...)` bounds one call.
 
-**Test.** `tests/training/test_stalls.py`: `test_a_rank_that_waits_for_a_hung_task_is_named`.
+**Test.** `tests/training/test_stalls.py`: `test_a_wait_for_a_task_is_named_but_never_times_out`, and the test after it.

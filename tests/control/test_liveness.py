@@ -189,13 +189,37 @@ def test_pairs_of_actors_do_not_starve_a_gang():
     assert gang.done
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only deadlocks between jobs are looked for")
+def ask_with_nothing_else_running(program, workers):
+    run = program.open_run(workers, terms=TRAINS)
+    return program.send(messages.AdmitGang(program.caller, run.id, -1, None, blocks_job=True))
+
+
 def test_a_gang_that_fits_only_without_its_own_jobs_group_is_refused():
     bench = Bench()
     holder = bench.program()
     ask(holder, 4, {}).result()
-    gang = ask(holder, 6)
-    bench.wait(2 * DEADLOCK_S)
-    assert gang.done
-    with pytest.raises(GangRefusedError, match="group"):
+    gang = ask_with_nothing_else_running(holder, 6)
+    bench.wait(DEADLOCK_S + 1)
+    with pytest.raises(GangRefusedError, match="its own group"):
         gang.result()
+
+
+def test_such_a_gang_waits_while_another_thread_may_release_the_group():
+    bench = Bench()
+    holder = bench.program()
+    ask(holder, 4, {}).result()
+    gang = ask(holder, 6)
+    bench.wait(DEADLOCK_S + 1)
+    assert not gang.done
+
+
+def test_of_two_jobs_whose_actors_leave_neither_room_the_later_is_refused():
+    bench = Bench()
+    holders = bench.program(), bench.program()
+    for holder in holders:
+        holder.want(1, kind="actor")
+    earlier, later = (ask_with_nothing_else_running(holder, 7) for holder in holders)
+    bench.wait(DEADLOCK_S + 1)
+    assert not earlier.done
+    with pytest.raises(GangRefusedError, match="jobs j1 and j2 each hold a group or actors"):
+        later.result()

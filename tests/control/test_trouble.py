@@ -1,12 +1,8 @@
 """What the controller does about a node that gives trouble, and a program that it has not heard from."""
 
-import pytest
-
 from drumline.protocol import control_messages as messages
 from drumline.protocol.drain_messages import Drain
 from tests.control.harness import Bench
-
-pytestmark = pytest.mark.xfail(strict=True, reason="open")
 
 
 def nodes_of(admission):
@@ -33,17 +29,22 @@ def test_all_who_choose_nodes_pass_over_one_on_which_members_keep_dying_and_stat
 
 
 def test_a_gang_keeps_its_kind_of_processor_though_members_keep_dying_on_it():
-    bench = Bench(nodes=2)
-    bench.kill("n1")
+    bench = Bench(nodes=3)
+    for id, node in bench.nodes.items():
+        bench.kill(id)
+        node.processor = messages.Processor(id)
+        bench.register(id)
     run = (program := bench.program()).open_run(2, terms={"seed": "0"})
-    assert nodes_of(admit_past(program, 2, [], run)) == {"n0"}
-    bench.nodes["n1"].processor = "another kind"
-    bench.register("n1")
-    assert nodes_of(admit_past(program, 2, ["n0"], run, after=0)) == {"n0"}
+    [node] = nodes_of(admit_past(program, 2, [], run))
+    assert nodes_of(admit_past(program, 2, [node], run, after=0)) == {node}
 
 
 def test_a_drain_waits_for_a_busy_program_that_a_new_leader_has_not_heard_from():
     bench = Bench()
+    for id, node in bench.nodes.items():
+        bench.kill(id)
+        node.versions = {"python": "3"}
+        bench.register(id)
     program = bench.submitted()
     program.call(messages.Attach(program.caller, True, {"python": "3"}))
     [other, *_] = bench.nodes.keys() - {bench.status().jobs[0].node}

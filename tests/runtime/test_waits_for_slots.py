@@ -3,10 +3,6 @@
 import os
 import signal
 
-import pytest
-
-pytestmark = pytest.mark.xfail(strict=True, reason="open")
-
 
 def test_a_rank_that_waits_for_its_own_gangs_slots_times_out_with_the_cause(shared_cluster):
     program = """
@@ -40,6 +36,22 @@ def test_a_task_waits_for_the_only_node_that_is_large_enough(cluster):
     cluster.wait_for_node("large", "dead")
     program = """
     import drumline as dl
-    print(*map(len, dl.wait([dl.remote(int).options(slots=5).remote()], timeout=1)))
+    print(*map(len, dl.wait([dl.remote(lambda: 1).options(slots=5).remote()], timeout=1)))
     """
     assert cluster.run(program).stdout == "0 1\n"
+
+
+def test_a_waiting_gang_says_whether_anything_else_in_its_job_runs(shared_cluster):
+    program = """
+    import threading, drumline as dl
+    from drumline.runtime.groups import _is_all_that_runs
+    session, done = dl.connect(), threading.Event()
+    print(_is_all_that_runs(session))
+    (thread := threading.Thread(target=lambda: done.wait())).start()
+    print(_is_all_that_runs(session))
+    done.set(), thread.join()
+    ref = dl.remote(lambda: threading.Event().wait(30)).remote()
+    dl.wait([ref], timeout=0.1)
+    print(_is_all_that_runs(session))
+    """
+    assert shared_cluster.run(program).stdout.split() == ["True", "False", "False"]

@@ -84,12 +84,21 @@ def test_ranks_that_all_wait_for_each_other_are_stalled_and_time_out():
     assert not found[59].is_overdue and found[-1].is_overdue
 
 
-def test_a_rank_that_waits_for_a_hung_task_is_named(connected):
+def test_a_wait_for_a_task_is_named_but_never_times_out():
+    detector = stepping(1, timeout_s=20)
+    for _ in range(100):
+        for rank in range(3):
+            detector.on_heartbeat(rank, "peers" if rank else "step", "fit.py:9", False, awaits_call=not rank)
+        stall = detector.tick()
+        assert not (stall and stall.is_overdue)
+    assert "rank 0 on node n0 at fit.py:9 (waiting for a task or an actor)" in stall.description
+
+
+def test_a_rank_may_wait_for_a_task_for_longer_than_step_timeout(connected):
     def fit(gang):
         for epoch in gang.epochs(1):
             for _ in epoch.batches(10):
                 if gang.rank == 1:
-                    dl.get(dl.remote(time.sleep).remote(90))
+                    dl.get(dl.remote(time.sleep).remote(12))
 
-    with pytest.raises(dl.GangFailedError, match=r"step_timeout passed waiting for rank 1 on node \w+ at"):
-        dl.train(fit, dl.range(20), workers=2, step_timeout=4, max_restarts=0)
+    assert dl.train(fit, dl.range(20), workers=2, step_timeout=4, max_restarts=0).generations == 1

@@ -115,6 +115,9 @@ def _show_nodes(nodes: Sequence[NodeStatus]) -> None:
     if rows:
         columns = ["node", "state", "slots", "store", "spilled", "speed", "round trip", "address", "pid"]
         print_table(columns, rows, title)
+    for node in nodes:
+        if node.trouble:
+            print(f"Node {node.id} is passed over while others have room: {node.trouble}")
 
 
 def show_jobs(jobs: Sequence[JobStatus], title: str | None = None) -> None:

@@ -15,6 +15,7 @@ class Allocator:
     def __init__(self, outbox: Outbox, membership: Membership, lease_prefix: str) -> None:
         self.table = SlotTable(lease_prefix)
         self.pools = Pools(outbox, self.table)
+        self.pools.trouble_of = membership.trouble
         self.queue = GangQueue(outbox, membership, self.table, self.pools)
         self.table.on_room = self.pools.note_room
         self._awaits_loans = True

@@ -120,8 +120,8 @@ class Draining:
 
     def _held_by(self, job: Job, node: str) -> Iterator[Remainder]:
         silent = Remainder(node, f"word from job {job.record.id} about its rows")
-        is_expected = job.record.versions and self._outbox.now - job.waiting_since < ATTACH_WAIT_S
-        if job.driver is None and is_expected:
+        is_expected = job.may_have_rows or self._outbox.now - job.waiting_since < ATTACH_WAIT_S
+        if job.driver is None and job.record.versions and is_expected:
             yield silent
         for report in map(self._reports.get, job.peers):
             if report and report.round > max(self._progress[node].busy_round, self._round - 2):

@@ -165,27 +165,26 @@ class GangQueue:
         return refusals or self._deadlocked()
 
     def _deadlocked(self) -> list[tuple[Ticket, str]]:
-        """The last ticket of jobs that cannot go on unless one of them releases a group."""
+        """The last ticket of jobs that cannot go on unless one of them releases a group or an actor."""
         old = [each for each in self.in_order() if self._outbox.now - each.since > DEADLOCK_S]
-        jobs = {ticket.request.caller.job for ticket in old if not (ticket.lacking or ticket.machines)}
-        while len(jobs) > 1:
+        old = [ticket for ticket in old if not (ticket.lacking or ticket.machines)]
+        jobs = {ticket.request.caller.job for ticket in old}
+        blocked = {ticket.request.caller.job for ticket in old if ticket.request.blocks_job}
+        while len(jobs) > 1 or jobs & blocked:
             freed: Counter[Machine] = Counter()
             holders = set()
             for held in self._table.leases.values():
-                if held.lease.in_group and held.lease.caller.job in jobs:
-                    holders.add(held.lease.caller.job)
+                job, is_actor = held.lease.caller.job, held.lease.kind == "actor" and held.slots
+                if job in jobs and (held.lease.in_group or (is_actor and job in blocked)):
+                    holders.add(job)
                 elif held.lease.kind != "batch":
                     freed[held.machine] += held.slots
             for ticket in self.tickets.values():
                 if self.would_fit(ticket, freed + self._pools.held_above(ticket.priority)):
                     holders.discard(ticket.request.caller.job)
             if holders == jobs:
-                names = " and ".join(sorted(jobs))
-                why = (
-                    f"jobs {names} each hold a group, and have waited {DEADLOCK_S:g} s for the other's slots"
-                )
                 last = [ticket for ticket in old if ticket.request.caller.job in jobs][-1]
-                return [(last, f"{why}. Release the group first, or reserve all of the slots in one call")]
+                return [(last, _deadlock_of(sorted(jobs)))]
             jobs = holders
         return []
 
@@ -351,7 +350,8 @@ class GangQueue:
     def _place(self, ticket: Ticket, workers: int, room: list[tuple[NodeInfo, int]]) -> list[Machine]:
         request = ticket.request
         past = ticket.processor, ticket.previous, request.avoid, request.avoid_pairs
-        needs = GangNeeds(workers, TYPICAL_LOAD, *past, request.replicas)
+        troubled = {node.id for node, _ in room if self._membership.trouble(node.id)}
+        needs = GangNeeds(workers, TYPICAL_LOAD, *past, request.replicas, troubled)
         candidates = self._membership.candidates(room, ticket.slots_per_worker)
         return [self._table.machines[node.id] for node in place(needs, candidates)]
 
@@ -384,6 +384,16 @@ class GangQueue:
                 self._table.take(machine, -ticket.slots_per_worker, firm=True)
             self._reserving, self._uncleared, ticket.machines = None, [], []
             self._examined_firm = None
+
+
+def _deadlock_of(jobs: list[str]) -> str:
+    if len(jobs) == 1:
+        why = f"job {jobs[0]} has waited {DEADLOCK_S:g} s for slots that its own group or actors hold"
+    else:
+        names = " and ".join(jobs)
+        waited = f"have waited {DEADLOCK_S:g} s for the other's slots"
+        why = f"jobs {names} each hold a group or actors, and {waited}"
+    return f"{why}. Release them first, or reserve all of the slots in one call"
 
 
 def misfit(workers: int, slots_per_worker: int, nodes: list[NodeInfo]) -> str | None:

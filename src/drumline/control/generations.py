@@ -92,6 +92,8 @@ class Generations:
             self.abort(gang, record.current, "its driver asked for a new generation")
         if record.live:
             return self.reply_placement(gang, [call], record.current, gang.members)
+        for node in request.crashing:
+            self._membership.note_trouble(node, f"members of job {record.job} keep dying")
         if request.has_yielded:
             self.note_yield(gang)
         if record.ended_by == "yield":  # A program that has started again does not know.

@@ -26,9 +26,8 @@ MAX_FRUITLESS_ATTEMPTS = 10
 ATTACH_WAIT_S = 10.0
 SUBMIT_WAIT_S = 300.0
 MAX_UNSUBMITTED = 1000
-PASSED_OVER_S = 300.0  # A node that could not start a program, while there is another.
-
 LONGEST_START_PAUSE_S = 10.0
+
 EndState = Literal["finished", "failed", "cancelled"]
 
 
@@ -41,6 +40,7 @@ class Job:
     failing_since: float = 0.0
     driver: int | None = None
     has_hung_up: bool = False  # On this leader.
+    may_have_rows: bool = True  # Unless this leader has seen its attempt begin, or its session close.
     peers: dict[int, None] = field(default_factory=dict)
     waiting_for: str | None = None  # As its driver says.
     reported_at: float | None = None
@@ -140,7 +140,7 @@ class Jobs:
         job.peers[call.peer] = None
         self._by_peer[call.peer] = job
         if request.is_driver:
-            job.driver = call.peer
+            job.driver, job.may_have_rows = call.peer, True
             self._outbox.confirm_term()
         self._outbox.reply(call, self._membership.infos())
 
@@ -165,6 +165,7 @@ class Jobs:
         job.peers.pop(peer, None)
         if job.driver == peer:
             job.driver, job.waiting_since, job.has_hung_up = None, self._outbox.now, True  # It may return.
+            job.may_have_rows = False  # Once it has had time for that.
 
     def detach_driver(self, job: Job) -> None:
         """A program that ends its own job needs no notice of that."""
@@ -197,8 +198,7 @@ class Jobs:
     def _failed_to_start(self, job: Job, problem: str) -> None:
         """The program never ran, so no restart is spent. It waits as it would for a node."""
         now = self._outbox.now
-        if member := self._membership.live.get(job.record.node or ""):
-            member.failed_at = now
+        self._membership.note_trouble(job.record.node or "", problem)
         if job.last_failed_start != job.record.attempt - 1:
             job.failing_since = now
         job.last_failed_start = job.record.attempt
@@ -320,7 +320,7 @@ class Jobs:
 
     def _begin(self, record: JobRecord, event: str) -> Job:
         record.started_at = self._events.wall_clock()
-        job = Job(record, self._outbox.now)
+        job = Job(record, self._outbox.now, may_have_rows=False)
         self.all[record.id] = self.running[record.id] = self._by_key[record.key] = job
         self._save(record)
         self._events.add(event, record.id, record.name)
@@ -328,10 +328,9 @@ class Jobs:
 
     def _place(self, record: JobRecord) -> None:
         taken = {job.record.node for job in self.running.values()}
-        failed_since = self._outbox.now - PASSED_OVER_S
 
         def sound() -> Iterator[MemberNode]:
-            return (each for each in self._membership.rotate() if each.failed_at < failed_since)
+            return (each for each in self._membership.rotate() if not self._membership.trouble(each.info.id))
 
         node = next((member for member in sound() if member.info.id not in taken), None) or next(
             sound(), None
@@ -351,7 +350,7 @@ class Jobs:
             return self.end(job, "failed", reason)
         record.attempt, record.traceback = record.attempt + 1, ""
         record.fruitless_attempts += is_charged
-        record.incarnation, job.waiting_since = None, self._outbox.now
+        record.incarnation, job.waiting_since, job.may_have_rows = None, self._outbox.now, False
         self._close_attempt(job, f"job {record.id} is being started again: {reason}")
         self._events.add("driver lost" if is_loss else "driver moved", record.id, reason)
 

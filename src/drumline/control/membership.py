@@ -34,6 +34,7 @@ LEASE_MARGIN_S = 0.25  # For the kernel to end a paused node's processes.
 REPORT_WAIT_S = 3.0
 COPIES_REQUIRED = 2
 NODES_NAMED = 10
+PASSED_OVER_S = 300.0  # A node on which work has failed, while there is another.
 
 
 @dataclass(eq=False, slots=True)
@@ -49,7 +50,8 @@ class MemberNode:
     store_bytes: int = 0
     spilled_bytes: int = 0
     shortages: dict[str, Shortage] = field(default_factory=dict)
-    failed_at: float = -math.inf  # When it last could not start a program.
+    failed_at: float = -math.inf  # When work last failed on it, and how.
+    failure: str = ""
 
 
 class Membership:
@@ -136,6 +138,15 @@ class Membership:
 
     def candidates(self, room: Iterable[tuple[NodeInfo, int]], slots_per_worker: int) -> list[Candidate]:
         return self.measurements.candidates(room, slots_per_worker, self._outbox.now)
+
+    def note_trouble(self, node: str, why: str) -> None:
+        if member := self.live.get(node):
+            member.failed_at, member.failure = self._outbox.now, why
+
+    def trouble(self, node: str) -> str | None:
+        """Programs, gangs, tasks and actors all go to other nodes first."""
+        member = self.live.get(node)
+        return member.failure if member and self._outbox.now - member.failed_at < PASSED_OVER_S else None
 
     def could_return(self) -> list[NodeInfo]:
         """The live nodes, and the dead ones that nobody has given up on."""

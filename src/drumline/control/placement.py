@@ -34,6 +34,7 @@ class GangNeeds:
     avoid: Collection[str] = ()  # These two are used only as a last resort.
     avoid_pairs: Collection[tuple[str, str]] = ()
     replicas: int = 1
+    troubled: Collection[str] = ()  # Likewise, but before another kind of processor.
 
 
 class _Option(NamedTuple):
@@ -45,7 +46,11 @@ class _Option(NamedTuple):
 def place(needs: GangNeeds, candidates: Sequence[Candidate]) -> list[Candidate]:
     """A node for each rank, or none at all if the gang does not fit. Earlier candidates win ties."""
     shunned = left_out(needs.avoid, needs.avoid_pairs, {node.id: node.room for node in candidates})
-    for usable in [node for node in candidates if node.id not in shunned], candidates:
+    reachable = [node for node in candidates if node.id not in shunned]
+    sound = [node for node in reachable if node.id not in needs.troubled]
+    own_kind = [node for node in reachable if node.processor == needs.processor]
+    best = [node for node in sound if node.processor == needs.processor]
+    for usable in sound if _room(best) >= needs.workers else [], own_kind, sound, reachable, candidates:
         if _room(usable) >= needs.workers:
             options = [option for nodes in _alike(needs, usable) for option in _options(needs, nodes)]
             if needs.replicas > 1:

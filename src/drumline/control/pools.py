@@ -73,6 +73,7 @@ class Pools:
     def __init__(self, outbox: Outbox, table: SlotTable) -> None:
         self._outbox, self._table = outbox, table
         self.priority_of: Callable[[str], int] = lambda job: 0
+        self.trouble_of: Callable[[str], str | None] = lambda node: None
         self._shares: dict[str, JobShare] = {}
         self._by_peer: dict[int | None, dict[Pool, None]] = {}
         self._claims: dict[Machine, list[Pool]] = {}
@@ -309,7 +310,12 @@ class Pools:
     def _room_for(self, pool: Pool) -> Machine | None:
         slots = pool.want.slots
         machines = self._table.roomiest(slots) if slots else self._table.machines.values()
-        return next((machine for machine in machines if self._suits(pool, machine)), None)
+        troubled = None
+        for machine in (machine for machine in machines if self._suits(pool, machine)):
+            if not self.trouble_of(machine.info.id):
+                return machine
+            troubled = troubled or machine
+        return troubled
 
     def _grant_on(self, pool: Pool, machine: Machine) -> None:
         want = pool.want

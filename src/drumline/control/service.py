@@ -18,6 +18,7 @@ from drumline.protocol.backup_messages import AwaitBackup, NextBackupOrder
 from drumline.protocol.call_messages import ListCalls, NoteCall, ReturnRun
 from drumline.protocol.drain_messages import Vacate
 from drumline.protocol.move_messages import EndCopy, FindIdleNodes, LeaseCopy, LeaseRelays, NoteMove
+from drumline.protocol.types import NodeInfo
 from drumline.rpc.frames import FencedError
 
 # These read checkpoints, or give out numbers that a newer disk may have given out already.
@@ -94,7 +95,7 @@ class ProgramService:
             ListCalls: answering(state.calls.list),
             messages.DeleteCheckpoint: answering(lambda request: runs.delete_checkpoint(request.run)),
             messages.RemoveNode: answering(self._remove_node),
-            messages.ListNodes: answering(lambda _: state.membership.infos()),
+            messages.ListNodes: answering(self._list_nodes),
             status.ReportProgress: answering(board.report),
             status.GetEvents: answering(lambda request: state.events.after(request.after)),
             status.GetMetrics: answering(board.metrics),
@@ -157,6 +158,9 @@ class ProgramService:
             if (held := self._allocator.table.leases.get(id)) and held.lease.caller == request.caller:
                 self._allocator.lend(held, request.lent)
         self._outbox.at_once(Reply(call, None))
+
+    def _list_nodes(self, request: messages.ListNodes) -> list[NodeInfo]:
+        return self._membership.could_return() if request.with_absent else self._membership.infos()
 
     def _remove_node(self, request: messages.RemoveNode) -> None:
         if request.node not in self._membership.records:

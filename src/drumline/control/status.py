@@ -89,6 +89,7 @@ class StatusBoard:
             id=record.id,
             state="alive" if member else "dead",
             draining=bool(member and record.drain),
+            trouble=self._membership.trouble(record.id),
             pid=record.pid,
             dir=record.dir,
             address=info.address,

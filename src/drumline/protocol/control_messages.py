@@ -308,6 +308,8 @@ class AdmitGang(Request[Placement], id=116):
     links_down: list[tuple[str, str]] = []
     has_yielded: bool = False  # It lost nothing, so it waits for its whole size, as a new gang does.
     replicas: int = 1  # It is placed so that this many copies of each node's members fit.
+    crashing: list[str] = []  # Nodes on which its job's members keep dying.
+    blocks_job: bool = False  # Nothing else in its job is running, so nothing can release what that holds.
 
 
 class AbortGeneration(Request[None], id=117):
@@ -448,3 +450,5 @@ class ConfirmRecords(Request[bool], id=128):
 
 class ListNodes(Request[list[NodeInfo]], id=129):
     """The live nodes."""
+
+    with_absent: bool = False  # Also the dead ones that nobody has given up on.

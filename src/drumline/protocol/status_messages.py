@@ -114,6 +114,7 @@ class NodeStatus(Struct):
     slowness: float | None = None  # Its time for some arithmetic, over the median machine's.
     round_trip_s: float | None = None  # The median, to a sample of the other machines.
     draining: bool = False
+    trouble: str | None = None  # Why work goes to other nodes while they have room.
 
 
 class JobStatus(Struct):

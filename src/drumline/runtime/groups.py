@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import sys
 import time
+import traceback
 from typing import Self
 
 from msgspec.structs import replace
@@ -10,15 +12,28 @@ from msgspec.structs import replace
 from drumline.errors import Error
 from drumline.protocol.control_messages import AdmitGang, FinishUnchanged, OpenRun, Placement
 from drumline.rpc.background import BackgroundTasks
+from drumline.runtime.ownership import is_users
 from drumline.runtime.reruns.job_log import unlogged_index
 from drumline.runtime.session import Session
+
+LOOK_S = 10.0
+
+
+def _is_all_that_runs(session: Session) -> bool:
+    """Whether no call is pending, and only the waiting thread is in the user's code."""
+    if not session.manager or session.manager.references.pending:
+        return False
+    stacks = (traceback.walk_stack(frame) for frame in sys._current_frames().values())
+    return sum(any(is_users(each.f_globals.get("__name__")) for each, _ in stack) for stack in stacks) <= 1
 
 
 def admission(session: Session, run: str, after: int, timeout_s: float | None, lent: bool) -> AdmitGang:
     """Asks for a place away from the nodes and links that have given trouble."""
     health = session.health
-    avoided = health.avoided | health.crashing(time.monotonic())
-    request = AdmitGang(session.caller, run, after, timeout_s, health.broken_links, sorted(avoided), lent)
+    request = AdmitGang(
+        session.caller, run, after, timeout_s, health.broken_links, sorted(health.avoided), lent
+    )
+    request = replace(request, crashing=sorted(health.crashing(time.monotonic())))
     return replace(request, unreachable=sorted(health.unreachable), links_down=sorted(health.links_down))
 
 
@@ -33,9 +48,10 @@ async def admit(
     has_yielded: bool = False,
     replicas: int = 1,
 ) -> Placement:
-    """Wait for the run's next generation, and ask again whenever a link fails or is repaired."""
+    """Wait for the run's next generation, and ask again whenever what it has said changes."""
     changed = asyncio.Event()
     session.health.on_change.append(changed.set)
+    blocks_job = False
     try:
         while True:
             changed.clear()
@@ -44,12 +60,16 @@ async def admit(
                 sizes=sizes,
                 has_yielded=has_yielded,
                 replicas=replicas,
+                blocks_job=blocks_job,
             )
             with session.waiting_for(f"{slots} slots for the gang"), BackgroundTasks() as tasks:
                 asking = tasks.spawn(session.leader.call(request), is_awaited=True)
-                await asyncio.wait([asking, tasks.spawn(changed.wait())], return_when=asyncio.FIRST_COMPLETED)
-                if asking.done():
-                    return asking.result()
+                either = asking, tasks.spawn(changed.wait())
+                while not changed.is_set() and blocks_job == request.blocks_job:
+                    await asyncio.wait(either, timeout=LOOK_S, return_when=asyncio.FIRST_COMPLETED)
+                    if asking.done():
+                        return asking.result()
+                    blocks_job = _is_all_that_runs(session)
     finally:
         session.health.on_change.remove(changed.set)
 

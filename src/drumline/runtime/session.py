@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
 
 from drumline.errors import ClusterUnavailableError, Error
-from drumline.protocol.control_messages import CloseJob, Lend, OpenJob
+from drumline.protocol.control_messages import CloseJob, Lend, ListNodes, OpenJob
 from drumline.protocol.status_messages import Progress, ReportProgress
 from drumline.protocol.types import Caller
 from drumline.protocol.versions import installed_versions
@@ -73,6 +73,7 @@ class Session(ClusterLink):
         self._blocks_that_close: list[bool] = []
         self.at_close = contextlib.ExitStack()
         self.modules: ModuleLibrary | None = None  # Only the program's own session has one.
+        self.manager: TaskManager | None = None  # Likewise.
         self._worker, self._owns_job = worker, caller is None
         self._waits: list[str] = []
         self._server: Server | None = None
@@ -156,12 +157,13 @@ class Session(ClusterLink):
             await self._attach(addresses)
             gate = Gate(self.key, worker.host, advertise=worker.advertise)
         else:
-            manager = TaskManager(
+            manager = self.manager = TaskManager(
                 self.lease_pools, self.collector, self._loans, self._local_store, self.drains
             )
             self.at_close.callback(manager.keeper.close)
             gate = Gate(self.key, host := await self._attach(addresses))
             self._local_store.host = host
+            manager.expect(await self.leader.call(ListNodes(with_absent=True)))
             requester = Requester(lambda answer: self.client.on_answer(answer))
             deliver = partial(manager.take_orders, requester)
             self.client = Client(

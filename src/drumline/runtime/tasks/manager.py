@@ -6,6 +6,7 @@ With one manager, a ref or an actor outlives the worker that made it, and counti
 import asyncio
 import itertools
 import pickle
+from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
@@ -158,9 +159,39 @@ class TaskManager:
         connection.on_close(leave)
         return next(self._first_ids)
 
+    def unmet_need(self, member: str, gang: list[Lease]) -> str | None:
+        """What a member waits for, if no node has room for that beside its gang and its job's actors."""
+        room = Counter({node.id: node.slots for node in self._cluster.nodes.values()})
+        lent = Counter[str]()
+        for lease in *gang, *(each for pool in self._job.pools.open.values() for each in pool.held_for_good):
+            room[lease.node] -= lease.slots
+            lent[lease.node] += lease.slots * self._loans.is_lent(lease.id)
+        askers = (each for each in self._requesters.values() if each.lease and each.lease.id == member)
+        refs = (ref for asker in askers for question in asker.questions for ref in question.ids)
+        tasks, seen = list(map(self.references.producer, refs)), set()
+        for task in tasks:
+            if task is None or not task.pending or task in seen:
+                continue
+            seen.add(task)
+            tasks += map(self.references.producer, task.call.needs)
+            tasks += map(self.references.pending.get, task.children or ())
+            if actor := self._actors.get(task.call.actor):
+                name, slots, lacks, free = actor.name, actor.order.constructor.slots, actor.lacks_slots, room
+            else:
+                pool = self._worker_pools.get(task.call.slots)
+                name, slots, free = task.name, task.call.slots, room + lent
+                lacks = bool(pool and pool.lacks_slots)
+            if lacks and slots > max(free.values(), default=0):
+                return f"{name} needs {slots} slots on one node that only its own job can free"
+        return None
+
+    def expect(self, nodes: list[NodeInfo]) -> None:
+        """These may be alive, or may return."""
+        self._largest_node = max([self._largest_node, *(node.slots for node in nodes)])
+
     def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
         self._job.cluster_slots = sum(node.slots for node in self._cluster.nodes.values())
-        self._largest_node = max([self._largest_node, *(node.slots for node in joined)])
+        self.expect(joined)
         for node in died:
             self.references.node_died(node.id)
         self._to_review |= dict.fromkeys(self._worker_pools.values())

@@ -113,6 +113,10 @@ class WorkerPool:
         self._loop = asyncio.get_running_loop()
         self._idle_check: asyncio.TimerHandle | None = None
 
+    @property
+    def lacks_slots(self) -> bool:
+        return self._pool.lacks_slots
+
     def on_report(self, report: Report) -> None:
         references, done = self._job.references, [outcome.call for outcome in report.outcomes]
         tasks = self.dispatcher.reported(
@@ -202,6 +206,10 @@ class ActorSupervisor:
         else:
             slots = order.constructor.slots
             self._pool = job.pools.add(self._on_grant, lambda _: None, slots, "actor")
+
+    @property
+    def lacks_slots(self) -> bool:
+        return bool(self._pool and self._pool.lacks_slots)
 
     def add(self, caller: Hashable, task: TaskRecord) -> None:
         if task.call.role == "exit":

@@ -256,8 +256,9 @@ class Generation:
             case messages.FilesUsed() if (reports := self._owner.call.files_used) is not None:
                 reports.append(message)
             case messages.MemberHeartbeat(awaits_call=True):
-                if any(pool.lacks_slots for pool in self._session.lease_pools.open.values()):
-                    message.activity = "drumline"  # Its call may not have begun.
+                member, manager = self._leases[message.sender.rank], self._session.manager
+                if need := manager and manager.unmet_need(member.id, self._leases):
+                    message.line, message.awaits_call = f"{message.line} ({need})", False
             case messages.MemberMetrics():
                 self._recorder.add(message.sender.rank, message.metrics)
             case MemberProgress():

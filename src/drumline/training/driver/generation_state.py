@@ -142,7 +142,8 @@ class GenerationState:
             case messages.MemberProgress():
                 self._stalls.on_step(event.sender.rank, event.step)
             case messages.MemberHeartbeat():
-                self._stalls.on_heartbeat(event.sender.rank, event.activity, event.line, event.has_advanced)
+                rank, activity, line = event.sender.rank, event.activity, event.line
+                self._stalls.on_heartbeat(rank, activity, line, event.has_advanced, event.awaits_call)
                 return self._on_connected(event.sender.rank)
             case Ticked() if self._awaited and not self._failure:
                 return self._on_start_tick()

@@ -34,7 +34,7 @@ class StallDetector:
     def __init__(self, nodes: list[str], timeout_s: float | None) -> None:
         self._nodes, self._timeout_s = nodes, timeout_s
         self._ranks = [_Rank() for _ in nodes]
-        self._now_s = self._advanced_at_s = 0.0
+        self._now_s = self._advanced_at_s = self._excused_at_s = 0.0
         self._usual_step_s: float | None = None
         self._last_step: tuple[int, float] | None = None
 
@@ -48,7 +48,12 @@ class StallDetector:
             self._last_step = step, self._now_s
         self.on_heartbeat(rank, "step", "", has_advanced=True)
 
-    def on_heartbeat(self, rank: int, activity: Activity, line: str, has_advanced: bool) -> None:
+    def on_heartbeat(
+        self, rank: int, activity: Activity, line: str, has_advanced: bool, awaits_call: bool = False
+    ) -> None:
+        """A wait for a task or an actor is reported, but never times out."""
+        if awaits_call:
+            self._excused_at_s, line = self._now_s, f"{line} (waiting for a task or an actor)"
         self._ranks[rank] = _Rank(activity, line, self._now_s)
         if has_advanced or activity == "drumline":
             self._advanced_at_s = self._now_s
@@ -56,7 +61,8 @@ class StallDetector:
     def tick(self) -> Stall | None:
         self._now_s += TICK_S
         still_s = self._now_s - self._advanced_at_s
-        is_overdue = self._timeout_s is not None and still_s >= self._timeout_s + HEARTBEAT_S
+        counted_s = min(still_s, self._now_s - self._excused_at_s)
+        is_overdue = self._timeout_s is not None and counted_s >= self._timeout_s + HEARTBEAT_S
         if still_s < self._report_after_s() and not is_overdue:
             return None
         busy = [rank for rank, state in enumerate(self._ranks) if not self._waits_for_peers(state)]

@@ -1,0 +1,11 @@
+# A task was refused while the only node large enough was away
+
+**Found by** an independent check of a recorded history (a model).
+
+**How it showed.** A program that started during a reboot was told that its task "can never run".
+
+**Cause.** It knew only the nodes that it had seen alive.
+
+**Fix.** It also asks the controller for the nodes that may return, as gangs do.
+
+**Test.** `tests/runtime/test_waits_for_slots.py`.
