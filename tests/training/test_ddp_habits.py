@@ -122,15 +122,21 @@ def test_parameters_may_be_frozen_after_wrapping():
     assert steps(make) == 9
 
 
-def test_a_static_graph_restarts_under_no_sync():
+@pytest.mark.parametrize("way", ["plain", "views", "hook"])
+def test_a_static_graph_restarts_under_no_sync(way):
     def make(gang):
-        model = wrapped(gang, torch.nn.Linear(3, 2), torch.nn.Linear(2, 1), static_graph=True)
+        from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import fp16_compress_hook
+
+        layers = torch.nn.Linear(3, 2), torch.nn.Linear(2, 1)
+        model = wrapped(gang, *layers, static_graph=True, gradient_as_bucket_view=way == "views")
+        if way == "hook":
+            model.register_comm_hook(None, fp16_compress_hook)
 
         def step(number):
-            with model.no_sync() if number % 4 else contextlib.nullcontext():
+            with model.no_sync() if number not in (0, 3, 7, 9) else contextlib.nullcontext():
                 model(torch.randn(3)).backward()
             return [each.grad.tolist() for each in model.parameters()]
 
         return step
 
-    assert steps(make, "unsynchronised") == steps(make)
+    assert steps(make, f"unsynchronised {way}") == steps(make)

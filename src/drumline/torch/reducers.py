@@ -44,14 +44,19 @@ def _replicated(ddp: DistributedDataParallel) -> Iterator[tuple[str, torch.Tenso
 
 
 def _before_forward(ddp: DistributedDataParallel, _: object) -> None:
+    if ddp in _put_off and ddp.require_backward_grad_sync and torch.is_grad_enabled():
+        with _as_wrapped(ddp):
+            _renew_reducer(ddp)
+    elif ddp.static_graph and not (
+        ddp._static_graph_delay_allreduce_enqueued or ddp.require_backward_grad_sync
+    ):
+        # A new reducer learns the graph in its first step, which must be a synchronised one.
+        ddp._static_graph_delay_allreduce_enqueued = True
+        _put_off.add(ddp)
     if ddp not in _prepared:
         _prepared.add(ddp)
         with _as_wrapped(ddp):
             _prepare(ddp)
-    if ddp.static_graph and (ddp in _put_off or not ddp._static_graph_delay_allreduce_enqueued):
-        # A new reducer learns the graph in its first step, which must be a synchronised one.
-        ddp._static_graph_delay_allreduce_enqueued = not ddp.require_backward_grad_sync
-        (_put_off.discard if ddp.require_backward_grad_sync else _put_off.add)(ddp)
     if (used := vars(ddp)["_used_unsynced"]) and ddp.require_backward_grad_sync and torch.is_grad_enabled():
         # Tell the reducer which parameters were used under `no_sync`, in case that was before a restart.
         with _as_wrapped(ddp):
@@ -76,6 +81,21 @@ def _as_wrapped(ddp: DistributedDataParallel) -> Iterator[None]:
     finally:
         for each in switched:
             each.requires_grad_(not each.requires_grad)
+
+
+def _renew_reducer(ddp: DistributedDataParallel) -> None:
+    """The old one has counted the passes under `no_sync` as part of its graph, and would stop reducing."""
+    _put_off.discard(ddp)
+    _prepared.discard(ddp)
+    ddp.reducer._remove_autograd_hooks()
+    parameters, is_sparse = ddp._build_params_for_reducer()
+    ddp._ddp_init_helper(parameters, is_sparse, ddp._build_debug_param_to_name_mapping(parameters), True)
+    ddp.reducer._set_static_graph()
+    ddp._static_graph_delay_allreduce_enqueued = False
+    for hook, state in ddp._comm_hooks:
+        assert ddp.logger
+        ddp.logger._set_comm_hook_name(hook.__qualname__)
+        dist._register_comm_hook(ddp.reducer, state, hook)
 
 
 def _prepare(ddp: DistributedDataParallel) -> None:
