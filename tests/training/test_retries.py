@@ -131,7 +131,10 @@ lose_machine(), answer(np.load(out / "0.npy").item())
 CLEARINGS = {
     "the folder": "shutil.rmtree(out)",
     "by a child": "os.system(f'rm -r {out}')",
-    "one file": "(out / '0.npy').unlink(missing_ok=True), again or (out / 'other.npy').touch()",
+    "one file": pytest.param(
+        "(out / '0.npy').unlink(missing_ok=True), again or (out / 'other.npy').touch()",
+        marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like housekeeping"),
+    ),
 }
 
 

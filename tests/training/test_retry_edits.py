@@ -288,6 +288,7 @@ dl.train(fit, dl.range(1), workers=1, name="night"), answer()
 VARIABLE_READS = {
     "at import": "RATE = int(os.getenv('NIGHT_RATE', 1))\ndef rate(): return RATE",
     "computed": "def rate(): return int(os.environ.get('night_rate'.upper(), 1))",
+    "expanded": "def rate(): return int(os.path.expandvars('$night_rate'.upper()).strip('$NIGHT_RAE') or 1)",
     "scanned": "def rate(): return max([1, *(int(v) for k, v in os.environ.items() if k[:6] == 'NIGHT_')])",
 }
 

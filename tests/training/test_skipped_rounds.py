@@ -15,8 +15,8 @@ LOADS = {
 }
 LOOPS = {
     "test": "while (day := next_day()):\n    one_round()",
-    "body": "while True:\n    day = next_day()\n    if not day:\n        break\n    one_round()",
-    "argument": "while next_day():\n    one_round(next_day())",
+    "date": "day = dt.date(2027, 1, next_day())\n"
+    "while day.day < 3:\n    one_round()\n    day += dt.timedelta(1)",
 }
 
 
@@ -41,7 +41,7 @@ def test_a_while_loop_does_not_give_a_round_the_result_of_a_skipped_one(cluster,
     program = f"""
 next_day = lambda: next((day for day in (1, 2) if not (top / f"done {{day}}").exists()), None)
 
-def one_round(day=None):
+def one_round():
     [done] = dl.train(lambda gang: len([*top.glob("done *")]), workers=1, name="daily").values
     (top / f"done {{next_day()}}").touch(), lose_machine(), answer(done)
 
@@ -54,7 +54,7 @@ def test_a_while_loop_that_begins_at_its_top_keeps_its_runs(cluster):
     program = f"""{STAGES}stage(0)
 day = 0
 while day < 2:
-    began, stamp, seconds = time.time(), dt.datetime.now().isoformat(), int(time.time())
+    began, label = time.perf_counter_ns(), str(time.process_time())
     stage(weight() + 1)
     day += 1
 lose_machine(), answer(weight(), dl.load_checkpoint("daily").run)
@@ -85,3 +85,26 @@ def test_an_edited_script_that_leaves_out_a_stage_that_it_still_has_does_not_end
 def test_an_edit_below_a_skipped_stage_leaves_it_the_name(night):
     program = f"{STAGES}stage(1)\nagain or stage(2)\nanswer(weight())"
     assert night(program) == night(f"{program}\nprint('mended')") == [2]
+
+
+@pytest.mark.parametrize("switch", ["int(os.environ['TUNE'])", "settings.TUNE"])
+def test_a_stage_that_a_setting_has_switched_off_does_not_keep_the_name(night, switch):
+    program = f"""import settings{STAGES}
+def fit(gang):
+    gang.track(total=(total := np.zeros(1)))
+    for epoch in gang.epochs(1):
+        for batch in epoch.batches(10):
+            total += 1
+
+dl.train(fit, dl.range(50), workers=1, name="daily")
+{switch} and stage(2)
+try:
+    answer(dl.load_checkpoint("daily").run)
+except dl.ResumeError as error:
+    answer("checkpoints delete r2" in str(error))
+"""
+    by_variable = "environ" in switch
+    for tune, expected in (1, "r2"), (0, True):
+        files = {"settings.py": f"TUNE = {by_variable or tune}"}
+        [found] = night(program, files, [f"--env=TUNE={tune}"] * by_variable)
+        assert found == expected

@@ -2,6 +2,8 @@
 
 import sqlite3
 
+import numpy as np
+import polars as pl
 import pytest
 
 from tests.training.test_retry_edits import BOTH, FUNCTIONS, WRITE_ONLY, submit  # noqa: F401
@@ -9,6 +11,8 @@ from tests.training.test_retry_edits import BOTH, FUNCTIONS, WRITE_ONLY, submit 
 READERS = {
     "pyarrow": "import pyarrow as pa\nrate = lambda: int(pa.OSFile(path()).read())",
     "memory map": "import pyarrow as pa\nrate = lambda: int(pa.memory_map(path()).read())",
+    "arrow file": "import pyarrow as pa\n"
+    "rate = lambda: pa.ipc.open_file(path('.arrow')).read_all()[0][0].as_py()",
     "a child": "import subprocess\nrate = lambda: int(subprocess.check_output(['cat', path()]))",
     "a fork": "import multiprocessing\ndef read(_): return int(open(path()).read())\n"
     "def rate():\n    with multiprocessing.Pool(1) as pool: return pool.map(read, [0])[0]",
@@ -28,6 +32,7 @@ def night(submit):  # noqa: F811
 def test_an_edit_to_a_file_that_native_code_read_is_not_missed(cluster, night, reader):
     for rate, program in (1, BOTH), (2, BOTH), (3, WRITE_ONLY):
         (cluster.work / "rate 7").write_text(str(rate))
+        pl.DataFrame({"rate": [rate]}).write_ipc(cluster.work / "rate 7.arrow")
         sqlite3.connect(cluster.work / "rate 7.db").execute(
             f"pragma user_version = {rate}"
         ).connection.close()
@@ -55,3 +60,52 @@ def test_a_booster_that_a_function_loads_from_a_file_counts(cluster, night, libr
             getattr(fitted, "booster_", fitted).save_model(cluster.work / "rate 7.json")
         found.append(night(BOTH, {"model.py": module + FUNCTIONS}))
     assert found == [[1, 1, "r1"], [1, 1, "r1"], [2, 2, "r2"]]
+
+
+ON_TOP = {
+    "a file": ("np.load(top / 'w.npy')", "np.save(top / 'w.npy', w)", "", "None"),
+    "a name": ("np.zeros(1)", "None", "init_from='night'", "None"),
+    "the program": ("np.load(top / 'w.npy')", "None", "", "np.save(top / 'w.npy', result.values[0])"),
+}
+
+
+@pytest.mark.parametrize(("load", "save", "options", "below"), ON_TOP.values(), ids=ON_TOP)
+def test_a_run_that_would_start_from_its_own_result_is_not_repeated(
+    cluster, night, load, save, options, below
+):
+    np.save(cluster.work / "w.npy", [100.0])
+    night(
+        "dl.train(lambda gang: gang.track(w=np.array([100.0])), workers=1, name='night'), answer()", key="a"
+    )
+    program = f"""
+def fit(gang):
+    gang.track(w=(w := {load}))
+    w += 5 + os.system("true")
+    {save}
+    return w
+
+with contextlib.suppress(dl.ResumeError if {below != "None"} else ()):
+    result = dl.train(fit, workers=1, name="night", {options})
+    {below}
+answer(dl.load_checkpoint("night").state["w"].item())
+"""
+    assert [night(f"import contextlib{program}") for _ in range(2)] == [[105], [105]]
+
+
+def test_a_file_beyond_those_that_are_watched_is_not_missed(cluster, night):
+    module = f"{PATH}def rate(): return [int(open(path(n)).read()) for n in range(300)][-1]{FUNCTIONS}"
+    for number in range(299):
+        (cluster.work / f"rate 7{number}").write_text("0")
+    for rate in 1, 2:
+        (cluster.work / "rate 7299").write_text(str(rate))
+        assert night(BOTH, {"model.py": module})[0] == rate
+
+
+def test_a_compiled_function_can_read_a_variable(night):
+    pytest.importorskip("torch")
+    program = """import torch
+scaled = lambda x: x * float(os.environ.get("SCALE", "1"))
+fit = lambda gang: torch.compile(scaled, fullgraph=True, backend="eager")(torch.ones(1)).item()
+answer(*dl.train(fit, workers=1).values)
+"""
+    assert night(program, options=["--env=SCALE=2"]) == [2]

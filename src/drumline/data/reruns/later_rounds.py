@@ -13,7 +13,10 @@ from msgspec import Struct
 
 from drumline.data.logical.code_forms import parse
 from drumline.data.reruns.description import digest_of
+from drumline.data.reruns.program_code import Code
 from drumline.runtime.reruns.job_log import JobLog, is_main_thread
+from drumline.runtime.reruns.retries import variable_digests
+from drumline.runtime.session import Session
 
 
 class Site(Struct, frozen=True):
@@ -22,6 +25,13 @@ class Site(Struct, frozen=True):
     calls: set[str]  # A digest of each of its expressions that was running.
     lines: int  # Up to the last of those.
     above: str  # A digest of these lines.
+    code: Code | None = None  # The modules that the program had imported, which may hold its settings.
+    variables: dict[str, str] = {}
+
+    def is_edited(self, session: Session) -> bool:
+        """Whether anything that led the program to the call is not as it was."""
+        is_same = (self.above, self.variables) == (digest_of(_script()[: self.lines]), variable_digests())
+        return not is_same or bool(self.code and self.code.edit(session))
 
 
 class _RunNote(Struct, frozen=True):
@@ -32,16 +42,16 @@ class _RunNote(Struct, frozen=True):
 class LaterRound(Struct, frozen=True):
     index: int
     run: str
-    may_be_dropped: bool  # The script has been edited above its call.
+    may_be_dropped: bool  # The program has been edited above its call.
 
 
-def current_site() -> Site:
+def current_site(session: Session) -> Site:
     main = vars(sys.modules["__main__"])
     frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()) if frame.f_globals is main)
     ends = {list(frame.f_code.co_positions())[frame.f_lasti // 2][1::2] for frame in frames}
     lines = max((line or 0 for line, _ in ends), default=0) if is_main_thread() else len(_script())
     calls = {digest for end, digest in _calls().items() if end in ends}
-    return Site(calls, lines, digest_of(_script()[:lines]))
+    return Site(calls, lines, digest_of(_script()[:lines]), Code.imported_so_far(session), variable_digests())
 
 
 def later_rounds(log: JobLog, name: str) -> list[LaterRound]:
@@ -54,7 +64,7 @@ def later_rounds(log: JobLog, name: str) -> list[LaterRound]:
         if call.run and (call.name, call.state) == (name, "finished") and call.index > own:
             its_calls = note.site.calls - own_site.calls if note.site and own_site else set()
             if note.after in (None, *chain) and its_calls.issubset(_calls().values()):
-                is_edited = bool(note.site and note.site.above != digest_of(_script()[: note.site.lines]))
+                is_edited = bool(note.site and note.site.is_edited(log.session))
                 chain.add(call.index)
                 found.append(LaterRound(call.index, call.run, is_edited))
     return found
@@ -64,10 +74,11 @@ def doubt_about(name: str, rounds: list[LaterRound]) -> str:
     """Why it is not known whether the name means the last of them, if it is not."""
     if not any(each.may_be_dropped for each in rounds):
         return ""
+    runs = " ".join(each.run for each in rounds)
     return (
-        f"the script has been edited, and an earlier try went on to train {name!r} once more. The name may "
-        "mean that run, if it was skipped, or this try's. If the edit has dropped it, run `drumline "
-        f"checkpoints delete {' '.join(each.run for each in rounds)}` and retry. Otherwise use a new key"
+        f"the script has been edited, or a setting, and an earlier try went on to train {name!r} once more. "
+        "The name may mean that run, if it was skipped, or this try's. If the edit has dropped it, run "
+        f"`drumline checkpoints delete {runs}` and retry. Otherwise use a new key"
     )
 
 

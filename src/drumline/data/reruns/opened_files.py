@@ -20,10 +20,12 @@ _NATIVE_READERS = {
     "polars": """read_avro read_csv read_csv_batched read_delta read_excel read_ipc read_ipc_stream read_json
         read_ndjson read_ods read_parquet scan_csv scan_delta scan_ipc scan_ndjson scan_parquet""",
     "lightgbm": "Booster.__init__ Dataset.__init__",
+    "lightgbm.basic": "_InnerPredictor.from_model_file",
     "pyarrow": "input_stream memory_map OSFile",
     "pyarrow.csv": "open_csv read_csv",
     "pyarrow.dataset": "dataset",
     "pyarrow.feather": "read_feather read_table",
+    "pyarrow.ipc": "open_file open_stream",
     "pyarrow.json": "read_json",
     "pyarrow.parquet": "ParquetDataset.__init__ ParquetFile.__init__ read_pandas read_table",
     "torch.jit": "load",
@@ -58,19 +60,20 @@ def _watch_variables() -> None:
     get, iterate, seen = kind.__getitem__, kind.__iter__, set[str]()
     of_node = os.environ.keys() - current_worker().environment.variables.keys()
 
-    def note(name: str) -> None:
-        if name not in seen and is_users_doing(sys._getframe(1).f_back):
+    def note(key: str | bytes) -> None:
+        if (name := os.fsdecode(key)) not in seen and is_users_doing(sys._getframe(1).f_back):
             seen.update([name] if name else ["", *of_node])  # The names alone show one that is sent later.
             sys.audit(NATIVE_READ, VARIABLE + name)
 
     def get_watched(environment: object, name: Any) -> Any:
-        note(os.fsdecode(name))
+        note(name)
         return get(environment, name)
 
     def iterate_watched(environment: object) -> Any:
         note("")
         return iterate(environment)
 
+    vars(note)["_dynamo_marked_constant"] = True  # `torch.compile` then calls it, and does not trace it.
     kind.__getitem__, kind.__iter__ = get_watched, iterate_watched
 
 

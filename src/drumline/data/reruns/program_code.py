@@ -1,7 +1,10 @@
 """The user's modules and included files, which a later attempt compares whole."""
 
+import sys
+
 from msgspec import Struct
 
+from drumline.runtime.ownership import is_users
 from drumline.runtime.reruns.retries import included_digest
 from drumline.runtime.session import Session
 
@@ -16,6 +19,16 @@ class Code(Struct, frozen=True):
     def used_so_far(cls, session: Session) -> "Code":
         assert session.modules
         return cls(dict(session.modules.served), included_digest())
+
+    @classmethod
+    def imported_so_far(cls, session: Session) -> "Code":
+        """By the program itself."""
+        assert session.modules
+        names = (
+            name for name in list(sys.modules) if name not in ("__main__", "__mp_main__") and is_users(name)
+        )
+        found = {name: session.modules.digest(name) for name in names}
+        return cls({name: digest for name, digest in found.items() if digest}, included_digest())
 
     def edit(self, session: Session) -> str:
         """What is not as it was, if anything."""

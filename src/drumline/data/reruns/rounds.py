@@ -16,7 +16,7 @@ from msgspec import Struct
 
 from drumline.data.logical.code_forms import parse
 from drumline.data.reruns.clock_readings import Interval
-from drumline.data.reruns.description import describe, parts_of
+from drumline.data.reruns.description import parts_of
 from drumline.data.reruns.fresh_names import digest_without, fresh_names
 from drumline.runtime.ownership import is_users
 from drumline.runtime.reruns import once
@@ -29,7 +29,7 @@ _MOST_ITEMS = 100  # Any more are data.
 class _Loop(NamedTuple):
     variables: list[str]
     counter: str | None = None  # The one that `enumerate` counts in.
-    is_while: bool = False  # Then its variables are those that it sets, which need not tell its rounds apart.
+    only_dates: bool = False  # Variables of other types do not count.
 
 
 class Round(Struct, frozen=True):
@@ -44,27 +44,20 @@ def current_round() -> Round:
 
 def round_at(frame: FrameType | None, stops_at_keys: bool) -> Round:
     loops: list[list[Any]] = []
-    is_named, called = True, None
     while frame and not (stops_at_keys and frame.f_globals is vars(once)):
         if is_users(frame.f_globals.get("__name__")):
-            for names, counter, is_while in _loops_at(frame):
+            for names, counter, only_dates in _loops_at(frame):
                 variables = frame.f_globals | dict(frame.f_locals)
-                if is_while:
-                    arguments: list[Any] = _arguments_of(called) if called else []
-                    found = *map(variables.get, names), *arguments
-                    loops.append([each for each in found if _may_name_a_round(each)])
-                    is_named = False
+                if only_dates:
+                    loops.append([each for each in map(variables.get, names) if type(each) is dt.date])
                     continue
                 values = {name: _plain(variables.get(name)) for name in names if name != "_"}
                 # A count starts again with what is left of a list, so the items say more.
                 if counter and any(value is not None for name, value in values.items() if name != counter):
                     values.pop(counter, None)
                 loops.append(list(values.values()))
-            called = frame
         frame = frame.f_back
-    return Round(
-        digest_without(fresh_names(parts_of(loops).texts), loops) if loops else "", is_named and all(loops)
-    )
+    return Round(digest_without(fresh_names(parts_of(loops).texts), loops) if loops else "", all(loops))
 
 
 def _plain(value: Any, depth: int = 3) -> Any:
@@ -73,16 +66,6 @@ def _plain(value: Any, depth: int = 3) -> Any:
     if isinstance(value, list | tuple) and depth:
         return [_plain(each, depth - 1) for each in value[:_MOST_ITEMS]]
     return value if isinstance(value, _PLAIN) and not _is_of_this_attempt(value) else None
-
-
-def _arguments_of(frame: FrameType) -> list[Any]:
-    return list(map(frame.f_locals.get, frame.f_code.co_varnames[: frame.f_code.co_argcount]))
-
-
-def _may_name_a_round(value: Any) -> bool:
-    """Measurements and times of day are new in each attempt."""
-    is_plain = type(value) in (str, int, dt.date) or isinstance(value, os.PathLike)
-    return is_plain and not any(each.seconds % 3600 for each in describe(value).readings)
 
 
 def _is_of_this_attempt(value: Any) -> bool:
@@ -101,7 +84,7 @@ def _loops_at(frame: FrameType) -> list[_Loop]:
         if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda):
             loops = []
         elif isinstance(node, ast.While):
-            loops.append(_while_loop_of(node, place))
+            loops.append(_while_loop_of(node))
         elif isinstance(node, ast.For | ast.AsyncFor) and child in node.body:
             loops.append(_loop_of(node))
         elif isinstance(node, _COMPREHENSIONS) and not isinstance(child, ast.comprehension):
@@ -129,11 +112,13 @@ def _loop_of(loop: ast.For | ast.AsyncFor | ast.comprehension) -> _Loop:
     return _Loop(names)
 
 
-def _while_loop_of(loop: ast.While, place: tuple[int, int]) -> _Loop:
+def _while_loop_of(loop: ast.While) -> _Loop:
+    """Its other variables may be timers, which would make each attempt's rounds new ones."""
+    match loop.test:
+        case ast.NamedExpr(target=item) | ast.Compare(left=ast.NamedExpr(target=item), ops=[ast.IsNot()]):
+            return _Loop([item.id])
     tested = {node.id for node in ast.walk(loop.test) if isinstance(node, ast.Name)}
-    stores = (
-        node for node in ast.walk(loop) if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store)
-    )
+    names = (node for node in ast.walk(loop) if isinstance(node, ast.Name))
     return _Loop(
-        sorted({each.id for each in stores if each.id in tested or each.lineno < place[0]}), is_while=True
+        sorted(tested & {each.id for each in names if isinstance(each.ctx, ast.Store)}), only_dates=True
     )

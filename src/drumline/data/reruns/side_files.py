@@ -10,7 +10,6 @@ import sys
 from collections.abc import Iterable, Mapping, Set
 from pathlib import Path
 
-from drumline.runtime.reruns.removals import was_removed
 from drumline.runtime.reruns.retries import variable_digests
 
 MOST_FILES = 256  # Settings are read first. Any more are data.
@@ -95,12 +94,7 @@ def at_named_places(texts: Set[str], paths: Iterable[str]) -> list[str]:
 
 
 def was_cleared(path: str, since: float) -> bool:
-    """Whether the program has removed a file, or its child all of that kind since then.
-
-    A loop that keeps its newest leaves one.
-    """
-    if was_removed(path):
-        return not os.path.exists(path)
+    """Whether a file has gone since then, with all of its kind. A loop that keeps its newest leaves one."""
     folder = next(each for each in Path(path).absolute().parents if os.path.isdir(each))
     if os.path.exists(path) or _changed_at(str(folder)) < since - CLOCK_LAG_S:
         return False

@@ -1,13 +1,14 @@
 """Whether a worker's code may read files in a way that `opened_files` cannot watch."""
 
 import sys
+from collections.abc import Container
 from types import FrameType
 from typing import Any
 
 from drumline.runtime.ownership import is_users
 
 _STARTS_NATIVE_CODE = {"ctypes.dlopen", "os.posix_spawn", "os.system", "sqlite3.connect", "subprocess.Popen"}
-_CALLS_THROUGH = {"collections", "ctypes", "os", "sqlite3", "subprocess"}  # Others have their own reasons.
+_CALLS_THROUGH = {"ctypes", "os", "sqlite3", "subprocess"}  # Others have their own reasons.
 _OTHER_STANDARD = sys.stdlib_module_names - _CALLS_THROUGH
 _IMPORTS = {"_frozen_importlib", "_frozen_importlib_external", "cloudpickle", "importlib", "pickle"}
 # These open their input through Python or a watched reader, or have none. Drumline uses the last row.
@@ -28,7 +29,7 @@ def is_unseen(event: str, arguments: tuple[Any, ...]) -> bool:
     if not (is_extension or event in _STARTS_NATIVE_CODE):
         return False
     if not is_extension:
-        return is_users_doing(sys._getframe(1).f_back)
+        return is_users_doing(sys._getframe(1).f_back, _OTHER_STANDARD)
     package = _entry(sys._getframe(1).f_back)[0]  # Drumline imports what a pickled function names.
     return (package or arguments[0].partition(".")[0]) not in (
         *_WATCHED,
@@ -37,10 +38,10 @@ def is_unseen(event: str, arguments: tuple[Any, ...]) -> bool:
     )
 
 
-def is_users_doing(frame: FrameType | None) -> bool:
-    """Whether the user's code has called it directly, or through a library that is not known."""
+def is_users_doing(frame: FrameType | None, known: Container[str] = ()) -> bool:
+    """Whether the user's code has called it, and not through a watched or `known` library."""
     package, is_for_user = _entry(frame)
-    return is_for_user and package not in _WATCHED and package not in _OTHER_STANDARD
+    return is_for_user and package not in _WATCHED and package not in known
 
 
 def _entry(frame: FrameType | None) -> tuple[str, bool]:

@@ -13,7 +13,6 @@ from drumline.protocol.types import NONCE_VARIABLE
 from drumline.runtime.context import become_program, is_submitted
 from drumline.runtime.on_import import on_import
 from drumline.runtime.reruns.draws import record_draws
-from drumline.runtime.reruns.removals import record_removals
 from drumline.runtime.reruns.retries import digest_included_files, doubts_at_end
 
 
@@ -53,7 +52,6 @@ if __name__ == "__main__":
     digest_included_files(Path(sys.argv[0]))
     seed_generators()
     record_draws()
-    record_removals()
     try:
         run_as_main(sys.argv[0])
     except SystemExit as ending:

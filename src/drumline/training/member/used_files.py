@@ -38,7 +38,7 @@ def watch_files(link: DriverLink, call: int | None) -> Callable[[], None]:
             sent = counts
 
     def add(paths: list[str], name: Any) -> None:
-        path = opened_files.data_path(name, folder) if len(paths) < MOST_FILES else None
+        path = opened_files.data_path(name, folder) if len(paths) <= MOST_FILES else None
         if path and path not in paths and path not in written:
             paths.append(path)
             if threading.get_native_id() == thread:

@@ -253,6 +253,8 @@ class _Call:
         self._log.finished[index] = finished.artifact.owner
         outputs = side_files.at_named_places(self._evidence.texts, used.cleared)
         lost = [path for path in outputs if not (os.path.exists(path) or note.has_fresh_name_in([path]))]
+        if used.read & used.written:  # A new run would start from this one's result.
+            lost = []
         self._note_end(index, note, used, began, lost)
         if lost:
             raise _NotShownError(NotCompared("the steps that were left did not write it again"), lost[0])
@@ -277,6 +279,9 @@ class _Call:
             named_files=side_files.digests_of(named | (also_read - read), began),
             outputs={path: each for path, each in outputs.items() if not now.has_fresh_name_in([path])},
             ended_at=time.time(),
+            spares_input=bool(
+                used and not used.read & used.written and outputs.keys().isdisjoint(note.named_files)
+            ),
         )
         self._log.note(index, ended)
 

@@ -8,6 +8,7 @@ from drumline.data.reruns.loaded_models import loaded_models_of
 from drumline.protocol.call_messages import LoggedCall
 from drumline.runtime.reruns.job_log import JobLog
 from drumline.runtime.reruns.retries import changed_variables, last_end
+from drumline.training.reruns.loads import LoadNote
 from drumline.training.reruns.notes import TrainNote
 from drumline.training.reruns.uses import uses_of
 
@@ -70,7 +71,18 @@ class Evidence:
             if call.state != "open" and path in old.files:
                 self.doubtful_file = path
                 return False
+        if old.precedes_retry and call.state != "open" and self._is_better_repeated(call, old):
+            self.changed_file = "perhaps something that it read from elsewhere"
+            return False
         return True
+
+    def _is_better_repeated(self, call: LoggedCall, old: TrainNote) -> bool:
+        """Whether it may have read something unseen, and a new run would not start from its result."""
+        log, uses = self._log, uses_of(self._log, call.index)[1]
+        if not (uses and any(map(side_files.is_unseen, uses.files)) and old.spares_input):
+            return False
+        loaded = [note.name for each, note in log.notes(LoadNote) if each.index < call.index]
+        return call.name not in (*loaded, *(load.name for load in uses.loads))
 
     def _edit(self, call: LoggedCall, old: TrainNote) -> str:
         """Of code or a model that the run used or, for a retry, of a file after the run had opened it."""
@@ -85,8 +97,6 @@ class Evidence:
             return model
         if (edit := uses.code.edit(self._log.session)) or not old.precedes_retry:
             return edit
-        if is_kept_work and any(map(side_files.is_unseen, uses.files)):
-            return "perhaps something that it read from elsewhere"
         judged = old.files.keys() | old.named_files.keys() if call.state != "open" else ()
         changes = side_files.changes({path: each for path, each in uses.files.items() if path not in judged})
         return next((path for path, at in changes.items() if at < self._now.interval.start), "")

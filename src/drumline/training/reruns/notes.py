@@ -56,6 +56,7 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
     steady: str = ""  # The `steady_digest` of its function. Release 0.4.0 had no field from here on.
     in_round: Round | None = None
     site: Site | None = None
+    spares_input: bool = False  # Its function has ended, and wrote over no file that it read or found named.
     after: int | None = None  # The index of the last run of its name that its attempt had come to, or -1.
 
     @property
@@ -125,7 +126,7 @@ def note_of(log: JobLog, fn: object, spec: TrainSpec, plans: dict[str, Plan]) ->
         fresh=(fresh := fresh_names(parts.texts)),
         rest=digest_without(fresh, fn),
         steady=steady_digest(fresh, fn),
-        site=current_site(),
+        site=current_site(log.session),
         in_round=current_round(),
         after=log.last_run.get(spec.name or "", -1),
     )

@@ -100,6 +100,8 @@ class UsesWatch:
         old = self._note
         self._seen |= (new := (self.read | self.read_for_rows) - self._seen)
         files = (old.files if old else {}) | side_files.digests_of(new, math.inf)
+        if len(self._seen) > side_files.MOST_FILES:
+            files = side_files.digests_of([side_files.UNSEEN], math.inf) | files
         written = side_files.names_of(self.written)
         kept = dict([each for each in files.items() if each[0] not in written][: side_files.MOST_FILES])
         modules = (old.code.modules if old else {}) | code.modules
