@@ -119,3 +119,19 @@ def test_boosting_notices_codes_that_differ_by_rank():
         return np.abs(booster.inplace_predict(codes) - labels).mean()
 
     assert train(fit)[0] < 0.1
+
+
+@known("a `break` is not seen while a variable holds an `enumerate` of the batches, so the epoch is over")
+def test_a_resume_after_a_break_from_a_held_enumerate_trains_on_every_row():
+    def fit(gang, epochs, limit):
+        rows = 0
+        for epoch in gang.epochs(epochs):
+            pairs = enumerate(epoch.batches(10))
+            for _, batch in pairs:
+                if gang.step >= limit:
+                    return rows
+                rows += sum(gang.all_gather(len(batch["id"])))
+        return rows
+
+    train(lambda gang: fit(gang, 1, 3), "limit")
+    or_refused(lambda: train(lambda gang: fit(gang, 2, 99), "limit", resume=True), 240)

@@ -94,6 +94,34 @@ def makes_no_call(gang, epochs, limit):
     return seen
 
 
+def accumulates(gang, epochs, limit):
+    total, own = np.zeros(1), np.zeros(1)
+    for epoch in gang.epochs(epochs):
+        for i, batch in enumerate(epoch.batches(5)):
+            own += batch["id"].sum() * i
+            if i % 2:
+                total += gang.all_reduce(own)
+            if gang.step == limit:
+                return None
+    return total.item()
+
+
+def returns_its_weights(gang, epochs, limit):
+    def train_epoch(epoch, weights):
+        for batch in epoch.batches(5):
+            if gang.step >= limit:
+                return weights
+            weights = 0.9 * weights + gang.all_reduce(batch["id"].sum(keepdims=True))
+        return weights
+
+    gang.track(weights=(weights := np.zeros(1)))
+    for epoch in gang.epochs(epochs):
+        weights = train_epoch(epoch, weights)
+        if gang.step >= limit:
+            break
+    return weights.item()
+
+
 def caps_its_epochs(gang, epochs, limit):
     seen = []
     for epoch in gang.epochs(epochs):
@@ -122,6 +150,7 @@ def slices_its_epochs(gang, epochs, limit):
     [
         *((each, 14) for each in (returns_first, breaks_twice, counts_steps_of_a_generator)),
         *((each, 14) for each in (leaves_a_helper_with_a_bar, makes_no_call, slices_its_epochs)),
+        *((each, 14) for each in (accumulates, returns_its_weights)),
         *((each, 10) for each in (returns_first, breaks_twice)),
     ],
 )

@@ -329,7 +329,7 @@ class StepController:
         self._left.forget()
         if self.pieces.purity.is_poisoned:
             self.guarded(self.pieces.purity.check_step)
-        self._tracker.habits.steps_call = group.calls != calls
+        self._tracker.habits.steps_call &= group.calls != calls
         if group.calls == calls:
             self.collective(group.mark, "step")
         elif group.background.is_busy:

@@ -33,7 +33,7 @@ NO_VALUE = object()
 class Habits:
     """What a member has learnt of the loop, and a restart must know too."""
 
-    steps_call: bool = True  # Whether the last step made a collective call of its own.
+    steps_call: bool = True  # Whether every step has made a collective call of its own.
     cut_at: int | None = None  # The batch at which the last epoch was left.
     copied_counts: dict[str, float] = field(default_factory=dict)  # See `resizing.counts`.
 

@@ -99,12 +99,13 @@ def leaves_loop(code: CodeType, loop: int, offset: int) -> bool:
 
 @cache
 def has_exit(code: CodeType, loop: int) -> bool:
-    """Say whether the body of that `for` loop ever takes its iterator off the value stack."""
-    head, depths = _index_at(code, loop), _depths(code)
-    body = range(head + 1, _index_at(code, _instructions(code)[head].argval))
-    pops = (index for index in body if _instructions(code)[index].opname in ("POP_TOP", "POP_ITER"))
-    is_taken = any(depths.get(index, depths[head]) < depths[head] for index in body)
-    return is_taken or any(depths.get(index) == depths[head] for index in pops)  # The last may take it.
+    """Say whether the body of that `for` loop returns, or takes its iterator off the value stack."""
+    instructions, head, depths = _instructions(code), _index_at(code, loop), _depths(code)
+    return any(
+        (name := instructions[index].opname) in ("RETURN_VALUE", "RETURN_CONST")
+        or (name in ("POP_TOP", "POP_ITER") and depths.get(index) == depths[head])
+        for index in range(head + 1, _index_at(code, instructions[head].argval))
+    )
 
 
 def statements_between(code: CodeType, loop: int, offset: int) -> int:
