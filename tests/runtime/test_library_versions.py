@@ -4,14 +4,25 @@ import pytest
 
 from drumline.runtime.ownership import installed_version
 
-UNKNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a namespace package has no origin")
 
+@pytest.fixture
+def install(tmp_path, monkeypatch):
+    def install(release, file):
+        for path in file, f"{release}.dist-info/RECORD":
+            (tmp_path / path).parent.mkdir(parents=True, exist_ok=True)
+            (tmp_path / path).write_text("" if path == file else f"{file},,\n")
 
-@pytest.mark.parametrize("file", ["__init__.py", pytest.param("metres.py", marks=UNKNOWN)])
-def test_an_installed_package_has_a_version(tmp_path, monkeypatch, file):
-    for folder in "units", "units-1.2.dist-info":
-        (tmp_path / folder).mkdir()
-    (tmp_path / "units" / file).touch()
-    (tmp_path / "units-1.2.dist-info/RECORD").write_text(f"units/{file},,\n")
     monkeypatch.syspath_prepend(tmp_path)
+    return install
+
+
+def test_an_installed_package_has_a_version(install):
+    install("units-1.2", "units/__init__.py")
     assert installed_version("units") == "1.2"
+
+
+def test_each_part_of_a_namespace_package_has_its_own_version(install, tmp_path):
+    install("units_length-1.2", "units/metres.py")
+    install("units_time-3.4", "units/seconds/__init__.py")
+    found = [installed_version(f"units.{name}", [str(tmp_path / "units")]) for name in ("metres", "seconds")]
+    assert (installed_version("units"), found) == (None, ["1.2", "3.4"])

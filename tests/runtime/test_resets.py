@@ -106,10 +106,14 @@ def test_two_versions_of_a_library_on_nodes_are_refused_by_name(make_cluster):
     c = make_cluster(up=False)
     for version in 1, 2:
         c.write("units.py,,", f"site{version}/units-{version}.0.dist-info/RECORD")
+        c.write("space/units.py,,", f"site{version}/space_units-{version}.0.dist-info/RECORD")
+        c.write(f"FACTOR = {version}", f"site{version}/space/units.py")
         site = c.write(f"FACTOR = {version}", f"site{version}/units.py").parent
         c.cli("up", f"--nodes={version}", "--slots=1", "--memory=64MB", env={"PYTHONPATH": str(site)})
     program = "import drumline as dl; print(dl.train(lambda _: __import__('units').FACTOR, workers=2).values)"
     assert "the library units is version" in c.run(program, check=False).stderr
+    spaced = program.replace("'units'", "'space.units'").replace(".FACTOR", ".units.FACTOR")
+    assert "the library space.units is version" in c.run(spaced, check=False).stderr
     assert c.run(program, env={"DRUMLINE_MIXED_LIBRARIES": "units"}).stdout in ("[1, 2]\n", "[2, 1]\n")
 
 

@@ -139,6 +139,13 @@ def test_state_is_each_processs_own(shared_cluster, case):
     assert answer(shared_cluster, module, "assert ask()", question) == "True\n"
 
 
+@pytest.mark.parametrize("first", ["None", "random.Random()"])
+def test_a_generator_that_the_program_has_seeded_is_not_cloned(shared_cluster, first):
+    module = f"import random\nrng = {first}\ndef seed(n):\n    global rng\n    rng = random.Random(n)\n"
+    module += "def draw():\n" + "    rng or seed(None)\n" * (first == "None") + "    return rng.random()"
+    assert answer(shared_cluster, module, "m.seed(0)", "m.draw() != m.random.Random(0).random()") == "True\n"
+
+
 def test_a_keeper_in_the_script_or_another_module_counts_for_every_kind_of_call(shared_cluster):
     program = """
     import os, drumline as dl, state, helpers

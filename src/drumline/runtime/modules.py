@@ -194,7 +194,11 @@ class _DriverFinder(MetaPathFinder):
         self, fullname: str, path: Sequence[str] | None, target: ModuleType | None = None
     ) -> ModuleSpec | None:
         parent = fullname.rpartition(".")[0]
-        if fullname in self._standard or (parent and parent not in self._shipped):
+        if parent and parent not in self._shipped:
+            if path and getattr(sys.modules.get(parent), "__file__", "") is None:  # A namespace package.
+                _compare_library(fullname, list(path))
+            return None
+        if fullname in self._standard:
             return None
         request = FindModule(
             fullname, current_worker().node.id, None if parent else installed_version(fullname)
@@ -209,6 +213,14 @@ class _DriverFinder(MetaPathFinder):
         spec.has_location = module.path is not None
         spec.submodule_search_locations = module.package_path
         return spec
+
+
+def _compare_library(name: str, folders: Sequence[str] | None = None) -> None:
+    """Raises if another of the job's workers has another version."""
+    if version := installed_version(name, folders):
+        module = call_patiently(None, FindModule(name, current_worker().node.id, version))
+        if module and module.refusal:
+            raise Error(module.refusal)
 
 
 def adopt_environment(environment: Environment) -> None:

@@ -4,12 +4,14 @@ A module is a library's if Python or an installed distribution put its file ther
 none of its source anywhere, so it is the user's.
 """
 
+import contextlib
 import functools
 import os
 import re
 import site
 import sys
 import sysconfig
+from collections.abc import Sequence
 from importlib.machinery import PathFinder
 from pathlib import Path
 
@@ -64,14 +66,27 @@ def is_installed(path: str) -> bool:
     return any(_metadata_of(root, re.split(r"[/.]", rest)[0]) for root, rest in below)
 
 
-def installed_version(package: str) -> str | None:
-    """Of the distribution from which this process would import a top-level module, without its build."""
-    spec = PathFinder.find_spec(package)
+def installed_version(module: str, folders: Sequence[str] | None = None) -> str | None:
+    """Of the distribution from which this process would import a module, without its build.
+
+    The module is a top-level one, or part of a namespace package that has these folders.
+    """
+    spec = PathFinder.find_spec(module.rpartition(".")[2], folders)
     if spec is None or spec.origin is None:
         return None
-    root = Path(spec.origin).parents[spec.submodule_search_locations is not None]
-    metadata = _metadata_of(str(root), package)
+    root = Path(spec.origin).parents[module.count(".") + (spec.submodule_search_locations is not None)]
+    metadata = _metadata_listing(root, spec.origin) if folders else _metadata_of(str(root), module)
     return metadata and re.split(r"[-+]", metadata.rpartition(".")[0])[1]
+
+
+def _metadata_listing(root: Path, file: str) -> str | None:
+    entry = b"\n" + os.fsencode(os.path.relpath(file, root)) + b","
+    for name, folder in _distributions(str(root)):
+        if Path(file).relative_to(root).parts[0] in _packages(name, str(root / folder)):
+            with contextlib.suppress(OSError):
+                if entry in b"\n" + (root / folder / "RECORD").read_bytes():
+                    return folder
+    return None
 
 
 @functools.cache

@@ -7,7 +7,7 @@ from typing import Any, NamedTuple, NoReturn
 
 from drumline.errors import PicklingError
 from drumline.runtime.imports.keepers import Keeper, Kept
-from drumline.runtime.imports.variables import ABSENT, Change, Path
+from drumline.runtime.imports.variables import ABSENT, Change, Path, is_generator
 
 MOST_BYTES = 64 * 2**20  # For each module.
 MOST_KEPT_BYTES = 2**18  # Of its variables that have keepers. Most are caches, which no worker will use.
@@ -54,6 +54,8 @@ def edits_of(
     """`imported` names the objects that the module's import made, by id. A worker has its own of each."""
     edits, room = [], {False: MOST_BYTES, True: MOST_KEPT_BYTES}
     for change, (keepers, by_script) in changes:
+        if is_generator(change.value) and is_generator(change.before):
+            continue
         if id(change.value) in imported and not change.is_refill:
             change = change._replace(value=_Variable(module, imported[id(change.value)]))
         if not by_script and (edit := _edit(module, change, room[bool(keepers)])):
@@ -88,6 +90,8 @@ def _edit(module: str, change: Change, room: int) -> Edit | None:
 
     if change.value is ABSENT:
         return Edit(change.path, None, False)
+    if type(change.value) in (type(None), bool, int, float):  # A cache may have many.
+        return Edit(change.path, pickle.dumps(change.value), False)
     try:
         with noting_refs() as refs:
             pickled = dumps(change.value, what := _describe(module, change.path), most_bytes=room)

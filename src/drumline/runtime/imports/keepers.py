@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 from drumline.runtime.imports.places import Code, Place, Program, identity
 from drumline.runtime.imports.uses import Step, Use
-from drumline.runtime.imports.variables import Change, part_of
+from drumline.runtime.imports.variables import Change, is_generator, part_of
 
 Keeper = tuple[str, int]  # The file of a function, and its first line.
 
@@ -33,7 +33,7 @@ class _Write(NamedTuple):
 def kept(program: Program, module: ModuleType, change: Change) -> Kept:
     search = _Search(program, module, change)
     writes = list(search.writes())
-    if any(map(search.is_outright, writes)):
+    if not is_generator(change.value) and any(map(search.is_outright, writes)):
         return Kept()
     writes = [each for each in writes if change.is_refill or not each.is_within]
     guards = {code for each in writes for code in search.guards(each)}

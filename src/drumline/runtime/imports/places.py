@@ -69,6 +69,7 @@ class Program:
         self.callers: dict[Code, list[tuple[Code, int]]] = defaultdict(list)  # With the line of each call.
         self.callees: dict[Code, list[tuple[Code, int]]] = defaultdict(list)
         self.writes: dict[Code, list[Use]] = {}
+        self.keys = {key for code in self.codes for key in code.body.keys}  # All that the code spells out.
         for code in self.codes:
             self._link(code)
 

@@ -11,10 +11,9 @@ from drumline.runtime.imports import keepers
 from drumline.runtime.imports.edits import Edits
 from drumline.runtime.imports.keepers import Kept
 from drumline.runtime.imports.places import File, Program
+from drumline.runtime.imports.uses import Step
 from drumline.runtime.imports.variables import Change, Path
 from drumline.runtime.notebooks import present_cell
-
-MOST_REMEMBERED = 10_000
 
 
 class _Module(Protocol):
@@ -30,7 +29,7 @@ class Sources:
         self._modules: Sequence[tuple[str, _Module]] = ()
         self._files: dict[str, File] = {}
         self._program: Program | None = None
-        self._found: dict[tuple[str, Path, bool], Kept] = {}
+        self._found: dict[tuple[str, Path, bool, type], Kept] = {}
         self._inherited: dict[tuple[str, Path], Kept] = {}
 
     def update(self, modules: Sequence[tuple[str, _Module]]) -> None:
@@ -44,12 +43,11 @@ class Sources:
     def kept(self, module: ModuleType, change: Change) -> Kept:
         if (inherited := self._inherited.get((module.__name__, change.path))) == Kept():
             return inherited
-        if (key := (module.__name__, change.path, change.is_refill)) not in self._found:
-            if len(self._found) > MOST_REMEMBERED:
-                self._found.clear()
-            program = self._program = self._program or Program([*self._of_modules(), *_scripts()])
-            self._found[key] = found = keepers.kept(program, module, change)
-            return found
+        program = self._program = self._program or Program([*self._of_modules(), *_scripts()])
+        # A cache's entries are all alike, apart from any that the code names.
+        path = change.path[:1] + tuple(key if key in program.keys else Step.ANY for key in change.path[1:])
+        if (key := (module.__name__, path, change.is_refill, type(change.value))) not in self._found:
+            self._found[key] = keepers.kept(program, module, change)
         return self._found[key]
 
     def _of_modules(self) -> list[File]:

@@ -60,6 +60,11 @@ class Body:
     calls: list[Call] = field(default_factory=list)
     results: list[Chain] = field(default_factory=list)
 
+    @functools.cached_property
+    def keys(self) -> set[Any]:
+        uses: list[Use | Call] = [*self.reads, *self.writes, *self.calls]
+        return {key for chain in (*(use.chain for use in uses), *self.results) for key in chain}
+
 
 def parsed(source: bytes | str) -> ast.Module:
     try:

@@ -20,6 +20,7 @@ DEEPEST = 6
 
 Path = tuple[Any, ...]  # A variable's name, and then keys, indexes or attributes.
 ABSENT = object()
+_GENERATORS = "Random", "RandomState", "Generator"
 _SCALARS = (type(None), bool, int, float, complex, str, bytes)
 
 
@@ -171,6 +172,12 @@ def differences(old: Mapping[Any, Snapshot], new: Mapping[Any, Any], path: Path 
         else:
             yield Change((*path, key), value, ABSENT)
     yield from (Change((*path, key), ABSENT, old[key].value) for key in old if key not in new)
+
+
+def is_generator(value: object) -> bool:
+    """Of random numbers. Workers that shared one would all draw the same."""
+    package = type(value).__module__.partition(".")[0]
+    return package in ("random", "numpy", "torch") and type(value).__name__ in _GENERATORS
 
 
 def is_plain(value: object) -> bool:
