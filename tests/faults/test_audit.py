@@ -9,7 +9,7 @@ import pytest
 import drumline
 from tests.faults.audit.campaign import Audit, BackedUpHosts
 from tests.faults.audit.client import append
-from tests.faults.audit.judge import Record, breaches, done_once
+from tests.faults.audit.judge import Record, breaches, done_once, one_writer
 from tests.support.network import namespaces_work
 from tests.support.seccomp import skip_without_file_guard
 
@@ -82,3 +82,11 @@ def test_the_judge_excuses_only_a_call_of_once_that_began_before_the_record(tmp_
     append(tmp_path, **later, key="key", value="second", at=4)
     found = breaches(Record(tmp_path), None, [done_once])
     assert breach in found["done_once"] if breach else not found
+
+
+@pytest.mark.parametrize(("cut_off", "is_breach"), [(1, False), (2, True)])
+def test_the_judge_excuses_a_late_write_only_on_a_node_that_was_cut_off(tmp_path, cut_off, is_breach):
+    append(tmp_path, "wrote", generation=1, step=20, group=2, at=2)
+    append(tmp_path, "wrote", generation=0, step=10, group=1, at=3)
+    append(tmp_path, "cut", groups=[cut_off], since=1, at=4)
+    assert bool(breaches(Record(tmp_path), None, [one_writer])) == is_breach

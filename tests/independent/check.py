@@ -15,6 +15,8 @@ from tests.independent import clients
 from tests.independent.program import EPOCHS, KEYS, RESUMED, ROWS, WIDE, WORKERS, digest
 
 PARTIAL_SECONDS = 10
+LONGEST_FAULT_S = 60  # With the repair that follows it.
+SKEW_S = 5  # A program may see a death before the controller does.
 BLANK_STATE = digest(np.zeros(40_000))
 BULK_SUMS = [clients.BULK_ROWS] + [
     sum(range(clients.BULK_ROWS)) * n for n in range(1, clients.BULK_COLUMNS + 2)
@@ -258,9 +260,24 @@ def query_answers():
     return {name: clients.frame_digest(frame) for name, frame in answers.items()}
 
 
+def was_harmed(record, machine, since, until):
+    """Whether a fault or a death may have reached that machine, or any, in that time."""
+    faults = [each for each in record["fault"] if ":" in each["what"]]
+    harms = [
+        (each["time"], None if each["what"].startswith(("blackout", "overlap", "unlink")) else each["target"])
+        for each in faults
+    ]
+    events = (each["event"] for each in record["event"])
+    harms += [(each["time"], each["subject"]) for each in events if each["kind"] == "node died"]
+    return any(
+        since <= at <= until + SKEW_S and (not machine or where in (None, machine)) for at, where in harms
+    )
+
+
 def right_answers(record):
     for entry in record["task"] + record["put"]:
-        may_be_lost = entry["kind"] == "put" and entry.get("error") == "DataLostError"
+        is_lost = entry["kind"] == "put" and entry.get("error") == "DataLostError"
+        may_be_lost = is_lost and was_harmed(record, None, entry["time"] - LONGEST_FAULT_S, entry["time"])
         if not may_be_lost and entry.get("answer") != digest(np.arange(clients.VALUES) * entry["seed"]):
             yield f"a value is wrong or missing: {entry}"
     for entry in record["query"]:
@@ -283,7 +300,7 @@ def second_passes_move_no_row(record):
 
 
 def actors_in_order(record):
-    counts, current = Counter(), None
+    counts, current, born_at = Counter(), None, 0
     for call in record["actor"]:
         if "error" in call:
             if call["error"] != "ActorDiedError":
@@ -292,6 +309,10 @@ def actors_in_order(record):
         life, count, number = call["answer"]
         if number != call["number"] or count != counts[life] + 1 or (life != current and counts[life]):
             yield f"an actor's call was repeated, skipped, reordered or answered by a replaced actor: {call}"
+        if current not in (None, life):
+            if not was_harmed(record, current.split()[1], born_at - LONGEST_FAULT_S, call["time"]):
+                yield f"the actor {current} died, and nothing had harmed its machine"
+            born_at = call["time"]
         counts[life], current = count, life
 
 

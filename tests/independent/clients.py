@@ -11,6 +11,7 @@ import numpy as np
 import polars as pl
 
 import drumline as dl
+from drumline.runtime.context import current_worker
 from tests.independent import features
 from tests.independent.program import connect, digest, note, note_second_passes
 
@@ -34,7 +35,7 @@ def add(left, right):
 @dl.remote(max_restarts=-1)
 class Ledger:
     def __init__(self):
-        self.life, self.calls = secrets.token_hex(4), 0
+        self.life, self.calls = f"{secrets.token_hex(4)} {current_worker().node.id}", 0
 
     def enter(self, number):
         self.calls += 1

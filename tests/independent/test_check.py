@@ -64,6 +64,15 @@ def repeat_an_actor_call(record):
     record["actor"].insert(0, first(record, "actor", lambda call: "answer" in call))
 
 
+def end_a_healthy_actor(record):
+    record["fault"] = record["event"] = []
+    record["actor"].append({"answer": ["new m0", 1, 0], "number": 0, "time": 0})
+
+
+def lose_a_put_before_any_fault(record):
+    record["put"].append({"kind": "put", "error": "DataLostError", "seed": 1, "time": 0})
+
+
 def keep_one_disk(record):
     record["disks"][0]["disks"] = {"m0": record["disks"][0]["disks"]["m0"]}
 
@@ -112,6 +121,8 @@ DOCTORED = {
     "a wrong task result": ("right_answers", lambda r: shift(r["task"][0], "seed")),
     "a wrong query result": ("right_answers", lambda r: r["query"][0].update(answer="")),
     "an actor's call made twice": ("actors_in_order", repeat_an_actor_call),
+    "an actor that dies for no reason": ("actors_in_order", end_a_healthy_actor),
+    "a put that is lost for no reason": ("right_answers", lose_a_put_before_any_fault),
     "a hung program": ("only_time_is_lost", lambda r: r["exit"][0].update(code="hung")),
     "an empty record": ("only_time_is_lost", lambda r: r.clear()),
 }

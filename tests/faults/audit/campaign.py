@@ -17,7 +17,7 @@ from pathlib import Path
 import psutil
 
 from tests.faults.audit import programs
-from tests.faults.audit.client import SETTINGS, UNREACHABLE, note_status
+from tests.faults.audit.client import SETTINGS, UNREACHABLE, append, note_status
 from tests.faults.audit.judge import Record, breaches
 from tests.faults.hosts import Hosts
 from tests.support.throttle import throttled
@@ -192,18 +192,26 @@ class Audit:
         self.linger()
         self.hosts.resume(*ids)
 
+    @contextlib.contextmanager
+    def noting_a_cut(self, *ids):
+        since = time.time()
+        yield
+        append(self.record.folder, "cut", since=since, groups=list(map(self.hosts.pid, ids)))
+
     def cut_off(self, id):
-        self.hosts.cut_off(id)
-        self.linger()
-        self.hosts.reconnect(id)
+        with self.noting_a_cut(id):
+            self.hosts.cut_off(id)
+            self.linger()
+            self.hosts.reconnect(id)
 
     def cut_link(self, id):
         other = self.random.choice([each for each in [*self.homes(), "c0"] if each != id] or self.nodes)
         harm = self.random.choice(["all", "all", "reset", "large"])
         self.faults[-1] += other, harm
-        self.hosts.cut(id, other, harm)
-        self.linger()
-        self.hosts.mend(id, other, harm)
+        with self.noting_a_cut(id, other):
+            self.hosts.cut(id, other, harm)
+            self.linger()
+            self.hosts.mend(id, other, harm)
 
     def _process(self, id, is_member):
         """A member on that node, or else another of its workers, such as a relay."""
@@ -307,9 +315,10 @@ class Audit:
                 (id := self.node_of(leader)),
                 (stop_s := self.random.choice([3, 5, 13, 13])),
             )
-            getattr(self.hosts, stop)(id)
-            time.sleep(stop_s)
-            getattr(self.hosts, go)(id)
+            with self.noting_a_cut(*[id] * (stop == "cut_off")):
+                getattr(self.hosts, stop)(id)
+                time.sleep(stop_s)
+                getattr(self.hosts, go)(id)
 
     def blackout(self):
         self.strike("kill", *self.hosts.machines)

@@ -7,6 +7,7 @@ from itertools import pairwise
 from tests.faults.audit.programs import BATCH, EPOCHS, SAVE_EVERY, token, weight
 
 PARTIAL_S = 10
+REJOIN_S = 5
 
 
 class Record:
@@ -145,10 +146,19 @@ def done_once(record, clean):
 
 
 def one_writer(record, clean):
-    """Only members of an aborted generation may write over a later step's file."""
+    """A replaced member may write late only while its node runs on and is cut off, which is a known issue.
+
+    A record of real machines does not say when they were cut off.
+    """
     for before, after in pairwise(record["wrote"]):
+        cuts = (each for each in record["cut"] if after["group"] in each["groups"])
+        is_excused = record.skew_s or any(
+            each["since"] < after["at"] < each["at"] + REJOIN_S for each in cuts
+        )
         if after["generation"] == before["generation"] and after["step"] < before["step"]:
             yield f"{after} wrote over {before}"
+        if after["generation"] < before["generation"] and not is_excused:
+            yield f"a member of an aborted generation, {after}, wrote over {before}"
 
 
 def drained_means_idle(record, clean):
