@@ -6,6 +6,6 @@
 
 **Cause.** A dead worker's refs were dropped, but its tasks went on.
 
-**Fix.** A task that a dead worker was waiting for is killed, unless another process holds its result. Other tasks go on: their caller may have saved a checkpoint since, and will not call them again.
+**Fix.** A task that a dead worker was waiting for is killed, with the tasks that make its inputs, unless another process holds its result. Other tasks go on: their caller may have saved a checkpoint since, and will not call them again.
 
 **Test.** `tests/faults/scenarios/test_orphans.py`.

@@ -6,7 +6,7 @@
 
 **Cause.** A finished rewrite was recognised only by its tag in the input's names.
 
-**Fix.** Its note now has a digest of the newest file that it replaces. If that file is gone and the input has older files of others, a finished write counts as made: it is passed over under its key, and refused without one.
-An unfinished one is refused, since nobody can tell. Compactions, and input that the attempt has itself put there, are exempt. A program that copies new input in with its old times is refused too, and needs a new key.
+**Fix.** Its note now has a digest of the newest file that it replaces. If that file is gone and the input has older files of others, the write is refused. Compactions, and input that the attempt has itself put there, are exempt.
+Passing over a finished write was tried first. A check showed that a table which its producer had delivered again was then left uncleaned, and nobody can tell that from a compaction. So such a retry now needs a new key.
 
 **Test.** `test_another_programs_write_does_not_hide_a_finished_rewrite` in `tests/data/engine/test_rewrites.py`.

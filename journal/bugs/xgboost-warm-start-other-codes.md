@@ -6,6 +6,6 @@
 
 **Cause.** Nothing compared the rows' categories with the model's.
 
-**Fix.** A difference is refused, with the model's order. The user makes the matrix, so it cannot be coded again.
+**Fix.** A difference is refused. The names are compared as bytes, since XGBoost 3.2 cuts accented ones inside a letter: a first version failed every restart on those. The user makes the matrix, so it cannot be coded again.
 
 **Test.** `test_xgboost_adds_no_trees_under_other_codes` in `tests/boosting/test_going_on.py`.

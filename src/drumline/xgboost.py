@@ -8,6 +8,7 @@ from functools import cache, partial
 from typing import Any
 
 import numpy as np
+import pyarrow as pa
 import xgboost as xgb
 from xgboost.tracker import RabitTracker
 
@@ -112,7 +113,14 @@ def _check_matrices(gang: Gang, dtrain: xgb.DMatrix, evals: Sequence[tuple[xgb.D
 def _categories_of(holder: xgb.DMatrix | xgb.Booster) -> dict[str, list[object]]:
     is_categorical = "c" in (holder.feature_types or ())
     found = holder.get_categories(export_to_arrow=True).to_arrow() if is_categorical else None
-    return {f"the categories of {name!r}": each.to_pylist() for name, each in found or () if each is not None}
+    # XGBoost cuts its texts by characters, and so at times inside one.
+    return {
+        f"the categories of {name!r}": (
+            each.view(pa.binary()) if each.type == pa.string() else each
+        ).to_pylist()
+        for name, each in found or ()
+        if each is not None
+    }
 
 
 def _check_codes(model: xgb.Booster, dtrain: xgb.DMatrix) -> None:
@@ -121,8 +129,8 @@ def _check_codes(model: xgb.Booster, dtrain: xgb.DMatrix) -> None:
     for what, listed in _categories_of(model).items():
         if present.get(what, listed) != listed:
             raise ResumeError(
-                f"{what} are not those of the model that is added to. List them as it does, beginning "
-                f"{listed[:5]}, with pd.Categorical(..., categories=[...]) or pl.Enum([...])"
+                f"{what} are not those of the model that is added to. List them in its order, "
+                "with pd.Categorical(..., categories=[...]) or pl.Enum([...])"
             )
 
 

@@ -90,12 +90,12 @@ def test_xgboost_adds_no_trees_under_other_codes():
 
     def night(routes, **options):
         def fit(gang):
-            frame = pd.DataFrame({"route": pd.Categorical(list("abc") * 20, categories=list(routes))})
+            frame = pd.DataFrame({"route": pd.Categorical(list("aéc") * 20, categories=list(routes))})
             drumline.xgboost.train(gang, {}, xgb.DMatrix(frame, [1, 2, 3] * 20, enable_categorical=True), 2)
 
         dl.train(fit, workers=2, name="coded", **options)
 
-    night("abc")
-    night("abc", init_from="coded")
-    with pytest.raises(dl.Error, match=r"categories of 'route'.*\['a', 'b', 'c'\]"):
-        night("bac", init_from="coded")
+    night("aéc")
+    night("aéc", init_from="coded")
+    with pytest.raises(dl.Error, match=r"categories of 'route' are not those"):
+        night("éac", init_from="coded")

@@ -427,3 +427,24 @@ def test_a_dead_writes_files_are_removed_from_a_full_disk(tmp_path, monkeypatch)
     monkeypatch.setattr(Destination, "write", if_there_is_room(Destination.write))
     monkeypatch.setattr(os, "mkdir", if_there_is_room(os.mkdir))
     assert table.write("c0")
+
+
+def test_a_writer_that_wakes_is_never_told_that_a_write_which_was_made_was_not(new_table, monkeypatch):
+    writer, told = Interruption(monkeypatch), set()
+
+    def commit():
+        try:
+            write.commit()
+        except (dl.Error, OSError) as error:
+            return "rows are not in" in str(error) or "Nothing was written" in str(error)
+
+    for step in itertools.count():
+        write = (table := new_table()).begin("b0")
+        write.close([f"day={day}/{day}.staged" for day in DAYS["b0"]], None)
+        if not writer.start(commit, step):
+            break
+        was_made = table.read() == ["b0"] * 2
+        assert table.write("c0")
+        writer.wake()
+        told.add((was_made, bool(writer.result)))
+    assert (True, True) not in told and {(True, False), (False, True)} <= told

@@ -24,7 +24,7 @@ from drumline.data.planner.flow import Flow, schema_of
 from drumline.data.planner.planner import plan_last_stage, sorted_by
 from drumline.data.planner.query import Query
 from drumline.data.planner.subsets import first_partitions
-from drumline.errors import Error
+from drumline.errors import Error, ResumeError
 from drumline.protocol.control_messages import ConfirmAttempt
 from drumline.runtime.context import current_worker, in_worker
 from drumline.runtime.session import Session
@@ -149,7 +149,12 @@ class Write:
         targets = [f"{self._folder.path}/{name}" for name in self._plan.parts.values()]
         for_each(self._files.make_folder, folders_of(targets))
         self._is_in_doubt = True
-        if not self.staging.commit(self._plan):
+        if (is_made := self.staging.commit(self._plan)) is None:
+            raise ResumeError(
+                f"write_parquet: others have changed {self._folder.name} while this write was committing. It "
+                "may have been made before theirs, so check the rows before you repeat it."
+            )
+        if not is_made:
             raise self._stopped()
         self._is_in_doubt = False
         for other in self._stagings:  # They began before this change, so none can commit.

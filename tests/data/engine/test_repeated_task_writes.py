@@ -18,6 +18,13 @@ def compact():
 def in_a_task(fn):
     dl.get(dl.remote(fn).remote())
 
+def double_materialized():
+    rows = dl.read_parquet(HERE / "fares").with_columns(pl.col("fare") * 2).materialize()
+    rows.write_parquet(HERE / "fares", overwrite=True)
+
+def in_a_gang(fn):
+    dl.train(lambda gang: fn(), workers=1)
+
 def double_in_memory():
     rows = pl.read_parquet(HERE / "fares/*.parquet") * 2
     dl.from_polars(rows).write_parquet(HERE / "fares", overwrite=True)
@@ -55,13 +62,14 @@ def run(cluster, folder, body, options=""):
     [
         ("double()", 2),
         ("double_in_memory()", 2),
+        ("double_materialized()", 2),
         ("compact(); double(); compact()", 2),
         ("dl.get(dl.remote(double).remote())", 2),
         ("double('fares', 'other'); double('other', 'fares')", 4),
     ],
 )
 def test_a_rewrite_is_not_applied_to_its_own_result(shared_cluster, tmp_path, steps, fare):
-    program = run(shared_cluster, tmp_path, f"{steps}; die_once()")
+    program = run(shared_cluster, tmp_path, f"{steps}; die_once()", "retry_exceptions=True")
     assert column(tmp_path / "fares", "fare") == [fare]
     assert program.returncode and "has already replaced" in program.output
 
@@ -81,6 +89,14 @@ def test_writes_that_can_be_repeated_are(shared_cluster, tmp_path, steps, fare):
     program = run(shared_cluster, tmp_path, steps)
     assert not program.returncode, program.output
     assert column(tmp_path / "out", "fare") == [fare]
+
+
+def test_the_same_rows_in_another_order_are_written_again(shared_cluster, tmp_path):
+    steps = (
+        "rows = pl.DataFrame({'fare': [1, 2]}).sort('fare', descending=is_first('ran')); "
+        "dl.from_polars(rows).write_parquet(HERE / 'out', overwrite=True); die_once()"
+    )
+    assert not run(shared_cluster, tmp_path, steps).returncode
 
 
 def test_a_retry_after_an_exception_may_write_new_rows(shared_cluster, tmp_path):
@@ -119,6 +135,28 @@ def test_a_task_whose_result_was_lost_writes_only_to_an_empty_folder(cluster, is
             marks=pytest.mark.xfail(
                 strict=True, reason="only a plan's own files show a rewrite to later attempts"
             ),
+        ),
+        (
+            "ref = dl.remote(double).remote(); dl.once('a', lambda: dl.get(ref)); dl.get(ref); die_once()",
+            True,
+            2,
+        ),
+        (
+            "dl.once('a', lambda: in_a_gang(double)); die_once(); dl.once('b', lambda: in_a_gang(double))",
+            False,
+            4,
+        ),
+        pytest.param(
+            "in_a_task(lambda: (double('fares', 'next'), double('next', 'fares'))); die_once()",
+            True,
+            4,
+            marks=pytest.mark.xfail(strict=True, reason="a mark does not say which folders the rows came by"),
+        ),
+        pytest.param(
+            "dl.train(lambda gang: (in_a_task(double), die_once()), workers=1)",
+            True,
+            2,
+            marks=pytest.mark.xfail(strict=True, reason="a gang's generations share no notes"),
         ),
         ("in_a_task(compact); die_once(); in_a_task(double)", False, 2),
         ("in_a_task(double); in_a_task(double)", False, 4),

@@ -87,7 +87,7 @@ def test_a_restarted_programs_compaction_takes_in_the_files_that_have_come(share
     "steps, is_refused, fare",
     [
         ("double(); another_program_compacts(); die_once()", True, 2),
-        ("dl.once('a', lambda: (double(), another_program_compacts(), die_once()))", False, 2),
+        ("dl.once('a', lambda: (double(), another_program_compacts(), die_once()))", True, 2),
         ("compact(); another_program_compacts(); die_once()", False, 1),
         ("[each.unlink() for each in TABLE.iterdir()]; produce('new'); double(); die_once()", False, 2),
     ],
@@ -97,4 +97,4 @@ def test_another_programs_write_does_not_hide_a_finished_rewrite(
 ):
     job = submit(shared_cluster, STEPS.format(table=table) + steps, check=not is_refused)
     assert column(table, "fare") == [fare]
-    assert ("dl.once" in job.output) == is_refused
+    assert ("as a new job" in job.output) == is_refused

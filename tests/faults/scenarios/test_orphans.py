@@ -63,7 +63,7 @@ def fit(gang):
     if not gang.generation:
         (HERE / "member").write_text(str(os.getpid()))
         report.remote()
-    dl.get(publish.remote())
+    dl.get(dl.remote(lambda published: None).remote(publish.remote()))
 
 dl.train(fit, workers=1)
 print("trained")

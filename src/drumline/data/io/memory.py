@@ -34,10 +34,17 @@ class FrameSource:
     def pin(self) -> bytes:
         if self._pinned is None:
             digest = xxhash.xxh3_128()
-            for part in self._frame.iter_slices(1 << 22):
-                digest.update(part.select(map(_by_value, self.schema.items())).hash_rows().to_numpy().data)
+            for hashes in self._row_hashes():
+                digest.update(hashes.to_numpy().data)
             self._pinned = msgspec.msgpack.encode(("frame", 1, self._frame.height, digest.digest()))
         return self._pinned
+
+    def unordered_digest(self) -> int:
+        return sum(int(hashes.to_numpy().sum()) for hashes in self._row_hashes()) % 2**64
+
+    def _row_hashes(self) -> Iterator[pl.Series]:
+        for part in self._frame.iter_slices(1 << 22):
+            yield part.select(map(_by_value, self.schema.items())).hash_rows()
 
     def splits(self, pinned: bytes, target_bytes: int) -> list[Split]:
         if pinned != self.pin():

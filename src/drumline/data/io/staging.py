@@ -79,13 +79,16 @@ class Staging:
     def announce(self) -> None:
         self.files.write(self._path_of(CLOSING), b"")
 
-    def commit(self, plan: CommitPlan) -> bool:
-        """Whether the plan was carried out, by this process or another."""
+    def commit(self, plan: CommitPlan) -> bool | None:
+        """Whether the plan was carried out, by this process or another. None if later writes hide that."""
         self.files.sync(self.path)
-        if self._carry_out(self._decide(msgspec.json.encode(plan))):
+        if self._carry_out(verdict := self._decide(msgspec.json.encode(plan))):
             return True
         table = self._stamps()
-        return plan.is_in(table) and table.keys().isdisjoint(plan.markers.values())
+        if plan.is_in(table) and table.keys().isdisjoint(plan.markers.values()):
+            return True
+        has_old_files = bool(plan.old) and plan.old.items() <= table.items()
+        return False if verdict == _REFUSAL or has_old_files else None
 
     def settle(self) -> None:
         """Finish the write if it has committed, and otherwise stop it. Then remove the folder."""

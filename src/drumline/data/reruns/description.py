@@ -196,11 +196,9 @@ def have_functions(plans: Iterable[Plan]) -> bool:
     return any(map(calls_functions, plans))
 
 
-def frames_digest(plan: Plan) -> str:
-    """Of the rows in memory that it reads. Empty if there are none."""
+def frame_sources(plan: Plan) -> list[FrameSource]:
     sources = (each.source for each in nodes_of([plan]) if isinstance(each, Scan))
-    frames = [source.pin() for source in sources if isinstance(source, FrameSource)]
-    return digest_of(frames) if frames else ""
+    return [source for source in sources if isinstance(source, FrameSource)]
 
 
 def fixed_sources(nodes: Iterable[Plan]) -> list[FixedFiles]:

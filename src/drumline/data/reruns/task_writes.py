@@ -9,10 +9,10 @@ import re
 from typing import NamedTuple
 
 from drumline.data.io.written_names import tag_in
-from drumline.data.logical.plan import Plan
+from drumline.data.logical.pinning import Pinned
 from drumline.data.output_folder import Folder
-from drumline.data.reruns.description import frames_digest
-from drumline.data.reruns.rewrites import fixed_listings, only_compacts, replaced_input
+from drumline.data.reruns.description import frame_sources
+from drumline.data.reruns.rewrites import only_compacts, pinned_listings
 from drumline.errors import ResumeError
 from drumline.runtime.context import current_worker
 from drumline.runtime.tasks.client import worker_client
@@ -25,25 +25,26 @@ _TAG_DIGITS = 16  # Any mark comes before them.
 class _Note(NamedTuple):
     folder: str
     tag: str
-    frames: str
+    frames: list[int]
     is_compaction: bool  # A second one changes no row.
 
 
 class TaskWrite:
     """Make it after the folder and the plan's files are listed, so that it knows all of their writers."""
 
-    def __init__(self, call: TaskSpec, plan: Plan, folder: Folder, tag: str) -> None:
+    def __init__(self, call: TaskSpec, pinned: Pinned, folder: Folder, tag: str) -> None:
         self._call, self._folder = call, folder
-        self._read = {tag_in(file.path) for _, files in fixed_listings(plan) for file in files}
+        paths = [file.path for _, files in pinned_listings(pinned) for file in files]
+        self._read, self._replaced = set(map(tag_in, paths)), set(map(tag_in, filter(folder.replaces, paths)))
         self._in_folder = {tag_in(path) for path in folder.files() if path.endswith(".parquet")}
-        self._replaced = {tag_in(file.path) for file in replaced_input(plan, folder)}
-        self._note = _Note(folder.url, tag, frames_digest(plan), bool(self._replaced) and only_compacts(plan))
+        frames = [source.unordered_digest() for source in frame_sources(pinned.plan)]
+        self._note = _Note(folder.url, tag, frames, bool(self._replaced) and only_compacts(pinned.plan))
         [answer] = worker_client().ask(NoteForReruns(0, call.id, pickle.dumps(self._note)))
         assert answer
         self._recalled: Recalled = pickle.loads(answer.data)
         self._earlier: list[_Note] = list(map(pickle.loads, self._recalled.earlier))
         self._here = [each for each in self._earlier if each.folder == folder.url]
-        self._mark = self._recalled.scope and f"{self._recalled.scope}{current_worker().caller.attempt:04x}"
+        self._mark = self._call.scope and f"{self._call.scope}{current_worker().caller.attempt:04x}"
 
     @property
     def tag(self) -> str:
@@ -77,7 +78,7 @@ class TaskWrite:
 
     def _reads_an_earlier_attempts_change(self) -> bool:
         marks = set(map(_mark_in, self._replaced)) - {self._mark}
-        scope = self._recalled.scope
+        scope = self._call.scope
         return bool(scope) and not self._note.is_compaction and any(each.startswith(scope) for each in marks)
 
     def _reads_an_earlier_runs_change(self) -> bool:
@@ -87,10 +88,10 @@ class TaskWrite:
         return bool(_written_by(self._earlier[self._earlier.index(self._here[0]) :], self._read))
 
     def _has_doubtful_frames(self) -> bool:
-        """Any library can have read them from the folder. But `retry_exceptions` asks for new rows."""
+        """Any library can have read them from the folder. But a retry after an error wants new rows."""
         frames = self._note.frames
         is_new = bool(frames) and all(each.frames != frames for each in self._here)
-        return is_new and not self._call.retry_exceptions
+        return is_new and not self._recalled.had_raised
 
 
 def _mark_in(tag: str) -> str:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from drumline.data import publish
 from drumline.data.logical.fingerprint import settings_of
-from drumline.data.logical.pinning import pin
+from drumline.data.logical.pinning import Pinned, pin
 from drumline.data.logical.plan import Plan, Scan
 from drumline.data.operators.partitions import check_keys
 from drumline.data.output_folder import Folder
@@ -18,7 +18,7 @@ from drumline.data.reruns import opened_files, rewrites, side_files
 from drumline.data.reruns.description import (
     describe,
     digest_of,
-    frames_digest,
+    frame_sources,
     have_functions,
     input_digests,
     is_same_version,
@@ -33,10 +33,11 @@ from drumline.data.reruns.queries import queries_of, with_fixed_files
 from drumline.data.reruns.task_writes import TaskWrite
 from drumline.data.reruns.write_history import FolderVersion, WriteNote, tag_of, write_history_of
 from drumline.errors import Error, ResumeError
-from drumline.runtime.reruns.job_log import JobLog, current_keys, job_log_of
+from drumline.runtime.reruns.job_log import JobLog, job_log_of
 from drumline.runtime.reruns.retries import last_end, variable_digests
 from drumline.runtime.session import Session
 from drumline.runtime.tasks import runner
+from drumline.runtime.tasks.notes import current_keys
 
 
 def write_once(
@@ -66,13 +67,13 @@ def write_once(
 
 
 def _write_unlogged(log: JobLog, plan: Plan, folder: Folder, overwrite: bool) -> None:
-    tag = tag_of(log, log.new_index())
+    tag, pinned = tag_of(log, log.new_index()), pin(plan)
     if not (call := runner.running):
-        return _write(log, plan, folder, tag, overwrite)
-    write = TaskWrite(call, plan := with_fixed_files(plan), folder, tag)
+        return _write(log, pinned, folder, tag, overwrite)
+    write = TaskWrite(call, pinned, folder, tag)
     if not write.is_made():
         write.check_repeatable()
-        _write(log, plan, folder, write.tag, overwrite, write.own_tags)
+        _write(log, pinned, folder, write.tag, overwrite, write.own_tags)
 
 
 @dataclass(frozen=True)
@@ -93,6 +94,7 @@ class _WriteCall:
         self._texts = parts_of(
             [settings_of(each) for each in nodes_of([plan]) if not isinstance(each, Scan)]
         ).texts
+        frames = [source.pin() for source in frame_sources(plan)]
         variables = variable_digests(log.session.key)
         self._replaced = [] if rewrites.only_compacts(plan) else rewrites.replaced_input(plan, folder)
         newest = max(self._replaced, key=lambda file: file.modified_ns, default=None)
@@ -107,7 +109,7 @@ class _WriteCall:
             listed=listed,
             versions=versions,
             partition_by=folder.partition_by,
-            frames=frames_digest(plan),
+            frames=digest_of(frames) if frames else "",
             replaces=digest_of(newest[:3]) if newest else "",
             variables={name: variables[name] for name in self._texts & variables.keys()},
         )
@@ -130,7 +132,8 @@ class _WriteCall:
             read |= present if self._has_new_frames() else present & history.read_early
         last = max(filter(log.is_unclaimed, read), default=-1)
         committed = [each for each in self._earlier if each.index <= last and self._is_committed(each)]
-        if not (committed := committed or self._hidden_by_others()):
+        if not committed:
+            self._check_not_hidden()
             return None
         if self._note.keys:
             return committed[0]
@@ -165,7 +168,7 @@ class _WriteCall:
         log.note(index, note)
         self._history.add(index, note)
         with loaded_models_of(log).watching(index, self._has_functions) as loaded:
-            _write(log, self._plan, self._folder, tag_of(log, index), overwrite, own_tags)
+            _write(log, pin(self._plan), self._folder, tag_of(log, index), overwrite, own_tags)
         log.last_write[note.folder] = index
         opened = set(opened_files.read_by_queries) if self._has_functions else set()
         read = side_files.digests_of(side_files.named_by(self._texts) | opened, began)
@@ -175,21 +178,19 @@ class _WriteCall:
         loads = loaded.all if self._has_functions else []
         log.note(index, replace(note, finished=True, side_files=read, code=code, loads=loads))
 
-    def _hidden_by_others(self) -> list[_Earlier]:
-        """The earlier writes over their own input whose result another program may since have rewritten."""
+    def _check_not_hidden(self) -> None:
+        """If an earlier rewrite's input is gone, others' files may hold its result, or new input."""
         began_ns = self._note.interval.start * 1e9  # The program may have put its input there itself.
         foreign = (each for each in self._replaced if self._history.writer_of(each.path) is None)
         if not self._earlier or all(each.modified_ns > began_ns for each in foreign):
-            return []
+            return
         present = {"", *(digest_of(each[:3]) for each in self._replaced)}
-        hidden = [each for each in self._earlier if each.note.replaces not in present]
-        if hidden and not any(each.note.finished for each in hidden):
+        if any(each.note.replaces not in present for each in self._earlier):
             raise ResumeError(
-                f"the program was lost while it wrote over its input in {self._folder.name}, and another has "
-                "rewritten that folder since, so the write may have been made already. Nothing was written. "
+                f"an earlier attempt wrote over its own input in {self._folder.name}, and others have "
+                "replaced those files since. They may hold its result, or new input. Nothing was written. "
                 "Check the rows, and submit what is left as a new job"
             )
-        return [each for each in hidden if each.note.finished]
 
     def _has_new_frames(self) -> bool:
         """Whether it has rows in memory that no earlier write to this folder had."""
@@ -241,9 +242,9 @@ class _WriteCall:
 
 
 def _write(
-    log: JobLog, plan: Plan, folder: Folder, tag: str, overwrite: bool, own_tags: Collection[str] = ()
+    log: JobLog, pinned: Pinned, folder: Folder, tag: str, overwrite: bool, own_tags: Collection[str] = ()
 ) -> None:
-    history, pinned = write_history_of(log), pin(plan)
+    history = write_history_of(log)
     for path in rewrites.unread(rewrites.pinned_listings(pinned), folder):
         if not history.is_own(path):
             raise Error(

@@ -4,7 +4,6 @@ import contextlib
 import os
 import secrets
 import threading
-from contextvars import ContextVar
 from typing import Any, TypeVar
 
 import msgspec
@@ -23,9 +22,6 @@ MAX_CONTENT_BYTES = 768 << 10  # Of what a note carries. It must fit in one reco
 _FIRST_WORKER_INDEX = 2**32
 _logs: dict[tuple[bytes, Caller], "JobLog"] = {}  # One attempt may open several sessions.
 _lock = threading.Lock()
-
-# Of the `once` calls that are under way, outermost first. Only calls under equal keys can be the same.
-current_keys: ContextVar[tuple[str, ...]] = ContextVar("keys", default=())
 
 
 class AnyNote(Struct, frozen=True):

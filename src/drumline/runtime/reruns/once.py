@@ -10,9 +10,9 @@ from msgspec import Struct
 from drumline.errors import Error, PicklingError, ResumeError
 from drumline.runtime.connecting import current_session
 from drumline.runtime.context import in_worker, is_submitted
-from drumline.runtime.reruns.job_log import MAX_CONTENT_BYTES, AnyNote, JobLog, current_keys, job_log_of
+from drumline.runtime.reruns.job_log import MAX_CONTENT_BYTES, AnyNote, JobLog, job_log_of
 from drumline.runtime.serialization import unpack
-from drumline.runtime.tasks.notes import open_keys
+from drumline.runtime.tasks.notes import current_keys
 from drumline.runtime.tasks.refs import pack_with_refs
 
 T = TypeVar("T")
@@ -84,11 +84,9 @@ def _pass_over_calls(log: JobLog, key: str) -> None:
 
 def _call_under(key: str, fn: Callable[[], T]) -> T:
     outer = current_keys.set((*current_keys.get(), key))
-    open_keys.append(key)
     try:
         return fn()
     finally:
-        open_keys.remove(key)
         current_keys.reset(outer)
 
 

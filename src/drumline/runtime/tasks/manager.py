@@ -151,9 +151,11 @@ class TaskManager:
             awaited = [self.references.producer(ref) for each in requester.questions for ref in each.ids]
             self.references.drop([ref for ref, count in requester.holds.items() for _ in range(count)])
             # Its successor makes these calls again, and theirs must be the last word.
-            for task in filter(None, awaited):
-                if task.call.role == "task" and not self.references.is_wanted(task):
-                    self._stop(task, force=True)
+            for task in awaited:
+                if task and task.call.role == "task" and not self.references.is_wanted(task):
+                    inputs = list(map(self.references.producer, task.call.needs + task.call.refs))
+                    if self._stop(task, force=True):
+                        awaited += inputs
             self.act()
 
         connection.on_close(leave)
@@ -317,7 +319,7 @@ class TaskManager:
         requester.answer(m.Answer(order.ticket, [m.Value(actor.order.handle, (ref,))]))
 
     def _note(self, requester: Requester, order: m.NoteForReruns) -> None:
-        recalled = Recalled(False, [], [], "")
+        recalled = Recalled([], [])
         if task := self.references.pending.get(order.call):
             recalled = (run := task.present_run()).recall()
             run.notes.append((run, order.note))

@@ -63,6 +63,7 @@ class TaskSpec(_Compact, tag=1):
     name: str = ""
     inline: bool = False  # Its result travels in a message, however large it is.
     setting: tuple[str, ...] = ()  # The definitions that hold its caller's `Setting`. A method needs none.
+    scope: str = ""  # Of the program's call from which it stems. See `scope_of`.
 
 
 class Definition(_Compact, tag=2, gc=True, weakref=True):

@@ -1,28 +1,32 @@
 """What a call's earlier runs, and the calls that they made, have noted for its later ones. No I/O."""
 
+import functools
 import hashlib
 import os
 from collections.abc import Iterator
+from contextvars import ContextVar
 from typing import NamedTuple
 
 from drumline.protocol.types import NONCE_VARIABLE
 
-open_keys: list[str] = []  # Of the program's `once` calls that are under way, on any thread.
+# Of the `once` calls that are under way, outermost first. Only calls under equal keys can be the same.
+current_keys: ContextVar[tuple[str, ...]] = ContextVar("keys", default=())
 
 
-def present_scope() -> str:
-    """The same in each attempt of a submitted program, under the same keys, and in no other job."""
+@functools.lru_cache(maxsize=64)
+def scope_of(keys: tuple[str, ...]) -> str:
+    """The same in each attempt of a submitted program, and in no other job."""
     nonce = os.environ.get(NONCE_VARIABLE)
-    return hashlib.sha256(repr([nonce, *sorted(open_keys)]).encode()).hexdigest()[:12] if nonce else ""
+    return hashlib.sha256(repr([nonce, *keys]).encode()).hexdigest()[:12] if nonce else ""
 
 
 class Recalled(NamedTuple):
     """Notes are oldest first. A first run gets none."""
 
-    had_finished: bool
     earlier: list[bytes]
     present: list[bytes]
-    scope: str
+    had_finished: bool = False
+    had_raised: bool = False
 
 
 class Run(NamedTuple):
@@ -31,6 +35,7 @@ class Run(NamedTuple):
     call: int
     number: int
     is_rebuild: bool  # The call had finished, and its result was lost.
+    follows_an_error: bool  # By `retry_exceptions`.
     parent: "Run | None"
     notes: "Notes"
 
@@ -41,8 +46,11 @@ class Run(NamedTuple):
             run = run.parent
 
     def recall(self) -> Recalled:
-        found = Recalled(any(run.is_rebuild for run in self.with_ancestors()), [], [], present_scope())
-        repeated = {run.call: run.number for run in self.with_ancestors() if run.number > 1}
+        runs = list(self.with_ancestors())
+        found = Recalled(
+            [], [], any(run.is_rebuild for run in runs), any(run.follows_an_error for run in runs)
+        )
+        repeated = {run.call: run.number for run in runs if run.number > 1}
         for author, note in self.notes if repeated else ():
             is_earlier = any(run.number < repeated.get(run.call, 0) for run in author.with_ancestors())
             (found.earlier if is_earlier else found.present).append(note)

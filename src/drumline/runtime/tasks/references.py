@@ -35,13 +35,21 @@ class TaskRecord(Struct, eq=False, gc=False):
     children: list[int] | None = None
     is_left_running: bool = False  # By a cancel of its caller alone.
     runs: int = 0  # How often it has been sent to a worker.
+    raised_in: int | None = None  # The last of those runs that raised.
     made_in: Run | None = None
     notes: Notes | None = None
 
     def present_run(self) -> Run:
         if self.notes is None:
             self.notes = self.made_in.notes if self.made_in else []
-        return Run(self.call.id, self.runs, self.rebuilds > 0, self.made_in, self.notes)
+        return Run(
+            self.call.id,
+            self.runs,
+            self.rebuilds > 0,
+            self.raised_in == self.runs - 1,
+            self.made_in,
+            self.notes,
+        )
 
     @property
     def is_out_of_retries(self) -> bool:

@@ -21,8 +21,9 @@ from drumline.data.reruns.rounds import current_round, round_at
 from drumline.errors import DataLostError, Error, ResumeError
 from drumline.protocol.control_messages import FindCheckpoint
 from drumline.runtime.ownership import is_users
-from drumline.runtime.reruns.job_log import JobLog, current_keys
+from drumline.runtime.reruns.job_log import JobLog
 from drumline.runtime.reruns.retries import last_end
+from drumline.runtime.tasks.notes import current_keys
 from drumline.training.reruns import upgrades
 from drumline.training.reruns.notes import TrainNote
 from drumline.training.reruns.uses import UsesNote

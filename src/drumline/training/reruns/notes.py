@@ -17,8 +17,9 @@ from drumline.data.reruns.description import (
 from drumline.data.reruns.fresh_names import digest_without, fresh_names, steady_digest
 from drumline.data.reruns.later_rounds import Site, current_site
 from drumline.data.reruns.rounds import Round, current_round
-from drumline.runtime.reruns.job_log import JobLog, current_keys, is_main_thread
+from drumline.runtime.reruns.job_log import JobLog, is_main_thread
 from drumline.runtime.reruns.retries import last_end, variable_digests
+from drumline.runtime.tasks.notes import current_keys
 from drumline.training.driver.run_state import TrainSpec
 
 
