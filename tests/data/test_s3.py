@@ -218,7 +218,7 @@ def test_only_the_first_verdict_on_a_write_is_stored(s3):
     store = Destination(S3Client(s3.options()))
     with ThreadPoolExecutor(8) as threads:
         for turn in range(20):
-            propose = partial(store.write_first, f"logs/verdicts/{turn}/plan.json")
+            propose = partial(store.write_first, f"logs/verdicts/{turn}/plan.json", draft="")
             assert len(set(threads.map(propose, [b"%d" % each for each in range(8)]))) == 1
 
 

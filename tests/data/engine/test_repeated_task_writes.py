@@ -13,7 +13,7 @@ def double(source="fares", target="fares"):
     rows.write_parquet(HERE / target, overwrite=True)
 
 def compact():
-    dl.read_parquet(HERE / "fares").unique().sort("fare").write_parquet(HERE / "fares", overwrite=True)
+    dl.read_parquet(HERE / "fares").filter(pl.col("fare") > 0).unique().sort("fare").write_parquet(HERE / "fares", overwrite=True)
 
 def in_a_task(fn):
     dl.get(dl.remote(fn).remote())

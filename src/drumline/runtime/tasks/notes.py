@@ -35,7 +35,7 @@ class Run(NamedTuple):
     call: int
     number: int
     is_rebuild: bool  # The call had finished, and its result was lost.
-    follows_an_error: bool  # By `retry_exceptions`.
+    follows_only_errors: bool  # No earlier run was lost.
     parent: "Run | None"
     notes: "Notes"
 
@@ -48,7 +48,7 @@ class Run(NamedTuple):
     def recall(self) -> Recalled:
         runs = list(self.with_ancestors())
         found = Recalled(
-            [], [], any(run.is_rebuild for run in runs), any(run.follows_an_error for run in runs)
+            [], [], any(run.is_rebuild for run in runs), all(run.follows_only_errors for run in runs)
         )
         repeated = {run.call: run.number for run in runs if run.number > 1}
         for author, note in self.notes if repeated else ():

@@ -35,7 +35,7 @@ class TaskRecord(Struct, eq=False, gc=False):
     children: list[int] | None = None
     is_left_running: bool = False  # By a cancel of its caller alone.
     runs: int = 0  # How often it has been sent to a worker.
-    raised_in: int | None = None  # The last of those runs that raised.
+    errors: int = 0  # How many of those runs raised.
     made_in: Run | None = None
     notes: Notes | None = None
 
@@ -46,7 +46,7 @@ class TaskRecord(Struct, eq=False, gc=False):
             self.call.id,
             self.runs,
             self.rebuilds > 0,
-            self.raised_in == self.runs - 1,
+            self.errors == self.runs - 1,
             self.made_in,
             self.notes,
         )

@@ -151,7 +151,7 @@ class WorkerPool:
     def _retries(self, task: TaskRecord, value: Value) -> bool:
         if value.failure is None or value.failure.kind != TaskError.__name__:
             return False
-        task.crashes, task.raised_in = task.crashes + 1, task.runs
+        task.crashes, task.errors = task.crashes + 1, task.errors + 1
         return not task.is_out_of_retries
 
     def _check_idle(self) -> None:
