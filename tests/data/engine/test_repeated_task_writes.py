@@ -13,7 +13,8 @@ def double(source="fares", target="fares"):
     rows.write_parquet(HERE / target, overwrite=True)
 
 def compact():
-    dl.read_parquet(HERE / "fares").filter(pl.col("fare") > 0).unique().sort("fare").write_parquet(HERE / "fares", overwrite=True)
+    rows = dl.read_parquet(HERE / "fares").filter(pl.col("fare") > 0).unique()
+    rows.sort("fare").write_parquet(HERE / "fares", overwrite=True)
 
 def in_a_task(fn):
     dl.get(dl.remote(fn).remote())
