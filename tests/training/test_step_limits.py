@@ -84,6 +84,22 @@ def leaves_a_helper_with_a_bar(gang, epochs, limit):
     return totals
 
 
+def holds_a_bar(gang, epochs, limit):
+    from tqdm import tqdm
+
+    total = 0
+    for epoch in gang.epochs(epochs):
+        bar = tqdm(enumerate(epoch.batches(5)), file=io.StringIO())
+        for i, batch in bar:
+            total += i * sum(gang.all_gather(int(batch["id"].sum())))
+            bar.set_description(str(total))
+            if gang.step == limit:
+                break
+        if gang.step == limit:
+            break
+    return total
+
+
 def makes_no_call(gang, epochs, limit):
     seen = []
     for epoch in gang.epochs(epochs):
@@ -150,7 +166,7 @@ def slices_its_epochs(gang, epochs, limit):
     [
         *((each, 14) for each in (returns_first, breaks_twice, counts_steps_of_a_generator)),
         *((each, 14) for each in (leaves_a_helper_with_a_bar, makes_no_call, slices_its_epochs)),
-        *((each, 14) for each in (accumulates, returns_its_weights)),
+        *((each, 14) for each in (accumulates, returns_its_weights, holds_a_bar)),
         *((each, 10) for each in (returns_first, breaks_twice)),
     ],
 )

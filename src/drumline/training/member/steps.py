@@ -113,6 +113,7 @@ class StepController:
         self._calls_before = 0  # The collective calls before that epoch.
         self._epochs_iterator: Callable[[], object] = lambda: None  # A weak reference.
         self._epoch: Epoch | None = None  # None outside the epoch loop's body.
+        self._bar: object = None  # Calls back if `break` leaves a bar that holds the batches.
         self._has_batched = False  # Whether a batch loop has begun in this generation.
         self._training_rows: int | None = None  # Of the training batch in hand, even during validation.
         self.weighed_rows: int | None = (
@@ -252,8 +253,21 @@ class StepController:
         reader = sys._getframe(1)
         is_looped_over = iterator_place(reader.f_code, reader.f_lasti) is not None
         del reader
+
+        def on_break() -> None:
+            if (
+                self._epoch is epoch
+                and is_looped_over
+                and reading.in_hand
+                and self._training_rows is not None
+            ):
+                self._training_rows = None
+                if is_first:
+                    self._on_break(batch, *reading.in_hand)
+
         if is_first := not reading.batches:
             reading.batches = self._begin_batches(epoch, size)
+            self._bar = self._tracker.carrier.watch_bar(on_break)
         elif reading.in_hand:
             self._end_batch(reading, *reading.in_hand)
         for batch, rows in reading.batches:
@@ -266,10 +280,7 @@ class StepController:
             try:
                 yield batch
             except GeneratorExit:
-                if self._epoch is epoch and is_looped_over:
-                    self._training_rows = None
-                    if is_first:
-                        self._on_break(batch, rows, calls)
+                on_break()
                 raise
             self._check_current(epoch)
             self._end_batch(reading, rows, calls)
@@ -547,6 +558,7 @@ class StepController:
         self._epoch, (began_at, first_step) = None, self._began
         self._hold(None)
         self._left.on_epoch_end(self._next_batch)
+        self._bar = None
         self.pieces.end_batches()
         self.guarded(self._tracker.watch_holders)
         if self._tracker.habits.copied_counts:

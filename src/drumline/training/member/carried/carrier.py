@@ -129,6 +129,11 @@ class Carrier:
     def can_leave_batches(self) -> bool:
         return leaving.can_leave(self._batches.first)
 
+    def watch_bar(self, on_freed: Callable[[], None]) -> object:
+        """Call inside the batches, and keep the result."""
+        bar = leaving.bar_around(self._batches.first)
+        return bar and weakref.ref(bar, lambda _: on_freed())
+
     def way_out(self) -> leaving.Exit | None:
         """Call while the batches close."""
         running = {call.frame for call in frames.calls_below(self.top)}

@@ -2,6 +2,7 @@
 
 import ctypes
 import gc
+from itertools import pairwise
 from types import FrameType, GeneratorType
 from typing import NamedTuple
 
@@ -55,6 +56,16 @@ def counters_around(calls: list[ActiveCall]) -> list[int] | None:
         if type(iterator) is not GeneratorType:
             return None
     return found
+
+
+def bar_around(calls: list[ActiveCall]) -> object:
+    """The generator of `tqdm(enumerate(batches))`, or None. `break` frees it, but the bar holds the rest."""
+    for outer, inner in pairwise(calls):
+        is_bar = inner.frame.f_globals.get("__name__", "").startswith("tqdm.")
+        if is_bar and type(operands.awaited_iterator(inner.frame)) is enumerate:
+            found = operands.awaited_iterator(outer.frame)
+            return found if type(found) is GeneratorType else None
+    return None
 
 
 def count_at(address: int) -> int:
