@@ -93,3 +93,24 @@ def test_a_side_with_few_keys_that_was_written_and_read_back_is_refused(tmp_path
 def test_a_side_with_few_keys_that_was_collected_can_be_split_again():
     with contextlib.suppress(dl.PlanError):
         assert dl.from_polars(shops()[0].collect()).random_split([0.8, 0.2], by="shop")[1].count()
+
+
+RENAMES = [
+    lambda rows: rows.rename({"shop": "store"}),
+    lambda rows: rows.select(store="shop").materialize(),
+    lambda rows: rows.group_by(store="shop").len().filter(pl.col("len") > 0),
+]
+
+
+@pytest.mark.xfail(strict=True, reason="the keys are not followed through a rename")
+@pytest.mark.parametrize("renamed", RENAMES)
+def test_a_side_with_few_keys_that_was_renamed_is_refused(renamed):
+    with pytest.raises(dl.PlanError, match="Pass another seed"):
+        renamed(shops()[0]).random_split([0.8, 0.2], by="store")[1].count()
+    assert renamed(shops()[0]).random_split([0.8, 0.2], seed=1, by="store")[1].count()
+    assert renamed(dl.concat(shops())).random_split([0.8, 0.2], by="store")[1].count()
+
+
+def test_other_keys_under_a_sides_old_name_can_be_split():
+    others = shops()[0].with_columns(pl.col("shop") + 1000).rename({"shop": "store"})
+    assert others.random_split([0.8, 0.2], by="store")[1].count()
