@@ -9,6 +9,9 @@
 **Fix.** `write_parquet` notes such splits in each footer, and `random_split` refuses the same seed and keys if all sampled files are of one side.
 A first fix refused on any note, which hit both sides read together. That reads up to ten
 footers again. New draws were not chosen: the files of all sides may be read together, and their keys would then silently change sides. A lower threshold
-for the test would refuse sound data now and then. A side with few keys that was collected, renamed or written by another tool is still not noticed.
+for the test would refuse sound data now and then. `logical/columns.py` follows
+the keys back through renames, so a renamed side is refused too. A side with few keys that was collected or written by another tool
+is still not noticed: nothing but its draws shows where it came from.
 
-**Test.** `tests/data/test_nested_splits.py`: `test_a_side_with_few_keys_that_was_written_and_read_back_is_refused`.
+**Test.** `tests/data/test_nested_splits.py`: `test_a_side_with_few_keys_that_was_written_and_read_back_is_refused` and
+`test_a_side_with_few_keys_that_was_renamed_is_refused`.

@@ -102,7 +102,6 @@ RENAMES = [
 ]
 
 
-@pytest.mark.xfail(strict=True, reason="the keys are not followed through a rename")
 @pytest.mark.parametrize("renamed", RENAMES)
 def test_a_side_with_few_keys_that_was_renamed_is_refused(renamed):
     with pytest.raises(dl.PlanError, match="Pass another seed"):

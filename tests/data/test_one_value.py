@@ -13,7 +13,9 @@ import pytest
 from polars.testing import assert_frame_equal
 
 import drumline as dl
+from drumline import linux
 from drumline.data.operators import steps
+from drumline.data.operators.allocators import SLOT_BYTES
 from drumline.data.planner import record, sizes
 from tests.formats.test_dataset_record import record_of
 
@@ -438,3 +440,9 @@ def test_fill_null_after_a_function_fills_the_columns_that_polars_does():
     rows = pl.DataFrame({"half": [None, 1.0]}, {"half": pl.Float16})
     got = dl.from_polars(rows).map_batches(lambda frame: frame).fill_null(0).collect()
     assert_frame_equal(got, rows.fill_null(0))
+
+
+@pytest.mark.xfail(strict=True, reason="a whole block is held whatever its size, and merging it takes a copy")
+def test_a_function_that_gets_a_large_block_keeps_to_its_slots_memory():
+    held = dl.range(25_000_000, blocks=1).map_batches(lambda _: pl.select(linux.anonymous_bytes()))
+    assert held.collect().item() <= SLOT_BYTES

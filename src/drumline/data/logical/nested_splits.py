@@ -7,6 +7,7 @@ from math import isclose
 from drumline.data.io.files import FileSource
 from drumline.data.io.parquet import footer_entries
 from drumline.data.logical import plan as nodes
+from drumline.data.logical.columns import name_before
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.plan import Plan, walk
 from drumline.data.logical.subsets import CheckedKeySplit, KeySplit, Sample
@@ -27,6 +28,29 @@ def with_own_draws(given: Plan, node: Plan) -> Plan:
     if isinstance(node, KeySplit) and not is_rejoined:
         return CheckedKeySplit(node.inputs, node.by, node.low, node.high, seed)
     return replace(node, seed=seed) if depth else node
+
+
+def refuse_if_renamed(split: KeySplit) -> None:
+    """New draws would move keys that 0.4.0 put on a side, and the same ones give the wrong fractions."""
+    node, names = split.inputs[0], split.by
+    while not (isinstance(node, KeySplit) and (node.seed, node.by) == (split.seed, names) and _is_part(node)):
+        if isinstance(node, Materialized):
+            node = node.result.query.pinned.plan
+            continue
+        side = int(isinstance(node, nodes.Join) and node.how == "right")
+        before = [name_before(node, side, name) for name in names] if node.inputs else [None]
+        if None in before:
+            return
+        node, names = node.inputs[side], tuple(filter(None, before))
+    if names != split.by and not _nesting(split)[0]:
+        raise PlanError(
+            f"random_split: these keys are one side of an earlier split by {list(names)} with the same seed, "
+            "so the parts would not have the fractions that were asked for. Pass another seed=."
+        )
+
+
+def _is_part(side: KeySplit) -> bool:
+    return side.high - side.low < 1
 
 
 def footer_notes(plan: Plan) -> dict[str, str]:

@@ -18,7 +18,7 @@ from drumline.data.logical.determinism import made_deterministic, with_ordered_u
 from drumline.data.logical.expressions import column_names, conjuncts
 from drumline.data.logical.fences import share_functions, with_fences
 from drumline.data.logical.lowered import DRAW, Draw, Project, Read
-from drumline.data.logical.nested_splits import with_own_draws
+from drumline.data.logical.nested_splits import refuse_if_renamed, with_own_draws
 from drumline.data.logical.overflow import with_wide_windows
 from drumline.data.logical.plan import Plan, consumers, walk
 from drumline.data.logical.predicates import all_of, cannot_fail, implied
@@ -130,6 +130,8 @@ def _lower(plan: Plan, version: Version) -> Plan:
         return node
 
     def lower_and_number(old: Plan, node: Plan) -> Plan:
+        if isinstance(old, KeySplit) and version.has_one_value:
+            refuse_if_renamed(old)
         node = with_own_draws(old, node) if version.nests_splits else node
         node = copy.copy(lower(old, with_fixed_choices(node)))  # Unlike `replace`, this checks nothing again.
         object.__setattr__(node, "position", next(positions))

@@ -5,9 +5,9 @@ from dataclasses import dataclass, replace
 from functools import partial
 
 from drumline.data.logical import plan as nodes
+from drumline.data.logical.columns import name_after
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.plan import Plan
-from drumline.data.logical.properties import expressions_by_output
 from drumline.data.logical.window_nodes import AcrossRows, Totals
 from drumline.errors import PlanError
 
@@ -75,7 +75,7 @@ def _after(node: Plan, before: Sequence[tuple[Grouping, ...]]) -> list[Grouping]
     after, sorts = [], isinstance(node, nodes.Sort)
     for side, groupings in enumerate(before):
         for each in groupings:
-            names = list(map(partial(_name_after, node, side), each.by or ()))
+            names = list(map(partial(name_after, node, side), each.by or ()))
             by = tuple(name for name in names if name is not None) if all(names) else ()
             is_in_plan = each.is_in_plan and not (side and isinstance(node, nodes.Join))
             # A function cannot go by a column that was dropped, but it may compute a key again.
@@ -84,23 +84,3 @@ def _after(node: Plan, before: Sequence[tuple[Grouping, ...]]) -> list[Grouping]
                 moves = {"is_recut": each.is_recut or recuts, "is_sorted": each.is_sorted or sorts}
                 after.append(replace(each, by=by or None, is_in_plan=is_in_plan, **moves))
     return after
-
-
-def _name_after(node: Plan, side: int, name: str) -> str | None:
-    """The output column that has the values of an input's column, or has taken its place."""
-    before, after = node.inputs[side].schema, node.schema
-    match node:
-        case nodes.Join():
-            return node.output_name(side, name, node.inputs[0].schema)
-        case nodes.Reshape(method="rename", arguments=[mapping]):
-            return str(mapping(name) if callable(mapping) else mapping.get(name, name))
-        case nodes.ComputedColumns() if before is not None and (made := expressions_by_output(node)):
-            copies = [
-                output
-                for output, each in made.items()
-                if (plain := each.meta.undo_aliases()).meta.is_column() and plain.meta.output_name() == name
-            ]
-            is_kept = name in copies or (isinstance(node, nodes.WithColumns) and name not in made)
-            if copies and not is_kept:
-                return copies[0]
-    return name if after is None or name in after else None
