@@ -108,3 +108,20 @@ def test_two_programs_give_a_time_one_side_whatever_its_unit(monkeypatch):
         return days.random_split([0.5, 0.5], by="day")[1].collect()["id"]
 
     assert held_out("us").equals(held_out("ns"))
+
+
+@pytest.mark.xfail(strict=True, reason="a draw by values cannot undo a cut that went by the function's order")
+def test_two_programs_get_disjoint_sides_of_an_unordered_functions_even_blocks():
+    def side(at):  # Each is of a dataset of its own, as in two programs.
+        return dl.range(900).map_batches(shuffled).repartition(3).random_split([0.5, 0.5])[at].collect()
+
+    assert side(0).join(side(1), on="id").is_empty()
+
+
+@pytest.mark.xfail(strict=True, reason="a step that goes by a shuffle's order is now planned alone")
+def test_a_split_of_first_rows_after_a_join_has_the_sides_of_0_4(monkeypatch):
+    """A model in a file of the user's own has nothing else to go by."""
+    side = joined(dl.range(2_000_000)).unique("id").select("id").random_split([0.99, 0.01])[1]
+    now = side.collect()["id"].sort()
+    monkeypatch.setenv(VERSION, "4")
+    assert now.equals(side.collect()["id"].sort())

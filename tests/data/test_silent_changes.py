@@ -258,10 +258,17 @@ def test_a_row_of_texts_that_equals_the_header_is_kept_or_refused(tmp_path):
         assert read(dl.read_csv(write(tmp_path / "a.csv", rows.write_csv()))).height == 3
 
 
-def test_a_file_may_get_another_mode_after_it_was_listed(tmp_path):
+ONLY_THE_CTIME = pytest.mark.xfail(
+    strict=True, raises=dl.DataLostError, reason="only the ctime moves, as when the file is overwritten"
+)
+
+
+@pytest.mark.parametrize("change", [0o040, pytest.param(0, marks=ONLY_THE_CTIME)])
+def test_a_file_may_get_another_mode_after_it_was_listed(tmp_path, change):
     source = dl.read_csv(path := write(tmp_path / "a.csv", "n\n1\n")).plan.source
     splits, listed = source.splits(source.pin(), 1 << 20), path.stat().st_ctime_ns
-    wait_for(lambda: path.chmod(0o600) or path.stat().st_ctime_ns != listed, "a new ctime")
+    mode = path.stat().st_mode ^ change
+    wait_for(lambda: path.chmod(mode) or path.stat().st_ctime_ns != listed, "a new ctime")
     assert pl.concat(source.read(splits, None, None, Tally())).height == 1
 
 
