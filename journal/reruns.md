@@ -352,6 +352,8 @@ Each rule above that inferred a call's identity had holes, which [`bugs/`](bugs)
 | The newest run | Its id | The time at which it was saved, and within a job, which run was returned last |
 | The code that a run used | Statements chosen from modules | The whole modules that workers imported, and all included files |
 | The files that it read | Its strings, and changes in time | What workers opened. The strings remain, for native readers |
+| The variables that it read | Its strings, and three repeated steps | What workers asked `os.environ` for |
+| The models that it loaded | Names that any worker had asked for | The run and step that each name gave its workers |
 
 Two inferences were added, since nothing states these facts: the round, from the variables of enclosing `for` loops, and
 the values that each process gets anew, such as its id. A mistake in the first trains a finished run again. The second only admits a value to the trial.

@@ -2,10 +2,10 @@
 
 **Found by** an independent check of retries (a model).
 
-**How it showed.** A job trained a teacher, and a student whose `map_batches` function loaded it by name. The teacher was mended and the key retried. The teacher was trained again, but the old student was returned, with exit code 0.
+**How it showed.** A student's `fn` or `map_batches` function loaded a teacher by name. The teacher was mended and the key retried, and the old student was returned with exit code 0. After a first fix, an unchanged retry trained again whenever any query had loaded another job's model.
 
-**Cause.** The program told its workers which run a name meant, and noted nothing. The student's call looked unchanged.
+**Cause.** The program noted nothing of what it told its workers. The first fix noted only the job's own runs, and took any other load for a change.
 
-**Fix.** A run's note of what it uses now holds each name that workers loaded, with the job's own run of that name. If the name gives another run at the call, the run begins anew. A run on rows with functions also counts what workers loaded before it, since a function may cache a model; that can repeat a run needlessly. A model of another job, of a skipped call or of the run's own name is still not compared.
+**Fix.** Each run and write notes the run and step that each name gave its workers, and a retry compares them with what the name gives now. After a lost machine, a run's members get their first answers again. A name that the job goes on to train keeps its first answer, or an old night would be trained on top of a later one. A new run that loads its own name in place of a finished one is refused, as with `init_from`, unless the call's own line was edited. Work with functions also counts earlier queries' loads, since a function may cache a model. Each load costs one more request to the controller.
 
-**Test.** `test_a_run_is_trained_again_once_the_model_that_it_loaded_was` in `tests/training/test_retry_edits.py`. It also checks that an unchanged teacher keeps its student.
+**Test.** `tests/training/test_loaded_models.py`.

@@ -10,7 +10,7 @@ its output. A write's files were guessed from its strings.
 
 **Fix.** Members and executors report what they open, also through the readers of Polars and PyArrow, and the program
 digests it then. A write with functions is made again once a run above it was. A retry repeats finished work that read a
-URL. Counting all files below a named folder was rejected, since logs lie there too. Other native readers stay unseen. A
+URL. Counting all files below a named folder was rejected, since logs lie there too. [Other native readers](retry-misses-a-native-read.md) came later. A
 worker's own temporary files are left out, since the first version took their removal for an edit.
 
 **Test.** The tests of files and scores in `tests/training/test_retry_edits.py`.

@@ -9,8 +9,9 @@ database. Another scored day 2 with the model from before day 1.
 
 **Fix.** The plain values of the enclosing `for` variables are part of a call and of a load. A finished run in a loop
 with no such variable repeats its first steps. A load in another round is refused if a run of that name has finished
-since: asking anew could give an unfinished round its own half-trained model. A load in a `while` loop still gets the
-first answer. The count of `enumerate` and this attempt's own times are left out, since they differ for the same round.
+since: asking anew could give an unfinished round its own half-trained model. A `while` loop counts by the item that its test assigns, or by a date that it tests.
+Counting all that its body sets was tried: a timer then made each attempt's rounds new ones, and trained them twice.
+Other `while` loops still get the first answer. The count of `enumerate` and this attempt's own times are left out, since they differ for the same round.
 
 **Test.** `test_a_round_does_not_get_the_result_of_an_equal_one_that_was_skipped` in
 `tests/training/test_rerun_values.py`, and `test_a_later_round_does_not_get_the_checkpoint_that_a_skipped_one_loaded` in

@@ -30,7 +30,9 @@ answer_refusals(), dl.once("bill", bill), answer()
     assert (cluster.work / "bills").read_text() == "x"
 
 
-@open_bug("no variable tells the rounds of a while loop apart, so a load gets the first round's answer")
+@open_bug(
+    "no item or date tells the rounds of this while loop apart, so a load gets the first round's answer"
+)
 def test_a_while_loop_that_skips_a_round_loads_that_rounds_run(cluster):
     program = """
 dl.once("base", lambda: dl.train(summing(), dl.range(3), workers=1, name="daily").steps)

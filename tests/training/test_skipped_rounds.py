@@ -108,3 +108,10 @@ except dl.ResumeError as error:
         files = {"settings.py": f"TUNE = {by_variable or tune}"}
         [found] = night(program, files, [f"--env=TUNE={tune}"] * by_variable)
         assert found == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file that the program reads may be its mark")
+def test_a_stage_that_a_file_has_switched_off_does_not_keep_the_name(cluster, night):
+    program = f"{STAGES}stage(1)\n(top / 'off').exists() or stage(2)\nanswer(weight())"
+    first, _ = night(program), (cluster.work / "off").touch()
+    assert first + night(program) == [2, 1]

@@ -109,3 +109,37 @@ fit = lambda gang: torch.compile(scaled, fullgraph=True, backend="eager")(torch.
 answer(*dl.train(fit, workers=1).values)
 """
     assert night(program, options=["--env=SCALE=2"]) == [2]
+
+
+UNNOTICED = {
+    "a task": "import drumline as dl\nread = dl.remote(lambda: int(open(path()).read()))\n"
+    "rate = lambda: dl.get(read.remote())",
+    "sql": "import polars as pl\n"
+    "rate = lambda: int(pl.sql(f'select * from read_csv({path()!r})').collect().columns[0])",
+    "with its input overwritten": "import subprocess\ndef rate():\n"
+    "    count = open(path('.count')).read()\n    open(path('.count'), 'w').write(count + 'x')\n"
+    "    return int(subprocess.check_output(['cat', path()]))",
+}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the read is unseen, and the run is kept")
+@pytest.mark.parametrize("reader", UNNOTICED.values(), ids=UNNOTICED)
+def test_an_edit_that_no_watch_covers_is_not_missed(cluster, night, reader):
+    (cluster.work / "rate 7.count").touch()
+    found = []
+    for rate in 1, 2:
+        (cluster.work / "rate 7").write_text(f"{rate}\n")
+        found.append(night(BOTH, {"model.py": PATH + reader + FUNCTIONS})[0])
+    assert found == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first run has replaced what both read")
+def test_an_edited_run_does_not_start_from_the_file_that_it_saved(cluster, night):
+    np.save(cluster.work / "w.npy", [100])
+    program = """
+fit = lambda gang: np.save(top / "w.npy", np.load(top / "w.npy") + STEP)
+with __import__("contextlib").suppress(dl.ResumeError):
+    dl.train(fit, workers=1, name="night")
+answer(np.load(top / "w.npy").item())
+"""
+    assert [night(program.replace("STEP", step)) for step in "12"] != [[101], [103]]
