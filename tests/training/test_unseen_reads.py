@@ -133,13 +133,25 @@ def test_an_edit_that_no_watch_covers_is_not_missed(cluster, night, reader):
     assert found == [1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first run has replaced what both read")
-def test_an_edited_run_does_not_start_from_the_file_that_it_saved(cluster, night):
-    np.save(cluster.work / "w.npy", [100])
-    program = """
-fit = lambda gang: np.save(top / "w.npy", np.load(top / "w.npy") + STEP)
-with __import__("contextlib").suppress(dl.ResumeError):
-    dl.train(fit, workers=1, name="night")
-answer(np.load(top / "w.npy").item())
+SAVERS = {
+    "numpy": ("np.save(file, np.array(w))", "np.load(file).item()"),
+    "torch": ("torch.save(w, file)", "torch.load(file)"),
+    "polars": ("pl.DataFrame([w]).write_parquet(file)", "pl.read_parquet(file).item()"),
+}
+
+
+@pytest.mark.parametrize(("save", "load"), SAVERS.values(), ids=SAVERS)
+def test_a_retry_does_not_start_a_run_from_the_file_that_it_saved(night, save, load):
+    program = f"""{"import torch" * ("torch" in save)}
+file = top / "w.npy"
+save, load = lambda w: {save}, lambda: {load}
+file.exists() or save(100)
+try:
+    dl.train(lambda gang: save(load() + STEP), workers=1, name="night")
+    answer(load())
+except dl.ResumeError as error:
+    answer("has replaced" in str(error) and file.unlink() is None)
 """
-    assert [night(program.replace("STEP", step)) for step in "12"] != [[101], [103]]
+    tries = enumerate(program.replace("STEP", step) for step in "5577")
+    found = [night(each, options=[f"--env=PASSWORD={number}"]) for number, each in tries]
+    assert found == [[105], [105], [True], [107]]

@@ -31,6 +31,14 @@ _NATIVE_READERS = {
     "torch.jit": "load",
     "xgboost": "Booster.load_model DMatrix.__init__",
 }
+NATIVE_WRITE = "drumline.native_write"
+_NATIVE_WRITERS = {
+    "lightgbm": "Booster.save_model",
+    "polars": "DataFrame.write_csv DataFrame.write_ipc DataFrame.write_parquet",
+    "pyarrow.parquet": "write_table",
+    "torch": "save",
+    "xgboost": "Booster.save_model",
+}
 _PATH_OPTIONS = "source", "path", "path_or_paths", "model_file", "fname", "data", "f"
 _WRITING_MODES = "w", "wb", "a", "ab"
 _NOT_DATA = (
@@ -50,8 +58,13 @@ is_executor = False  # Of a submitted job.
 def watch_native_readers() -> None:
     """Python raises no audit event when native code opens a file."""
     for module, names in _NATIVE_READERS.items():
-        on_import(module, functools.partial(_wrap_readers, names.split()))
+        on_import(module, functools.partial(_wrap, _watched, names.split()))
     _watch_variables()
+
+
+def watch_native_writers() -> None:
+    for module, names in _NATIVE_WRITERS.items():
+        on_import(module, functools.partial(_wrap, _watched_writer, names.split()))
 
 
 def _watch_variables() -> None:
@@ -77,16 +90,16 @@ def _watch_variables() -> None:
     kind.__getitem__, kind.__iter__ = get_watched, iterate_watched
 
 
-def _wrap_readers(names: list[str], module: ModuleType) -> None:
+def _wrap(watch: Callable[[Any], Callable[..., Any]], names: list[str], module: ModuleType) -> None:
     for name, _, method in (each.partition(".") for each in names):
         if (reader := vars(module).get(name)) is None:
             continue
         if method:
-            setattr(reader, method, _watched(getattr(reader, method)))
+            setattr(reader, method, watch(getattr(reader, method)))
         elif isinstance(reader, type):  # A native class cannot be changed, and is built before `__init__`.
-            setattr(module, name, type(name, (reader,), {"__init__": _watched(lambda *_, **__: None)}))
+            setattr(module, name, type(name, (reader,), {"__init__": watch(lambda *_, **__: None)}))
         else:
-            watched = _watched(reader)
+            watched = watch(reader)
             for holder in module, sys.modules[reader.__module__]:  # A pickle names the second.
                 setattr(holder, name, watched)
 
@@ -101,6 +114,17 @@ def _watched(reader: Callable[..., Any]) -> Callable[..., Any]:
                 path = os.path.expanduser(os.fsdecode(each))
                 sys.audit(NATIVE_READ, os.path.join(path, "**") if os.path.isdir(path) else path)
         return reader(*arguments, **options)
+
+    return watched
+
+
+def _watched_writer(writer: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(writer)
+    def watched(*arguments: Any, **options: Any) -> Any:
+        for each in (*arguments, *options.values()):
+            if isinstance(each, str | os.PathLike):
+                sys.audit(NATIVE_WRITE, os.path.expanduser(os.fsdecode(each)))
+        return writer(*arguments, **options)
 
     return watched
 

@@ -54,6 +54,8 @@ def watch_files(link: DriverLink, call: int | None) -> Callable[[], None]:
             caller = sys._getframe().f_back
             if not caller or caller.f_globals is not vars(own_files):  # It digests them for checkpoints.
                 add(read if opened_files.is_read(event, arguments) else written, arguments[0])
+        elif event == opened_files.NATIVE_WRITE and opened_files.data_path(arguments[0], folder) in read:
+            add(written, arguments[0])  # Or its change would pass for an edit.
         elif event == own_files.WRITTEN_EARLIER:
             add(written, arguments[0])
         elif event == "os.rename":
@@ -61,5 +63,6 @@ def watch_files(link: DriverLink, call: int | None) -> Callable[[], None]:
 
     folder, thread = os.getcwd(), threading.get_native_id()
     opened_files.watch_native_readers()
+    opened_files.watch_native_writers()
     sys.addaudithook(hook)
     return send

@@ -1,5 +1,6 @@
 """Makes a `train` call, which in a submitted program may go on with an earlier attempt's run."""
 
+import math
 import os
 import time
 from collections.abc import Callable, Sequence
@@ -177,6 +178,12 @@ class _Call:
                 "read it ended. It may hold that run's result, or the input of a new run. Put the call to "
                 "train and the code that changes the file in a call of dl.once"
             )
+        if path := evidence.result_in_input(name):
+            raise ResumeError(
+                f"the program was started again, and an earlier run of this call has replaced {path}, which "
+                "it had read. A new run would start from that result. Put the earlier file back or, to go "
+                "on from this one, use a new key"
+            )
         if folder := write_history_of(log).misread_folder:
             raise ResumeError(
                 f"the program was started again, and has read {folder} above the write that had replaced it. "
@@ -279,6 +286,9 @@ class _Call:
             named_files=side_files.digests_of(named | (also_read - read), began),
             outputs={path: each for path, each in outputs.items() if not now.has_fresh_name_in([path])},
             ended_at=time.time(),
+            replaced=side_files.digests_of(
+                filter(os.path.isfile, read & used.written if used else ()), math.inf
+            ),
             spares_input=bool(
                 used and not used.read & used.written and outputs.keys().isdisjoint(note.named_files)
             ),

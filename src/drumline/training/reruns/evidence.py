@@ -55,7 +55,10 @@ class Evidence:
         files = old.named_files | (uses.files if uses else {})
         changes = side_files.changes(files) if call.state == "open" else {}
         paths = [path for path, at in changes.items() if at >= now.interval.start]
-        return ", ".join([*paths, *(f"${name}" for name in changed_variables(old.variables, now.variables))])
+        names = changed_variables(old.variables, now.variables)
+        if old.replaced:  # A trial would start from its result. Those that it has read count as its files do.
+            names = sorted(self.texts.intersection(names))
+        return ", ".join([*paths, *(f"${name}" for name in names)])
 
     def has_files_of(self, call: LoggedCall, old: TrainNote) -> bool:
         """Whether the files that a run's function read are as they were, or as it may have left them."""
@@ -75,6 +78,19 @@ class Evidence:
             self.changed_file = "perhaps something that it read from elsewhere"
             return False
         return True
+
+    def result_in_input(self, name: str | None) -> str:
+        """A file that holds the result of a finished run which a new one would take the place of."""
+        now = self._now
+        for call, old in self._log.notes(TrainNote):
+            is_left = (call.name, call.state) == (name, "finished") and self._log.is_unclaimed(call.index)
+            is_alike = (old.data, old.keys) == (now.data, now.keys) and now.is_in_round_of(old)
+            # Other values may be the next round's, and a later stage has yet to be come to.
+            is_in_place = old.after == now.after and (now.has_values_of(old) or (old.precedes_retry and name))
+            if is_left and is_alike and is_in_place:
+                for path in sorted(old.replaced.keys() - side_files.changes(old.replaced).keys()):
+                    return path
+        return ""
 
     def _is_better_repeated(self, call: LoggedCall, old: TrainNote) -> bool:
         """Whether it may have read something unseen, and a new run would not start from its result."""
