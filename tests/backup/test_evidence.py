@@ -5,7 +5,7 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from drumline.control.backups import LONGEST_RETRY_S, RETRY_S
+from drumline.control.backups import FIRST_LISTING_S, LONGEST_RETRY_S, RETRY_S
 from drumline.control.records.interface import RESTORED_KEY
 from drumline.errors import ClusterUnavailableError, DataLostError, Error
 from drumline.protocol import backup_messages as messages
@@ -196,7 +196,7 @@ def test_confirmed_records_answer_nothing_until_the_backup_has_been_listed(clust
     cluster.restart_controller(cluster.records | {RESTORED_KEY: b""})
     cluster.send(ConfirmRecords())
     found = cluster.send(FindCheckpoint("model"))
-    cluster.wait(1)
+    cluster.wait(FIRST_LISTING_S + 1)
     assert not found.done
     cluster.answer(found)
 

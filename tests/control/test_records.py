@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import sqlite3
 import time
 
@@ -10,6 +11,7 @@ import requests
 
 from drumline.control.records import open_records
 from drumline.control.records.etcd.client import EtcdClient, EtcdError
+from drumline.control.records.etcd.process import EtcdProcess
 from drumline.control.records.etcd.term import QUORUM_TIMEOUT_S
 from drumline.control.records.etcd.wal import read_log_end
 from drumline.control.records.interface import (
@@ -259,3 +261,19 @@ def test_three_controllers_do_not_start_afresh_beside_a_lone_ones_records(tmp_pa
     (tmp_path / "records.sqlite").touch()
     with pytest.raises(RecordsError, match="a lone controller"):
         asyncio.run(open_records("c0", tmp_path, [ControllerPeer("c0", "127.0.0.1:1")], "127.0.0.1", "token"))
+
+
+def test_a_seal_that_a_full_disk_refused_is_written_once_there_is_room(tmp_path, monkeypatch):
+    def refuse(_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    async def scenario():
+        monkeypatch.setattr(EtcdProcess, "seal", refuse)
+        async with leading(tmp_path, 3):
+            assert not list(tmp_path.glob("**/etcd/seal"))
+            monkeypatch.undo()
+            async with asyncio.timeout(60):
+                while len(list(tmp_path.glob("**/etcd/seal"))) < 3:
+                    await asyncio.sleep(0.05)
+
+    asyncio.run(scenario())

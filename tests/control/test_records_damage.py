@@ -63,6 +63,7 @@ def test_a_learner_that_was_left_at_a_wrong_address_keeps_no_controller_out(trio
     trio.wait_for_writes()
     added = call_etcd(trio, "c0", "cluster/member/add", peerURLs=["https://127.0.0.1:1"], isLearner=True)
     assert len(added["members"]) == 4
+    trio.wipe("c2")  # So that it must join as a learner.
     trio.start("c2")
     trio.wait_until_whole()
 
@@ -102,6 +103,7 @@ def test_a_promotion_outlasts_a_power_cut_of_an_idle_cluster(make_cluster):
     cluster = make_cluster(nodes=1, controllers=3)
     away, restarted = sorted(set(IDS) - {leader := cluster.leader()})
     cluster.kill(restarted)
+    shutil.rmtree(cluster.disk(restarted))  # So that it must join as a learner.
     cluster.up()
     cluster.kill(*IDS)
     shutil.rmtree(cluster.disk(away))

@@ -2,6 +2,9 @@
 
 import re
 
+import pytest
+
+from drumline.control.records.etcd.member import FAILED_STARTS_FOR_DAMAGE
 from tests.control.test_records_etcd import call_etcd, member_id, trio  # noqa: F401
 from tests.support.records_trio import IDS
 from tests.support.waiting import wait_for
@@ -76,3 +79,29 @@ def test_it_is_replaced_if_its_database_has_skipped_writes(trio):  # noqa: F811
     trio.wait_for_writes(50)
     trio.start("c2")
     assert_all_take_writes(trio)
+
+
+def test_starts_that_failed_for_a_while_are_tried_again_while_the_third_is_away(trio):  # noqa: F811
+    trio.kill("c0")
+    trio.wait_for_writes()
+    trio.kill("c2")
+    database = trio.root / "c2/etcd/member/snap/db"
+    kept = database.rename(trio.root / "db")
+    database.mkdir()  # etcd ends as it does on a full disk.
+    trio.start("c2")
+    wait_for(
+        lambda: trio.hosts["c2"].stderr.count("etcd has ended") >= FAILED_STARTS_FOR_DAMAGE, "failed starts"
+    )
+    database.rmdir()
+    kept.rename(database)
+    trio.wait_for_writes()
+
+
+@pytest.mark.xfail(strict=True, reason="the last to start has not followed the start of the other two")
+def test_all_keep_their_seats_through_a_power_cut(trio):  # noqa: F811
+    """Until it is promoted, the loss of another leaves two sound controllers with no quorum."""
+    before = [member_id(trio, id) for id in IDS]
+    trio.kill(*IDS)
+    trio.start(*IDS)
+    trio.wait_until_whole()
+    assert [member_id(trio, id) for id in IDS] == before
