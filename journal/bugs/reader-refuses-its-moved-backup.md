@@ -6,6 +6,7 @@
 
 **Cause.** Adopted runs counted as its own, and a reader has no claim to be known by.
 
-**Fix.** It stays a reader if the new place has a copy that it adopted, which the random part of the folder's name proves. Any other place is treated as before.
+**Fix.** Until it begins a run, it is a reader again whenever the new place shows a claim that it has seen. Going by the first listing, and by the copies that it had adopted,
+failed for a mount that came late and for runs that had been superseded.
 
-**Test.** The two tests of a cluster that has only read, at the end of `tests/backup/test_evidence.py`.
+**Test.** `tests/backup/test_evidence.py` and `tests/backup/test_standby.py`.

@@ -126,3 +126,20 @@ def test_a_damaged_copy_gives_way_to_its_repair(cluster):
     new.send(BackupProgress("it is damaged", is_damage=True))
     new.wait(0.1)
     assert new.answer(found).artifact.step == 2
+
+
+@pytest.mark.parametrize("is_late", [False, True], ids=["its runs are superseded", "it is mounted late"])
+def test_a_reader_knows_its_moved_backup_though(cluster, is_late):
+    reader = Cluster(cluster.backup)
+    reader.option = "/moved"
+    if is_late:
+        reader.backup = Backup()
+        reader.restart_controller()
+        reader.work()
+        reader.backup = cluster.backup
+    for number in 3, 4:
+        cluster.answer(cluster.await_backup(cluster.train(number)))
+    reader.restart_controller()
+    assert step(reader) == 4
+    reader.answer(reader.await_backup(reader.train(5)))
+    assert step(Cluster(cluster.backup)) == 5

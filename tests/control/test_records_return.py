@@ -105,3 +105,19 @@ def test_all_keep_their_seats_through_a_power_cut(trio):  # noqa: F811
     trio.start(*IDS)
     trio.wait_until_whole()
     assert [member_id(trio, id) for id in IDS] == before
+
+
+def test_revisions_do_not_follow_a_changed_bit_in_its_own_count(trio):  # noqa: F811
+    """Nodes would take the next leader's records for old."""
+    trio.wait_for_writes(20)
+    trio.kill("c2")
+    pattern = rb"\0{5}..._\0{7}.\x0a\x0ddrumline/head"
+    newest = max(re.findall(pattern, (trio.root / "c2/etcd/member/snap/db").read_bytes(), re.DOTALL))
+    edit_database(trio, "c2", re.escape(newest), lambda old: old[:5] + b"\1" + old[6:])
+    trio.start("c2")
+    while (leader := trio.wait_until_whole()) != "c2":
+        call_etcd(trio, leader, "maintenance/transfer-leadership", targetID=member_id(trio, "c2"))
+        trio.kill(leader)
+        trio.wait_for_writes()
+        trio.start(leader)
+    assert max(event["revision"] for event in trio.events("saved")) < 2**16

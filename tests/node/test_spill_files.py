@@ -41,3 +41,7 @@ def test_another_objects_file_does_not_pass(tmp_path):
     os.replace(written(tmp_path / "2", DATA[::-1]), written(tmp_path / "1"))
     with pytest.raises(OSError, match="checksums"):
         read(tmp_path / "1", 10, 20)
+
+
+def test_a_folder_that_a_full_disk_refused_at_the_start_is_made_later(tmp_path):
+    assert read(written(tmp_path / "spill" / "1")) == DATA

@@ -106,12 +106,13 @@ class Backups:
         cluster, before = self._state.cluster, self.place
         if place is None or place == (before or ""):
             return
-        if place and (last := self._record) and not (last.is_closed or last.claim):
-            self._record = BackupRecord("place", place, cluster.epoch, adopted=last.adopted)
-            self._outbox.save(self._record)
-        elif place:
-            has_runs = cluster.runs > 0
+        if place:
+            last, has_runs = self._record, cluster.runs > 0
             self._record = BackupRecord("place", place, cluster.epoch, was_read=has_runs, is_closed=has_runs)
+            if last:
+                is_reader = not (last.is_closed or last.claim)
+                self._record.left_off = (cluster.runs, last.adopted) if is_reader else last.left_off
+                self._record.owners = last.owners
             self._outbox.save(self._record)
         else:
             self._record = None
@@ -132,7 +133,7 @@ class Backups:
 
     def prepare_for(self, request: object) -> None:
         """Hold a request for a run until the backup's runs are known, and its checkpoint is on nodes."""
-        if self._record and isinstance(request, Submit) and request.key and not self._record.is_closed:
+        if self._record and isinstance(request, Submit) and request.key:
             if not self._record.was_read:  # It may hold that key.
                 self._check_usable(is_known=False)
             self._await_listing(self._record)
@@ -361,10 +362,7 @@ class Backups:
         copies = [
             replace(each, is_whole=False) if each.folder in self._damaged else each for each in listing.copies
         ]
-        if record.adopted and not record.was_read and not self._has_originals(folders):
-            # It has read one backup and is given another, whose runs may have the same ids.
-            record.adopted, record.was_read, record.is_closed = {}, True, True
-            self._outbox.save(record)
+        self._follow_move(record, listing)
         deleted_under = dict(sorted(listing.deleted))  # The highest claim, by run.
         for run, (number, _) in () if record.is_closed else record.adopted.items():
             if deleted_under.get(run, 0) >= number and f"r{run}" in self._runs.all:  # By the backup's owner.
@@ -381,11 +379,17 @@ class Backups:
         self._view = _View(listing, claim, Contents(self._state, record, copies, claim.numbers))
         return self._view
 
-    def _has_originals(self, folders: set[str]) -> bool:
-        return any(
-            each.record.restored and each.record.restored.folder in folders
-            for each in self._runs.all.values()
-        )
+    def _follow_move(self, record: BackupRecord, listing: BackupListing) -> None:
+        """A cluster that has begun no run goes on reading its backup, once that shows at the new place."""
+        cluster, owners = self._state.cluster, {id for _, id in listing.claims}
+        is_same = owners & record.owners and cluster.id not in owners
+        if is_same and record.left_off and record.left_off[0] == cluster.runs:
+            record.adopted, record.left_off = record.left_off[1], None
+            record.claim, record.was_claimed, record.was_read, record.is_closed = 0, False, False, False
+            self._outbox.save(record)
+        if not record.is_closed and not owners <= record.owners:
+            record.owners = record.owners | owners
+            self._outbox.save(record)
 
     def _check_last_order(self, view: _View) -> None:
         copy, order = view.contents.whole.get(self._subject), self._order
@@ -482,6 +486,7 @@ class Backups:
         record, claim = self._record, view.claim
         assert record
         is_vouched_for = bool(self._state.membership.records)  # An emptied controller has met no node.
+        self._wants_claim |= bool(record.unmarked)
         has_read = record.was_read and not self._to_adopt()
         is_wanted = self._wants_claim or claim.is_uncontested or (record.is_closed and not record.was_claimed)
         if not claim.is_held and is_vouched_for and is_wanted and (has_read or claim.is_uncontested):

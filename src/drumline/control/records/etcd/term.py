@@ -33,6 +33,8 @@ class Head(Struct, frozen=True):
     writes: int = 0  # In this term, so that a write can be recognised after its answer was lost.
     digest: str | None = None  # Of all records. 0.4.0 wrote none.
     history: History = History()
+    # Nodes judge the records' age by it. etcd's own count is each member's, and no digest covers it.
+    revision: int = 0
 
     @staticmethod
     def of(value: bytes | None) -> "Head":
@@ -93,6 +95,7 @@ async def begin_term(
 ) -> "EtcdTerm | None":
     """Take over, unless the records have changed since `seen`."""
     head = replace(last := Head.read(seen), leader=leader, term=last.term + 1, writes=0)
+    head = replace(head, revision=(last.revision or seen.revision or 1) + 1)  # 0.4.0 went by etcd's count.
     try:
         now = await client.change_if(HEAD_KEY, seen.value, {HEAD_KEY: head.encode()}, CALL_TIMEOUT_S)
     except EtcdError:
@@ -109,7 +112,8 @@ class EtcdTerm:
         restarts: frozenset[str],
         on_damage: Callable[[DamagedError], None],
     ) -> None:
-        self.number, self.revision, self.restarts = head.term, revision, restarts
+        self.number, self.revision, self.restarts = head.term, head.revision, restarts
+        self._changed_at = revision  # By this member's count.
         self.lost = asyncio.Event()
         self._client, self._head, self._on_damage = client, head, on_damage
         self._digests: Digests | None = None
@@ -117,7 +121,7 @@ class EtcdTerm:
         self._writes = BackgroundTasks()  # Each outlives a caller that gives up, and ends with the term.
 
     def is_superseded_by(self, seen: KeyValue) -> bool:
-        return seen.revision > self.revision and msgspec.json.decode(seen.value).get("term") != self.number
+        return seen.revision > self._changed_at and msgspec.json.decode(seen.value).get("term") != self.number
 
     async def load(self) -> dict[str, bytes]:
         async with self._turn:
@@ -127,7 +131,7 @@ class EtcdTerm:
         async def read() -> dict[str, bytes] | None:
             records = await self._client.scan(RECORD_PREFIX)
             # Every write moves the head, so if it has not moved these are this term's records.
-            return records if (await self._client.get(HEAD_KEY)).revision == self.revision else None
+            return records if (await self._client.get(HEAD_KEY)).value == self._head.encode() else None
 
         records = await self._until_answered(read)
         try:
@@ -148,6 +152,7 @@ class EtcdTerm:
             digests = self._digests or (await self._load())[1]
             digests.apply(records)
             head = replace(self._head, writes=self._head.writes + 1, digest=digests.total)
+            head = replace(head, revision=head.revision + 1)
             for cluster in schema.load({k: v for k, v in records.items() if v}, schema.ClusterRecord):
                 head = replace(head, history=History(cluster.id, cluster.stale is not None))
             changes = {RECORD_PREFIX + key: value for key, value in records.items()} | {
@@ -159,7 +164,8 @@ class EtcdTerm:
                 now = await self._client.change_if(HEAD_KEY, self._head.encode(), changes)
                 return now.revision if now.value == changes[HEAD_KEY] else None
 
-            self.revision, self._head = await self._until_answered(attempt), head
+            self._changed_at = await self._until_answered(attempt)
+            self._head, self.revision = head, head.revision
             return self.revision
 
     async def _until_answered(self, attempt: Callable[[], Awaitable[T | None]]) -> T:
