@@ -6,6 +6,7 @@
 
 **Cause.** Each round got new sampling seeds through `reset_parameter`, which also resets every other generator. So each round made the same drops, or drew the same thresholds.
 
-**Fix.** Only a run that continues from its saved model is reseeded. The others compute their rounds again at a restart, so they need no seeds, and one worker now gives the library's own trees. A run of an earlier release goes on as it began, since its saved rounds must come out the same.
+**Fix.** Only a run that continues from its saved model is reseeded. The others compute their rounds again at a restart, so they need no seeds, and one worker now gives the library's own trees. A run of an earlier release goes on as it began, since its saved rounds must come out the same, but one of the two ruined kinds is refused.
+The check's script for `extra_trees` still fails, because two workers come out better than its floor allows. A second check found the same in its control.
 
 **Test.** `tests/boosting/test_random_draws.py`.

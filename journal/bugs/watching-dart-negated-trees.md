@@ -6,6 +6,6 @@
 
 **Cause.** The check of repeated steps read the training predictions. With such an objective, that read starts the next round, which negates the dropped trees until it ends.
 
-**Fix.** For that pair the check compares the trees instead. `auc` on the training rows of several ranks needs the same read, and is refused with the advice to pass a second `Dataset`. An unfinished run of 0.4.0 with the pair may be stopped by the check, and should be trained anew.
+**Fix.** For that pair the check compares the trees instead. A metric of the user's on the training rows, or their `auc` on several ranks, needs the same read, and is refused with the advice to pass a second `Dataset`. An unfinished run of 0.4.0 with the pair may be stopped by the check, and should be trained anew.
 
 **Test.** `tests/boosting/test_random_draws.py`.

@@ -110,6 +110,12 @@ class _LightGBMTrainer:
         saved.always_reseeds &= rounds_done > saved.kept_rounds
         self._reseeds = saved.always_reseeds or self._is_continuable()
         self._drops_when_read = boosting_of(self._params) == "dart" and objective is not None
+        has_other_draws = boosting_of(self._params) == "dart" or is_on(self._params, "extra_trees")
+        if saved.always_reseeds and has_other_draws and self._seeds_for(0):
+            raise ResumeError(
+                "before 0.5.0, DART or extra_trees with sampling made the same draws in every round, so the "
+                "saved model is a poor one. Train it anew"
+            )
         repeated = range(0) if self._is_continuable() else range(saved.kept_rounds, rounds_done)
         if not rounds_done:
             model = self.load(saved) if saved.model else None
@@ -119,6 +125,10 @@ class _LightGBMTrainer:
         self._train_set._update_params(self._params)._set_predictor(predictor)
         self._construct(model, is_version_1=saved.version == 1)
         self._booster = lgb.Booster(self._params, self._train_set)
+        if self._drops_when_read:
+            # Whether DART's first read takes a draw depends on memory that it never sets. So undo it.
+            self._booster._Booster__inner_predict(data_idx=0)
+            self._booster.reset_parameter({"boosting": "dart"})
         self._evaluations = [
             Evaluation(
                 self._gang,

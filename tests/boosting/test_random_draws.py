@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 import drumline as dl
-from tests.boosting.comparing import assert_equal, both, xgb
+from tests.boosting.comparing import assert_equal, both, lgb, xgb
 from tests.training.programs import crash_once_saved
 
 pytestmark = [pytest.mark.usefixtures("connected"), pytest.mark.filterwarnings("ignore::UserWarning")]
@@ -24,13 +24,51 @@ def test_lightgbms_other_draws_go_on_beside_sampling(drawing, sampling):
 
 
 def test_watching_lightgbms_dart_drops_no_tree():
-    assert_equal(*both("lightgbm", DART | {"objective": squared_error, "metric": "l2"}, rounds=3, workers=1))
+    every_tree = {"drop_rate": 1, "uniform_drop": True}  # The library's first draw varies from run to run.
+    params = DART | every_tree | {"objective": squared_error, "metric": "l2"}
+    assert_equal(*both("lightgbm", params, rounds=3, workers=1))
 
 
-def test_an_area_that_would_make_dart_drop_trees_is_refused():
-    params = DART | {"objective": squared_error, "metric": "auc"}
+def test_lightgbms_dart_does_not_depend_on_fresh_memory(make_cluster):
+    program = """
+        import numpy as np, lightgbm as lgb, drumline as dl
+        def fit(gang):
+            x = np.random.default_rng(0).normal(size=(500, 3))
+            own = lambda guesses, rows: (guesses - rows.get_label(), np.ones_like(guesses))
+            params = {"boosting": "dart", "drop_rate": 0.5, "objective": own}
+            return dl.lightgbm.train(gang, params, lgb.Dataset(x, x[:, 0]), 12).predict(x).sum()
+        print(dl.train(fit, workers=1).values)
+    """
+    found = set()
+    for byte in 254, 255:
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setenv("GLIBC_TUNABLES", f"glibc.malloc.tcache_count=0:glibc.malloc.perturb={byte}")
+            found.add(make_cluster(nodes=1).run(program).stdout.splitlines()[-1])
+    assert len(found) == 1
+
+
+@pytest.mark.parametrize("more", [{}, {"feval": lambda *_: ("own", 0, True)}], ids=["auc", "feval"])
+def test_a_metric_that_would_make_dart_drop_trees_is_refused(more):
+    params = DART | {"objective": squared_error, "metric": "l2" if more else "auc"}
     with pytest.raises(dl.TaskError, match="leave train_set out of valid_sets"):
-        both("lightgbm", params, "mixed binary", rounds=3, sets=("training",))
+        both("lightgbm", params, "mixed binary", rounds=3, sets=("training",), **more)
+
+
+def test_a_dart_run_that_an_earlier_release_ruined_is_not_continued():
+    def fit(gang, rounds):
+        x = np.random.default_rng(0).normal(size=(500, 3))
+        dl.lightgbm.train(gang, DART | {"feature_fraction": 0.9}, lgb.Dataset(x, x[:, 0]), rounds)
+
+    def as_before(gang):
+        from drumline.boosting import rounds
+
+        asdict = rounds.asdict
+        rounds.asdict = lambda saved: {k: v for k, v in asdict(saved).items() if k != "always_reseeds"}
+        fit(gang, 3)
+
+    dl.train(as_before, workers=1, name="ruined")
+    with pytest.raises(dl.Error, match="Train it anew"):
+        dl.train(lambda gang: fit(gang, 6), workers=1, name="ruined", resume=True)
 
 
 @pytest.mark.parametrize("kind", ["dart", "unbiased"])

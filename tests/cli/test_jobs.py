@@ -239,3 +239,16 @@ def test_files_saved_in_the_programs_copy_outlive_the_job(shared_cluster):
     c.cli("submit", c.write("pass"))
     files = {str(path.relative_to(kept)): path.read_text() for path in kept.rglob("*") if path.is_file()}
     assert files == {"models/best": "new", "rates": "new"}
+
+
+def test_files_saved_in_the_programs_copy_outlive_a_cancel(cluster):
+    saver = """
+        import pathlib, time
+        pathlib.Path(__file__).with_name("best").touch()
+        print("saved", flush=True)
+        time.sleep(600)
+    """
+    cluster.start_cli("submit", cluster.write(saver)).wait_for_output("saved")
+    cluster.cli("cancel", "j1")
+    wait_for(lambda: list(cluster.dir.glob("nodes/*/outputs/j1.0/best")), "the file to be kept")
+    wait_for(lambda: not list(cluster.dir.glob("nodes/*/scratch/j1")), "the scratch folder to go")

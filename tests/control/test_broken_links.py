@@ -2,9 +2,8 @@
 
 import pytest
 
-from drumline.control.gang_queue import NODE_RETURN_S
 from drumline.errors import GangRefusedError
-from drumline.protocol.control_messages import AdmitGang
+from drumline.protocol.control_messages import NODE_RETURN_S, AdmitGang
 from tests.control.harness import Bench
 
 TROUBLES = {

@@ -131,8 +131,8 @@ def test_training_goes_on_while_no_controller_leads(cluster, clean):
 @pytest.mark.parametrize("returns", [True, False])
 def test_with_no_copy_in_reach_the_run_waits_and_then_fails(make_cluster, clean, returns):
     cluster = make_cluster(nodes=5, slots=2)
-    patience = (
-        f"from drumline.training.checkpoints import reader; reader.READ_TIMEOUT_S = {600 if returns else 2}"
+    patience = "from drumline.training.checkpoints import reader; " + (
+        "reader.READ_TIMEOUT_S = 0" if returns else "reader.READ_TIMEOUT_S = reader.NODE_RETURN_S = 2"
     )
     program = cluster.start(
         PROGRAM.replace("gate = ", f"{patience}\n    gate = "), gate := cluster.work / "go"

@@ -49,6 +49,11 @@ class Evaluation:
         return results
 
     def _predictions(self) -> np.ndarray:
+        if not self._may_read:
+            raise ValueError(
+                "DART with your own objective would drop trees when a metric reads the training rows' "
+                "predictions: leave train_set out of valid_sets, or pass a second Dataset of those rows"
+            )
         if self._has_rows:
             return np.asarray(self._booster._Booster__inner_predict(data_idx=self._index))
         classes = self._booster.num_model_per_iteration()
@@ -75,11 +80,6 @@ class Evaluation:
     def _over_all_ranks(self, kind: str, value: float) -> float:
         gang, weights = self._gang, self._weights
         if gang.size > 1 and kind in ("auc", "average_precision"):
-            if not self._may_read:
-                raise ValueError(
-                    "DART with your own objective would drop trees when the ranks compute the training "
-                    f"{kind}: leave train_set out of valid_sets, or pass a second Dataset of those rows"
-                )
             parts = gang.all_gather((self._predictions(), self._rows.get_label(), weights))
             return area(kind, *map(np.concatenate, zip(*parts, strict=True)))
         if kind == "gamma_deviance":  # A sum, unlike the others.

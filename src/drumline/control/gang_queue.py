@@ -12,7 +12,7 @@ from drumline.control.placement import GangNeeds, left_out, place
 from drumline.control.pools import TURN_S, ActorBar, Pools
 from drumline.control.slots import Machine, SlotTable
 from drumline.control.step_model import TYPICAL_LOAD
-from drumline.protocol.control_messages import AdmitGang
+from drumline.protocol.control_messages import NODE_RETURN_S, AdmitGang
 from drumline.protocol.types import NodeInfo
 
 GANG_GRACE_S = 1.0  # For batch work in a gang's way.
@@ -21,7 +21,6 @@ OVERTAKING_S = 15.0  # Smaller gangs may pass one that does not fit, until it ha
 PLACE_KEPT_S = 5.0
 SUCCESSOR_WAIT_S = 1.0
 LULL_S = 3.0  # A gang that has yielded does not start in a shorter one, as between a higher job's queries.
-NODE_RETURN_S = 300.0
 DEADLOCK_S = 300.0  # Jobs that wait for each other's groups get this long for another thread to release one.
 MAX_BATCH_TURN_S = 60.0
 LINKS_NAMED = 4

@@ -9,13 +9,12 @@ from msgspec.structs import replace
 
 from drumline.control.copies import Copies
 from drumline.control.effects import RequestId
-from drumline.control.gang_queue import NODE_RETURN_S
 from drumline.control.history import EventLog
 from drumline.control.membership import MemberNode, Membership
 from drumline.control.outbox import Outbox
 from drumline.control.schema import JobRecord, NodeRecord
 from drumline.errors import ClusterUnavailableError, Error
-from drumline.protocol.control_messages import Attach, DriverEnded, JobEnded, OpenJob, Submit
+from drumline.protocol.control_messages import NODE_RETURN_S, Attach, DriverEnded, JobEnded, OpenJob, Submit
 from drumline.protocol.leader_link import LEADER_TIMEOUT_S
 from drumline.protocol.node_messages import DriverOrder
 from drumline.protocol.types import LAST_END_VARIABLE, NONCE_VARIABLE, Caller, Program

@@ -106,6 +106,7 @@ class NodeDaemon:
         self._drivers = Drivers(
             self._tasks, config, folder, self._processes, self._wards, pool, self._report_driver_end
         )
+        self._drivers.on_done = self._drop_scratch
 
         membership.obey(Assign, self._assign)
         membership.obey(
@@ -223,8 +224,11 @@ class NodeDaemon:
 
     def _drop_ended_jobs(self) -> None:
         self._store.keep_only_jobs(jobs := self._attempts.jobs)
-        self._folder.keep_only_jobs(jobs)
+        self._drop_scratch()
         self._forkers.keep_only_jobs(jobs)
+
+    def _drop_scratch(self) -> None:
+        self._folder.keep_only_jobs({*self._attempts.jobs, *self._drivers.running})
 
     def _check_caller(self, caller: Caller) -> None:
         self._attempts.check(caller, time.monotonic())

@@ -7,6 +7,7 @@ import os
 import shutil
 import signal
 import sys
+from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -73,6 +74,8 @@ class Drivers:
     ) -> None:
         self._tasks, self._config, self._folder = tasks, config, folder
         self._processes, self._wards, self._pool, self._report = processes, wards, pool, report
+        self.running: Counter[str] = Counter()  # By job, until the files that they saved are safe.
+        self.on_done: Callable[[], None] = lambda: None
         self._assigned: dict[Caller, _Driver] = {}  # An ended one stays, so that it is not started twice.
 
     @property
@@ -149,9 +152,12 @@ class Drivers:
                 preexec_fn=linux.adopt_orphans,
             )
             self._wards.guard(driver.process)
+            self.running[caller.job] += 1
             code = _reported_code(await driver.process.ended)
             if not await self._keep_saved_files(caller, unpacked, files, theirs) and code == 0:
                 code = 1
+            self.running -= Counter([caller.job])
+            self.on_done()
         # The log must be whole before the end is told.
         await asyncio.wait([recorded], timeout=LAST_OUTPUT_WAIT_S)
         return code

@@ -94,6 +94,7 @@ class SpeedSample(Struct, array_like=True):
 
 # A node that stands still for its lease loses its gang members and submitted programs. See node/warden.py.
 MIN_WARD_LEASE_S, WARD_RENEWAL_S = 4.0, 0.25
+NODE_RETURN_S = 300.0  # How long work waits for a machine that it cannot do without.
 
 
 class Heard(Struct, array_like=True):

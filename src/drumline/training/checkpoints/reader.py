@@ -1,5 +1,6 @@
 """Reading a saved checkpoint from its holders."""
 
+import time
 from collections.abc import Awaitable, Callable, Iterable
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
@@ -7,7 +8,7 @@ from functools import cached_property
 from typing import TypeVar
 
 from drumline.errors import DataLostError
-from drumline.protocol.control_messages import SavedCheckpoint
+from drumline.protocol.control_messages import NODE_RETURN_S, ListNodes, SavedCheckpoint
 from drumline.rpc.retry import attempts_async
 from drumline.runtime.session import Session
 from drumline.storage.artifact_client import read_part
@@ -16,7 +17,7 @@ from drumline.training.messages import InitialState, Resumption
 
 T = TypeVar("T")
 
-READ_TIMEOUT_S = 30.0
+READ_TIMEOUT_S = 30.0  # Unless a node is away, which may have a copy.
 RETRY_INTERVAL_S = 0.25
 
 
@@ -102,6 +103,11 @@ async def open_checkpoint(session: Session, saved: SavedCheckpoint) -> Checkpoin
     return CheckpointReader(session, saved, decode_manifest(root))
 
 
+async def _is_a_node_away(session: Session) -> bool:
+    call = session.leader.call
+    return len(await call(ListNodes(with_absent=True))) > len(await call(ListNodes()))
+
+
 async def read_with_retries(
     session: Session,
     find: Callable[[], Awaitable[SavedCheckpoint]],
@@ -113,14 +119,20 @@ async def read_with_retries(
     def waiting() -> AbstractContextManager[None]:
         return session.waiting_for(f"a copy of the checkpoint of step {saved.artifact.step}")
 
-    async for _ in attempts_async(READ_TIMEOUT_S, RETRY_INTERVAL_S, waiting):
+    began, is_away = None, True  # The first try may have waited for a leader.
+    async for _ in attempts_async(NODE_RETURN_S, RETRY_INTERVAL_S, waiting):
         saved = await find()
         try:
             return await read(await open_checkpoint(session, saved))
         except DataLostError as error:
             problem = error
+        began = began or time.monotonic()
+        if (waited_s := time.monotonic() - began) > READ_TIMEOUT_S:
+            was_away, is_away = is_away, await _is_a_node_away(session)
+            if not (was_away or is_away):  # One that has just returned gets a try.
+                break
     raise DataLostError(
         f"no copy of the newest saved checkpoint (step {saved.artifact.step} of run "
-        f"{saved.artifact.owner}) could be read in {READ_TIMEOUT_S:.0f} s: {problem}. It can be "
+        f"{saved.artifact.owner}) could be read in {waited_s:.0f} s: {problem}. It can be "
         "resumed once a node that holds it is back"
     )

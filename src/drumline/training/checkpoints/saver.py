@@ -8,7 +8,7 @@ from contextlib import AbstractContextManager
 from typing import Protocol
 
 from drumline.errors import ClusterUnavailableError, DataLostError, Error, OutOfSpaceError
-from drumline.protocol.control_messages import Commit, NotRecordedError
+from drumline.protocol.control_messages import NODE_RETURN_S, Commit, NotRecordedError
 from drumline.protocol.node_messages import ArtifactPart
 from drumline.protocol.types import Artifact
 from drumline.rpc.frames import FencedError
@@ -22,7 +22,6 @@ from drumline.training.failures import GenerationLostError
 from drumline.training.messages import Sender, SnapshotTaken
 
 COMMIT_STALL_S = 1.0
-FINAL_SAVE_TIMEOUT_S = 120.0
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.25, 30.0
 
 
@@ -160,7 +159,7 @@ class Saver:
         def waiting() -> AbstractContextManager[None]:
             return self._session.waiting_for(f"two machines to hold the final checkpoint: {problem}")
 
-        async for _ in attempts_async(FINAL_SAVE_TIMEOUT_S, FIRST_RETRY_S, waiting):
+        async for _ in attempts_async(NODE_RETURN_S, FIRST_RETRY_S, waiting):
             try:
                 return await self._save(*made)
             except (ClusterUnavailableError, OutOfSpaceError) as error:
