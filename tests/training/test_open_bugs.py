@@ -135,3 +135,23 @@ def test_a_resume_after_a_break_from_a_held_enumerate_trains_on_every_row():
 
     train(lambda gang: fit(gang, 1, 3), "limit")
     or_refused(lambda: train(lambda gang: fit(gang, 2, 99), "limit", resume=True), 240)
+
+
+@known(
+    "a finished run goes on only if it is given more epochs, and only variables that flag a stop are reset"
+)
+@pytest.mark.parametrize("epochs", [3, 4])
+def test_a_higher_limit_of_steps_is_reached(epochs):
+    def fit(gang, epochs, limit):
+        state = {"is_done": False}
+        for epoch in gang.epochs(epochs):
+            for _ in epoch.batches(10):
+                if gang.step >= limit:
+                    state["is_done"] = True
+                    break
+            if state["is_done"]:
+                break
+        return gang.step
+
+    train(lambda gang: fit(gang, 3, 2), f"higher {epochs}")
+    or_refused(lambda: train(lambda gang: fit(gang, epochs, 14), f"higher {epochs}", resume=True), 14)

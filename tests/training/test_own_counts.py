@@ -1,5 +1,7 @@
 """What each rank adds up for itself is never lost or counted twice in a resize."""
 
+import time
+
 import numpy as np
 import pytest
 
@@ -75,3 +77,17 @@ def test_a_single_ranks_buffer_lets_the_gang_grow_if_it_is_zeroed_before_it_is_r
             resized(fit, "half full", 1, 2)
     else:
         assert resized(fit, "zeroed", 1, 2) == [2 * 7140] * 2
+
+
+@pytest.mark.parametrize("before", [1, 3])
+def test_a_reading_of_the_clock_is_no_count_and_a_mean_is_no_total(before):
+    def fit(gang, epochs):
+        last, loss = time.perf_counter_ns() if before == 1 else 0, 0.0
+        for epoch in gang.epochs(epochs):
+            for batch in epoch.batches(12 // gang.size):
+                loss += float(batch["id"].mean())
+            gang.report(loss=gang.all_reduce(np.array([loss]))[0] / gang.size, last=last)
+            last = last and time.perf_counter_ns()
+        return gang.step
+
+    assert resized(fit, f"clock {before}", before, 2) == [20, 20]

@@ -44,11 +44,13 @@ def breaks_twice(gang, epochs, limit):
             steps += 1
             if steps >= limit:
                 is_done = True
+                print("the limit is reached")
                 break
         state["rate"] /= 2
         history.append(weights.item())
         if is_done:
             break
+    state["score"] = weights.item()
     return history, steps, gang.step
 
 
@@ -62,6 +64,20 @@ def counts_steps_of_a_generator(gang, epochs, limit):
         if step == limit:
             break
         update(gang, weights, batch, step)
+    return weights.item()
+
+
+def loops_in_a_generator(gang, epochs, limit):
+    def steps():
+        for epoch in gang.epochs(epochs):
+            for batch in epoch.batches(5):
+                yield epoch.index, batch
+
+    gang.track(weights=(weights := np.zeros(1)))
+    for step, (index, batch) in enumerate(steps(), 1):
+        update(gang, weights, batch, step + index)
+        if step == limit:
+            break
     return weights.item()
 
 
@@ -98,6 +114,23 @@ def holds_a_bar(gang, epochs, limit):
         if gang.step == limit:
             break
     return total
+
+
+def unpacks(gang, epochs, limit):
+    def pairs(epoch):
+        for batch in epoch.batches(5):
+            yield batch["id"], len(batch["id"])
+
+    seen = []
+    for ids in [np.arange(3)]:
+        seen.append(int(ids.sum()))
+    for epoch in gang.epochs(epochs):
+        for ids, count in pairs(epoch):
+            is_over = gang.broadcast(gang.step >= limit)
+            if is_over:
+                return None
+            seen.append(int(ids.sum()) * count)
+    return seen
 
 
 def makes_no_call(gang, epochs, limit):
@@ -166,7 +199,10 @@ def slices_its_epochs(gang, epochs, limit):
     [
         *((each, 14) for each in (returns_first, breaks_twice, counts_steps_of_a_generator)),
         *((each, 14) for each in (leaves_a_helper_with_a_bar, makes_no_call, slices_its_epochs)),
-        *((each, 14) for each in (accumulates, returns_its_weights, holds_a_bar)),
+        *(
+            (each, 14)
+            for each in (accumulates, returns_its_weights, holds_a_bar, unpacks, loops_in_a_generator)
+        ),
         *((each, 10) for each in (returns_first, breaks_twice)),
     ],
 )

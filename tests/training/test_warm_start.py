@@ -155,7 +155,7 @@ def test_an_array_of_figures_is_not_replaced_unless_it_is_blank(connected):
         night(np.array([5.0, 6.0]), init_from="means")
 
 
-@pytest.mark.parametrize("tracked", ["never", "with it", "later"])
+@pytest.mark.parametrize("tracked", ["never", "with it", "later", "wrapped"])
 def test_an_optimiser_takes_the_last_rate_only_along_with_its_scheduler(connected, tracked):
     torch = pytest.importorskip("torch")
 
@@ -163,6 +163,12 @@ def test_an_optimiser_takes_the_last_rate_only_along_with_its_scheduler(connecte
         optimiser = torch.optim.SGD([torch.zeros(1, requires_grad=True)], lr=1.0)
         scheduler, rates = torch.optim.lr_scheduler.ExponentialLR(optimiser, 0.5), []
         gang.track(optimiser=optimiser, **{"scheduler": scheduler} if tracked == "with it" else {})
+        if tracked == "wrapped":
+            gang.track(
+                wrapper=SimpleNamespace(
+                    state_dict=scheduler.state_dict, load_state_dict=scheduler.load_state_dict
+                )
+            )
         if tracked == "later":
             gang.track(scheduler=scheduler)
         for _ in gang.epochs(2):

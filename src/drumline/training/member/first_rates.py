@@ -4,7 +4,9 @@ import sys
 from collections.abc import Iterable, Iterator
 from typing import Any
 
-from drumline.training.member.in_place import children
+from drumline.training.member.carried.kinds import kind_of
+from drumline.training.member.carried.walk import walk
+from drumline.training.member.in_place import children, has_state_dict
 
 Groups = list[dict[str, Any]]
 MOST_DEPTH = 3
@@ -14,6 +16,7 @@ _SCHEDULED = ("lr", "initial_lr", "max_lr", "min_lr", "max_momentum", "base_mome
 class FirstRates:
     """An optimiser gets the other run's last rates only along with a tracked scheduler that explains them.
 
+    That is any object with a `state_dict` that leads to it, apart from a module.
     A new scheduler would compute its rates from those, so that a cosine would stay at 0.
     """
 
@@ -34,7 +37,12 @@ class FirstRates:
         for optimiser, groups in self._of_set_up:
             self._put_aside.append((optimiser, _settings(optimiser)))
             _set(optimiser, groups)
-        scheduled = {id(getattr(each, "optimizer", None)) for each in _inside(tracked)}
+        torch = sys.modules["torch"]
+        others = (
+            each for each in _inside(tracked) if not isinstance(each, torch.nn.Module | torch.optim.Optimizer)
+        )
+        roots = {str(at): each for at, each in enumerate(others) if has_state_dict(each)}
+        scheduled = {id(each.obj) for each in walk(roots, lambda _, obj: kind_of(obj))}
         for optimiser, groups in self._put_aside:
             if id(optimiser) in scheduled:
                 _set(optimiser, groups)

@@ -18,13 +18,13 @@ class LeftEpochs:
         self._left: LeftEpoch | None = None
         self._pieces: Pieces = {}
         self._layouts: dict[str, object] = {}
-        self._at_loop_end: dict[str, object] = {}
+        self._marks: dict[str, object] = {}  # Of the tracked objects that the rest of the epoch left alone.
 
     def wants(self, position: Position) -> bool:
         """Call while the batches close."""
         return not self._is_cap(position) and self._tracker.carrier.way_out() is not None
 
-    def on_break(self, position: Position, rows: tuple[int, int], batch: object, has_called: bool) -> None:
+    def on_break(self, position: Position, rows: tuple[int, int], has_called: bool) -> None:
         """`position` and the first of `rows` are from before the batch in hand, and the second is its length.
 
         That batch counts as trained unless the loop has yet to read it, or to make its usual collective call.
@@ -32,7 +32,7 @@ class LeftEpochs:
         carrier = self._tracker.carrier
         way_out = carrier.way_out()
         assert way_out
-        is_trained = not way_out.is_above_uses_of(batch) and (has_called or not self._habits.steps_call)
+        is_trained = not way_out.is_above_uses() and (has_called or not self._habits.steps_call)
         position = replace(
             position, batch=(position.batch or 0) + is_trained, step=position.step + is_trained
         )
@@ -49,6 +49,7 @@ class LeftEpochs:
             self._left = LeftEpoch(position, None, obstacle)
             return
         self._left, self._layouts = LeftEpoch(position, state), self._layouts_now()
+        self._marks = self._tracker.marks_by_name()
         self._pieces = {digest: bytes(each) for digest, each in pieces.items()}
 
     def forget(self) -> None:
@@ -61,22 +62,24 @@ class LeftEpochs:
 
     def on_loop_end(self, position: Position, is_late: bool) -> None:
         """Call if an epoch's batches are unfinished. If `is_late`, the code below the loop has run."""
-        if is_late:
-            self.forget()
         if not (self._left or self._is_cap(position)):
             self._left = LeftEpoch(position, None, NOT_SEEN)
         elif self._left and self._left.state:
-            self._at_loop_end = self._tracker.marks_by_name()
+            now = {} if is_late else self._tracker.marks_by_name()
+            self._marks = {name: marks for name, marks in self._marks.items() if marks == now.get(name)}
 
     def add_to(self, final: RankState, pieces: Pieces) -> tuple[RankState, Pieces]:
-        """What the code below the loop did to a tracked object stays, as in any resume."""
+        """What the code below the loop did to a tracked object stays, as in any resume.
+
+        One that the end of the epoch changed too is taken from before that, since that code runs again.
+        """
         if not (left := self._left) or not left.state:
             return replace(final, left_epoch=left), pieces
         marks, layouts = self._tracker.marks_by_name(), self._layouts_now()
         below = {
             name: final.tracked[name]
             for name, layout in self._layouts.items()
-            if marks[name] != self._at_loop_end.get(name) and layouts[name] == layout
+            if marks[name] != self._marks.get(name, marks[name]) and layouts[name] == layout
         }
         later = {name: each for name, each in final.tracked.items() if name not in left.state.tracked}
         state = replace(left.state, tracked=left.state.tracked | below | later)

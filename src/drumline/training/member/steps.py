@@ -113,7 +113,7 @@ class StepController:
         self._calls_before = 0  # The collective calls before that epoch.
         self._epochs_iterator: Callable[[], object] = lambda: None  # A weak reference.
         self._epoch: Epoch | None = None  # None outside the epoch loop's body.
-        self._bar: object = None  # Calls back if `break` leaves a bar that holds the batches.
+        self._watched: object = None  # Calls back if `break` frees a generator around the batches.
         self._has_batched = False  # Whether a batch loop has begun in this generation.
         self._training_rows: int | None = None  # Of the training batch in hand, even during validation.
         self.weighed_rows: int | None = (
@@ -263,11 +263,11 @@ class StepController:
             ):
                 self._training_rows = None
                 if is_first:
-                    self._on_break(batch, *reading.in_hand)
+                    self._on_break(*reading.in_hand)
 
         if is_first := not reading.batches:
             reading.batches = self._begin_batches(epoch, size)
-            self._bar = self._tracker.carrier.watch_bar(on_break)
+            self._watched = self._tracker.carrier.watch_generator(on_break)
         elif reading.in_hand:
             self._end_batch(reading, *reading.in_hand)
         for batch, rows in reading.batches:
@@ -349,7 +349,7 @@ class StepController:
         group.batch = self._next_batch = group.batch + 1
         self._end_step(rows)
 
-    def _on_break(self, batch: Batch, rows: int, calls: int) -> None:
+    def _on_break(self, rows: int, calls: int) -> None:
         """A trainer keeps what its epoch has made in its own state."""
         if self._is_open or self._stage != "in the loop" or (self.resizer and self.resizer.has_poisoned):
             return
@@ -357,7 +357,7 @@ class StepController:
             self.guarded(self._group.background.finish)
             self.pieces.purity.cure()
             position = replace(position, resizes=self._resizes)
-            self._left.on_break(position, (self.epoch_rows, rows), batch, self._group.calls != calls)
+            self._left.on_break(position, (self.epoch_rows, rows), self._group.calls != calls)
 
     def _enter_batches(self, epoch: Epoch, size: int) -> None:
         tracker, values, start = self._tracker, self._values, self._start
@@ -558,7 +558,7 @@ class StepController:
         self._epoch, (began_at, first_step) = None, self._began
         self._hold(None)
         self._left.on_epoch_end(self._next_batch)
-        self._bar = None
+        self._watched = None
         self.pieces.end_batches()
         self.guarded(self._tracker.watch_holders)
         if self._tracker.habits.copied_counts:

@@ -6,7 +6,7 @@ import zlib
 from bisect import bisect_left, bisect_right
 from dataclasses import dataclass
 from functools import cache, lru_cache
-from itertools import pairwise
+from itertools import pairwise, takewhile
 from types import CodeType
 from typing import Any
 
@@ -119,12 +119,18 @@ def _line_of(instruction: dis.Instruction) -> int:
     return (instruction.positions and instruction.positions.lineno) or 0
 
 
-def flag_set_before(code: CodeType, offset: int) -> str | None:
-    """The variable that is set to True just before the `break` there."""
-    before = _instructions(code)[: _index_at(code, offset) - _INDEX]
-    *_, load, store = (each for each in before if each.opname not in ("EXTENDED_ARG", "NOP"))
-    is_flag = load.opname in ("LOAD_CONST", "LOAD_COMMON_CONSTANT") and load.argrepr == "True"
-    return store.argval if is_flag and store.opname in ("STORE_FAST", "STORE_DEREF") else None
+def flags_set_before(code: CodeType, offset: int) -> list[str]:
+    """The variables that are set to True between the last test and the `break` there."""
+    before = [
+        each for each in _instructions(code)[: _index_at(code, offset)] if each.opname != "EXTENDED_ARG"
+    ]
+    last_test = max(at for at, each in enumerate(before) if each.opcode in _JUMPS)
+    return [
+        store.argval[0] if isinstance(store.argval, tuple) else store.argval
+        for load, store in pairwise(before[last_test:])
+        if load.opname in ("LOAD_CONST", "LOAD_COMMON_CONSTANT") and load.argrepr == "True"
+        if store.opname.startswith(("STORE_FAST", "STORE_DEREF"))
+    ]
 
 
 @cache
@@ -143,6 +149,10 @@ def deleted_in(code: CodeType, loops: frozenset[int]) -> frozenset[str]:
 def totals_in(code: CodeType) -> frozenset[str]:
     """Those that are set once and then added to, and that an `all_reduce` or `sum(all_gather())` adds up."""
     instructions, summed, sums = _instructions(code), set[str](), list[dis.Instruction]()
+    divisions = [each for each in instructions if each.opname == "BINARY_OP" and each.argrepr in ("/", "/=")]
+    sizes = [each for each in instructions if each.argval == "size"]
+    if any(_lies_in(size, division) for size in sizes for division in divisions):  # It takes means itself.
+        return frozenset()
     for call in (each for each in instructions if each.opname.startswith("CALL")):
         inside = [each for each in instructions if _lies_in(each, call)]
         words = {each.argval if isinstance(each.argval, str) else each.argrepr for each in inside}
@@ -175,10 +185,20 @@ def literals_of(code: CodeType) -> list[object]:
     ]
 
 
-def lines_that_read(code: CodeType, names: set[str]) -> list[int]:
-    return [
-        _line_of(each) for each in _instructions(code) if not names.isdisjoint(_reads_and_writes(each)[0])
-    ]
+def targets_of(code: CodeType, loop: int) -> set[str]:
+    """The variables that the head of that `for` loop assigns."""
+    head, *rest = _instructions(code)[_index_at(code, loop) :]
+    stores = takewhile(lambda each: each.opname.startswith(("STORE_", "UNPACK_", "EXTENDED_ARG")), rest)
+    return {
+        name for each in stores if _line_of(each) == _line_of(head) for name in _reads_and_writes(each)[1]
+    }
+
+
+def lines_that_read(code: CodeType, loop: int, names: set[str]) -> list[int]:
+    """In that `for` loop."""
+    head, *rest = _instructions(code)[_index_at(code, loop) :]
+    body = (each for each in rest if each.offset < head.argval)
+    return [_line_of(each) for each in body if not names.isdisjoint(_reads_and_writes(each)[0])]
 
 
 def _index_at(code: CodeType, offset: int) -> int:

@@ -129,10 +129,10 @@ class Carrier:
     def can_leave_batches(self) -> bool:
         return leaving.can_leave(self._batches.first)
 
-    def watch_bar(self, on_freed: Callable[[], None]) -> object:
+    def watch_generator(self, on_freed: Callable[[], None]) -> object:
         """Call inside the batches, and keep the result."""
-        bar = leaving.bar_around(self._batches.first)
-        return bar and weakref.ref(bar, lambda _: on_freed())
+        generator = leaving.generator_around(self._batches.first)
+        return generator and weakref.ref(generator, lambda _: on_freed())
 
     def way_out(self) -> leaving.Exit | None:
         """Call while the batches close."""
@@ -176,10 +176,9 @@ class Carrier:
         )
         variables = self._variables(outer + calls)
         if self._leaving:
-            frame, _, flag = self._leaving[0]
-            names = [
-                f"{label}.{flag}" for label, each in self._frames(outer + calls).items() if each is frame
-            ]
+            frame, _, flags = self._leaving[0]
+            labels = [label for label, each in self._frames(outer + calls).items() if each is frame]
+            names = [f"{label}.{flag}" for label in labels for flag in flags]
             variables |= {name: False for name in names if name in variables}
         try:
             in_with = any(call.site.in_with for call in calls)

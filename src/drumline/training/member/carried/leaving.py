@@ -2,7 +2,7 @@
 
 import ctypes
 import gc
-from itertools import pairwise
+from inspect import CO_GENERATOR
 from types import FrameType, GeneratorType
 from typing import NamedTuple
 
@@ -15,22 +15,23 @@ class Exit(NamedTuple):
 
     frame: FrameType
     loop: int  # The offset of its `for`.
-    flag: str | None  # The variable that its last statement set to True, as in `done = True`.
+    flags: list[str]  # The variables that it has set to True on its way, as in `done = True`.
 
-    def is_above_uses_of(self, batch: object) -> bool:
+    def is_above_uses(self) -> bool:
         """Say whether the batch is read only further down or, if it is never read, nothing has been done."""
         frame = self.frame
-        names = {name for name, each in read_variables(frame).items() if each is batch}
-        if lines := bytecode.lines_that_read(frame.f_code, names):
+        counts = {name for name, each in read_variables(frame).items() if type(each) is int}
+        names = bytecode.targets_of(frame.f_code, self.loop) - counts
+        if lines := bytecode.lines_that_read(frame.f_code, self.loop, names):
             return min(lines) > frame.f_lineno
-        return bytecode.statements_between(frame.f_code, self.loop, frame.f_lasti) <= bool(self.flag)
+        return bytecode.statements_between(frame.f_code, self.loop, frame.f_lasti) <= len(self.flags)
 
 
 def exit_among(calls: list[ActiveCall]) -> Exit | None:
     """`calls` read the batches. None if an exception closes those, or an iterator around them has ended."""
     for frame, site in reversed(calls):
         if site.own_loop is not None and bytecode.leaves_loop(frame.f_code, site.own_loop, frame.f_lasti):
-            return Exit(frame, site.own_loop, bytecode.flag_set_before(frame.f_code, frame.f_lasti))
+            return Exit(frame, site.own_loop, bytecode.flags_set_before(frame.f_code, frame.f_lasti))
     return None
 
 
@@ -58,14 +59,18 @@ def counters_around(calls: list[ActiveCall]) -> list[int] | None:
     return found
 
 
-def bar_around(calls: list[ActiveCall]) -> object:
-    """The generator of `tqdm(enumerate(batches))`, or None. `break` frees it, but the bar holds the rest."""
-    for outer, inner in pairwise(calls):
-        is_bar = inner.frame.f_globals.get("__name__", "").startswith("tqdm.")
-        if is_bar and type(operands.awaited_iterator(inner.frame)) is enumerate:
-            found = operands.awaited_iterator(outer.frame)
-            return found if type(found) is GeneratorType else None
-    return None
+def generator_around(calls: list[ActiveCall]) -> object:
+    """The outermost one through which the batches are read, or None.
+
+    `break` frees it, but may not close the batches: a bar holds its `enumerate`, and from Python 3.12 a frame
+    that is referred to keeps its iterators.
+    """
+    functions = [call for call in calls if not call.frame.f_code.co_flags & CO_GENERATOR]
+    if not functions or functions[-1] is calls[-1]:
+        return None
+    found = operands.awaited_iterator(functions[-1].frame)
+    found = gc.get_referents(found)[0] if type(found) is enumerate else found
+    return found if type(found) is GeneratorType else None
 
 
 def count_at(address: int) -> int:

@@ -1,5 +1,7 @@
 """Counts that ranks took from a single worker, and that their first step left alone."""
 
+import time
+
 import numpy as np
 
 from drumline.errors import ResumeError
@@ -13,9 +15,15 @@ def size_of(leaf: Leaf) -> float:
     """0 for anything but integers."""
     value = leaf.value
     if type(value) is int:
-        return abs(value) if value.bit_length() < 64 else 0
+        return abs(value) if value.bit_length() < 64 and not _is_time(value) else 0
     is_integers = isinstance(value, np.ndarray | np.integer) and value.dtype.kind in "iu"
     return float(np.abs(np.asarray(value, float)).sum()) if is_integers else 0
+
+
+def _is_time(value: int) -> bool:
+    """A reading of a clock within the last hour, which grows and differs by rank as a count does."""
+    readings = [(time.time(), unit) for unit in (1, 1e-3, 1e-6, 1e-9)] + [(time.monotonic(), 1e-9)]
+    return value > 10**9 and any(0 <= now - value * unit < 3600 for now, unit in readings)
 
 
 def check(tracker: Tracker, group: CollectiveGroup) -> None:
