@@ -91,3 +91,14 @@ def test_a_reading_of_the_clock_is_no_count_and_a_mean_is_no_total(before):
         return gang.step
 
     assert resized(fit, f"clock {before}", before, 2) == [20, 20]
+
+
+def test_a_code_that_equals_the_runs_length_is_no_schedule():
+    def fit(gang, epochs):
+        codes, ids, found = {str(code): code for code in range(200)}, [[0, 120]], 0
+        for epoch in gang.epochs(epochs):
+            for _ in epoch.batches(1):
+                found = len(codes) + len(ids)
+        return found
+
+    assert resized(fit, "codes", 2, 3) == [201] * 3

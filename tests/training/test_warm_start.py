@@ -87,7 +87,7 @@ def test_an_array_does_not_grow_to_another_size_than_its_vocabulary():
 
 
 @pytest.mark.parametrize("is_nested", [False, True])
-@pytest.mark.parametrize("kind", ["SGD", "AdamW", "Adagrad", "RMSprop", "Adafactor", "SparseAdam"])
+@pytest.mark.parametrize("kind", ["SGD", "AdamW", "Adagrad", "RMSprop", "Adafactor", "SparseAdam", "Rprop"])
 def test_a_grown_table_trains_as_if_it_had_always_had_the_new_codes(kind, is_nested):
     torch = pytest.importorskip("torch")
     options = {"SGD": {"momentum": 0.9}, "AdamW": {"weight_decay": 0}}.get(kind, {})

@@ -192,6 +192,7 @@ def _as_if_stepped(optimizer: Any, saved: Any) -> dict[str, Any]:
     """Its state, with zeros for what it makes only at its first step, as for a code that was never seen."""
     state = optimizer.state_dict()["state"]
     parameters = [each for group in optimizer.param_groups for each in group["params"]]
+    rates = [group.get("lr", 0) for group in optimizer.param_groups for _ in group["params"]]
     for at, parameter in enumerate(parameters):
         for name, value in saved["state"].get(at, {}).items():
             if is_torch(value, "Tensor") and value.ndim == parameter.ndim:
@@ -199,5 +200,6 @@ def _as_if_stepped(optimizer: Any, saved: Any) -> dict[str, Any]:
                     new if old > 1 else old for old, new in zip(value.shape, parameter.shape, strict=True)
                 ]
                 zeros = sys.modules["torch"].zeros(shape, dtype=value.dtype)
-                state[at] = {name: zeros} | state.get(at, {})
+                first = zeros + rates[at] if name == "step_size" else zeros  # Rprop only ever multiplies it.
+                state[at] = {name: first} | state.get(at, {})
     return {"state": state}

@@ -51,7 +51,11 @@ class StepChange:
             if marks[name] in saved:
                 is_length = (
                     asked and leaf.value == self.epochs * asked and not _is_constant(tracker, name, leaf)
-                ) or (leaf.value >= LEAST_LENGTH and leaf.value in self._lengths_before)
+                ) or (
+                    leaf.value >= LEAST_LENGTH
+                    and _is_setting(name, leaf)
+                    and leaf.value in self._lengths_before
+                )
             else:
                 is_length = bool(saved) and self._follows_length(name, leaf.value, saved)
             names += [name] if is_length else []
@@ -87,6 +91,13 @@ class StepChange:
     @cached_property
     def _counts(self) -> list[int]:
         return self.count()
+
+
+def _is_setting(name: str, leaf: Leaf) -> bool:
+    """An entry of a list or of a long table is an id or a code."""
+    holder, key = leaf.slot or (None, name)
+    is_table = isinstance(holder, dict) and key != name and len(holder) >= LEAST_LENGTH
+    return not (is_table or isinstance(holder, list))
 
 
 def _is_constant(tracker: Tracker, name: str, leaf: Leaf) -> bool:
