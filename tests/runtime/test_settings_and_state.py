@@ -56,6 +56,23 @@ SETTINGS = {
         "m.configure(rate=2)",
         "m.configure(rank=1) or m.CONFIG['rate']",
     ),
+    "setter_that_looks_first_and_converts": (
+        "_rate = None\ndef configure(rate):\n    global _rate\n    assert _rate is None\n"
+        "    _rate = int(rate)\n"
+        "def rate():\n    if _rate is None:\n        configure(1)\n    return _rate",
+        "m.configure('2')",
+        "m.rate()",
+    ),
+    "method_of_a_class_that_is_sent": (
+        "RATE = 1",
+        "class Job:\n    def run(self):\n        m.RATE = os.getpid() and 2 or m.RATE\nJob().run()",
+        "Job and m.RATE",
+    ),
+    "workers_own_assignment": (
+        "RATE = None\ndef rate():\n    global RATE\n    RATE = RATE or 1\n    return RATE",
+        "m.rate()\ndef choose():\n    m.RATE = 2\n    return m.rate()",
+        "choose()",
+    ),
     "loop_of_overrides": (
         "RATE = None\ndef rate():\n    global RATE\n    RATE = RATE or 1\n    return RATE",
         "for key, value in {'RATE': 2}.items():\n    setattr(m, key, value)",
@@ -105,6 +122,15 @@ STATE = {
         "CACHE = {}\ndef pid(key):\n    try:\n        return CACHE[key]\n    except KeyError:\n"
         "        CACHE[key] = os.getpid()\n        return CACHE[key]",
         "{m.pid(key) for key in range(200_000)} == {os.getpid()}",
+    ),
+    "cached_property": (
+        "import functools\nclass Source:\n    @functools.cached_property\n"
+        "    def pid(self): return os.getpid()\nsource = Source()",
+        "m.source.pid == os.getpid()",
+    ),
+    "large_scratch_array": (
+        "import numpy as np\nBUFFER = np.zeros(10**7)\ndef use(x):\n    BUFFER[:] = x\n    return BUFFER[0]",
+        "m.use(2) == 2",
     ),
     "singleton": (
         "class One:\n    _it = None\n    def __new__(cls):\n        if cls._it is None:\n"
@@ -171,3 +197,42 @@ def test_a_kept_value_that_is_too_large_is_refused_by_name_where_it_is_only_read
     program = "m.load()\ndef refusal():\n    try:\n        len(m.WORDS)\n"
     program += "    except dl.Error as error:\n        return str(error)"
     assert answer(shared_cluster, module, program, "'m.WORDS' in refusal()") == "True\n"
+
+
+def test_a_modules_main_may_read_the_default_before_it_assigns(shared_cluster):
+    settings = "RATE = None\ndef rate():\n    global RATE\n    RATE = RATE or 1\n    return RATE"
+    cli = "import lazy\ndef main():\n    print(lazy.RATE)\n    lazy.RATE = 2"
+    program = """
+    import drumline as dl, cli, lazy
+    cli.main()
+    print(dl.get(dl.remote(lazy.rate).remote()))
+    """
+    assert run(shared_cluster, program, lazy=settings, cli=cli) == ["None", "2"]
+
+
+@pytest.mark.parametrize("epochs", [1, 3])
+def test_a_resume_keeps_a_counter_that_the_program_has_used_too(shared_cluster, epochs):
+    schedule = """
+    count = 0
+    class Words:
+        known = []
+        def load(self):
+            self.known or self.known.append("a")
+    words = Words()
+    def advance():
+        global count
+        count += 1
+        return count
+    """
+    program = f"""
+    import drumline as dl, schedule
+    schedule.advance(), schedule.words.load()
+    def fit(gang, epochs):
+        gang.track(seen=(seen := []))
+        for epoch in gang.epochs(epochs):
+            seen.append(schedule.advance())
+        return seen, schedule.words.known
+    dl.train(lambda gang: fit(gang, {epochs}), workers=1, name="counted")
+    print(*dl.train(lambda gang: fit(gang, 4), workers=1, name="counted", resume=True).values[0])
+    """
+    assert run(shared_cluster, program, schedule=schedule) == ["[1, 2, 3, 4] ['a']"]

@@ -41,7 +41,7 @@ class Unsent:
         self._refuse()
 
 
-for _name in "bool call contains enter eq float format getitem index int iter len lt gt str".split():  # noqa: SIM905
+for _name in "bool call contains enter eq float format getitem index int iter len lt gt setitem str".split():  # noqa: SIM905
     setattr(Unsent, f"__{_name}__", Unsent._refuse)
 for _name in "add", "sub", "mul", "truediv":
     setattr(Unsent, f"__{_name}__", Unsent._refuse)
@@ -53,12 +53,12 @@ def edits_of(
 ) -> tuple[Edit, ...]:
     """`imported` names the objects that the module's import made, by id. A worker has its own of each."""
     edits, room = [], {False: MOST_BYTES, True: MOST_KEPT_BYTES}
-    for change, (keepers, by_script) in changes:
+    for change, (keepers, stays, is_assigned) in changes:
         if is_generator(change.value) and is_generator(change.before):
             continue
         if id(change.value) in imported and not change.is_refill:
             change = change._replace(value=_Variable(module, imported[id(change.value)]))
-        if not by_script and (edit := _edit(module, change, room[bool(keepers)])):
+        if not stays and (edit := _edit(module, change, room[bool(keepers)], is_assigned or bool(keepers))):
             edits.append(edit._replace(keepers=keepers))
             room[bool(keepers)] -= len(edit.pickled or b"")
     return tuple(edits)
@@ -85,7 +85,7 @@ def value_of(module: str, edit: Edit) -> Any:
         return Unsent(f"{_describe(module, edit.path)} cannot be unpickled on this worker: {error!r}")
 
 
-def _edit(module: str, change: Change, room: int) -> Edit | None:
+def _edit(module: str, change: Change, room: int, is_wanted: bool) -> Edit | None:
     from drumline.runtime.serialization import dumps, noting_refs  # Importing `drumline` must stay quick.
 
     if change.value is ABSENT:
@@ -98,7 +98,7 @@ def _edit(module: str, change: Change, room: int) -> Edit | None:
         if refs:  # Every later call would keep their values and actors alive.
             raise PicklingError(f"{what} has refs or actors in it, which travel only as arguments")
     except PicklingError as error:
-        is_too_large = isinstance(error.__context__, OverflowError) and not change.path[0].startswith("_")
+        is_too_large = is_wanted and isinstance(error.__context__, OverflowError)
         if (change.is_refill and not is_too_large) or change.before is None or change.before is ABSENT:
             return None  # A connection, a lock or the like, of which each process makes its own.
         pickled = pickle.dumps(Unsent(str(error)))

@@ -1,21 +1,26 @@
 """A worker follows the process that called it: into its folder, and in the edits of its modules."""
 
 import contextlib
+import functools
 import os
 import threading
-from collections.abc import Iterator
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import starmap
-from types import ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
+from drumline.errors import Error
+from drumline.runtime.code_names import nested_code
 from drumline.runtime.imports import tripwires
 from drumline.runtime.imports.edits import Edit, Edits, Unsent, value_of
 from drumline.runtime.imports.keepers import Keeper
+from drumline.runtime.imports.places import key_of
 from drumline.runtime.imports.recording import record
-from drumline.runtime.imports.variables import swap
+from drumline.runtime.imports.variables import ABSENT, Path, Snapshot, part_of, swap
 
 LARGE_BYTES = 10_000
+_CALLED_UNNAMED = "__call__", "__getitem__", "__next__", "__new__", "forward"
 
 # Modules' lists, with what imports that the program never made have added. Its values of them lack that.
 _added_here: list[tuple[list[Any], list[Any]]] = []
@@ -57,6 +62,7 @@ class _Layer:
     made: dict[str, list[tuple[Edit, Any]]] = field(default_factory=dict)
     called: set[Keeper] = field(default_factory=set)
     wired: set[str] = field(default_factory=set)
+    as_sent: dict[tuple[str, Path], Snapshot] = field(default_factory=dict)  # Of the edits that have keepers.
 
     def catch_up(self) -> None:
         for name, edits in self.edits.items():
@@ -66,19 +72,30 @@ class _Layer:
                 values = [(edit, value_of(name, edit)) for edit in wanted]  # This may import modules.
                 del self.made[name]  # So that the modules are in the order in which they were edited.
                 self.made[name] = _swap_all(name, values)
+                kept = (edit.path for edit, _ in self.made[name] if edit.keepers)
+                self.as_sent |= {(name, path): Snapshot(_value_at(name, path)) for path in kept}
         if keepers := {each for edits in self.edits.values() for edit in edits for each in edit.keepers}:
             tripwires.lay(keepers - self.called, new := list(record.modules.keys() - self.wired))
             self.wired.update(new)
 
     def take_back(self, keeper: Keeper) -> None:
+        """What this process has itself changed since stays, as its own."""
         for name, values in reversed(self.made.items()):
-            _swap_all(name, [each for each in values if keeper in each[0].keepers])
+            for edit, own in (each for each in values if keeper in each[0].keepers):
+                if not any(self.as_sent[name, edit.path].changes((), _value_at(name, edit.path))):
+                    _swap_all(name, [(edit, own)])
             values[:] = [each for each in values if keeper not in each[0].keepers]
         self.called.add(keeper)
 
     def flip(self) -> None:
         """Take the edits back, or make them again. Two modules may share an object, so the order matters."""
         self.made = {name: _swap_all(name, values) for name, values in reversed(self.made.items())}
+
+
+def _value_at(name: str, path: Path) -> Any:
+    with contextlib.suppress(LookupError, Error):
+        return functools.reduce(part_of, path, record.modules[name].module)
+    return ABSENT
 
 
 def _swap_all(name: str, values: list[tuple[Edit, Any]]) -> list[tuple[Edit, Any]]:
@@ -131,6 +148,19 @@ class Follower:
             with self._lock:
                 self._layer.take_back((path, line))
                 tripwires.lift((path, line))
+
+    @property
+    def awaits_keepers(self) -> bool:
+        return any(edit.keepers for values in self._layer.made.values() for edit, _ in values)
+
+    def expect_calls(self, functions: Collection[FunctionType], codes: Iterable[CodeType]) -> None:
+        """Take back now what these functions keep. A method counts only if they or `codes` name it."""
+        codes = [*codes, *(each.__code__ for each in functions if each.__name__ != "__init__")]
+        named = {name for code in codes for each in nested_code(code) for name in each.co_names}
+        for function in functions:
+            owner, _, name = function.__code__.co_qualname.rpartition(".")
+            if not owner or owner.endswith("<locals>") or name in named or name in _CALLED_UNNAMED:
+                self.on_call(*key_of(function))
 
     @contextlib.contextmanager
     def importing(self, module: ModuleType, source: bytes, before: Edits | None) -> Iterator[None]:

@@ -1,9 +1,11 @@
 """What each function of a source file reads, changes and calls, as far as its text says."""
 
 import ast
+import contextlib
 import enum
 import functools
 import warnings
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -13,6 +15,7 @@ Function = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
 Chain = tuple[Any, ...]  # A global's name, a `Parameter` or an `Import`, and then attributes, keys and steps.
 
 _BUILDS = "__init__", "__post_init__", "__setstate__"
+_CASTS = "bool", "dict", "float", "int", "list", "Path", "set", "str", "tuple"
 _OVERWRITES = {"update", "clear"}
 _CHANGES = _OVERWRITES | {"add", "append", "appendleft", "discard", "extend", "insert", "move_to_end"}
 _CHANGES |= {"pop", "popitem", "popleft", "remove", "reverse", "setdefault", "sort"}
@@ -54,7 +57,10 @@ class Body:
     has_arguments: bool = False
     only_stores: bool = True  # It stores what it is handed, and returns nothing.
     has_imports: bool = False
+    returns: bool = False
+    computes: bool = False  # It stores something that does not come from its own variables.
     reads: list[Use] = field(default_factory=list)
+    tests: list[Use] = field(default_factory=list)  # The reads that decide whether, or what, it writes.
     writes: list[Use] = field(default_factory=list)
     resets: set[Use] = field(default_factory=set)  # The writes that leave no value.
     calls: list[Call] = field(default_factory=list)
@@ -96,7 +102,7 @@ class _Reader(ast.NodeVisitor):
         self._globals: set[str] = set()
         self._locals: set[str] = set()
         self._classes: tuple[str, ...] = ()
-        self._is_builder = False
+        self._is_builder = self._is_testing = False
         bodies.append(body)
 
     def _chains(self, node: ast.AST | None) -> list[Chain]:
@@ -133,7 +139,27 @@ class _Reader(ast.NodeVisitor):
         self._meanings[name] = list(dict.fromkeys(known + chains))[:MOST_MEANINGS]
 
     def _read(self, chains: list[Chain], node: Any) -> None:
-        self._body.reads += (Use(chain, node.lineno) for chain in chains)
+        self._body.reads += (uses := [Use(chain, node.lineno) for chain in chains])
+        self._body.tests += uses if self._is_testing else ()
+
+    @contextlib.contextmanager
+    def _testing(self, is_testing: bool = True) -> Iterator[None]:
+        outer, self._is_testing = self._is_testing, self._is_testing or is_testing
+        yield
+        self._is_testing = outer
+
+    def _visit_stored(self, value: ast.AST) -> None:
+        """In `given or old`, the old value is only a default."""
+        with self._testing(not isinstance(value, ast.BoolOp | ast.IfExp)):
+            self.visit(value)
+
+    def generic_visit(self, node: ast.AST) -> None:
+        tests = [getattr(node, "test", None), getattr(node, "subject", None)]
+        tests += node.values[:-1] if isinstance(node, ast.BoolOp) else ()
+        tests += node.body if isinstance(node, ast.Try) and node.handlers else ()
+        for child in ast.iter_child_nodes(node):
+            with self._testing(any(child is each for each in tests)):
+                self.visit(child)
 
     def _write(self, chains: list[Chain], node: Any, value: ast.AST | None) -> None:
         uses = [Use(chain, node.end_lineno) for chain in chains]
@@ -143,7 +169,9 @@ class _Reader(ast.NodeVisitor):
         elif any(not isinstance(chain[0], Parameter) or self._body.owner for chain in chains):
             parts = list(ast.walk(value))
             is_handed = any(isinstance(each, ast.Name) and each.id in self._locals for each in parts)
-            self._body.only_stores &= is_handed and not any(isinstance(each, ast.Call) for each in parts)
+            calls = (each.func for each in parts if isinstance(each, ast.Call))
+            self._body.computes |= not is_handed
+            self._body.only_stores &= is_handed and all(getattr(each, "id", "") in _CASTS for each in calls)
 
     def _assign(self, target: ast.AST, value: ast.AST | None, node: Any) -> None:
         match target:
@@ -181,15 +209,18 @@ class _Reader(ast.NodeVisitor):
 
     def visit_Assign(self, node: ast.Assign | ast.AnnAssign | ast.NamedExpr) -> None:
         if node.value:
-            self.visit(node.value)
-            for target in node.targets if isinstance(node, ast.Assign) else [node.target]:
+            targets = node.targets if isinstance(node, ast.Assign) else [node.target]
+            is_local = all(isinstance(each, ast.Name) and each.id not in self._globals for each in targets)
+            (self.visit if is_local else self._visit_stored)(node.value)
+            for target in targets:
                 self._assign(target, node.value, node)
 
     visit_AnnAssign = visit_NamedExpr = visit_Assign
 
     def visit_AugAssign(self, node: ast.AugAssign) -> None:
         self.visit(node.value)
-        self._read(self._chains(node.target), node)
+        with self._testing():
+            self._read(self._chains(node.target), node)
         self._assign(node.target, ast.Constant(...), node)
 
     def visit_Call(self, node: ast.Call) -> None:
@@ -222,13 +253,14 @@ class _Reader(ast.NodeVisitor):
         if method in _OVERWRITES:
             self._write(chains, node, ast.Tuple(list(arguments.values())) if arguments else None)
         else:
-            self._read(chains, node)
+            with self._testing():
+                self._read(chains, node)
             self._write(chains, node, ast.Constant(...))
         self._visit_operands(holder)
 
     def visit_Return(self, node: ast.Return | ast.Yield | ast.YieldFrom) -> None:
         if node.value or not isinstance(node, ast.Return):
-            self._body.only_stores = False
+            self._body.only_stores, self._body.returns = False, True
             self._body.results += self._chains(node.value)
         self.generic_visit(node)
 

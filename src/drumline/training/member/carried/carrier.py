@@ -5,10 +5,11 @@ import weakref
 from collections.abc import Callable, Collection, Hashable, Iterator, Mapping
 from dataclasses import dataclass, field
 from inspect import CO_GENERATOR, GEN_CREATED, getgeneratorstate, isroutine
-from types import BuiltinMethodType, FrameType, GeneratorType, MethodType
+from types import BuiltinMethodType, FrameType, FunctionType, GeneratorType, MethodType
 from typing import Any
 
 from drumline.errors import ResumeError
+from drumline.runtime.imports.following import follower
 from drumline.runtime.ownership import is_users
 from drumline.training.checkpoints.format import Carried, CarriedValue
 from drumline.training.checkpoints.packing import pack, unpack
@@ -102,6 +103,10 @@ class Carrier:
         for label, frame in self._frames(calls).items():
             if is_users(frame.f_globals.get("__name__")):
                 roots[f"{label}.<globals>"] = Globals(frame.f_globals, frame.f_code)
+        if follower.awaits_keepers:  # Checkpoints hold changes since now, so nothing may be taken back later.
+            (reach := Baseline()).add(roots)
+            reached = [each.obj for each in reach.nodes.values() if type(each.obj) is FunctionType]
+            follower.expect_calls(reached, (call.frame.f_code for call in calls))
         self.baseline.add(roots)
 
     def begin_epoch(self) -> None:
