@@ -3,6 +3,7 @@
 import sys
 
 import numpy as np
+import polars as pl
 import pytest
 
 import drumline as dl
@@ -155,3 +156,31 @@ def test_a_higher_limit_of_steps_is_reached(epochs):
 
     train(lambda gang: fit(gang, 3, 2), f"higher {epochs}")
     or_refused(lambda: train(lambda gang: fit(gang, epochs, 14), f"higher {epochs}", resume=True), 14)
+
+
+@known("what a step did before it tested its limit is saved, and done again")
+def test_a_count_above_the_test_of_a_limit_is_not_advanced_twice():
+    def fit(gang, epochs, limit):
+        steps = 0
+        for epoch in gang.epochs(epochs):
+            for batch in epoch.batches(10):
+                steps += 1
+                if steps > limit:
+                    return None
+                gang.all_gather(len(batch["id"]))
+        return steps
+
+    train(lambda gang: fit(gang, 1, 3), "counted")
+    or_refused(lambda: train(lambda gang: fit(gang, 2, 99), "counted", resume=True), 12)
+
+
+@known("the plan of materialized rows no longer has their vocabulary")
+def test_a_warm_start_notices_other_codes_in_materialized_rows():
+    def night(cities, **options):
+        rows = dl.from_polars(pl.DataFrame({"city": list(cities)}))
+        coded = dl.Vocabulary.fit(rows, "city").transform(rows).materialize()
+        dl.train(lambda gang: gang.track(table=np.zeros(3)), coded, workers=1, **options)
+        return ["accepted"]
+
+    night("OOR", name="cities")
+    or_refused(lambda: night("RRO", init_from="cities"), "refused")
