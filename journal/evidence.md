@@ -12,4 +12,10 @@ The commit held under faults, but the code around it acted on what was merely mi
 | The records keep the backup's place and claim | An emptied backup is refilled only on an operator's word | An option for a first claim, which every new user would need |
 | A backup is claimed at the first change, not at the start | A reader lists the backup for each look-up, and its first run waits for one more reading | Claiming once a node has joined, with which a reader still locks the owner out |
 
+Three cases are left, since nothing that can be read tells them from a sound cluster:
+
+- A disk is rolled back while the nodes of the lost history and the backup are away. Every process that answers then has the state that it had at the snapshot.
+- A copy vanishes with its receipt. The backup then has the bytes of an earlier one, and a further list of copies could vanish the same way.
+- Both holders of a commit are lost after its record and before their notes. A later leader cannot tell that from their loss just after the acknowledgement, so going back to the checkpoint before could go back on a saved step. The run fails by name.
+
 0.4.0 knows none of the numbers that a leader skips after a lost history. Going back to it after such a confirmation can make it condemn the records.

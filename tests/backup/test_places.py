@@ -31,3 +31,10 @@ def test_a_folder_that_is_there_is_used_whatever_the_table_says(point, tmp_path)
     (point / "backup").mkdir()
     for place in point / "backup", tmp_path / "elsewhere":
         assert not Backup(places.Folder(str(place))).listing().claims
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells it from a new folder")
+def test_a_missing_mount_that_no_table_lists_is_noticed(point, tmp_path):
+    (tmp_path / "fstab").write_text("")
+    with pytest.raises(OSError, match="nothing is mounted"):
+        Backup(places.Folder(str(point))).listing()

@@ -224,3 +224,14 @@ def test_the_last_saved_checkpoint_counts_if_both_holders_of_an_unconfirmed_one_
     bench.kill("n0"), bench.kill("n1")
     bench.wait(130)
     assert saved_step(bench) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="only a node that returns links a host's names from two boots")
+def test_a_single_host_that_boots_again_with_only_new_nodes_is_still_one_host():
+    bench = Bench(nodes=2)
+    for id, node in list(bench.nodes.items()):
+        bench.kill(id)
+        bench.nodes[f"new-{id}"] = type(node)(replace(node.info, id=f"new-{id}", host="after the boot"))
+    bench.register("new-n0"), bench.register("new-n1")
+    program = bench.program()
+    assert program.admit(program.open_run(1)).done

@@ -356,3 +356,12 @@ async def test_a_bundle_whose_manifest_is_damaged_goes_with_its_run(rig):
     assert vault.doubted == [artifact] and len(list((rig.folder / "vault").iterdir())) == 3
     await vault.prune(PruneArtifacts(1, "r1", None))
     assert not list((rig.folder / "vault").iterdir())
+
+
+@pytest.mark.xfail(strict=True, reason="without its manifest and its note, the node cannot tell whose it is")
+@with_rig
+async def test_a_bundle_that_was_never_committed_goes_with_its_run_though_its_manifest_is_damaged(rig):
+    await open_vault(rig, []).hold(*artifact_of(b"root", LARGE))
+    flip(next((rig.folder / "vault").glob("*.bundle")), 70)
+    await open_vault(rig, []).prune(PruneArtifacts(1, "r1", None))
+    assert not list((rig.folder / "vault").iterdir())

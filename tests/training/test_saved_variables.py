@@ -79,3 +79,8 @@ def test_under_another_token_a_new_value_of_set_up_stays(monkeypatch):
 def test_a_credential_that_only_the_loop_set_opens_only_under_the_token(monkeypatch, capsys, name, value):
     assert under_another_token(monkeypatch, name, None, value, None) is None
     assert f"${name}" in capsys.readouterr().err
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like a credential, and set-up gives no key to seal it under")
+def test_a_long_setting_with_a_credentials_name_is_restored_under_another_token(monkeypatch):
+    assert under_another_token(monkeypatch, "SORT_KEY", None, "minutes_since_midnight", None)
