@@ -7,7 +7,7 @@ under another rate. A start time that the program had stored in a module trained
 
 **Cause.** Only variables that a reached function named counted, and only in a submitted program's calls. A clock's reading counted like any value.
 
-**Fix.** An import inside a function counts the variables that the imported sources mention. A run's origin includes the variables of its plan's functions, so a resume
+**Fix.** An import inside a function counts the variables that it can reach by name in the imported sources. Counting all that they mention failed restarts for timings that `fn` never read. A run's origin includes the variables of its plan's functions, so a resume
 checks the rows that it has read. A module's reading of this process's clocks counts as a fresh name does: the run is kept if its first steps and its end repeat.
 A duration that the script stores in a module, and that `fn` reads, still stops a restart by name. Nothing tells it from a computed mean, with which going on would mix two models.
 

@@ -7,7 +7,7 @@ or if `main` had first read the default. A `cached_property` was cloned, and a l
 
 **Cause.** The worker's own value was put back whatever had happened since. Checkpoints hold changes since the loop began, so a later swap also moved their base. Any earlier read made a function a keeper.
 
-**Fix.** What the worker has changed stays. A gang takes back what its loop can reach before that base is noted, which may include a keeper that it never calls.
+**Fix.** What the worker has changed stays. A gang takes back what its loop's calls lead to before that base is noted, which may include a keeper on a branch that it never takes.
 Outside a variable's module, only a read that decides the write counts. A cached property, a singleton and a scratch array stay behind.
 
 **Test.** `tests/runtime/test_settings_and_state.py`.

@@ -218,21 +218,24 @@ def test_a_resume_keeps_a_counter_that_the_program_has_used_too(shared_cluster, 
         known = []
         def load(self):
             self.known or self.known.append("a")
-    words = Words()
+    words, RATES = Words(), []
+    def load():
+        RATES or RATES.append(2)
     def advance():
         global count
         count += 1
         return count
     """
     program = f"""
-    import drumline as dl, schedule
-    schedule.advance(), schedule.words.load()
+    import io, json, drumline as dl, schedule
+    schedule.advance(), schedule.words.load(), schedule.load()
     def fit(gang, epochs):
+        json.load(io.StringIO("1"))
         gang.track(seen=(seen := []))
         for epoch in gang.epochs(epochs):
             seen.append(schedule.advance())
-        return seen, schedule.words.known
+        return seen, schedule.words.known + schedule.RATES
     dl.train(lambda gang: fit(gang, {epochs}), workers=1, name="counted")
     print(*dl.train(lambda gang: fit(gang, 4), workers=1, name="counted", resume=True).values[0])
     """
-    assert run(shared_cluster, program, schedule=schedule) == ["[1, 2, 3, 4] ['a']"]
+    assert run(shared_cluster, program, schedule=schedule) == ["[1, 2, 3, 4] ['a', 2]"]

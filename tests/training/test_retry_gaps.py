@@ -28,6 +28,26 @@ answer(*dl.train(fit, workers=1, name="night").values)
     assert [night(program.replace("VALUE", value), files) for value in "12"] == [[1], [2]]
 
 
+def test_behind_an_import_only_what_fn_can_reach_counts(night):
+    files = {
+        "util.py": "TIMES, ALL = {}, {}\ndef show(): print(TIMES)\n"
+        "def load(): ALL or ALL.update(rate=int(__import__('sys').argv[-1]))",
+        "model.py": "from util import ALL as KNOWN\ndef rate(): return KNOWN['rate']",
+    }
+    program = """import os, sys, util
+util.TIMES["prepare"] = os.getpid() / 7
+sys.argv.append("VALUE"), util.load()
+
+def fit(gang):
+    import model
+    return model.rate()
+
+answer(*dl.train(fit, workers=1, name="night").values, dl.load_checkpoint("night").run)
+"""
+    first, same, edited = (night(program.replace("VALUE", value), files) for value in "112")
+    assert first == same and edited[0] == 2
+
+
 def test_a_start_time_in_a_module_does_not_train_a_finished_run_again(night):
     program = """import util
 util.started = time.time()

@@ -4,14 +4,13 @@ import contextlib
 import functools
 import os
 import threading
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field
 from itertools import starmap
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from drumline.errors import Error
-from drumline.runtime.code_names import nested_code
 from drumline.runtime.imports import tripwires
 from drumline.runtime.imports.edits import Edit, Edits, Unsent, value_of
 from drumline.runtime.imports.keepers import Keeper
@@ -153,14 +152,17 @@ class Follower:
     def awaits_keepers(self) -> bool:
         return any(edit.keepers for values in self._layer.made.values() for edit, _ in values)
 
-    def expect_calls(self, functions: Collection[FunctionType], codes: Iterable[CodeType]) -> None:
-        """Take back now what these functions keep. A method counts only if they or `codes` name it."""
-        codes = [*codes, *(each.__code__ for each in functions if each.__name__ != "__init__")]
-        named = {name for code in codes for each in nested_code(code) for name in each.co_names}
-        for function in functions:
-            owner, _, name = function.__code__.co_qualname.rpartition(".")
-            if not owner or owner.endswith("<locals>") or name in named or name in _CALLED_UNNAMED:
-                self.on_call(*key_of(function))
+    def expect_calls(self, functions: Collection[FunctionType], codes: Collection[CodeType]) -> None:
+        """Act now for the keepers that `codes` can call, also by way of the methods among `functions`."""
+        keepers = {key for values in self._layer.made.values() for edit, _ in values for key in edit.keepers}
+        named = {*_CALLED_UNNAMED, *(name for code in codes for name in code.co_names)}
+        methods = (each for each in functions if "." in each.__code__.co_qualname.rpartition("<locals>.")[2])
+        starts = {key_of(each) for each in methods if each.__name__ in named}
+        starts -= {key_of(each) for each in functions if each.__name__ not in _CALLED_UNNAMED} & keepers
+        starts |= {(code.co_filename, code.co_firstlineno) for code in codes}
+        record.edits()  # It brings the sources up to date.
+        for keeper in keepers & record.sources.called_from(starts):
+            self.on_call(*keeper)
 
     @contextlib.contextmanager
     def importing(self, module: ModuleType, source: bytes, before: Edits | None) -> Iterator[None]:

@@ -106,7 +106,7 @@ class Carrier:
         if follower.awaits_keepers:  # Checkpoints hold changes since now, so nothing may be taken back later.
             (reach := Baseline()).add(roots)
             reached = [each.obj for each in reach.nodes.values() if type(each.obj) is FunctionType]
-            follower.expect_calls(reached, (call.frame.f_code for call in calls))
+            follower.expect_calls(reached, [call.frame.f_code for call in calls])
         self.baseline.add(roots)
 
     def begin_epoch(self) -> None:

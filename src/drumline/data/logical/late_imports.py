@@ -1,0 +1,104 @@
+"""What a function can reach in the user's modules that it imports in its body. Only a worker may run them."""
+
+import ast
+import contextlib
+import functools
+import os
+from collections.abc import Iterable, Iterator
+from importlib.machinery import PathFinder
+from importlib.util import resolve_name
+from pathlib import Path
+from types import CodeType
+from typing import NamedTuple
+
+from drumline.runtime.code_names import imports_in, nested_code
+from drumline.runtime.imports.uses import first_line, parsed
+from drumline.runtime.ownership import is_installed
+
+_ALWAYS = ""
+
+
+class _Part(NamedTuple):
+    """Of a module. It can run once all of `needs` have been mentioned."""
+
+    needs: frozenset[str]
+    mentions: set[str]
+    line: int = 0  # Of a function.
+
+
+def reach_of_imports(code: CodeType, package: str | None) -> tuple[set[str], set[tuple[str, int]]]:
+    """The names that are mentioned there, and the file and line of each function. Both go by name alone."""
+    pending = [
+        (path, part) for path, source in _sources(imports_in(code), package) for part in _parts(source)
+    ]
+    known = {_ALWAYS, *(name for each in nested_code(code) for name in each.co_names)}
+    names, functions = set[str](), set[tuple[str, int]]()
+    takes_any = "getattr" in known
+    while ready := [each for each in pending if takes_any or each[1].needs <= known]:
+        pending = [each for each in pending if not (takes_any or each[1].needs <= known)]
+        names = names.union(*(part.mentions for _, part in ready))
+        functions |= {(path, part.line) for path, part in ready if part.needs <= known}
+        known |= names
+    return names, functions
+
+
+def _sources(imports: Iterable[str], package: str | None) -> Iterator[tuple[str, bytes]]:
+    pending, seen = [(each, package) for each in imports], set()
+    for name, package in pending:
+        with contextlib.suppress(ImportError, OSError):
+            folders, parts = None, resolve_name(name, package).split(".")
+            for count, part in enumerate(parts, 1):
+                if not (spec := PathFinder.find_spec(part, folders)) or is_installed(spec.origin or "/-"):
+                    break
+                if spec.origin and spec.origin not in seen and spec.origin.endswith(".py"):
+                    seen.add(spec.origin)
+                    yield os.path.abspath(spec.origin), (source := Path(spec.origin).read_bytes())
+                    parent = ".".join(parts[: count - (spec.submodule_search_locations is None)])
+                    pending += ((each, parent) for each in _imports(source))
+                folders = list(spec.submodule_search_locations or ())
+
+
+@functools.cache
+def _imports(source: bytes) -> list[str]:
+    imports: list[str] = []
+    for node in ast.walk(parsed(source)):
+        match node:
+            case ast.Import(aliases):
+                imports += (each.name for each in aliases)
+            case ast.ImportFrom(module, aliases, level):
+                imports += ("." * level + ".".join(filter(None, [module, each.name])) for each in aliases)
+    return imports
+
+
+@functools.cache
+def _parts(source: bytes) -> list[_Part]:
+    return list(_parts_of(parsed(source).body, None))
+
+
+def _parts_of(statements: list[ast.stmt], owner: str | None) -> Iterator[_Part]:
+    for node in statements:
+        match node:
+            case ast.If(ast.Compare(ast.Name("__name__"))):
+                pass
+            case ast.ImportFrom(_, aliases):
+                yield from (_Part(frozenset([each.asname or each.name]), {each.name}) for each in aliases)
+            case ast.ClassDef(name, bases, _, body, decorators):
+                name = _ALWAYS if decorators else owner or name  # A decorator may put it in a registry.
+                yield _Part(frozenset([name]), _mentions(*bases, *decorators))
+                yield from _parts_of(body, name)
+            case ast.FunctionDef(name) | ast.AsyncFunctionDef(name):
+                # A library may call any method, but a keeper counts only if it is named.
+                holder = owner if owner is not None else _ALWAYS if node.decorator_list else name
+                yield _Part(frozenset([holder]), _mentions(node))
+                yield _Part(frozenset([holder, name]), set(), first_line(node))
+            case _:
+                yield _Part(frozenset([owner or _ALWAYS]), _mentions(node))
+
+
+def _mentions(*nodes: ast.AST) -> set[str]:
+    names = set()
+    for node in (each for root in nodes for each in ast.walk(root)):
+        match node:
+            case ast.Name(name, ast.Load()) | ast.Attribute(_, name, ast.Load()) | ast.alias(name):
+                names.add(name)
+    return names
