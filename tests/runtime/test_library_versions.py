@@ -26,3 +26,19 @@ def test_each_part_of_a_namespace_package_has_its_own_version(install, tmp_path)
     install("units_time-3.4", "units/seconds/__init__.py")
     found = [installed_version(f"units.{name}", [str(tmp_path / "units")]) for name in ("metres", "seconds")]
     assert (installed_version("units"), found) == (None, ["1.2", "3.4"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the node imports it before it knows the job")
+def test_two_versions_of_a_preloaded_library_are_refused(make_cluster):
+    c = make_cluster(up=False)
+    for version in 1, 2:
+        c.write("units.py,,", f"site{version}/units-{version}.0.dist-info/RECORD")
+        site = c.write(f"FACTOR = {version}", f"site{version}/units.py").parent
+        c.cli("up", f"--nodes={version}", "--slots=1", "--memory=64MB", env={"PYTHONPATH": str(site)})
+    program = """
+    import drumline as dl
+    Reader = dl.remote(type("Reader", (), {"read": lambda _: __import__("units").FACTOR}))
+    readers = [Reader.options(slots=1, preload=["units"]).remote() for _ in range(2)]
+    dl.get([each.read.remote() for each in readers])
+    """
+    assert "the library units is version" in c.run(program, check=False).stderr
