@@ -6,6 +6,6 @@
 
 **Cause.** It knew only the nodes that it had seen alive.
 
-**Fix.** It also asks the controller for the nodes that may return, as gangs do.
+**Fix.** It also asks the controller for the nodes that may return, as gangs do. It gives one up after 300 s, or when an operator removes it.
 
 **Test.** `tests/runtime/test_waits_for_slots.py`.

@@ -223,3 +223,14 @@ def test_of_two_jobs_whose_actors_leave_neither_room_the_later_is_refused():
     assert not earlier.done
     with pytest.raises(GangRefusedError, match="jobs j1 and j2 each hold a group or actors"):
         later.result()
+
+
+def test_a_node_that_reboots_makes_no_deadlock_of_a_long_wait():
+    bench = Bench()
+    assert ask(bench.program(), 2).done
+    (holder := bench.program()).want(1, kind="actor")
+    gang = ask_with_nothing_else_running(holder, 6)
+    bench.wait(DEADLOCK_S + 1)
+    bench.kill(next(node.id for node in bench.status().nodes if not node.slots_used))
+    bench.wait(15)
+    assert not gang.done

@@ -19,7 +19,7 @@ def test_a_rank_that_waits_for_its_own_gangs_slots_times_out_with_the_cause(shar
     assert "step_timeout passed" in error and "that only its own job can free" in error
 
 
-def test_a_task_waits_for_the_only_node_that_is_large_enough(cluster):
+def test_a_task_waits_for_the_only_node_that_is_large_enough_until_it_is_removed(cluster):
     join = (
         "node",
         "--dir=large",
@@ -36,22 +36,33 @@ def test_a_task_waits_for_the_only_node_that_is_large_enough(cluster):
     cluster.wait_for_node("large", "dead")
     program = """
     import drumline as dl
-    print(*map(len, dl.wait([dl.remote(lambda: 1).options(slots=5).remote()], timeout=1)))
+    ref = dl.remote(lambda: 1).options(slots=5).remote()
+    print("ready:", len(dl.wait([ref], timeout=1)[0]), flush=True)
+    dl.get(ref)
     """
-    assert cluster.run(program).stdout == "0 1\n"
+    waiting = cluster.start(program)
+    waiting.wait_for_output("ready: 0")
+    cluster.cli("remove-node", "large")
+    assert "can never run" in waiting.wait(60, check=False).stderr
 
 
 def test_a_waiting_gang_says_whether_anything_else_in_its_job_runs(shared_cluster):
     program = """
-    import threading, drumline as dl
+    import asyncio, threading, drumline as dl
     from drumline.runtime.groups import _is_all_that_runs
     session, done = dl.connect(), threading.Event()
     print(_is_all_that_runs(session))
     (thread := threading.Thread(target=lambda: done.wait())).start()
     print(_is_all_that_runs(session))
     done.set(), thread.join()
+    async def hold():
+        begun.set()
+        await asyncio.to_thread(ended.wait)
+    begun, ended = threading.Event(), threading.Event()
+    (thread := threading.Thread(target=session.run, args=(hold(),))).start()
+    begun.wait(), print(_is_all_that_runs(session)), ended.set(), thread.join()
     ref = dl.remote(lambda: threading.Event().wait(30)).remote()
     dl.wait([ref], timeout=0.1)
     print(_is_all_that_runs(session))
     """
-    assert shared_cluster.run(program).stdout.split() == ["True", "False", "False"]
+    assert shared_cluster.run(program).stdout.split() == ["True", "False", "False", "False"]

@@ -77,6 +77,7 @@ class GangQueue:
         self._batch_turn_ends, self._batch_turn_priority = 0.0, 0
         self._ahead = "other work"  # What last held back the rest of the queue.
         self._nodes_changed = False
+        self._nodes_changed_at = -math.inf
         self._examined_firm: int | None = None  # The queue is examined again only when this has changed.
 
     def add(self, ticket: Ticket) -> None:
@@ -106,7 +107,7 @@ class GangQueue:
         self._places_kept[run] = self._outbox.now + PLACE_KEPT_S, priority
 
     def note_nodes_changed(self, dying: Machine | None = None) -> None:
-        self._nodes_changed = True
+        self._nodes_changed, self._nodes_changed_at = True, self._outbox.now
         if dying and self.is_reserving(dying):
             self._release()
 
@@ -166,6 +167,8 @@ class GangQueue:
     def _deadlocked(self) -> list[tuple[Ticket, str]]:
         """The last ticket of jobs that cannot go on unless one of them releases a group or an actor."""
         old = [each for each in self.in_order() if self._outbox.now - each.since > DEADLOCK_S]
+        if not old or self._may_get_more_room():
+            return []
         old = [ticket for ticket in old if not (ticket.lacking or ticket.machines)]
         jobs = {ticket.request.caller.job for ticket in old}
         blocked = {ticket.request.caller.job for ticket in old if ticket.request.blocks_job}
@@ -186,6 +189,10 @@ class GangQueue:
                 return [(last, _deadlock_of(sorted(jobs)))]
             jobs = holders
         return []
+
+    def _may_get_more_room(self) -> bool:
+        is_settled = self._outbox.now - self._nodes_changed_at > NODE_RETURN_S
+        return not is_settled or len(self.room(0)) < len(self._table.machines)
 
     def next_ready(self) -> tuple[Ticket, list[Machine]] | None:
         """A gang whose slots are all free now, and its machines by rank. It must take them at once."""

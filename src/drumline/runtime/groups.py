@@ -5,6 +5,7 @@ import contextlib
 import sys
 import time
 import traceback
+from types import FrameType
 from typing import Self
 
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 from drumline.errors import Error
 from drumline.protocol.control_messages import AdmitGang, FinishUnchanged, OpenRun, Placement
 from drumline.rpc.background import BackgroundTasks
+from drumline.runtime.loop_thread import LoopThread
 from drumline.runtime.ownership import is_users
 from drumline.runtime.reruns.job_log import unlogged_index
 from drumline.runtime.session import Session
@@ -20,11 +22,15 @@ LOOK_S = 10.0
 
 
 def _is_all_that_runs(session: Session) -> bool:
-    """Whether no call is pending, and only the waiting thread is in the user's code."""
+    """Whether no call is pending, and no thread but the waiting one is in the user's code or waits."""
     if not session.manager or session.manager.references.pending:
         return False
+
+    def is_the_programs(frame: FrameType) -> bool:
+        return frame.f_code is LoopThread.run.__code__ or is_users(frame.f_globals.get("__name__"))
+
     stacks = (traceback.walk_stack(frame) for frame in sys._current_frames().values())
-    return sum(any(is_users(each.f_globals.get("__name__")) for each, _ in stack) for stack in stacks) <= 1
+    return sum(any(is_the_programs(frame) for frame, _ in stack) for stack in stacks) <= 1
 
 
 def admission(session: Session, run: str, after: int, timeout_s: float | None, lent: bool) -> AdmitGang:

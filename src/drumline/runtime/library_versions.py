@@ -13,7 +13,8 @@ class LibraryVersions:
 
     def objection(self, module: str, version: str, node: str) -> str | None:
         first, where = self._first.setdefault(module, (version, node))
-        if version == first or module in os.environ.get(EXCEPTIONS_VARIABLE, "").replace(",", " ").split():
+        excepted = os.environ.get(EXCEPTIONS_VARIABLE, "").replace(",", " ").split()
+        if version == first or any(f"{module}.".startswith(f"{each}.") for each in excepted):
             return None
         return (
             f"the library {module} is version {version} on node {node}, and {first} on node {where}. "

@@ -14,6 +14,7 @@ from functools import partial
 from importlib.abc import MetaPathFinder
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from importlib.util import decode_source, find_spec
+from itertools import accumulate
 from pathlib import Path
 from types import CodeType, ModuleType
 
@@ -195,8 +196,9 @@ class _DriverFinder(MetaPathFinder):
     ) -> ModuleSpec | None:
         parent = fullname.rpartition(".")[0]
         if parent and parent not in self._shipped:
-            if path and getattr(sys.modules.get(parent), "__file__", "") is None:  # A namespace package.
-                _compare_library(fullname, list(path))
+            packages = accumulate(parent.split("."), "{}.{}".format)
+            if path and all(getattr(sys.modules.get(each), "__file__", "") is None for each in packages):
+                _compare_library(fullname, list(path))  # It is part of a namespace package.
             return None
         if fullname in self._standard:
             return None

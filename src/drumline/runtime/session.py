@@ -163,7 +163,7 @@ class Session(ClusterLink):
             self.at_close.callback(manager.keeper.close)
             gate = Gate(self.key, host := await self._attach(addresses))
             self._local_store.host = host
-            manager.expect(await self.leader.call(ListNodes(with_absent=True)))
+            manager.absent.add(await self.leader.call(ListNodes(with_absent=True)))
             requester = Requester(lambda answer: self.client.on_answer(answer))
             deliver = partial(manager.take_orders, requester)
             self.client = Client(

@@ -14,6 +14,7 @@ from drumline.errors import ActorDiedError, Error, TaskCancelledError
 from drumline.protocol.types import Lease, NodeInfo
 from drumline.rpc.connection import Connection
 from drumline.rpc.frames import FencedError
+from drumline.runtime.absent_nodes import AbsentNodes
 from drumline.runtime.collector import ObjectCollector
 from drumline.runtime.drains import Drains
 from drumline.runtime.leases import LeasePools
@@ -62,7 +63,8 @@ class TaskManager:
         self._collector, self._loans, self._local_store = collector, loans, local_store
         self.references, self.keeper = self._job.references, ValueKeeper(self._job, drains, local_store)
         self._callable: dict[int, m.Definition] = {}  # By the ref that a process holds while it may call it.
-        self._largest_node = 0
+        self._largest_seen = 0
+        self.absent = AbsentNodes(self._cluster, self._refuse_what_cannot_fit)
         self._worker_pools: dict[int, WorkerPool] = {}
         self._actors: dict[int, ActorSupervisor] = {}
         self._names: dict[str, ActorSupervisor] = {}
@@ -163,7 +165,7 @@ class TaskManager:
 
     def unmet_need(self, member: str, gang: list[Lease]) -> str | None:
         """What a member waits for, if no node has room for that beside its gang and its job's actors."""
-        room = Counter({node.id: node.slots for node in self._cluster.nodes.values()})
+        room = Counter({node.id: node.slots for node in (*self._cluster.nodes.values(), *self.absent.nodes)})
         lent = Counter[str]()
         for lease in *gang, *(each for pool in self._job.pools.open.values() for each in pool.held_for_good):
             room[lease.node] -= lease.slots
@@ -187,13 +189,28 @@ class TaskManager:
                 return f"{name} needs {slots} slots on one node that only its own job can free"
         return None
 
-    def expect(self, nodes: list[NodeInfo]) -> None:
-        """These may be alive, or may return."""
-        self._largest_node = max([self._largest_node, *(node.slots for node in nodes)])
+    @property
+    def _largest_node(self) -> int:
+        return max([self._largest_seen, *(node.slots for node in self.absent.nodes)])
+
+    def _is_too_large(self, slots: int) -> bool:
+        return slots > self._largest_seen and slots > self._largest_node > 0
+
+    def _refuse_what_cannot_fit(self) -> None:
+        for actor in list(self._actors.values()):
+            if self._is_too_large(slots := actor.order.constructor.slots):
+                actor.kill(self._never_fits(actor.name, slots))
+        for slots, pool in self._worker_pools.items():
+            for task in list(self.references.pending.values()) if self._is_too_large(slots) else ():
+                if task.call.role == "task" and task.call.slots == slots:
+                    self.references.settle(task, [m.failed(Error, self._never_fits(task.name, slots))])
+                    self._to_review[pool] = None
+        self.act()
 
     def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
         self._job.cluster_slots = sum(node.slots for node in self._cluster.nodes.values())
-        self.expect(joined)
+        self._largest_seen = max([self._largest_seen, *(node.slots for node in joined)])
+        self.absent.add(died)
         for node in died:
             self.references.node_died(node.id)
         self._to_review |= dict.fromkeys(self._worker_pools.values())
@@ -238,7 +255,7 @@ class TaskManager:
             actor.add(requester, task)
         elif call.role != "task":
             self.references.settle(task, [m.failed(ActorDiedError, "the actor has ended")])
-        elif call.slots > self._largest_node > 0:
+        elif self._is_too_large(call.slots):
             self.references.settle(task, [m.failed(Error, self._never_fits(task.name, call.slots))])
 
     def _never_fits(self, name: str, slots: int) -> str:
@@ -254,6 +271,8 @@ class TaskManager:
         if call.role != "task":
             if actor := self._actors.get(call.actor):
                 self._to_review[actor] = None
+        elif task.pending and self._is_too_large(call.slots):
+            self.references.settle(task, [m.failed(Error, self._never_fits(task.name, call.slots))])
         elif task.pending:
             if (owner := self._worker_pools.get(call.slots)) is None:
                 owner = self._worker_pools[call.slots] = WorkerPool(self._job, call.slots)
@@ -309,7 +328,7 @@ class TaskManager:
             self._names[order.name] = actor
             self.references.hold([call.actor])
             requester.answer(m.Answer(order.ticket, []))
-        if call.slots > self._largest_node > 0:
+        if self._is_too_large(call.slots):
             actor.kill(self._never_fits(actor.name, call.slots))
 
     def _find_actor(self, requester: Requester, order: m.FindActor) -> None:
