@@ -155,3 +155,14 @@ except dl.ResumeError as error:
     tries = enumerate(program.replace("STEP", step) for step in "5577")
     found = [night(each, options=[f"--env=PASSWORD={number}"]) for number, each in tries]
     assert found == [[105], [105], [True], [107]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the write is not watched")
+def test_a_retry_does_not_start_a_run_from_a_file_that_its_child_saved(cluster, night):
+    (cluster.work / "w").write_text("100")
+    program = """
+save = lambda w: os.system(f"echo {w} > {top}/w")
+dl.train(lambda gang: save(int((top / "w").read_text()) + STEP), workers=1, name="night")
+answer(int((top / "w").read_text()))
+"""
+    assert [night(program.replace("STEP", step)) for step in "57"] != [[105], [112]]

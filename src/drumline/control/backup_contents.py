@@ -128,6 +128,10 @@ def wanted_of(runs: dict[str, GangRun]) -> list[RunRecord]:
     saved = [gang for gang in trained if gang.owns_checkpoint]
     finished = [gang for gang in saved if gang.record.state == "finished"]
     running = [gang for gang in trained if gang.record.state == "open"]
+    # A retry that has returned an earlier stage is on its way to these.
+    running += [
+        gang for gang in saved if gang.record.may_reopen and gang.record.job == trained[-1].record.job
+    ]
     if all(gang.record.restored for gang in finished):  # Those that the last cluster's loss cut short.
         running += [gang for gang in saved if gang.record.restored and gang.record.restored.was_running]
     chosen = [*(finished[-FINISHED_RUNS_KEPT:] or saved[-1:]), *running, *trained[-1:]]

@@ -143,7 +143,7 @@ class Runs:
         if named[-1] is not gang:
             record.ranked_at = named[-1].record.ranked_at + 1e-5
             for each in named[named.index(gang) :]:
-                each.record.is_passed = each is not gang
+                each.record.is_passed = each is not gang and each.record.state == "finished"
                 self._outbox.save(each.record)
 
     def _rank(self, record: RunRecord) -> None:
