@@ -92,3 +92,14 @@ def test_xgboost_restarts_to_the_same_bits(kind):
         for name in (f"{kind} clean", f"{kind} lost")
     )
     assert (lost.values, lost.generations) == (clean.values, 2)
+
+
+@pytest.mark.xfail(strict=True, raises=dl.TaskError, reason="XGBoost wants such a run to begin at round 0")
+def test_xgboost_adds_to_an_unbiased_ranker():
+    def fit(gang):
+        x = np.random.default_rng(0).integers(0, 30, (600, 4))
+        rows = xgb.DMatrix(x, x[:, 0] // 10, qid=np.arange(600) // 20)
+        dl.xgboost.train(gang, {"objective": "rank:ndcg", "lambdarank_unbiased": True}, rows, 3)
+
+    dl.train(fit, workers=1, name="ranker")
+    dl.train(fit, workers=1, init_from="ranker")

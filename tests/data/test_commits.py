@@ -448,3 +448,19 @@ def test_a_writer_that_wakes_is_never_told_that_a_write_which_was_made_was_not(n
         writer.wake()
         told.add((was_made, bool(writer.result)))
     assert (True, True) not in told and {(True, False), (False, True)} <= told
+
+
+@pytest.mark.xfail(strict=True, raises=dl.ResumeError, reason="whoever completes a write leaves no receipt")
+def test_a_writer_that_wakes_after_a_later_write_knows_that_its_own_was_made(tmp_path, monkeypatch):
+    table, decide = Table(str(tmp_path), {}), staging.Staging._decide
+    write = table.begin("b0")
+    write.close([f"day={day}/{day}.staged" for day in DAYS["b0"]], None)
+
+    def others_go_on(*arguments):
+        verdict = decide(*arguments)
+        monkeypatch.undo()
+        assert table.read() == ["b0"] * 2 and table.write("c0")
+        return verdict
+
+    monkeypatch.setattr(staging.Staging, "_decide", others_go_on)
+    write.commit()
