@@ -3,6 +3,8 @@
 import os
 import signal
 
+import pytest
+
 
 def test_a_rank_that_waits_for_its_own_gangs_slots_times_out_with_the_cause(shared_cluster):
     program = """
@@ -66,3 +68,22 @@ def test_a_waiting_gang_says_whether_anything_else_in_its_job_runs(shared_cluste
     print(_is_all_that_runs(session))
     """
     assert shared_cluster.run(program).stdout.split() == ["True", "False", "False", "False"]
+
+
+@pytest.mark.xfail(strict=True, reason="a group's slots, and a task's own waits, are not looked at")
+@pytest.mark.parametrize("grouped", [0, 1])
+def test_a_rank_times_out_too_behind_a_group_or_a_task_that_waits(cluster, grouped):
+    program = f"""
+    import drumline as dl
+    Scorer = dl.remote(type("Scorer", (), {{"score": lambda self: 1}})).options(slots=1)
+    def fit(gang):
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(1):
+                if gang.rank == 0:
+                    ref = Scorer.remote().score.remote()
+                    dl.get(ref if {grouped} else dl.remote(lambda refs: dl.get(refs)).remote([ref]))
+    slots = sum(node.slots for node in dl.connect().nodes.values()) - {grouped}
+    group = {grouped} and dl.reserve(1)
+    dl.train(fit, dl.range(slots), workers=slots, step_timeout=2, max_restarts=0)
+    """
+    assert "step_timeout passed" in cluster.run(program, check=False, timeout=20).stderr
