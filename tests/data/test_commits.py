@@ -464,3 +464,8 @@ def test_a_writer_that_wakes_after_a_later_write_knows_that_its_own_was_made(tmp
 
     monkeypatch.setattr(staging.Staging, "_decide", others_go_on)
     write.commit()
+
+
+def test_a_reader_completes_a_tables_first_write(tmp_path, monkeypatch):
+    killed_after(0, table := Table(str(tmp_path), {}), monkeypatch)
+    assert table.read() == ["b0"] * 2
