@@ -83,7 +83,7 @@ def test_a_rank_times_out_too_behind_a_group_or_a_task_that_waits(cluster, group
                     ref = Scorer.remote().score.remote()
                     dl.get(ref if {grouped} else dl.remote(lambda refs: dl.get(refs)).remote([ref]))
     slots = sum(node.slots for node in dl.connect().nodes.values()) - {grouped}
-    group = {grouped} and dl.reserve(1)
+    held = {grouped} and Scorer.options(lease=(group := dl.reserve(1)).leases[0]).remote()
     dl.train(fit, dl.range(slots), workers=slots, step_timeout=2, max_restarts=0)
     """
     assert "step_timeout passed" in cluster.run(program, check=False, timeout=20).stderr
