@@ -10,7 +10,8 @@ once.
 **Fix.** No filter or selection moves past a function, so its copies are planned alike unless something else uses its input.
 `fences.share_functions` replaces them with one, whose frames are stored with their partitions and estimates, so that no later
 step is planned otherwise. It costs storing those rows. Comparing the copies' digests was rejected, since it would refuse a
-harmless timestamp. A function still runs twice behind two such steps if one of them also uses its input.
+harmless timestamp. A function still runs twice behind two such steps if one of them also uses its input. So does one that leaves Python objects, which cannot be
+stored; refusing them broke programs that drop them in the next step.
 
 **Test.** `tests/data/test_one_value.py`: `test_a_function_that_is_not_deterministic_has_one_value_in_a_query`, and an expected
 failure after it.

@@ -10,6 +10,7 @@ null in Polars' JSON stood for.
 
 **Fix.** Elements and fields are checked as if they were columns. Whole lists are widened and cast back. A run of 128 bits is
 compared with the same run in floats, which computes its operands twice. Infinities are taken from Polars' binary form. Arithmetic
-on times and sums within `list.eval` are still not checked.
+on times and sums within `list.eval` are still not checked. Nor are whole structs: Polars declares the wrong type for
+those, and casting to it cut fractions off.
 
 **Test.** `tests/data/test_arithmetic.py`: the tests of `other_kinds`, and an expected failure after them.

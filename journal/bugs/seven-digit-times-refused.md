@@ -7,7 +7,7 @@ read it.
 
 **Cause.** The seventh digit made the guess nanoseconds, which end in 2262.
 
-**Fix.** If a sampled time is that far, the column has microseconds, as in Polars, and only an eighth or ninth digit is refused.
-No type holds both. A seventh digit that no sample shows is dropped too.
+**Fix.** Only an eighth or ninth digit makes the guess nanoseconds, so a seventh is dropped, as in Polars and 0.4.0. No type holds
+both it and the year 9999. Choosing by the sample was tried, and still failed on a rare such date in the middle of a file.
 
 **Test.** `tests/data/test_silent_changes.py`: `test_times_with_seven_digits_may_stand_beside_the_last_day`.

@@ -12,6 +12,7 @@ row gets the draw of its place in an order of its frame that the values decide: 
 sort, only ties are so ordered. It costs two short stages for each function, and the record keeps the verdict. A first fix drew by
 values after every function, which [changed sides that were sound](sides-changed-since-0-4-0.md). Hashing the floats too was
 rejected, since rounding on another processor would move rows. A function that is unordered only in later frames, or has only a
-few rows in all, can pass for ordered. One program then still refuses to let its sides overlap.
+few rows in all, can pass for ordered. One program then still refuses to let its sides overlap. The same goes for one that also adds a timestamp, since its
+two runs then have other rows.
 
 **Test.** `tests/data/test_one_value.py`: `test_a_split_does_not_go_by_the_order_of_a_functions_frame`.

@@ -117,7 +117,7 @@ def other_kinds(small, large):
         "with_fields": records.struct.with_fields(pl.field("x") * 2, y=1 + pl.field("x")),
         "lists": lists + lists,
         "array": lists.list.to_array(2) * 2,
-        "struct": records * 2,
+        "an unnamed column": lists.list.eval(c("") * 2),
         "arr.sum": pl.concat_arr(small, small).arr.sum(),
         "list.diff": lists.list.diff(),
         "two infinities": (small * 2 % 7 * 1.0).clip(float("-inf"), float("inf")).fill_nan(float("nan")),
@@ -150,9 +150,16 @@ def test_other_kinds_of_arithmetic_that_fit_are_as_in_polars(rows, kind):
     [
         pl.concat_list(cents, cents).list.eval(pl.element().sum()),
         big.cast(pl.Duration("ns")) * 100,
+        pl.struct(cents) * 2,
     ],
-    ids=["a sum in a list", "a duration"],
+    ids=["a sum in a list", "a duration", "a whole struct"],
 )
 def test_any_other_arithmetic_that_does_not_fit_is_refused(expression):
     with pytest.raises(dl.PlanError, match="does not fit"):
         dl.from_polars(ROWS).select(expression).collect()
+
+
+def test_a_struct_of_integers_times_one_of_floats_keeps_its_fractions():
+    rows = pl.DataFrame({"counts": [{"bus": 1, "tram": 3}], "weights": [{"bus": 0.5, "tram": 0.25}]})
+    weighted = dl.from_polars(rows).select(c("counts") * c("weights"))
+    assert weighted.collect().item() == {"bus": 0.5, "tram": 0.75}

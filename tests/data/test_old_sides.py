@@ -74,7 +74,7 @@ def test_a_key_that_would_be_on_two_sides_in_two_types_is_refused(seed, types):
     assert held_out(other, seed + 10).height
 
 
-@pytest.mark.parametrize("loads", ["first", "last", "in a function"])
+@pytest.mark.parametrize("loads", ["first", "last", "in a function", "to start from"])
 def test_a_model_of_0_4_is_not_scored_on_sides_that_have_changed(tmp_path, monkeypatch, loads):
     def sides(step=lambda rows: joined(rows).unique("id"), folder="old"):
         return step(dl.read_parquet(tmp_path / folder)).select("id").random_split([0.8, 0.2])
@@ -87,6 +87,8 @@ def test_a_model_of_0_4_is_not_scored_on_sides_that_have_changed(tmp_path, monke
     steps = [lambda: sides()[1].count(), lambda: dl.load_checkpoint(name)][:: -1 if loads == "first" else 1]
     if loads == "in a function":
         steps[1] = sides()[1].map_batches(lambda frame: dl.load_checkpoint(name) and frame).count
+    if loads == "to start from":
+        steps[1] = lambda: dl.train(order_sensitive(1, 50), dl.range(100), workers=1, init_from=name)
     steps[0]()
     assert sides(lambda rows: rows.unique("id"))[1].count() and sides(folder="new")[1].count()
     with pytest.raises((dl.PlanError, dl.TaskError), match=f"set {VERSION} to 4"):
@@ -110,10 +112,19 @@ def test_two_programs_give_a_time_one_side_whatever_its_unit(monkeypatch):
     assert held_out("us").equals(held_out("ns"))
 
 
-@pytest.mark.xfail(strict=True, reason="a draw by values cannot undo a cut that went by the function's order")
-def test_two_programs_get_disjoint_sides_of_an_unordered_functions_even_blocks():
+@pytest.mark.xfail(strict=True, reason="the function's order is not noticed, or a cut has gone by it")
+@pytest.mark.parametrize(
+    "before",
+    [
+        lambda rows: rows.map_batches(shuffled).repartition(2),
+        lambda rows: rows.map_batches(lambda frame: stamped(shuffled(frame))),
+        lambda rows: rows.map_batches(lambda frame: shuffled(frame) if frame["id"][0] else frame),
+    ],
+    ids=["cut again", "stamped", "only in later blocks"],
+)
+def test_two_programs_get_disjoint_sides_after_any_unordered_function(before):
     def side(at):  # Each is of a dataset of its own, as in two programs.
-        return dl.range(900).map_batches(shuffled).repartition(3).random_split([0.5, 0.5])[at].collect()
+        return before(dl.range(900, 3)).random_split([0.5, 0.5])[at].collect()
 
     assert side(0).join(side(1), on="id").is_empty()
 

@@ -446,3 +446,12 @@ def test_fill_null_after_a_function_fills_the_columns_that_polars_does():
 def test_a_function_that_gets_a_large_block_keeps_to_its_slots_memory():
     held = dl.range(25_000_000, blocks=1).map_batches(lambda _: pl.select(linux.anonymous_bytes()))
     assert held.collect().item() <= SLOT_BYTES
+
+
+def test_a_function_that_leaves_objects_can_be_used_beside_its_split():
+    def parse(frame):
+        return frame.with_columns(shape=pl.Series([object()] * frame.height, dtype=pl.Object))
+
+    rows = dl.range(3000, 3).map_batches(parse).select("id")
+    one, other = rows.random_split([0.5, 0.5])
+    assert rows.join(one, on="id", how="anti").count() == other.count()

@@ -307,8 +307,14 @@ def test_a_trailing_slash_names_the_folder_beside_an_object(s3_store):
     assert read(dl.read_csv("s3://bucket/days/", storage_options=s3_store.options())).rows() == [(2,)]
 
 
-def test_times_with_seven_digits_keep_them_unless_a_file_has_the_last_day(tmp_path):
-    write(tmp_path / "a.csv", "t,n\n2027-01-04T10:00:00.1234567,1\n")
-    assert read(dl.read_csv(tmp_path, try_parse_dates=True))["t"].dt.nanosecond().item() == 123_456_700
-    write(tmp_path / "b.csv", "t,n\n9999-12-31T23:59:59.9999999,2\n")
-    assert read(dl.read_csv(tmp_path, try_parse_dates=True))["t"].dt.year().to_list() == [2027, 9999]
+def test_the_last_day_may_lie_beyond_the_sample(tmp_path):
+    times = ["2027-01-04T10:00:00.1234567"] * 200_000
+    times[77_777] = "9999-12-31T23:59:59.9999999"
+    path = write(tmp_path / "a.csv", pl.DataFrame({"t": times, "n": 1}).write_csv())
+    assert read(dl.read_csv(path, try_parse_dates=True))["t"].dt.year().max() == 9999
+
+
+@pytest.mark.xfail(strict=True, reason="nanoseconds would refuse the year 9999, which .NET writes too")
+def test_a_guessed_time_keeps_its_seventh_digit(tmp_path):
+    path = write(tmp_path / "a.csv", "t,n\n2027-01-04T10:00:00.1234567,1\n")
+    assert read(dl.read_csv(path, try_parse_dates=True))["t"].dt.nanosecond().item() == 123_456_700

@@ -184,9 +184,16 @@ async def _tracked_state(
 def _initial_state(name: str) -> InitialState | ResumeError | DataLostError:
     """Read once and kept here, since that checkpoint may be replaced before this run has one of its own."""
     try:
-        return read_named(name, CheckpointReader.initial_state, is_warm_start=True)[0]
+        state, old = read_named(name, _state_to_start_from, is_warm_start=True)[0]
     except (ResumeError, DataLostError) as error:
         return error
+    if old:
+        note_old_model(name, old)
+    return state
+
+
+async def _state_to_start_from(reader: CheckpointReader) -> tuple[InitialState, OldInputs | None]:
+    return await reader.initial_state(), await old_inputs(reader)
 
 
 def _outcome(run: Run, is_final: bool) -> Outcome:

@@ -10,7 +10,7 @@ import polars as pl
 
 from drumline.data.io import times
 from drumline.data.io.csv_notation import Notation
-from drumline.data.io.drift import ColumnRules, FarTimes, in_microseconds, widen
+from drumline.data.io.drift import ColumnRules, widen
 from drumline.data.io.numbers import MISSING, is_rounded, is_text, zero_padded
 
 _GLANCED_ROWS = 64
@@ -117,11 +117,7 @@ def time_types(texts: pl.DataFrame) -> dict[str, Any]:
     rows = b"-\n" + _present(texts).write_csv().encode()
     guessed = pl.scan_csv(rows, skip_lines=1, try_parse_dates=True, infer_schema_length=None)
     types = map(times.guessed_type, texts, guessed.collect_schema().dtypes())
-    return {
-        each.name: FarTimes(dtype) if dtype == pl.Datetime and times.are_far(each, dtype).any() else dtype
-        for each, dtype in zip(texts, types, strict=True)
-        if dtype.is_temporal()
-    }
+    return {name: dtype for name, dtype in zip(texts.columns, types, strict=True) if dtype.is_temporal()}
 
 
 def type_of(name: str, evidence: Collection[Any]) -> Any:
@@ -130,8 +126,8 @@ def type_of(name: str, evidence: Collection[Any]) -> Any:
     if not any(isinstance(kind, Kind) for kind in kinds):
         dtype: Any = pl.Null()
         for kind in kinds:
-            dtype = widen(dtype, kind.dtype if isinstance(kind, FarTimes) else kind) or pl.String()
-        return in_microseconds(dtype) if any(isinstance(kind, FarTimes) for kind in kinds) else dtype
+            dtype = widen(dtype, kind) or pl.String()
+        return dtype
     if kinds == {Kind.BOOLEAN}:
         return pl.Boolean()
     if not kinds & _NUMBERS or kinds - _NUMBERS - {Kind.SIGNED, Kind.FLOAT_WORD}:

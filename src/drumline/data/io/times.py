@@ -6,8 +6,8 @@ from typing import Any
 import polars as pl
 
 SHORT_YEAR = r"^\s*[0-9]{1,3}[-/.][0-9]{1,2}[-/.][0-9]{1,3}([^0-9]|$)"  # `01/04/27` would be the year 27.
+# An eighth or ninth digit. .NET writes seven, beside the year 9999, which nanoseconds do not reach.
 NANOSECONDS = r":[0-9]{2}[.,][0-9]{7}0?[1-9]"
-_TICKS = r":[0-9]{2}[.,][0-9]{6}0{0,2}[1-9]"  # Also the seventh digit alone, which .NET writes.
 _YEAR_1000 = -354_285  # In days since 1970.
 _MICROSECONDS_IN_NS = 2**63 // 1000  # The furthest from 1970 that nanoseconds reach.
 
@@ -22,21 +22,8 @@ def guessed_type(texts: pl.Series, by_polars: Any) -> Any:
         return by_polars
     if texts.str.contains(SHORT_YEAR).any():
         return pl.String()
-    is_finer = (
-        isinstance(by_polars, pl.Datetime)
-        and texts.str.contains(_TICKS).any()
-        and not are_far(texts, by_polars).any()
-    )
+    is_finer = isinstance(by_polars, pl.Datetime) and texts.str.contains(NANOSECONDS).any()
     return pl.Datetime("ns", by_polars.time_zone) if is_finer else by_polars
-
-
-def are_far(texts: pl.Series, dtype: pl.Datetime) -> pl.Series:
-    """Which times nanoseconds cannot hold, such as the year 9999 that stands for "never"."""
-    rows = texts.str.strip_chars().to_frame("time").write_csv().encode()
-    schema = {"time": pl.Datetime("us", dtype.time_zone)}
-    return (
-        pl.read_csv(rows, schema=schema, ignore_errors=True)["time"].to_physical().abs() > _MICROSECONDS_IN_NS
-    )
 
 
 def may_be_changed(values: pl.Series) -> bool:
@@ -53,10 +40,13 @@ def changes(texts: pl.Series, dtype: Any, is_guessed: bool) -> Iterator[tuple[pl
     as_text = "Give it the type pl.String, and parse it with str.to_date(format)."
     found = [(texts.str.contains(SHORT_YEAR), f"has a year of fewer than four digits. {as_text}")]
     if isinstance(dtype, pl.Datetime) and dtype.time_unit == "ns":
+        rows = texts.str.strip_chars().to_frame("time").write_csv().encode()
+        schema = {"time": pl.Datetime("us", dtype.time_zone)}
+        ticks = pl.read_csv(rows, schema=schema, ignore_errors=True)["time"].to_physical()
         cause = (
             "is outside the years 1677 to 2262, which nanoseconds reach. Give it the type pl.Datetime('us')."
         )
-        found.append((are_far(texts, dtype), cause))
+        found.append((ticks.abs() > _MICROSECONDS_IN_NS, cause))
     elif isinstance(dtype, pl.Datetime) and is_guessed:
         cause = "has nanoseconds, which the guessed type would lose. Give it the type pl.Datetime('ns')."
         found.append((texts.str.contains(NANOSECONDS), cause))

@@ -237,7 +237,7 @@ class _Checker:
         return {kind: body | {"expr": outer, "evaluation": made}}
 
     def _of_other_types(self, node: Tree) -> Tree | None:
-        """Arithmetic on whole lists, arrays or structs of integers, or on integers that cannot be widened."""
+        """Arithmetic on whole lists or arrays of integers, or on integers that cannot be widened."""
         text = json.dumps(node, ensure_ascii=False)
         types = [self.schema.get(name) for name in re.findall(r'"Column": "([^"]*)', text)]
         is_plain = all(each is not None and not each.is_nested() and each not in _WIDEST for each in types)
@@ -247,7 +247,8 @@ class _Checker:
             result, floats = self._with_floats(node)
             wraps = (from_tree(floats) - from_tree(result).cast(pl.Float64)).abs() > 2.0**120
             return to_tree(_unless(self._guarded(wraps), from_tree(result)))
-        if not dtype.is_nested() or map_leaves(dtype, _wide_type) == dtype:
+        # For structs Polars declares the left one's type, and computes each field's supertype.
+        if not dtype.is_nested() or "Struct" in repr(dtype) or map_leaves(dtype, _wide_type) == dtype:
             return None
 
         def widened(operand: Tree) -> Tree:
@@ -383,7 +384,7 @@ def _wraps_on_top(node: Tree) -> bool:
 def _with_inner_columns(node: Tree, kind: str, names: Collection[str]) -> Tree:
     """With columns for the elements or fields of this evaluation, and not of one that lies within it."""
     match node:
-        case "Element" if kind == "Eval":
+        case "Element" | {"Column": ""} if kind == "Eval":
             return {"Column": _INNER}
         case {"Field": [str(name)]} if kind == "StructEval" and _INNER + name in names:
             return {"Column": _INNER + name}
