@@ -6,6 +6,6 @@
 
 **Cause.** Only a check of a live cluster marked a copy as damaged.
 
-**Fix.** A restore that finds damage goes on to another whole copy of the same checkpoint.
+**Fix.** A restore that finds damage goes on to another whole copy of the same checkpoint. Both stay while no node holds the run: at first a new cluster deleted one of them unread.
 
 **Test.** `test_a_damaged_copy_gives_way_to_its_repair` in `tests/backup/test_standby.py`.

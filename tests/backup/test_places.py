@@ -38,3 +38,10 @@ def test_a_missing_mount_that_no_table_lists_is_noticed(point, tmp_path):
     (tmp_path / "fstab").write_text("")
     with pytest.raises(OSError, match="nothing is mounted"):
         Backup(places.Folder(str(point))).listing()
+
+
+def test_the_table_may_name_it_through_a_link(point, tmp_path):
+    (tmp_path / "link").symlink_to(point)
+    (tmp_path / "fstab").write_text(f"server:/share {tmp_path}/link nfs defaults 0 0\n")
+    with pytest.raises(OSError, match="nothing is mounted"):
+        Backup(places.Folder(str(tmp_path / "link/backup"))).listing()

@@ -116,15 +116,24 @@ def test_a_reader_says_that_it_does_not_back_up_a_finished_key(cluster):
         reader.answer(reader.send(AwaitKeys()))
 
 
-def test_a_damaged_copy_gives_way_to_its_repair(cluster):
-    backup, damaged = cluster.backup, folder_of(cluster.backup, 2)
+@pytest.mark.parametrize("is_running", [False, True])
+@pytest.mark.parametrize("has_trained", [False, True])
+def test_a_damaged_copy_gives_way_to_its_repair(cluster, has_trained, is_running):
+    if is_running:
+        program, run = cluster.begin("going")
+        program.commit(run, 2).result()
+        cluster.work()
+    backup, damaged = cluster.backup, folder_of(cluster.backup, 2 + is_running)
     backup.copies["a repair"] = replace(backup.copies[damaged], folder="a repair")
     backup.runs["a repair"] = backup.runs[damaged]
     new = Cluster(backup)
-    found = new.send(FindCheckpoint("model"))
+    if has_trained:
+        new.answer(new.await_backup(new.train(1, "other")))
+    found = new.send(FindCheckpoint("going" if is_running else "model"))
     assert new.next_order().folder == damaged
     new.send(BackupProgress("it is damaged", is_damage=True))
     new.wait(0.1)
+    assert new.next_order().folder == "a repair"
     assert new.answer(found).artifact.step == 2
 
 
@@ -143,3 +152,13 @@ def test_a_reader_knows_its_moved_backup_though(cluster, is_late):
     assert step(reader) == 4
     reader.answer(reader.await_backup(reader.train(5)))
     assert step(Cluster(cluster.backup)) == 5
+
+
+@pytest.mark.xfail(strict=True, reason="the records of 0.4.0 do not say that the cluster had a backup")
+def test_a_mount_that_is_missing_at_the_upgrade_is_not_written_to(cluster):
+    cluster.backup = Backup()
+    cluster.restart_controller(
+        {key: value for key, value in cluster.records.items() if key != "backup/place"}
+    )
+    cluster.work()
+    assert not cluster.backup.claims

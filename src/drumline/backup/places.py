@@ -57,6 +57,7 @@ class Folder:
         if (self._root / "clusters").exists():
             return
         root, mounted, listed = self._root.resolve(), _mount_points(MOUNTS), _mount_points(FILE_SYSTEMS)
+        listed = {Path(os.path.realpath(each)) for each in listed - mounted}  # A mounted one may hang.
         for point in root, *root.parents[:-1]:
             if point in mounted:
                 return

@@ -64,9 +64,10 @@ class Contents:
 
     def folder_to_restore(self, record: RunRecord) -> str | None:
         """A run may have been adopted from a copy that lacks only its receipt. A whole one is then older."""
-        if record.restored and not self.is_copied(record):
+        whole, adopted = self.whole.get(record.id), self._record.adopted.get(number_of(record.id))
+        if record.restored and not (whole and (not adopted or whole.version >= adopted[1])):
             return record.restored.folder
-        return self.whole[record.id].folder if record.id in self.whole else None
+        return whole.folder if whole else None
 
     def can_stand_in(self, record: RunRecord) -> bool:
         if record.state == "open" and (copy := self.whole.get(record.id)):
@@ -90,6 +91,8 @@ class Contents:
         if record.saved and self._state.copies.holders(record.saved):
             # It is about to be copied again. One damaged copy stays, so that a later cluster notices a loss.
             kept = [each for each in kept if each.was_completed][-1:]
+        elif whole:  # Either may be the other's repair, and nothing else could replace it.
+            kept += [each for each in copies if each.is_whole and each.version == whole.version]
         return [each for each in copies if each != whole and each not in kept]
 
     def _is_news(self, copy: RunCopy) -> bool:
