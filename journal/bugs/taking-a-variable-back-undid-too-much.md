@@ -5,9 +5,9 @@
 **How it showed.** A keeper's first call wiped a counter that a checkpoint had restored, and a rate that `fn` had assigned. A setting was taken back if its setter converted it,
 or if `main` had first read the default. A `cached_property` was cloned, and a large scratch array was refused.
 
-**Cause.** The worker's own value was put back whatever had happened since. Checkpoints hold changes since the loop began, so a later swap also moved their base. Any earlier read made a function a keeper.
+**Cause.** The worker's own value was put back whatever had happened since. A restored value could also equal the program's. Any earlier read made a function a keeper.
 
-**Fix.** What the worker has changed stays. A gang takes back what its loop's calls lead to before that base is noted, which may include a keeper on a branch that it never takes.
+**Fix.** What the worker has changed stays. A checkpoint lists what had been taken back, and a restore does that first. Foreseeing a loop's calls failed: it emptied tables for a call that was never made, and missed Lightning's hooks.
 Outside a variable's module, only a read that decides the write counts. A cached property, a singleton and a scratch array stay behind.
 
 **Test.** `tests/runtime/test_settings_and_state.py`.

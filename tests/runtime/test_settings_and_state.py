@@ -271,3 +271,43 @@ def test_a_worker_may_look_into_a_cache_that_was_too_large_to_send(shared_cluste
     module = "CACHE = {}\ndef fill(key): return CACHE.setdefault(key, key)"
     program = "for key in range(10**5):\n    m.fill(key)"
     assert answer(shared_cluster, module, program, "m.CACHE.get(-1, 2)") == "2\n"
+
+
+def test_a_table_stays_in_a_gang_that_could_load_it_but_does_not(shared_cluster):
+    program = """
+    import drumline as dl, weights
+    weights.load()
+    def fit(gang):
+        known = len(weights.TABLE)
+        if not known:
+            weights.load()
+        return [len(weights.TABLE) for _ in gang.epochs(1)]
+    print(dl.train(fit, workers=1).values[0])
+    """
+    assert run(shared_cluster, program, weights="TABLE = []\ndef load(): TABLE or TABLE.append(5)") == ["[1]"]
+
+
+@pytest.mark.parametrize("is_used_at_first", [True, False])
+def test_a_resume_keeps_state_whose_flag_equals_the_programs(shared_cluster, is_used_at_first):
+    smooth = """
+    is_started, total = False, 0
+    def add(x):
+        global is_started, total
+        if not is_started:
+            is_started, total = True, 0
+        total += x
+        return total
+    """
+    program = f"""
+    import drumline as dl, smooth
+    def fit(gang, epochs, add=smooth.add):
+        gang.track(seen=(seen := []))
+        for epoch in gang.epochs(epochs):
+            seen.append(add(1))
+        return seen
+    {is_used_at_first} and smooth.add(100)
+    dl.train(lambda gang: fit(gang, 2), workers=1, name="smooth")
+    smooth.add(100)
+    print(dl.train(lambda gang: fit(gang, 4), workers=1, name="smooth", resume=True).values[0])
+    """
+    assert run(shared_cluster, program, smooth=smooth) == ["[1, 2, 3, 4]"]

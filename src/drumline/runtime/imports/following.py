@@ -4,22 +4,20 @@ import contextlib
 import functools
 import os
 import threading
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass, field
 from itertools import starmap
-from types import CodeType, FunctionType, ModuleType
+from types import ModuleType
 from typing import Any, NamedTuple
 
 from drumline.errors import Error
 from drumline.runtime.imports import tripwires
 from drumline.runtime.imports.edits import Edit, Edits, Unsent, value_of
 from drumline.runtime.imports.keepers import Keeper
-from drumline.runtime.imports.places import key_of
 from drumline.runtime.imports.recording import record
 from drumline.runtime.imports.variables import ABSENT, Path, Snapshot, part_of, swap
 
 LARGE_BYTES = 10_000
-_CALLED_UNNAMED = "__call__", "__getitem__", "__next__", "__new__", "forward"
 
 # Modules' lists, with what imports that the program never made have added. Its values of them lack that.
 _added_here: list[tuple[list[Any], list[Any]]] = []
@@ -60,6 +58,7 @@ class _Layer:
     edits: Edits
     made: dict[str, list[tuple[Edit, Any]]] = field(default_factory=dict)
     called: set[Keeper] = field(default_factory=set)
+    taken: set[str] = field(default_factory=set)  # The edits that a restored run had taken back.
     wired: set[str] = field(default_factory=set)
     as_sent: dict[tuple[str, Path], Snapshot] = field(default_factory=dict)  # Of the edits that have keepers.
 
@@ -67,7 +66,7 @@ class _Layer:
         for name, edits in self.edits.items():
             if name in record.modules and name not in self.made:
                 self.made[name] = []
-                wanted = (edit for edit in edits if edit.keepers.isdisjoint(self.called))
+                wanted = (edit for edit in edits if self.wants(name, edit))
                 values = [(edit, value_of(name, edit)) for edit in wanted]  # This may import modules.
                 del self.made[name]  # So that the modules are in the order in which they were edited.
                 self.made[name] = _swap_all(name, values)
@@ -77,18 +76,32 @@ class _Layer:
             tripwires.lay(keepers - self.called, new := list(record.modules.keys() - self.wired))
             self.wired.update(new)
 
+    def wants(self, name: str, edit: Edit) -> bool:
+        is_taken = edit.keepers and _label(name, edit) in self.taken
+        return not is_taken and edit.keepers.isdisjoint(self.called)
+
+    def has_changed(self, name: str, edit: Edit) -> bool:
+        return any(self.as_sent[name, edit.path].changes((), _value_at(name, edit.path)))
+
     def take_back(self, keeper: Keeper) -> None:
-        """What this process has itself changed since stays, as its own."""
-        for name, values in reversed(self.made.items()):
-            for edit, own in (each for each in values if keeper in each[0].keepers):
-                if not any(self.as_sent[name, edit.path].changes((), _value_at(name, edit.path))):
-                    _swap_all(name, [(edit, own)])
-            values[:] = [each for each in values if keeper not in each[0].keepers]
+        self.undo(lambda _, edit: keeper in edit.keepers)
         self.called.add(keeper)
+
+    def undo(self, is_chosen: Callable[[str, Edit], bool], keeps_values: bool = False) -> None:
+        """Of edits that have keepers. What this process has itself changed since stays, as its own."""
+        for name, values in reversed(self.made.items()):
+            for edit, own in [each for each in values if each[0].keepers and is_chosen(name, each[0])]:
+                if not (keeps_values or self.has_changed(name, edit)):
+                    _swap_all(name, [(edit, own)])
+                values[:] = [each for each in values if each[0] is not edit]
 
     def flip(self) -> None:
         """Take the edits back, or make them again. Two modules may share an object, so the order matters."""
         self.made = {name: _swap_all(name, values) for name, values in reversed(self.made.items())}
+
+
+def _label(name: str, edit: Edit) -> str:
+    return f"{name} {edit.path!r}"
 
 
 def _value_at(name: str, path: Path) -> Any:
@@ -148,21 +161,24 @@ class Follower:
                 self._layer.take_back((path, line))
                 tripwires.lift((path, line))
 
-    @property
-    def awaits_keepers(self) -> bool:
-        return any(edit.keepers for values in self._layer.made.values() for edit, _ in values)
+    def taken_back(self) -> list[str] | None:
+        """For a checkpoint: the edits that have given way to this process's own values, if any could."""
+        layer = self._layer
+        kept = [(name, edit) for name, edits in layer.edits.items() for edit in edits if edit.keepers]
+        return [_label(*each) for each in kept if not layer.wants(*each)] if kept else None
 
-    def expect_calls(self, functions: Collection[FunctionType], codes: Collection[CodeType]) -> None:
-        """Act now for the keepers that `codes` can call, also by way of the methods among `functions`."""
-        keepers = {key for values in self._layer.made.values() for edit, _ in values for key in edit.keepers}
-        named = {*_CALLED_UNNAMED, *(name for code in codes for name in code.co_names)}
-        methods = (each for each in functions if "." in each.__code__.co_qualname.rpartition("<locals>.")[2])
-        starts = {key_of(each) for each in methods if each.__name__ in named}
-        starts -= {key_of(each) for each in functions if each.__name__ not in _CALLED_UNNAMED} & keepers
-        starts |= {(code.co_filename, code.co_firstlineno) for code in codes}
-        record.edits()  # It brings the sources up to date.
-        for keeper in keepers & record.sources.called_from(starts):
-            self.on_call(*keeper)
+    @contextlib.contextmanager
+    def restoring(self, taken_back: Collection[str] | None) -> Iterator[None]:
+        """A restored value may equal the program's, and must not be taken back later."""
+        layer = self._layer
+        layer.taken.update(taken_back or ())
+        layer.undo(lambda name, edit: _label(name, edit) in layer.taken)
+        yield
+        if taken_back is None:  # That run had none of the program's values, so all that it saved is its own.
+            made = [(name, edit) for name, values in layer.made.items() for edit, _ in values if edit.keepers]
+            keepers = {key for name, edit in made if layer.has_changed(name, edit) for key in edit.keepers}
+            layer.taken.update(_label(name, edit) for name, edit in made if edit.keepers & keepers)
+            layer.undo(lambda name, edit: _label(name, edit) in layer.taken, keeps_values=True)
 
     @contextlib.contextmanager
     def importing(self, module: ModuleType, source: bytes, before: Edits | None) -> Iterator[None]:
@@ -170,7 +186,7 @@ class Follower:
         outer = self._layer
         if is_other := before is not None and before != outer.edits:
             outer.flip()
-            self._layer = _Layer(before or {}, called=set(outer.called))
+            self._layer = _Layer(before or {}, called=set(outer.called), taken=outer.taken)
         try:
             self._layer.catch_up()
             with (

@@ -124,7 +124,7 @@ class Program:
         elif value is ABSENT or value is None:
             return
         elif steps[0] is Step.ANY or steps[0] is Step.CONTENTS:
-            if steps[0] is Step.ANY or issubclass(type(value), dict | list | set | ModuleType):
+            if steps[0] is Step.ANY or issubclass(type(value), dict | list | set):
                 yield Trail((*places, (identity(value), Step.ANY)), ABSENT)
         else:
             onward = Trail((*places, (identity(value), steps[0])), _part(value, steps[0]))

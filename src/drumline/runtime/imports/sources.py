@@ -9,7 +9,7 @@ from typing import Any, Protocol
 
 from drumline.runtime.imports import keepers
 from drumline.runtime.imports.edits import Edits
-from drumline.runtime.imports.keepers import Keeper, Kept
+from drumline.runtime.imports.keepers import Kept
 from drumline.runtime.imports.places import File, Program
 from drumline.runtime.imports.uses import Step
 from drumline.runtime.imports.variables import Change, Path
@@ -49,15 +49,6 @@ class Sources:
         if (key := (module.__name__, path, change.is_refill, type(change.value))) not in self._found:
             self._found[key] = keepers.kept(program, module, change)
         return self._found[key]
-
-    def called_from(self, starts: set[Keeper]) -> set[Keeper]:
-        program = Program([*self._of_modules(), *_scripts()])
-        pending = [code for code in program.codes if code.key in starts]
-        found = set(pending)
-        for code in pending:
-            pending += (new := {callee for callee, _ in program.callees[code]} - found)
-            found |= new
-        return {code.key for code in found}
 
     def _of_modules(self) -> list[File]:
         known, self._files = self._files, {}

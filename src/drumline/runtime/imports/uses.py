@@ -244,7 +244,11 @@ class _Reader(ast.NodeVisitor):
     def _visit_change(
         self, node: ast.Call, holder: ast.expr, method: str, arguments: dict[int | str, ast.expr]
     ) -> None:
-        keys: list[Any] = [Step.CONTENTS]
+        match holder:
+            case ast.Attribute(_, "__dict__") | ast.Call(ast.Name("vars")):
+                keys: list[Any] = [Step.ANY]
+            case _:
+                keys = [Step.CONTENTS]
         if method == "setdefault" and node.args:
             keys = [_key(node.args[0])]
         elif method == "update" and all(type(at) is str and at != "**" for at in arguments):

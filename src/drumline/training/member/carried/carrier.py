@@ -5,7 +5,7 @@ import weakref
 from collections.abc import Callable, Collection, Hashable, Iterator, Mapping
 from dataclasses import dataclass, field
 from inspect import CO_GENERATOR, GEN_CREATED, getgeneratorstate, isroutine
-from types import BuiltinMethodType, FrameType, FunctionType, GeneratorType, MethodType
+from types import BuiltinMethodType, FrameType, GeneratorType, MethodType
 from typing import Any
 
 from drumline.errors import ResumeError
@@ -103,10 +103,6 @@ class Carrier:
         for label, frame in self._frames(calls).items():
             if is_users(frame.f_globals.get("__name__")):
                 roots[f"{label}.<globals>"] = Globals(frame.f_globals, frame.f_code)
-        if follower.awaits_keepers:  # Checkpoints hold changes since now, so nothing may be taken back later.
-            (reach := Baseline()).add(roots)
-            reached = [each.obj for each in reach.nodes.values() if type(each.obj) is FunctionType]
-            follower.expect_calls(reached, [call.frame.f_code for call in calls])
         self.baseline.add(roots)
 
     def begin_epoch(self) -> None:
@@ -201,6 +197,8 @@ class Carrier:
             "operands": [name for name in variables if operands.PREFIX in name],
             "deleted": sorted(self._deletable(outer + calls).keys() - variables.keys()),
         }
+        if (taken_back := follower.taken_back()) is not None:
+            loop["taken back"] = taken_back
         if is_last and self.was_left_early and self._first_counts:  # The counters have gone.
             if any(
                 _is_generator(call) and call.frame in self._frames(outer).values()
@@ -227,7 +225,8 @@ class Carrier:
         loop = unpack(saved.loop, pieces)
         reader = ChangeReader(self.baseline, streams, data, self.epoch_at, self._frames(calls))
         self._check_operands(variables := self._variables(calls), loop.get("operands", ()), calls)
-        values = reader.apply(variables)
+        with follower.restoring(loop.get("taken back")):
+            values = reader.apply(variables)
         if not in_epoch and "numbers" in loop:  # All that format 2 holds of the epoch's start.
             values |= loop["numbers"].pop((), {})
             for path, numbers in loop["numbers"].items():
