@@ -6,6 +6,7 @@ import numpy as np
 import polars as pl
 import pytest
 
+from tests.training.restarting import answer_of
 from tests.training.test_retry_edits import BOTH, FUNCTIONS, WRITE_ONLY, submit  # noqa: F401
 
 READERS = {
@@ -166,3 +167,66 @@ dl.train(lambda gang: save(int((top / "w").read_text()) + STEP), workers=1, name
 answer(int((top / "w").read_text()))
 """
     assert [night(program.replace("STEP", step)) for step in "57"] != [[105], [112]]
+
+
+@pytest.mark.parametrize(("save", "load"), [SAVERS["numpy"], SAVERS["polars"]], ids=["numpy", "polars"])
+def test_a_run_that_added_a_file_is_not_repeated_for_an_unseen_read(night, save, load):
+    program = f"""
+def fit(gang):
+    file = max(top.glob("w*"), default=None)
+    w = ({load} if file else 100) + 5 + os.system("true")
+    file = top / f"w{{w}}.npy"
+    {save}
+    return w
+
+answer(*dl.train(fit, workers=1, name="night").values)
+"""
+    assert night(program) == night(program) == [105]
+
+
+ADDING = """
+fit = lambda gang: np.save(top / "w.npy", np.load(top / "w.npy") + STEP)
+try:
+    dl.train(fit, dl.range(ROWS), workers=1, name=NAME)
+except dl.ResumeError:
+    pass
+answer(np.load(top / "w.npy").item())
+"""
+
+
+@pytest.mark.parametrize(("name", "edit"), [("'night'", (5, 20)), ("None", (7, 10))], ids=["rows", "no name"])
+def test_a_retry_with_other_rows_or_no_name_does_not_start_from_its_own_result(cluster, night, name, edit):
+    np.save(cluster.work / "w.npy", [100])
+    for step, rows in (5, 10), edit:
+        assert night(ADDING.replace("STEP", str(step)).replace("ROWS", str(rows)).replace("NAME", name)) == [
+            105
+        ]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="other rows may be the next round's")
+def test_a_restart_with_other_rows_does_not_start_from_its_own_result(cluster):
+    np.save(cluster.work / "w.npy", [100])
+    program = ADDING.replace("STEP", "5").replace("ROWS", "10 + again").replace("NAME", "'night'")
+    assert answer_of(cluster, f"{program}lose_machine()") == [105]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a history looks like a model")
+def test_a_mended_retry_may_add_to_its_history(cluster, night):
+    np.save(cluster.work / "w.npy", [100])
+    program = ADDING.replace("ROWS", "10").replace("NAME", "'night'").replace("+ STEP", "* 0 + STEP")
+    assert [night(program.replace("STEP", step)) for step in "57"] == [[5], [7]]
+
+
+def test_a_variable_that_a_child_may_have_read_is_not_passed_over(cluster, night):
+    (cluster.work / "history").write_text("")
+    program = """
+def fit(gang):
+    (top / "history").write_text((top / "history").read_text() + "x")
+    return os.system("exit $RATE") >> 8
+
+try:
+    answer(*dl.train(fit, workers=1, name="night").values)
+except dl.ResumeError:
+    answer(None)
+"""
+    assert [night(program, options=[f"--env=RATE={rate}"]) for rate in "12"] == [[1], [None]]

@@ -13,6 +13,7 @@ from drumline.training.member import own_files
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.messages import FilesUsed
 
+_SOME_FILE = "written://"  # Stands for what native code wrote and had not read, which counts only if named.
 member_of: int | None = None  # The index of the call whose member this process is, in a submitted job.
 
 
@@ -54,8 +55,8 @@ def watch_files(link: DriverLink, call: int | None) -> Callable[[], None]:
             caller = sys._getframe().f_back
             if not caller or caller.f_globals is not vars(own_files):  # It digests them for checkpoints.
                 add(read if opened_files.is_read(event, arguments) else written, arguments[0])
-        elif event == opened_files.NATIVE_WRITE and opened_files.data_path(arguments[0], folder) in read:
-            add(written, arguments[0])  # Or its change would pass for an edit.
+        elif event == opened_files.NATIVE_WRITE and (path := opened_files.data_path(arguments[0], folder)):
+            add(written, path if path in read else _SOME_FILE)  # A change to its input is then no edit.
         elif event == own_files.WRITTEN_EARLIER:
             add(written, arguments[0])
         elif event == "os.rename":

@@ -289,9 +289,7 @@ class _Call:
             replaced=side_files.digests_of(
                 filter(os.path.isfile, read & used.written if used else ()), math.inf
             ),
-            spares_input=bool(
-                used and not used.read & used.written and outputs.keys().isdisjoint(note.named_files)
-            ),
+            spares_input=bool(used and not used.written and not outputs),
         )
         self._log.note(index, ended)
 

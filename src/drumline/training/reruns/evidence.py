@@ -56,7 +56,8 @@ class Evidence:
         changes = side_files.changes(files) if call.state == "open" else {}
         paths = [path for path, at in changes.items() if at >= now.interval.start]
         names = changed_variables(old.variables, now.variables)
-        if old.replaced:  # A trial would start from its result. Those that it has read count as its files do.
+        # A trial would start from its result. Those that it was seen to read count as its files do.
+        if old.replaced and not any(map(side_files.is_unseen, files)):
             names = sorted(self.texts.intersection(names))
         return ", ".join([*paths, *(f"${name}" for name in names)])
 
@@ -84,12 +85,18 @@ class Evidence:
         now = self._now
         for call, old in self._log.notes(TrainNote):
             is_left = (call.name, call.state) == (name, "finished") and self._log.is_unclaimed(call.index)
-            is_alike = (old.data, old.keys) == (now.data, now.keys) and now.is_in_round_of(old)
-            # Other values may be the next round's, and a later stage has yet to be come to.
-            is_in_place = old.after == now.after and (now.has_values_of(old) or (old.precedes_retry and name))
-            if is_left and is_alike and is_in_place:
-                for path in sorted(old.replaced.keys() - side_files.changes(old.replaced).keys()):
-                    return path
+            # A later stage has yet to be come to. After a lost machine, any other call may be the next round.
+            is_in_place = (old.after, old.keys) == (now.after, now.keys) and now.is_in_round_of(old)
+            if (
+                is_left
+                and is_in_place
+                and (old.precedes_retry or (old.data == now.data and now.has_values_of(old)))
+            ):
+                kept = old.replaced.keys() - side_files.changes(old.replaced).keys()
+                if not name and old.code != now.code:  # Then only the file ties the two calls together.
+                    kept &= side_files.names_of(side_files.named_by(self.texts))
+                if kept:
+                    return min(kept)
         return ""
 
     def _is_better_repeated(self, call: LoggedCall, old: TrainNote) -> bool:

@@ -58,7 +58,7 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
     in_round: Round | None = None
     site: Site | None = None
     replaced: dict[str, str] = {}  # The files that it read and then wrote over, as it left them.
-    spares_input: bool = False  # Its function has ended, and wrote over no file that it read or found named.
+    spares_input: bool = False  # Its function has ended, and wrote no file that a new run might start from.
     after: int | None = None  # The index of the last run of its name that its attempt had come to, or -1.
 
     @property
