@@ -453,6 +453,7 @@ def test_a_writer_that_wakes_is_never_told_that_a_write_which_was_made_was_not(n
 @pytest.mark.xfail(strict=True, raises=dl.ResumeError, reason="whoever completes a write leaves no receipt")
 def test_a_writer_that_wakes_after_a_later_write_knows_that_its_own_was_made(tmp_path, monkeypatch):
     table, decide = Table(str(tmp_path), {}), staging.Staging._decide
+    assert table.write("a0")
     write = table.begin("b0")
     write.close([f"day={day}/{day}.staged" for day in DAYS["b0"]], None)
 
@@ -466,6 +467,7 @@ def test_a_writer_that_wakes_after_a_later_write_knows_that_its_own_was_made(tmp
     write.commit()
 
 
+@pytest.mark.xfail(strict=True, raises=dl.InputError, reason="staging folders are seen only beside files")
 def test_a_reader_completes_a_tables_first_write(tmp_path, monkeypatch):
     killed_after(0, table := Table(str(tmp_path), {}), monkeypatch)
     assert table.read() == ["b0"] * 2

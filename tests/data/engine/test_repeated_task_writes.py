@@ -13,7 +13,7 @@ def double(source="fares", target="fares"):
     rows.write_parquet(HERE / target, overwrite=True)
 
 def compact():
-    rows = dl.read_parquet(HERE / "fares").filter(pl.col("fare") > 0).unique()
+    rows = dl.read_parquet(HERE / "fares").unique()
     rows.sort("fare").write_parquet(HERE / "fares", overwrite=True)
 
 def in_a_task(fn):
@@ -22,6 +22,13 @@ def in_a_task(fn):
 def double_materialized():
     rows = dl.read_parquet(HERE / "fares").with_columns(pl.col("fare") * 2).materialize()
     rows.write_parquet(HERE / "fares", overwrite=True)
+
+def trim():
+    rows = dl.read_parquet(HERE / "fares")
+    rows.filter(pl.col("fare") < 9).write_parquet(HERE / "fares", overwrite=True)  # It may be a quantile.
+
+def export(fare):
+    dl.from_polars(pl.select(fare=fare)).write_parquet(HERE / "out", overwrite=True)
 
 def in_a_gang(fn):
     dl.train(lambda gang: fn(), workers=1)
@@ -64,6 +71,7 @@ def run(cluster, folder, body, options=""):
         ("double()", 2),
         ("double_in_memory()", 2),
         ("double_materialized()", 2),
+        ("trim()", 1),
         ("compact(); double(); compact()", 2),
         ("dl.get(dl.remote(double).remote())", 2),
         ("double('fares', 'other'); double('other', 'fares')", 4),
@@ -79,6 +87,7 @@ def test_a_rewrite_is_not_applied_to_its_own_result(shared_cluster, tmp_path, st
     "steps, fare",
     [
         ("compact(); die_once(); double('fares', 'out')", 2),
+        ("export(1); export(2); die_once()", 2),
         ("die_once(); double(); double('fares', 'out')", 4),
         ("double('fares', 'out'); double('out', 'out'); die_once()", 4),
         ("is_first('made') and double('fares', 'middle'); double('middle', 'out'); die_once()", 4),

@@ -72,12 +72,7 @@ class Listing:
         """The files in reading order, and the folders in which they were searched for."""
         last: object = None
         for _ in range(_LOOKS):
-            try:
-                files, roots = self._search(search := FolderSearch(self.storage))
-            except InputError:  # The table's first write may have committed, and moved nothing yet.
-                if any(self._finish_write(finish_committed, path) for path in search.stagings):
-                    continue
-                raise
+            files, roots = self._search(search := FolderSearch(self.storage))
             doubts: object = search.markers
             if search.markers:
                 if doubts == last:

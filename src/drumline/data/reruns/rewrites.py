@@ -8,7 +8,7 @@ from drumline.data.io.listing import decode_pins
 from drumline.data.io.storage import File
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.pinning import Pinned
-from drumline.data.logical.plan import Filter, Plan, Repartition, Scan, Sort, Unique
+from drumline.data.logical.plan import Plan, Repartition, Scan, Sort, Unique
 from drumline.data.output_folder import Folder
 from drumline.data.reruns.description import fixed_sources, nodes_of
 from drumline.data.reruns.listings import FixedFiles
@@ -25,8 +25,7 @@ def replaced_input(plan: Plan, folder: Folder) -> list[File]:
 def only_compacts(plan: Plan) -> bool:
     """Then a second write of it over its own input changes no row."""
     return all(
-        isinstance(node, Scan | Filter | Repartition | Sort | Unique | Materialized)
-        for node in nodes_of([plan])
+        isinstance(node, Scan | Repartition | Sort | Unique | Materialized) for node in nodes_of([plan])
     )
 
 

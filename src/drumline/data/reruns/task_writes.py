@@ -89,10 +89,11 @@ class TaskWrite:
 
     def _has_doubtful_frames(self) -> bool:
         """Any library can have read them from the folder. But a retry after an error wants new rows."""
-        frames, writers = (
-            self._note.frames,
-            (each for each in self._here if _written_by([each], self._in_folder)),
-        )
+        frames, writers = self._note.frames, list(self._here)
+        while not _written_by(
+            writers[-1:], self._in_folder
+        ):  # Those after the last made were refused or lost.
+            writers.pop()
         is_new = bool(frames) and all(each.frames != frames for each in writers)
         return is_new and not self._recalled.had_raised
 
