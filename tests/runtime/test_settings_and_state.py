@@ -311,3 +311,19 @@ def test_a_resume_keeps_state_whose_flag_equals_the_programs(shared_cluster, is_
     print(dl.train(lambda gang: fit(gang, 4), workers=1, name="smooth", resume=True).values[0])
     """
     assert run(shared_cluster, program, smooth=smooth) == ["[1, 2, 3, 4]"]
+
+
+def test_another_module_may_test_the_state_through_a_local_variable(shared_cluster):
+    user = """
+    import os, held
+    def is_own():
+        is_new = held.PID is None
+        if is_new:
+            held.PID = os.getpid()
+        return held.PID == os.getpid()
+    """
+    program = """
+    import drumline as dl, user_of_held as user
+    print(user.is_own(), dl.get(dl.remote(user.is_own).remote()))
+    """
+    assert run(shared_cluster, program, held="PID = None", user_of_held=user) == ["True True"]

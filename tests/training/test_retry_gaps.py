@@ -14,14 +14,17 @@ def night(submit):  # noqa: F811
     return submit
 
 
-def test_a_retry_notices_a_setting_behind_an_import_in_fn(night):
-    files = {"settings.py": "RATE = 0", "model.py": "import settings\ndef rate(): return settings.RATE"}
-    program = """import settings
+@pytest.mark.parametrize("call", ["model.rate()", "model.pick('rate')", "ask(model)"])
+def test_a_retry_notices_a_setting_behind_an_import_in_fn(night, call):
+    model = "import settings\ndef rate(): return settings.RATE\ndef pick(name): return globals()[name]()"
+    files = {"settings.py": "RATE = 0", "model.py": model}
+    program = f"""import settings
+ask = lambda module: module.rate()
 settings.RATE = VALUE
 
 def fit(gang):
     import model
-    return model.rate()
+    return {call}
 
 answer(*dl.train(fit, workers=1, name="night").values)
 """

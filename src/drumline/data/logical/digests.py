@@ -194,7 +194,7 @@ class CallDigester(Digester):
     _reached: Sequence[types.FunctionType] = ()
 
     def digest(self, value: object) -> str:
-        if any(edit.keepers for edits in self._edits.values() for edit in edits):
+        if self._edits:
             self._reached = _FunctionFinder(value).functions
         return super().digest(value)
 

@@ -16,6 +16,7 @@ from drumline.runtime.imports.uses import first_line, parsed
 from drumline.runtime.ownership import is_installed
 
 _ALWAYS = ""
+_PICKS_BY_NAME = "getattr", "globals", "vars", "eval"
 
 
 class _Part(NamedTuple):
@@ -26,16 +27,25 @@ class _Part(NamedTuple):
     line: int = 0  # Of a function.
 
 
-def reach_of_imports(code: CodeType, package: str | None) -> tuple[set[str], set[tuple[str, int]]]:
-    """The names that are mentioned there, and the file and line of each function. Both go by name alone."""
+def reach_of_imports(
+    code: CodeType, package: str | None, others: Iterable[CodeType]
+) -> tuple[set[str], set[tuple[str, int]]]:
+    """The names that are mentioned there, and the file and line of each function. Both go by name alone.
+
+    `others` may be handed the modules.
+    """
     pending = [
         (path, part) for path, source in _sources(imports_in(code), package) for part in _parts(source)
     ]
-    known = {_ALWAYS, *(name for each in nested_code(code) for name in each.co_names)}
+    codes = (each for outer in (code, *(others if pending else ())) for each in nested_code(outer))
+    known = {_ALWAYS, *(name for each in codes for name in each.co_names)}
     names, functions = set[str](), set[tuple[str, int]]()
-    takes_any = "getattr" in known
-    while ready := [each for each in pending if takes_any or each[1].needs <= known]:
-        pending = [each for each in pending if not (takes_any or each[1].needs <= known)]
+
+    def can_run(part: _Part) -> bool:
+        return part.needs <= known or not known.isdisjoint(_PICKS_BY_NAME)
+
+    while ready := [each for each in pending if can_run(each[1])]:
+        pending = [each for each in pending if not can_run(each[1])]
         names = names.union(*(part.mentions for _, part in ready))
         functions |= {(path, part.line) for path, part in ready if part.needs <= known}
         known |= names

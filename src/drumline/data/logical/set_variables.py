@@ -5,7 +5,7 @@ import functools
 import os
 import sys
 import time
-from collections.abc import Iterable
+from collections.abc import Sequence
 from types import FunctionType
 from typing import Any
 
@@ -17,13 +17,14 @@ from drumline.runtime.imports.places import key_of
 from drumline.runtime.imports.variables import part_of
 
 
-def named_by(function: FunctionType, edits: Edits, reached: Iterable[FunctionType]) -> dict[str, Any]:
+def named_by(function: FunctionType, edits: Edits, reached: Sequence[FunctionType]) -> dict[str, Any]:
     """Not those that a `reached` function keeps, of which each worker has its own."""
     if not edits:
         return {}
     code, own = function.__code__, function.__globals__.get("__name__")
     variables, attributes = names_used(code, READS_GLOBAL), names_used(code, READS_ATTRIBUTE)
-    behind, keepers = reach_of_imports(code, function.__globals__.get("__package__"))
+    codes = (each.__code__ for each in reached)
+    behind, keepers = reach_of_imports(code, function.__globals__.get("__package__"), codes)
     keepers |= {(os.path.abspath(path), line) for path, line in map(key_of, reached)}
     found = {}
     for module, edit in ((each, edit) for each in edits for edit in edits[each]):

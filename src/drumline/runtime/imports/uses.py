@@ -101,6 +101,8 @@ class _Reader(ast.NodeVisitor):
         self._meanings = meanings  # Of names that are not simply globals.
         self._globals: set[str] = set()
         self._locals: set[str] = set()
+        self._origins: dict[str, list[Use]] = {}  # What was read to make each local variable.
+        self._drawn_on: list[Use] = []  # All reads so far, with those behind the local variables.
         self._classes: tuple[str, ...] = ()
         self._is_builder = self._is_testing = False
         bodies.append(body)
@@ -140,6 +142,8 @@ class _Reader(ast.NodeVisitor):
 
     def _read(self, chains: list[Chain], node: Any) -> None:
         self._body.reads += (uses := [Use(chain, node.lineno) for chain in chains])
+        uses = uses + (self._origins.get(node.id, []) if isinstance(node, ast.Name) else [])
+        self._drawn_on += uses
         self._body.tests += uses if self._is_testing else ()
 
     @contextlib.contextmanager
@@ -211,7 +215,12 @@ class _Reader(ast.NodeVisitor):
         if node.value:
             targets = node.targets if isinstance(node, ast.Assign) else [node.target]
             is_local = all(isinstance(each, ast.Name) and each.id not in self._globals for each in targets)
+            first = len(self._drawn_on)
             (self.visit if is_local else self._visit_stored)(node.value)
+            names = (each for target in targets for each in ast.walk(target) if isinstance(each, ast.Name))
+            for name in names if self._body.line else ():
+                if isinstance(name.ctx, ast.Store) and name.id not in self._globals:
+                    self._origins[name.id] = list(dict.fromkeys(self._drawn_on[first:]))
             for target in targets:
                 self._assign(target, node.value, node)
 
