@@ -168,6 +168,12 @@ def test_a_task_whose_result_was_lost_writes_only_to_an_empty_folder(cluster, is
             2,
             marks=pytest.mark.xfail(strict=True, reason="a gang's generations share no notes"),
         ),
+        pytest.param(
+            "in_a_task(compact); double(); die_once()",
+            True,
+            2,
+            marks=pytest.mark.xfail(strict=True, reason="a task's compaction drops the program's tag"),
+        ),
         ("in_a_task(compact); die_once(); in_a_task(double)", False, 2),
         ("in_a_task(double); in_a_task(double)", False, 4),
         (
