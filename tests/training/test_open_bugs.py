@@ -184,3 +184,20 @@ def test_a_warm_start_notices_other_codes_in_materialized_rows():
 
     night("OOR", name="cities")
     or_refused(lambda: night("RRO", init_from="cities"), "refused")
+
+
+@known("of the variables that flag a stop, only one that is set to True is reset")
+def test_a_higher_limit_is_reached_by_a_loop_that_notes_why_it_stopped():
+    def fit(gang, epochs, limit):
+        why = None
+        for epoch in gang.epochs(epochs):
+            for _ in epoch.batches(10):
+                if gang.step >= limit:
+                    why = "limit"
+                    break
+            if why:
+                break
+        return gang.step
+
+    train(lambda gang: fit(gang, 3, 2), "why")
+    or_refused(lambda: train(lambda gang: fit(gang, 4, 14), "why", resume=True), 14)

@@ -21,6 +21,7 @@ def test_a_total_of_floats_that_is_summed_over_the_ranks_is_refused():
         for epoch in gang.epochs(epochs):
             for batch in epoch.batches(12 // gang.size):
                 total += float(batch["id"].sum())
+                gang.report(mean=gang.all_reduce(np.ones(1))[0] / gang.size)
         return gang.all_reduce(np.array([total]))
 
     with pytest.raises(dl.ResumeError, match=r"their own fit\.total"):
@@ -87,6 +88,8 @@ def test_a_reading_of_the_clock_is_no_count_and_a_mean_is_no_total(before):
             for batch in epoch.batches(12 // gang.size):
                 loss += float(batch["id"].mean())
             gang.report(loss=gang.all_reduce(np.array([loss]))[0] / gang.size, last=last)
+            summed = gang.all_reduce(np.array([loss]))
+            gang.report(again=summed[0] / gang.size)
             last = last and time.perf_counter_ns()
         return gang.step
 

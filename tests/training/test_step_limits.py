@@ -133,6 +133,17 @@ def unpacks(gang, epochs, limit):
     return seen
 
 
+def leaves_a_with_block(gang, epochs, limit):
+    gang.track(weights=(weights := np.zeros(1)))
+    for epoch in gang.epochs(epochs):
+        for batch in epoch.batches(5):
+            with np.errstate(all="ignore"):
+                update(gang, weights, batch)
+                if gang.step == limit:
+                    return None
+    return weights.item()
+
+
 def makes_no_call(gang, epochs, limit):
     seen = []
     for epoch in gang.epochs(epochs):
@@ -201,7 +212,14 @@ def slices_its_epochs(gang, epochs, limit):
         *((each, 14) for each in (leaves_a_helper_with_a_bar, makes_no_call, slices_its_epochs)),
         *(
             (each, 14)
-            for each in (accumulates, returns_its_weights, holds_a_bar, unpacks, loops_in_a_generator)
+            for each in (
+                accumulates,
+                returns_its_weights,
+                holds_a_bar,
+                leaves_a_with_block,
+                unpacks,
+                loops_in_a_generator,
+            )
         ),
         *((each, 10) for each in (returns_first, breaks_twice)),
     ],

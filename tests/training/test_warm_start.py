@@ -155,7 +155,7 @@ def test_an_array_of_figures_is_not_replaced_unless_it_is_blank(connected):
         night(np.array([5.0, 6.0]), init_from="means")
 
 
-@pytest.mark.parametrize("tracked", ["never", "with it", "later", "wrapped"])
+@pytest.mark.parametrize("tracked", ["never", "with it", "later", "wrapped", "keeper"])
 def test_an_optimiser_takes_the_last_rate_only_along_with_its_scheduler(connected, tracked):
     torch = pytest.importorskip("torch")
 
@@ -169,6 +169,8 @@ def test_an_optimiser_takes_the_last_rate_only_along_with_its_scheduler(connecte
                     state_dict=scheduler.state_dict, load_state_dict=scheduler.load_state_dict
                 )
             )
+        if tracked == "keeper":
+            gang.track(best=SimpleNamespace(optimizer=optimiser, state_dict=dict, load_state_dict=len))
         if tracked == "later":
             gang.track(scheduler=scheduler)
         for _ in gang.epochs(2):
@@ -179,5 +181,5 @@ def test_an_optimiser_takes_the_last_rate_only_along_with_its_scheduler(connecte
 
     dl.train(fit, workers=1, name=tracked)
     assert dl.train(fit, workers=1, init_from=tracked).values[0] == (
-        [1, 0.5] if tracked == "never" else [0.25, 0.125]
+        [1, 0.5] if tracked in ("never", "keeper") else [0.25, 0.125]
     )

@@ -42,7 +42,15 @@ class FirstRates:
             each for each in _inside(tracked) if not isinstance(each, torch.nn.Module | torch.optim.Optimizer)
         )
         roots = {str(at): each for at, each in enumerate(others) if has_state_dict(each)}
-        scheduled = {id(each.obj) for each in walk(roots, lambda _, obj: kind_of(obj))}
+        found = list(walk(roots, lambda _, obj: kind_of(obj)))
+        reached = {id(each.obj) for each in found}
+        stepped = {id(each.held.get("optimizer")) for each in found if hasattr(type(each.obj), "step")}
+        # A library's scheduler leaves `initial_lr` behind, and then no other object will do.
+        scheduled = {
+            id(optimiser)
+            for optimiser, groups in self._put_aside
+            if id(optimiser) in (stepped if any("initial_lr" in each for each in groups) else reached)
+        }
         for optimiser, groups in self._put_aside:
             if id(optimiser) in scheduled:
                 _set(optimiser, groups)

@@ -151,15 +151,21 @@ def totals_in(code: CodeType) -> frozenset[str]:
     instructions, summed, sums = _instructions(code), set[str](), list[dis.Instruction]()
     divisions = [each for each in instructions if each.opname == "BINARY_OP" and each.argrepr in ("/", "/=")]
     sizes = [each for each in instructions if each.argval == "size"]
-    if any(_lies_in(size, division) for size in sizes for division in divisions):  # It takes means itself.
-        return frozenset()
+    means = [division for division in divisions if any(_lies_in(size, division) for size in sizes)]
+    read = (_reads_and_writes(each)[0] for each in instructions if any(_lies_in(each, one) for one in means))
+    averaged = set[str]().union(*read)
     for call in (each for each in instructions if each.opname.startswith("CALL")):
         inside = [each for each in instructions if _lies_in(each, call)]
         words = {each.argval if isinstance(each.argval, str) else each.argrepr for each in inside}
         is_sum = "all_reduce" in words or {"sum", "all_gather"} <= words
         if is_sum and not any(_lies_in(each, call) for each in sums):
             sums.append(call)
-            if words.isdisjoint(("mean", "min", "max", "/")):
+            stores_after = (_reads_and_writes(each)[1] for each in instructions if each.offset > call.offset)
+            is_mean = (
+                any(_lies_in(call, each) for each in means)
+                or next(filter(None, stores_after), set()) & averaged
+            )
+            if not is_mean and words.isdisjoint(("mean", "min", "max", "/")):
                 summed.update(*(_reads_and_writes(each)[0] for each in inside))
     stores = [
         (name, before.opname == "BINARY_OP" and before.argrepr in ("+", "+="))
@@ -183,6 +189,13 @@ def literals_of(code: CodeType) -> list[object]:
         *code.co_consts,
         *(each.argval for each in _instructions(code) if each.opname == "LOAD_SMALL_INT"),
     ]
+
+
+def exit_line(code: CodeType, offset: int) -> int:
+    """That of the `break` or `return` which led there. The end of a `with` has that block's first line."""
+    before = _instructions(code)[: _index_at(code, offset) + 1]
+    last_test = max(at for at, each in enumerate(before) if each.opcode in _JUMPS)
+    return max(map(_line_of, before[last_test:]))
 
 
 def targets_of(code: CodeType, loop: int) -> set[str]:

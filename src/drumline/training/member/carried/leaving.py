@@ -23,7 +23,7 @@ class Exit(NamedTuple):
         counts = {name for name, each in read_variables(frame).items() if type(each) is int}
         names = bytecode.targets_of(frame.f_code, self.loop) - counts
         if lines := bytecode.lines_that_read(frame.f_code, self.loop, names):
-            return min(lines) > frame.f_lineno
+            return min(lines) > bytecode.exit_line(frame.f_code, frame.f_lasti)
         return bytecode.statements_between(frame.f_code, self.loop, frame.f_lasti) <= len(self.flags)
 
 
