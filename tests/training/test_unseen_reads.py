@@ -230,3 +230,9 @@ except dl.ResumeError:
     answer(None)
 """
     assert [night(program, options=[f"--env=RATE={rate}"]) for rate in "12"] == [[1], [None]]
+
+
+def test_a_restart_with_a_new_start_time_does_not_start_from_its_own_result(cluster):
+    np.save(cluster.work / "w.npy", [100])
+    program = ADDING.replace("STEP", "5 + 0 * BEGAN").replace("ROWS", "10").replace("NAME", "'night'")
+    assert answer_of(cluster, f"BEGAN = time.time(){program}lose_machine()") == [105]

@@ -87,11 +87,8 @@ class Evidence:
             is_left = (call.name, call.state) == (name, "finished") and self._log.is_unclaimed(call.index)
             # A later stage has yet to be come to. After a lost machine, any other call may be the next round.
             is_in_place = (old.after, old.keys) == (now.after, now.keys) and now.is_in_round_of(old)
-            if (
-                is_left
-                and is_in_place
-                and (old.precedes_retry or (old.data == now.data and now.has_values_of(old)))
-            ):
+            is_same = now.has_values_of(old) or now.may_have_moved_from(old) or now.may_be_restart_of(old)
+            if is_left and is_in_place and (old.precedes_retry or (old.data == now.data and is_same)):
                 kept = old.replaced.keys() - side_files.changes(old.replaced).keys()
                 if not name and old.code != now.code:  # Then only the file ties the two calls together.
                     kept &= side_files.names_of(side_files.named_by(self.texts))
