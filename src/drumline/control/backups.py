@@ -112,7 +112,6 @@ class Backups:
             if last:
                 is_reader = not (last.is_closed or last.claim)
                 self._record.left_off = (cluster.runs, last.adopted) if is_reader else last.left_off
-                self._record.owners = last.owners
             self._outbox.save(self._record)
         else:
             self._record = None
@@ -382,13 +381,12 @@ class Backups:
     def _follow_move(self, record: BackupRecord, listing: BackupListing) -> None:
         """A cluster that has begun no run goes on reading its backup, once that shows at the new place."""
         cluster, owners = self._state.cluster, {id for _, id in listing.claims}
-        is_same = owners & record.owners and cluster.id not in owners
+        # Only a folder's random name tells. An owner that is given a new place makes the same claim there.
+        originals = {each.record.restored.folder for each in self._runs.all.values() if each.record.restored}
+        is_same = any(copy.folder in originals for copy in listing.copies) and cluster.id not in owners
         if is_same and record.left_off and record.left_off[0] == cluster.runs:
             record.adopted, record.left_off = record.left_off[1], None
             record.claim, record.was_claimed, record.was_read, record.is_closed = 0, False, False, False
-            self._outbox.save(record)
-        if not record.is_closed and not owners <= record.owners:
-            record.owners = record.owners | owners
             self._outbox.save(record)
 
     def _check_last_order(self, view: _View) -> None:

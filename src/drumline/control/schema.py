@@ -180,7 +180,6 @@ class BackupRecord(Record):
     is_closed: bool = False  # The cluster may have runs of its own, so it adopts no more.
     adopted: dict[int, tuple[int, RunVersion]] = {}  # By run: the claim and version of its copy.
     unmarked: list[int] = []  # Runs that an operator has deleted, of which the backup does not say so yet.
-    owners: set[str] = set()  # The clusters whose claims it has seen while it only read.
     # Its count of runs and `adopted`, when it had only read and was given a place without that backup.
     left_off: tuple[int, dict[int, tuple[int, RunVersion]]] | None = None
     needs_listing: bool = False  # The records are a copy, and have not been compared with the backup since.
