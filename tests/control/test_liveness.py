@@ -7,6 +7,7 @@ import pytest
 from drumline.control.gang_queue import DEADLOCK_S, OVERTAKING_S, SUCCESSOR_WAIT_S
 from drumline.errors import GangRefusedError
 from drumline.protocol import control_messages as messages
+from drumline.protocol.drain_messages import Drain
 from tests.control.harness import Bench
 
 TRAINS = {"seed": "0"}
@@ -234,3 +235,15 @@ def test_a_node_that_reboots_makes_no_deadlock_of_a_long_wait():
     bench.kill(next(node.id for node in bench.status().nodes if not node.slots_used))
     bench.wait(15)
     assert not gang.done
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a drained node counts as room to come")
+def test_a_drained_node_does_not_hide_a_deadlock():
+    bench = Bench(nodes=5)
+    bench.send(Drain("n4", "asked"))
+    holders = bench.program(), bench.program()
+    for holder in holders:
+        holder.want(1, kind="actor")
+    _, later = (ask_with_nothing_else_running(holder, 7) for holder in holders)
+    bench.wait(2 * DEADLOCK_S + 1)
+    assert later.done

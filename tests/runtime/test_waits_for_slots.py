@@ -21,7 +21,11 @@ def test_a_rank_that_waits_for_its_own_gangs_slots_times_out_with_the_cause(shar
     assert "step_timeout passed" in error and "that only its own job can free" in error
 
 
-def test_a_task_waits_for_the_only_node_that_is_large_enough_until_it_is_removed(cluster):
+@pytest.mark.parametrize(
+    "has_seen_it",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="the largest seen never falls"))],
+)
+def test_a_task_waits_for_the_only_node_that_is_large_enough_until_it_is_removed(cluster, has_seen_it):
     join = (
         "node",
         "--dir=large",
@@ -34,18 +38,25 @@ def test_a_task_waits_for_the_only_node_that_is_large_enough_until_it_is_removed
     pid = cluster.wait_for_status(
         lambda now: [each["pid"] for each in now["nodes"] if each["id"] == "large"]
     )[0]
-    os.kill(pid, signal.SIGKILL)
-    cluster.wait_for_node("large", "dead")
     program = """
-    import drumline as dl
+    import os, sys, time, drumline as dl
+    dl.get(dl.remote(lambda: 1).remote())
+    print("connected", flush=True)
+    while not os.path.exists(sys.argv[1]):
+        time.sleep(0.05)
     ref = dl.remote(lambda: 1).options(slots=5).remote()
     print("ready:", len(dl.wait([ref], timeout=1)[0]), flush=True)
     dl.get(ref)
     """
-    waiting = cluster.start(program)
+    gate = cluster.work / "dead"
+    waiting = has_seen_it and cluster.start(program, gate).wait_for_output("connected")
+    os.kill(pid, signal.SIGKILL)
+    cluster.wait_for_node("large", "dead")
+    gate.touch()
+    waiting = waiting or cluster.start(program, gate)
     waiting.wait_for_output("ready: 0")
     cluster.cli("remove-node", "large")
-    assert "can never run" in waiting.wait(60, check=False).stderr
+    assert "can never run" in waiting.wait(20 if has_seen_it else 60, check=False).stderr
 
 
 def test_a_waiting_gang_says_whether_anything_else_in_its_job_runs(shared_cluster):

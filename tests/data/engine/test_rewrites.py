@@ -88,6 +88,12 @@ def test_a_restarted_programs_compaction_takes_in_the_files_that_have_come(share
     [
         ("double(); another_program_compacts(); die_once()", True, 2),
         ("dl.once('a', lambda: (double(), another_program_compacts(), die_once()))", True, 2),
+        pytest.param(
+            "is_first('began') or another_program_compacts(); double(); die_once()",
+            True,
+            2,
+            marks=pytest.mark.xfail(strict=True, reason="files newer than the attempt count as its own"),
+        ),
         ("compact(); another_program_compacts(); die_once()", False, 1),
         ("[each.unlink() for each in TABLE.iterdir()]; produce('new'); double(); die_once()", False, 2),
     ],

@@ -65,10 +65,10 @@ class _Search:
             self._holders.append(part_of(self._holders[-1], key))
 
     def writes(self) -> Iterator[_Write]:
-        for code, uses in self._program.writes.items():
+        for code in self._program.writers_of([*self._holders, self._value]):
             trails = [
                 (use, trail.places)
-                for use in uses
+                for use in self._program.writes[code]
                 for trail in self._program.trails(code, use.chain, self._holders)
                 if trail.places
             ]

@@ -70,8 +70,30 @@ class Program:
         self.callees: dict[Code, list[tuple[Code, int]]] = defaultdict(list)
         self.writes: dict[Code, list[Use]] = {}
         self.keys = {key for code in self.codes for key in code.body.keys}  # All that the code spells out.
+        self._writers: dict[int, set[int]] | None = None
         for code in self.codes:
             self._link(code)
+
+    def forget_values(self) -> None:
+        self._writers = None
+
+    def writers_of(self, holders: list[Any]) -> list[Code]:
+        """All that may write through one of these, so that no search goes through every function."""
+        if self._writers is None:
+            self._writers = defaultdict(set)
+            for at, code in enumerate(self.codes):
+                trails = (trail for use in self.writes[code] for trail in self.trails(code, use.chain))
+                for holder in {holder for trail in trails for holder, _ in trail.places}:
+                    self._writers[holder].add(at)
+                if code.body.owner and self.writes[code]:
+                    self._writers[id(functools.reduce(_part, code.body.owner, code.file.namespace))].add(at)
+        kinds = (each if issubclass(type(each), type) else type(each) for each in holders)
+        ids = {
+            *map(id, holders),
+            *map(identity, holders),
+            *(id(base) for kind in kinds for base in kind.__mro__),
+        }
+        return [self.codes[at] for at in sorted({at for each in ids for at in self._writers.get(each, ())})]
 
     def _link(self, code: Code) -> None:
         file, body = code

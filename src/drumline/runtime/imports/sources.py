@@ -35,6 +35,8 @@ class Sources:
     def update(self, modules: Sequence[tuple[str, _Module]]) -> None:
         if self.version != (version := (len(modules), len(keepers.sent), present_cell())):
             self.version, self._modules, self._program, self._found = version, modules, None, {}
+        if self._program:
+            self._program.forget_values()
 
     def inherit(self, edits: Edits) -> None:
         """A worker passes on what its caller found, which had the script's variables to go by."""
