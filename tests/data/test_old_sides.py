@@ -15,6 +15,12 @@ c = pl.col
 VERSION = "DRUMLINE_DATASET_VERSION"
 
 
+@pytest.fixture(autouse=True)
+def new_program(monkeypatch):
+    """Forgets the models and splits of other tests."""
+    monkeypatch.setattr(split_mixes, "_used", WeakKeyDictionary())
+
+
 def shuffled(frame):
     return frame[np.random.default_rng().permutation(frame.height)]
 
@@ -39,39 +45,88 @@ def joined(rows):
     ids=["reversed", "stamped", "sorted afterwards", "whole keys", "after a shuffle"],
 )
 def test_a_split_after_a_function_with_one_order_has_the_sides_of_0_4(before, monkeypatch):
-    def held_out():
+    def side():
         return before(dl.range(300_000)).random_split([0.9, 0.1])[1].collect()["id"].sort()
 
-    now = held_out()
+    now = side()
     monkeypatch.setenv(VERSION, "4")
-    assert now.equals(held_out())
+    assert now.equals(side())
 
 
-@pytest.mark.parametrize(
-    ("seed", "dtype"), list(enumerate([pl.Datetime("ms"), pl.Datetime("ns"), pl.Float64], 100)), ids=str
-)
-def test_a_key_is_on_the_side_that_it_had_in_0_4(seed, dtype, monkeypatch):
-    days = dl.range(100).with_columns(day=(c("id") * 86_400 * 10**6).cast(dtype))
-    side = days.random_split([0.5, 0.5], seed, by="day")[0]
-    now = side.collect()
+def held_out(key):
+    return dl.range(100).with_columns(key=key).random_split([0.5, 0.5], by="key")[1]
+
+
+DAYS = (c("id") * 86_400 * 10**6).cast(pl.Datetime("us"))
+HOURS = pl.duration(hours="id", time_unit="us")
+UNCHANGED = {
+    "integer": c("id"),
+    "text": c("id").cast(pl.String),
+    "date": DAYS.dt.date(),
+    "microseconds": DAYS,
+    "duration": HOURS,
+    "nanoseconds": (c("id") * 1000 + 1).cast(pl.Datetime("ns")),
+    "far milliseconds": (c("id") + 2**62).cast(pl.Datetime("ms")),
+    "fraction": c("id") + 0.5,
+    "huge": (c("id") + 1) * 1e300,
+    "decimal": (c("id") + 0.5).cast(pl.Decimal(10, 2)),
+}
+EQUAL = {
+    "ns": (DAYS, DAYS.dt.cast_time_unit("ns")),
+    "ms": (DAYS, DAYS.dt.cast_time_unit("ms")),
+    "zone": (DAYS, DAYS.dt.cast_time_unit("ns").dt.convert_time_zone("Europe/Oslo")),
+    "duration": (-HOURS, (-HOURS).dt.cast_time_unit("ns")),
+    "float": (c("id") - 50, (c("id") - 50).cast(pl.Float32)),
+    "large float": (c("id").cast(pl.Int128) * 2**62, c("id") * 2.0**62),
+    "decimal": (c("id") * 10 - 50, (c("id") * 10 - 50).cast(pl.Decimal(10, 2))),
+    "nested": tuple(
+        pl.struct(days=pl.concat_list(pl.when(c("id") % 9 > 0).then(each)))
+        for each in (DAYS, DAYS.dt.cast_time_unit("ns"))
+    ),
+}
+
+
+@pytest.mark.parametrize("kind", UNCHANGED)
+def test_a_key_is_on_the_side_that_it_had_in_0_4(kind, monkeypatch):
+    now = held_out(UNCHANGED[kind]).select("id").collect()
     monkeypatch.setenv(VERSION, "4")
-    assert now.equals(side.collect())
+    assert now.equals(held_out(UNCHANGED[kind]).select("id").collect())
 
 
-@pytest.mark.parametrize(
-    ("seed", "types"), [(110, [pl.Datetime("us"), pl.Datetime("ns")]), (111, [pl.Int32, pl.Float64])], ids=str
-)
-def test_a_key_that_would_be_on_two_sides_in_two_types_is_refused(seed, types):
-    days = pl.select(day=pl.int_range(366) * 1000).cast(types[0])
+@pytest.mark.xfail(strict=True, reason="a draw goes by the stored form")
+@pytest.mark.parametrize("kind", EQUAL)
+def test_equal_keys_get_one_side_whatever_their_types(kind, monkeypatch):
+    def ids(key):
+        monkeypatch.setattr(split_mixes, "_used", WeakKeyDictionary())  # As in a new program.
+        return held_out(key).collect()["id"].to_list()
 
-    def held_out(rows, seed=seed):
-        return rows.random_split([0.8, 0.2], seed, by="day")[1].collect()
+    assert ids(EQUAL[kind][0]) == ids(EQUAL[kind][1])
 
-    first, other = held_out(dl.from_polars(days)), dl.from_polars(days.cast(types[1]))
-    with pytest.raises(dl.PlanError, match=r"would not get the same part.*Cast"):
-        held_out(other)
-    assert held_out(other.cast(types[0])).equals(first)
-    assert held_out(other, seed + 10).height
+
+def test_version_4_gives_nanoseconds_their_sides_of_then(monkeypatch):
+    monkeypatch.setenv(VERSION, "4")
+    ids = set(held_out(EQUAL["ns"][1]).collect()["id"])
+    assert sorted(set(range(20)) - ids) == [1, 8, 10, 12, 13, 15, 18]
+
+
+@pytest.mark.xfail(strict=True, reason="no split by key counts as changed")
+@pytest.mark.parametrize("after_a_function", [False, True])
+@pytest.mark.parametrize("kind", ["ns", "float", "nested"])
+def test_a_model_of_0_4_is_not_scored_on_keys_that_have_moved(kind, after_a_function, monkeypatch):
+    """On any files, since a key's side outlasts them."""
+
+    def count(key):
+        rows = dl.range(100).map_batches(lambda frame: frame) if after_a_function else dl.range(100)
+        return rows.with_columns(key=key).random_split([0.5, 0.5], by="key")[1].count()
+
+    with monkeypatch.context() as patch:
+        patch.setenv(VERSION, "4")
+        name = f"old keys {kind} {after_a_function}"
+        dl.train(order_sensitive(1, 50), dl.range(200), workers=1, name=name)
+    dl.load_checkpoint(name)
+    assert count(EQUAL[kind][0])
+    with pytest.raises(dl.PlanError, match=f"set {VERSION} to 4"):
+        count(EQUAL[kind][1])
 
 
 @pytest.mark.parametrize("loads", ["first", "last", "in a function", "to start from"])
@@ -96,20 +151,6 @@ def test_a_model_of_0_4_is_not_scored_on_sides_that_have_changed(tmp_path, monke
     for version in "45":
         monkeypatch.setenv(VERSION, version)
         assert all(step() for step in steps)
-
-
-@pytest.mark.xfail(
-    strict=True, reason="a draw goes by the stored ticks, and only one program's units are compared"
-)
-def test_two_programs_give_a_time_one_side_whatever_its_unit(monkeypatch):
-    def held_out(unit):
-        monkeypatch.setattr(split_mixes, "_used", WeakKeyDictionary())  # As in a new program.
-        days = dl.range(100).with_columns(
-            day=(c("id") * 1000).cast(pl.Datetime("us")).dt.cast_time_unit(unit)
-        )
-        return days.random_split([0.5, 0.5], by="day")[1].collect()["id"]
-
-    assert held_out("us").equals(held_out("ns"))
 
 
 @pytest.mark.xfail(strict=True, reason="the function's order is not noticed, or a cut has gone by it")
