@@ -8,6 +8,8 @@
 
 **Fix.** The listing keeps the mode and owner. On the same inode, a change to them explains a new ctime, as a new hard link does.
 An overwrite in place that keeps the size and time and also changes the mode now passes. A `chmod` to the mode that the file had
-leaves only the ctime, like such an overwrite, so it still ends the job.
+leaves only the ctime, like such an overwrite, so it still ends the job, as in 0.4.0. Only a digest of every input, taken at the listing,
+could tell the two apart. The old bug was worse than the new gap: any `chmod` cost a night, while the gap takes a writer that restores
+the old time, keeps the size and changes the mode, all during the job. A hard link opened the same gap before.
 
 **Test.** `tests/data/test_silent_changes.py`: `test_a_file_may_get_another_mode_after_it_was_listed`.

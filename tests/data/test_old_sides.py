@@ -93,14 +93,10 @@ def test_a_key_is_on_the_side_that_it_had_in_0_4(kind, monkeypatch):
     assert now.equals(held_out(UNCHANGED[kind]).select("id").collect())
 
 
-@pytest.mark.xfail(strict=True, reason="a draw goes by the stored form")
 @pytest.mark.parametrize("kind", EQUAL)
-def test_equal_keys_get_one_side_whatever_their_types(kind, monkeypatch):
-    def ids(key):
-        monkeypatch.setattr(split_mixes, "_used", WeakKeyDictionary())  # As in a new program.
-        return held_out(key).collect()["id"].to_list()
-
-    assert ids(EQUAL[kind][0]) == ids(EQUAL[kind][1])
+def test_equal_keys_get_one_side_whatever_their_types(kind):
+    one, other = (held_out(key).collect()["id"] for key in EQUAL[kind])
+    assert one.equals(other)
 
 
 def test_version_4_gives_nanoseconds_their_sides_of_then(monkeypatch):
@@ -109,7 +105,6 @@ def test_version_4_gives_nanoseconds_their_sides_of_then(monkeypatch):
     assert sorted(set(range(20)) - ids) == [1, 8, 10, 12, 13, 15, 18]
 
 
-@pytest.mark.xfail(strict=True, reason="no split by key counts as changed")
 @pytest.mark.parametrize("after_a_function", [False, True])
 @pytest.mark.parametrize("kind", ["ns", "float", "nested"])
 def test_a_model_of_0_4_is_not_scored_on_keys_that_have_moved(kind, after_a_function, monkeypatch):

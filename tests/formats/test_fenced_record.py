@@ -5,12 +5,13 @@
 
 from functools import partial
 from pathlib import Path
+from weakref import WeakKeyDictionary
 
 import polars as pl
 import pytest
 
 import drumline as dl
-from drumline.data.planner import query, record
+from drumline.data.planner import query, record, split_mixes
 from tests.formats.test_dataset_record import record_of
 from tests.training.programs import order_sensitive
 
@@ -64,3 +65,11 @@ def test_an_old_run_on_a_sum_that_wrapped_round_is_refused(monkeypatch):
     train(1000, 2)
     with pytest.raises(dl.ResumeError, match="let a sum wrap round"):
         train(1_500_000_000, 2)
+
+
+def test_the_other_side_of_an_old_runs_split_by_nanoseconds_is_not_drawn_the_new_way(monkeypatch):
+    monkeypatch.setattr(split_mixes, "_used", WeakKeyDictionary())
+    train, held_out = dl.range(1000).random_split([0.8, 0.2], by=(c("id") * 1000).cast(pl.Datetime("ns")))
+    record_of(train.plan, record.encode_piece(4, [], record.QueryRecord(4, pins=[b""])))
+    with pytest.raises(dl.ResumeError, match="set DRUMLINE_DATASET_VERSION to 4"):
+        held_out.count()

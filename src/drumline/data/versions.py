@@ -67,6 +67,11 @@ class Version(IntEnum):
         return self >= Version.V0_5
 
     @property
+    def draws_equal_keys_alike(self) -> bool:
+        """Whether a new query's splits ignore a time's unit, and the type of a whole number."""
+        return self >= Version.V0_5
+
+    @property
     def checks_arithmetic(self) -> bool:
         """Whether integer arithmetic, products and rolling sums fail rather than wrap round."""
         return self >= Version.V0_5

@@ -52,6 +52,7 @@ class KeySplit(ByRow):
     high: float
     seed: int
     version: Version = field(default=CURRENT, kw_only=True)  # In an optimised plan, its query's.
+    by_value: bool = field(default=True, kw_only=True)  # Earlier runs drew by a key's stored form.
 
     operator = "random_split"
 
@@ -62,7 +63,7 @@ class KeySplit(ByRow):
 
     def _draws(self, keys: pl.Series) -> pl.Series:
         return draws_by_key(
-            keys.struct.unnest().select(pl.selectors.by_name(self.by)), self.seed, self.version
+            keys.struct.unnest().select(pl.selectors.by_name(self.by)), self.seed, self.version, self.by_value
         )
 
 

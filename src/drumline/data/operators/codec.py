@@ -205,17 +205,20 @@ def common_schema(schemas: Iterable[pl.Schema], operator: str) -> pl.Schema:
     return pl.Schema(common)
 
 
-def is_exact(schema: pl.Schema) -> bool:
-    """Whether no later block can refine it, since no column is of the type Null, at any depth."""
+def leaves_of(dtype: DataType) -> list[DataType]:
     leaves: list[DataType] = []
 
     def note(leaf: DataType) -> DataType:
         leaves.append(leaf)
         return leaf
 
-    for dtype in schema.values():
-        map_leaves(dtype, note)
-    return pl.Null not in leaves
+    map_leaves(dtype, note)
+    return leaves
+
+
+def is_exact(schema: pl.Schema) -> bool:
+    """Whether no later block can refine it, since no column is of the type Null, at any depth."""
+    return all(pl.Null not in leaves_of(dtype) for dtype in schema.values())
 
 
 def can_stand_for(vague: DataType, exact: DataType) -> bool:

@@ -41,7 +41,8 @@ from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks
 from drumline.data.planner.joins import JoinPlanner
 from drumline.data.planner.node import NodePlanner
 from drumline.data.planner.query import Query, together
-from drumline.data.planner.schemas import learn_schema
+from drumline.data.planner.record import KEYS_BY_VALUE
+from drumline.data.planner.schemas import learn_schema, likely_schema
 from drumline.data.planner.windows import WindowPlanner
 from drumline.errors import PlanError
 
@@ -82,7 +83,7 @@ async def plan_last_stage(
     needs_types = _feeding_steps(plan) if query.version.learns_schemas else set()
     draws = [node for node in walk(plan) if isinstance(node, Draw) and node.may_go_by_values]
     before_draws = {each for draw in draws for each in walk(draw) if isinstance(each, nodes.MapBatches)}
-    unordered = set[Plan]()
+    unordered, shown = set[Plan](), dict[Plan, pl.Schema | None]()
 
     async def build(node: Plan) -> Flow:
         planner = _Operators(query, keys[node], node, limits.get(node), node in coarse)
@@ -90,8 +91,8 @@ async def plan_last_stage(
             await planner.joining(node).broadcast_early(await flows[node.inputs[RIGHT]])
         inputs = [await flows[child] for child in node.inputs]
         schema = node.schema or planner.check(*(flow.schema for flow in inputs))
-        if isinstance(node, KeySplit) and inputs[0].schema and query.version.has_one_value:
-            split_mixes.check_key_types(query, node, inputs[0].schema)
+        if isinstance(node, KeySplit):
+            split_mixes.check_key_split(query, node, likely_schema(node.inputs[0], shown))
         if isinstance(node, Draw):
             by_values = not unordered.isdisjoint(walk(node))
             flow = random_split.with_draws(query, node, keys[node], inputs[0], by_values)
@@ -102,6 +103,7 @@ async def plan_last_stage(
         is_unknown = isinstance(node, nodes.MapBatches) and schema is None and node in needs_types
         if is_unknown and (learned := await learn_schema(query, keys[node], flow)):
             flow = flow.then(None, steps.HoldTo(flow.labels[-1], learned, node in trusted))
+            shown[node] = learned
         if node in before_draws and await random_split.has_no_fixed_order(query, keys[node], flow):
             unordered.add(node)
         if uses[node] > 1 and node in fenced and isinstance(node, nodes.MapBatches):
@@ -111,6 +113,7 @@ async def plan_last_stage(
             query.read_once -= {stage for each in partitions for stage, _ in each.tasks}
         elif uses[node] > 1:
             flow = planner.reread(await planner.store("shared", flow.noting_blocks()), "shared")
+        shown.setdefault(node, flow.schema)
         return replace(flow, properties=known[node])
 
     for node in walk(plan):
@@ -246,6 +249,8 @@ class _Operators(NodePlanner):
 
     def _row_wise_step(self, flow: Flow, after: pl.Schema | None) -> Step:
         node, before = self.node, flow.schema
+        if isinstance(node, KeySplit):
+            node = replace(node, by_value=KEYS_BY_VALUE in self.query.saved.choices)
         applied = operation(node)
         awaits_types = self.query.version.checks_arithmetic and node.inputs[0].schema is None
         if (

@@ -12,13 +12,15 @@ import xxhash
 
 from drumline.data.logical.fingerprint import calls_functions
 from drumline.data.logical.pinning import Pinned
+from drumline.data.logical.plan import walk
+from drumline.data.logical.subsets import KeySplit
 from drumline.data.operators.blocks import WriteBlocks, write_whole
 from drumline.data.operators.context import Sink, StageProgram
 from drumline.data.operators.exchange import WriteBuckets
 from drumline.data.operators.work import Partition
 from drumline.data.planner import sizes
 from drumline.data.planner.flow import Branch, Flow
-from drumline.data.planner.record import QueryRecord
+from drumline.data.planner.record import KEYS_BY_VALUE, QueryRecord
 from drumline.data.scheduler.executors import Work, engine_of
 from drumline.data.scheduler.stage import NOWHERE, Needs, Stage, TaskId
 from drumline.data.scheduler.stores import GROUP_PREFIX, prefix_of_attempt
@@ -66,6 +68,9 @@ class Query:
         self.saved = saved or QueryRecord()
         self.saved.pins = list(pinned.pins.values())
         self.version = Version(self.saved.version)
+        is_new = saved is None and self.version.draws_equal_keys_alike
+        if is_new and any(isinstance(node, KeySplit) for node in walk(pinned.plan)):
+            self.choose(KEYS_BY_VALUE, True)
         self.stages: dict[str, Stage] = {}  # By a key that depends on the plan alone.
         self.read_once: set[Stage] = set()  # The stages whose blocks only one operator reads.
         self.failed: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()

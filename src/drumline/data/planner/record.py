@@ -17,6 +17,7 @@ from drumline.errors import PlanError, ResumeError
 from drumline.protocol.control_messages import DATASET_VERSION_VARIABLE
 
 VERSION = CURRENT.value
+KEYS_BY_VALUE = "keys by value"  # A choice. Without it, a split draws by the stored form of its keys.
 _LENGTH_BYTES = 8
 PARTS_PER_SECTION = 1024  # A millisecond or two of encoding.
 SECTIONS_PER_PIECE = 8  # Enough for the piece to get a file of its own, which a holder's checkpoints share.

@@ -19,6 +19,7 @@ from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.plan import Plan, consumers, sources_of, walk
 from drumline.data.logical.properties import order_depends_on_sizes
 from drumline.data.logical.subsets import ByPlace, KeySplit
+from drumline.data.operators.keys import has_other_forms
 from drumline.data.planner import record
 from drumline.data.planner.query import Query
 from drumline.data.versions import Version
@@ -31,13 +32,14 @@ from drumline.runtime.session_calls import call_in_session
 
 _STORED = b"materialized"  # Stands for inputs that a record does not name.
 _Inputs = frozenset[bytes]
+_Ways = set[tuple[float, bool]]  # Each side's lower bound, and whether it was drawn in the new way.
 
 
 @dataclass
 class _Used:
     old_models: dict[_Inputs, tuple[str, int]] = field(default_factory=dict)  # Each one's name and version.
     new_splits: set[_Inputs] = field(default_factory=set)  # Those that may have had other sides in 0.4.0.
-    key_types: dict[tuple[int, tuple[str, ...]], list[pl.DataType]] = field(default_factory=dict)
+    key_sides: dict[int, _Ways] = field(default_factory=dict)  # Likewise, of splits by key, by their seeds.
 
 
 _used: "WeakKeyDictionary[Session, _Used]" = WeakKeyDictionary()
@@ -80,46 +82,39 @@ def check_splits(query: Query, is_by_values: bool) -> None:
     for split in (node for node in walk(query.pinned.plan) if isinstance(node, nodes.RandomSplit)):
         has_changed = is_new and (is_by_values or _may_be_cut_otherwise(split.inputs[0]))
         if has_changed:
-            with _lock:
-                used = _used.setdefault(query.engine.session, _Used())
-                inputs = _digests(query.pinned.pins[each] for each in sources_of(split))
-                _refuse_mix(used.old_models, {inputs := inputs | _stored_inputs(split)})
-                used.new_splits.add(inputs)
+            inputs = _digests(query.pinned.pins[each] for each in sources_of(split))
+            _note_new_split(query, inputs | _stored_inputs(split))
         if has_changed or not is_new:
-            if any(low != split.low and other != is_new for low, other in split.inputs_seen.ways):
-                raise ResumeError(
-                    "random_split: one side is that of a run which an earlier release began, and that "
-                    "release may have drawn this split otherwise, so the sides would overlap. Until the "
-                    f"run has ended, set {DATASET_VERSION_VARIABLE} to 4 for 0.4.0, or to 3 for 0.3.0."
-                )
-            split.inputs_seen.ways.add((split.low, is_new))
+            _note_side(split.inputs_seen.ways, split.low, is_new)
 
 
-def check_key_types(query: Query, split: KeySplit, schema: pl.Schema) -> None:
-    """A draw goes by a key's stored form, which differs between time units, and from integers to floats."""
-    types = [schema[name] for name in split.by]
-    kinds = tuple(map(_kind, split.by, types))
+def check_key_split(query: Query, split: KeySplit, schema: pl.Schema | None) -> None:
+    """Only keys that are now hashed in another form than their own can have moved."""
+    if schema is not None and not any(has_other_forms(schema.get(name, pl.Null)) for name in split.by):
+        return
+    if is_new := record.KEYS_BY_VALUE in query.saved.choices:
+        _note_new_split(query, frozenset())  # A key had its side in any files.
+    if not os.environ.get(DATASET_VERSION_VARIABLE):
+        with _lock:
+            sides = _used.setdefault(query.engine.session, _Used()).key_sides
+            _note_side(sides.setdefault(split.seed, set()), split.low, is_new)
+
+
+def _note_new_split(query: Query, inputs: _Inputs) -> None:
     with _lock:
         used = _used.setdefault(query.engine.session, _Used())
-        first = used.key_types.setdefault((split.seed, kinds), types)
-    for name, dtype, earlier in zip(split.by, types, first, strict=True):
-        if _form(dtype) != _form(earlier):
-            raise PlanError(
-                f"random_split: the key {name!r} is {dtype}, and an earlier split with this seed had "
-                f"{earlier}, so equal keys would not get the same part. Cast both to {earlier}, or pass "
-                "another seed= if the two splits have nothing to do with each other."
-            )
+        _refuse_mix(used.old_models, {inputs})
+        used.new_splits.add(inputs)
 
 
-def _kind(name: str, dtype: pl.DataType) -> str:
-    if isinstance(dtype, pl.Datetime | pl.Duration):
-        return type(dtype).__name__
-    # Numbers are too common as keys for two to be taken for the same, unless they have one name.
-    return f"number {name}" if dtype.is_numeric() and not name.startswith("__key_") else str(dtype)
-
-
-def _form(dtype: pl.DataType) -> object:
-    return dtype.time_unit if isinstance(dtype, pl.Datetime | pl.Duration) else dtype.is_float()
+def _note_side(ways: _Ways, low: float, is_new: bool) -> None:
+    if any(other_low != low and other != is_new for other_low, other in ways):
+        raise ResumeError(
+            "random_split: one side is that of a run which an earlier release began, and that "
+            "release may have drawn this split otherwise, so the sides would overlap. Until the "
+            f"run has ended, set {DATASET_VERSION_VARIABLE} to 4 for 0.4.0, or to 3 for 0.3.0."
+        )
+    ways.add((low, is_new))
 
 
 def _refuse_mix(models: dict[_Inputs, tuple[str, int]], splits: set[_Inputs]) -> None:
