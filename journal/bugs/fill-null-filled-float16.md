@@ -6,7 +6,8 @@
 
 **Cause.** It selected all numeric columns, and Polars' own list lacks those two types.
 
-**Fix.** They are left out if the schema has one. The selector is part of saved fingerprints, so it stays as it was otherwise, and
-after a function without `schema=` they are still filled.
+**Fix.** None stands. Leaving the two types out was built, and undone: a program of 0.4.0 that filled Float16 features then trained on
+NaNs without a word, and its saved runs could not resume, since the selector is in their fingerprints. Both are worse than a filled
+column. No default can be like Polars and like 0.4.0.
 
-**Test.** `tests/data/test_one_value.py`: `test_fill_null_fills_the_columns_that_polars_does`.
+**Test.** `tests/data/test_one_value.py`: `test_fill_null_leaves_no_null_in_half_floats_as_in_0_4`, and an expected failure after it.

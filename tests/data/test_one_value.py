@@ -353,6 +353,12 @@ def test_a_functions_files_have_one_schema(tmp_path):
     assert {pl.read_parquet_schema(path)["note"] for path in tmp_path.glob("*.parquet")} == {pl.String()}
 
 
+def test_fill_null_leaves_no_null_in_half_floats_as_in_0_4():
+    rows = dl.from_polars(pl.DataFrame({"half": [None, 1.0]}, {"half": pl.Float16}))
+    assert rows.fill_null(0).collect()["half"].to_list() == [0, 1]
+
+
+@pytest.mark.xfail(strict=True, reason="to leave them would give programs of 0.4.0 nulls to train on")
 def test_fill_null_fills_the_columns_that_polars_does():
     rows = pl.DataFrame({"half": [None, 1.0]}, {"half": pl.Float16})
     assert_frame_equal(dl.from_polars(rows).fill_null(0).collect(), rows.fill_null(0))
@@ -433,13 +439,6 @@ def test_a_function_that_is_not_deterministic_has_one_value_in_a_query(uses, bef
 def test_a_function_has_one_value_behind_two_fences_beside_its_input():
     rows = (source := dl.range(100).with_columns(n=1)).map_batches(with_ids)
     assert firsts(rows.join(source, on="id")).join(firsts(rows), on="u", how="semi").count() == 100
-
-
-@pytest.mark.xfail(strict=True, reason="the columns to fill are chosen before a function's types are known")
-def test_fill_null_after_a_function_fills_the_columns_that_polars_does():
-    rows = pl.DataFrame({"half": [None, 1.0]}, {"half": pl.Float16})
-    got = dl.from_polars(rows).map_batches(lambda frame: frame).fill_null(0).collect()
-    assert_frame_equal(got, rows.fill_null(0))
 
 
 @pytest.mark.xfail(strict=True, reason="a whole block is held whatever its size, and merging it takes a copy")

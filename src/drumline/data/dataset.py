@@ -113,9 +113,7 @@ class Dataset:
     ) -> "Dataset":
         """Fills nulls with `value`, in the columns of its kind, or by a `strategy` over the whole dataset."""
         try:
-            filled = columns_to_fill(value, matches_supertype, self.plan.schema).fill_null(
-                value, strategy, limit
-            )
+            filled = columns_to_fill(value, matches_supertype).fill_null(value, strategy, limit)
         except ValueError as error:
             raise PlanError(f"fill_null: {error}.") from None
         return self.with_columns(filled)
