@@ -1,5 +1,7 @@
 """Integer arithmetic gives the right number in Polars' type, or is refused. Only hashing code wraps round."""
 
+import datetime as dt
+
 import polars as pl
 import polars.selectors as cs
 import pytest
@@ -144,19 +146,71 @@ def test_other_kinds_of_arithmetic_that_fit_are_as_in_polars(rows, kind):
     assert_frame_equal(rows.group_by("key").agg(expression).collect(), ROWS.group_by("key").agg(expression))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="these kinds are not checked")
+LAST, FIRST = (pl.lit(each).cast(pl.Datetime("ns")) for each in (2**63 - 1, 1 - 2**63))
+
+
+def ticks(values, dtype=pl.Duration("ns")):  # noqa: B008
+    return values.cast(pl.Int64).cast(dtype)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        lambda rows: rows.select(pl.concat_list(cents, cents).list.eval(pl.element().sum())),
+        lambda rows: rows.select(pl.concat_list(big, big, big * 0 + 2**63 - 1).list.agg(pl.element().sum())),
+        lambda rows: rows.select(pl.concat_list(cents, cents).list.eval(pl.element().cum_sum())),
+        lambda rows: rows.select(pl.struct(cents) * 2),
+        lambda rows: rows.select(pl.struct(cents, x=cents / 2) + pl.struct(cents, x=sold)),
+        lambda rows: rows.select(ticks(big) * 100),
+        lambda rows: rows.select(ticks(big, pl.Duration("ms")) * 100),
+        lambda rows: rows.select(LAST + ticks(sold)),
+        lambda rows: rows.select(ticks(sold, pl.Datetime("ns")) - FIRST + ticks(sold)),
+        lambda rows: rows.group_by("key").agg(ticks(sold, pl.Datetime("ns")).max() - FIRST),
+        pytest.param(
+            lambda rows: rows.filter(LAST + ticks(sold) < LAST),
+            marks=pytest.mark.xfail(strict=True, reason="a check would keep the filter from moving"),
+        ),
+        pytest.param(
+            lambda rows: rows.select((pl.col(pl.Int32) * 2).clip(float("-inf"), float("inf"))),
+            marks=pytest.mark.xfail(strict=True, reason="the expression cannot be read back"),
+        ),
+    ],
+)
+def test_arithmetic_on_times_and_structs_and_sums_in_lists_must_fit(rows, query):
+    with pytest.raises(dl.PlanError, match="does not fit"):
+        query(rows).collect()
+
+
+TIME, SPAN = ticks(big, pl.Datetime("ns")), ticks(sold * 1000)
+
+
 @pytest.mark.parametrize(
     "expression",
     [
-        pl.concat_list(cents, cents).list.eval(pl.element().sum()),
-        big.cast(pl.Duration("ns")) * 100,
-        pl.struct(cents) * 2,
+        pl.concat_list(sold, unsold).list.eval(pl.element() / pl.element().sum()),
+        pl.concat_list(sold, unsold).list.eval(pl.element().cum_sum()).list.sum(),
+        pl.concat_list(sold > 1, None).list.agg(pl.element().sum()),
+        pl.concat_list(sold / 3).list.eval(pl.element().sum()),
+        pl.when(sold > 200).then(pl.struct(sold, x=(sold / 3).cast(pl.Float32))) * 2,
+        pl.struct(sold) * 0.5,
+        pl.struct(x=sold.cast(pl.Int16)) + pl.struct(x=big),
+        TIME + SPAN - SPAN * 3,
+        TIME - TIME.dt.date(),
+        TIME.dt.date() + SPAN,
+        TIME.dt.cast_time_unit("ms") - TIME,
+        TIME.dt.replace_time_zone("UTC") + pl.duration(days=sold, time_unit="ns"),
+        TIME.dt.time() - TIME.dt.time(),
+        TIME - dt.datetime(2020, 1, 1) + dt.timedelta(days=3),
+        (TIME - LAST).dt.total_days() * 2,
+        1.5 * SPAN + SPAN.dt.cast_time_unit("ms") * sold,
+        pl.when(sold < 0).then(LAST + SPAN),
     ],
-    ids=["a sum in a list", "a duration", "a whole struct"],
+    ids=str,
 )
-def test_any_other_arithmetic_that_does_not_fit_is_refused(expression):
-    with pytest.raises(dl.PlanError, match="does not fit"):
-        dl.from_polars(ROWS).select(expression).collect()
+def test_arithmetic_on_times_and_structs_and_sums_in_lists_that_fit_are_as_in_polars(rows, expression):
+    expression = expression.alias("result")
+    assert_frame_equal(rows.select(expression).collect(), ROWS.select(expression))
+    assert_frame_equal(rows.group_by("key").agg(expression).collect(), ROWS.group_by("key").agg(expression))
 
 
 def test_a_struct_of_integers_times_one_of_floats_keeps_its_fractions():
