@@ -149,15 +149,15 @@ def test_other_kinds_of_arithmetic_that_fit_are_as_in_polars(rows, kind):
 LAST, FIRST = (pl.lit(each).cast(pl.Datetime("ns")) for each in (2**63 - 1, 1 - 2**63))
 
 
-def ticks(values, dtype=pl.Duration("ns")):  # noqa: B008
-    return values.cast(pl.Int64).cast(dtype)
+def ticks(values, dtype=None):
+    return values.cast(pl.Int64).cast(dtype or pl.Duration("ns"))
 
 
 @pytest.mark.parametrize(
     "query",
     [
         lambda rows: rows.select(pl.concat_list(cents, cents).list.eval(pl.element().sum())),
-        lambda rows: rows.select(pl.concat_list(big, big, big * 0 + 2**63 - 1).list.agg(pl.element().sum())),
+        lambda rows: rows.select(pl.concat_list(big, big, big * 9).list.agg(pl.element().sum())),
         lambda rows: rows.select(pl.concat_list(cents, cents).list.eval(pl.element().cum_sum())),
         lambda rows: rows.select(pl.struct(cents) * 2),
         lambda rows: rows.select(pl.struct(cents, x=cents / 2) + pl.struct(cents, x=sold)),

@@ -1,5 +1,6 @@
 """A split keeps the sides that it had in 0.4.0. Where it cannot, a model of then is not scored on it."""
 
+import datetime as dt
 from weakref import WeakKeyDictionary
 
 import numpy as np
@@ -55,6 +56,21 @@ def test_a_split_after_a_function_with_one_order_has_the_sides_of_0_4(before, mo
 
 def held_out(key):
     return dl.range(100).with_columns(key=key).random_split([0.5, 0.5], by="key")[1]
+
+
+def test_arithmetic_on_nanoseconds_leaves_the_sides_of_0_4(monkeypatch):
+    start, end = ((c("id") * each).cast(pl.Datetime("ns")) for each in (1000, 3000))
+    trips = joined(dl.range(1_500_000).with_columns(start=start, end=end))
+    span = c("end") - c("start")
+    users = (
+        trips.filter(span > dt.timedelta(seconds=1))
+        .group_by(user=c("id") // 2)
+        .agg(whole=c("end").max() - c("start").min(), mean=span.mean(), longest=span.max())
+    )
+    side = users.with_columns(c("whole") * 2).random_split([0.99, 0.01])[1]
+    now = side.collect()
+    monkeypatch.setenv(VERSION, "4")
+    assert now.equals(side.collect())
 
 
 DAYS = (c("id") * 86_400 * 10**6).cast(pl.Datetime("us"))

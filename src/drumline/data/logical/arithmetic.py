@@ -14,6 +14,7 @@ from typing import TypeVar
 
 import polars as pl
 
+from drumline.data.logical import overflow
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.expressions import is_constant, narrowed, with_operands
 from drumline.data.logical.overflow import with_children
@@ -36,8 +37,9 @@ Node = TypeVar("Node", bound=Plan)
 
 _MAY_WRAP = re.compile(
     r'"op": ?"(?:Plus|Minus|Multiply)"|"(?:Product|CumProd|Pow|SumHorizontal|SumBy|Diff)"|"function": ?"Sum"'
-    r'|"(?:List|Array)Expr": ?"Sum"|"function": ?"(?:Abs|Negate)"'
+    r'|"(?:List|Array)Expr": ?"Sum"|"function": ?"(?:Abs|Negate)"|"evaluation":.*?"(?:Sum|CumSum)"'
 )
+_SUMS = re.compile(r'\{"(?:Sum|CumSum)":')
 _FAILED_CAST = re.compile(r"(?s)conversion from `i128` to `([iu])(\d+)` failed.*?values: \[(-?\d+)")
 _FAILED_PRODUCT = re.compile(r"(?s)conversion from `i16` to `i8` failed.*?values: \[31415\b")
 _WRAPPING = "Plus", "Minus", "Multiply"
@@ -55,6 +57,7 @@ _TAKE_WIDE = (
 )
 _GUARD_CHARACTERS = 20_000  # Each link of a chain of `&` repeats the ones before it, and so may double it.
 _INNER = "__drumline_inner:"  # Begins the name of a column that stands for an element or a field.
+_NANOSECONDS = {"ns": 1.0, "us": 1e3, "ms": 1e6}
 _WIDEST = pl.Int128, pl.UInt128
 _ADVICE = (
     "Cast an operand to a wider type first, as in pl.col(x).cast(pl.Int64) * y, or to pl.Float64. If it is "
@@ -65,7 +68,10 @@ _ADVICE = (
 def refusal(error: BaseException) -> PlanError | None:
     """In the user's terms, if the error is that of a check."""
     if _FAILED_PRODUCT.search(str(error)):
-        return PlanError(f"a product, a power or a result of 128 bits does not fit in its type. {_ADVICE}")
+        return PlanError(
+            f"a product, a power, a time or a result of 128 bits does not fit in its type. {_ADVICE} "
+            'Give a time a coarser unit, with dt.cast_time_unit("us").'
+        )
     if found := _FAILED_CAST.search(str(error)):
         dtype = f"{'U' * (found[1] == 'u')}Int{found[2]}"
         return PlanError(f"a result is {found[3]}, which does not fit in {dtype}. {_ADVICE}")
@@ -78,14 +84,14 @@ def may_wrap(expression: pl.Expr) -> bool:
 
 
 def checked(
-    expressions: Sequence[pl.Expr], schema: pl.Schema, keys: Sequence[str] = ()
+    expressions: Sequence[pl.Expr], schema: pl.Schema, keys: Sequence[str] = (), checks_times: bool = True
 ) -> tuple[pl.Expr, ...]:
     """The same columns with the same types. With `keys`, they are the aggregates of a `group_by`."""
     results: list[pl.Expr] = []
     with deep_recursion():
         for expression in expressions:
             outputs = columns_of(expression, schema, keys) if may_wrap(expression) else []
-            changed = [_checked(each, _Checker(schema)) for each in outputs]
+            changed = [_checked(each, _Checker(schema, None, checks_times)) for each in outputs]
             results += [expression] if all(a is b for a, b in zip(changed, outputs, strict=True)) else changed
     return tuple(results)
 
@@ -109,7 +115,8 @@ def with_checks(node: Node, schema: pl.Schema) -> Node:
             field = "expressions"
         case _:
             return node
-    made = checked(given, schema)
+    # A filter on times must still move towards its source, or later splits would get other sides.
+    made = checked(given, schema, checks_times=field != "predicate")
     if len(made) == len(given) and all(a is b for a, b in zip(made, given, strict=True)):
         return node
     object.__setattr__(other := copy.copy(node), field, made[0] if field == "predicate" else made)
@@ -160,6 +167,11 @@ class _Checker:
     schema: pl.Schema
     # The rows whose values are used. Polars computes both branches of a `when` for every row.
     guard: pl.Expr | None = None
+    checks_times: bool = True
+
+    @property
+    def _unguarded(self) -> "_Checker":
+        return replace(self, guard=None)
 
     def exact(self, node: Tree) -> Tree:
         """With the node's own type."""
@@ -190,8 +202,8 @@ class _Checker:
                 later = self._within(is_open) if len(json.dumps(tree)) <= _GUARD_CHARACTERS else self
                 return {"BinaryExpr": both | {first: tree, second: later.exact(both[second])}}
             case {"Filter": {"input": values, "by": by}}:
-                by = _Checker(self.schema).exact(by)
-                return {"Filter": {"input": _Checker(self.schema, from_tree(by)).exact(values), "by": by}}
+                by = self._unguarded.exact(by)
+                return {"Filter": {"input": replace(self, guard=from_tree(by)).exact(values), "by": by}}
             case {"Ternary": choice}:
                 return self._choice(choice, _Checker.exact)
             case {"Function": {"function": "Product" | {"CumProd": _} | {"Pow": "Generic"}}}:
@@ -208,7 +220,7 @@ class _Checker:
                     return made
         row_wise: list[Tree] = []
         with_operands(node, row_wise.append)
-        return with_children(node, (self if row_wise else _Checker(self.schema)).exact)
+        return with_children(node, (self if row_wise else self._unguarded).exact)
 
     def _within_rows(self, node: Tree) -> Tree:
         """Checks what is evaluated in a row's list or struct, as if its elements or fields were columns."""
@@ -229,7 +241,10 @@ class _Checker:
             tree = _with_inner_columns(given, kind, inner.keys())
             if re.search(r'\{"Field":', json.dumps(tree)) and kind == "StructEval":  # Several at once.
                 return given
-            return rewrite(_Checker(pl.Schema({**self.schema, **inner})).exact(tree), as_element)
+            tree = _Checker(schema := pl.Schema({**self.schema, **inner})).exact(tree)
+            if _SUMS.search(json.dumps(tree)) and kind == "Eval":
+                tree = to_tree(overflow.checked(from_tree(tree), schema))
+            return rewrite(tree, as_element)
 
         given = body["evaluation"]
         made = given if not inner else list(map(check, given)) if kind == "StructEval" else check(given)
@@ -237,18 +252,21 @@ class _Checker:
         return {kind: body | {"expr": outer, "evaluation": made}}
 
     def _of_other_types(self, node: Tree) -> Tree | None:
-        """Arithmetic on whole lists or arrays of integers, or on integers that cannot be widened."""
+        """Arithmetic on times, on whole lists, arrays or structs, or on integers that cannot be widened."""
         text = json.dumps(node, ensure_ascii=False)
         types = [self.schema.get(name) for name in re.findall(r'"Column": "([^"]*)', text)]
-        is_plain = all(each is not None and not each.is_nested() and each not in _WIDEST for each in types)
+        is_plain = all(each is not None and each.is_numeric() and each not in _WIDEST for each in types)
         if is_plain and not re.search(r'Int128|"Function"|"Agg"|"Eval"|"Cast"|"Series"|"Scalar"', text):
             return None  # Asking Polars for the type would take long at each level of a long sum of floats.
-        if (dtype := self._type(node)) in _WIDEST and not is_constant(node):
-            result, floats = self._with_floats(node)
-            wraps = (from_tree(floats) - from_tree(result).cast(pl.Float64)).abs() > 2.0**120
+        dtype = self._type(node)
+        if (dtype in _WIDEST or self._may_wrap_as_time(node, dtype)) and not is_constant(node):
+            result, floats = self._with_floats(node, _unit(dtype))
+            error = from_tree(floats) - _as_floats(result, dtype, _unit(dtype))
+            wraps = error.abs() > (2.0**120 if dtype in _WIDEST else 2.0**62)
             return to_tree(_unless(self._guarded(wraps), from_tree(result)))
-        # For structs Polars declares the left one's type, and computes each field's supertype.
-        if not dtype.is_nested() or "Struct" in repr(dtype) or map_leaves(dtype, _wide_type) == dtype:
+        if not dtype.is_nested() or map_leaves(dtype, _wide_type) == dtype:
+            return None
+        if "Struct" in repr(dtype) and not self._has_declared_type(node):
             return None
 
         def widened(operand: Tree) -> Tree:
@@ -257,16 +275,44 @@ class _Checker:
 
         return to_tree(self._guarded(from_tree(with_children(node, widened))).cast(dtype))
 
-    def _with_floats(self, node: Tree) -> tuple[Tree, Tree]:
-        """A run of arithmetic on 128-bit integers with its operands checked, and the same run in floats."""
+    def _may_wrap_as_time(self, node: Tree, dtype: pl.DataType) -> bool:
+        """Microseconds reach 292,000 years, which only a product passes."""
+        if not (self.checks_times and (unit := _unit(dtype)) and tagged(node)[0] == "BinaryExpr"):
+            return False
+        return unit == "ns" or node["BinaryExpr"]["op"] == "Multiply"
+
+    def _has_declared_type(self, node: Tree) -> bool:
+        """For structs Polars declares the left one's type, and computes each field's supertype."""
+        columns: dict[str, pl.DataType] = {}
+
+        def as_column(operand: Tree) -> Tree:
+            if tagged(operand)[0] == "Literal":
+                return operand
+            columns[name := str(len(columns))] = self._type(operand)
+            return {"Column": name}
+
+        result = from_tree(with_children(node, as_column))
+        try:
+            return pl.DataFrame(schema=columns).clear(1).select(result).dtypes == [self._type(node)]
+        except pl.exceptions.PolarsError:
+            return False
+
+    def _with_floats(self, node: Tree, unit: str | None) -> tuple[Tree, Tree]:
+        """A run of arithmetic with its operands checked, and the same run in floats.
+
+        It is of times in this unit, or without one of 128-bit integers.
+        """
+        dtype = self._type(node)
         match node:
-            case {"BinaryExpr": {"op": op} as both} if op in _WRAPPING and self._type(node) in _WIDEST:
-                left, right = self._with_floats(both["left"]), self._with_floats(both["right"])
+            case {"BinaryExpr": {"op": op} as both} if op in _WRAPPING and (
+                _unit(dtype) == unit if unit else dtype in _WIDEST
+            ):
+                left, right = self._with_floats(both["left"], unit), self._with_floats(both["right"], unit)
                 exact, floats = (
                     {"left": one, "right": other} for one, other in zip(left, right, strict=True)
                 )
                 return {"BinaryExpr": both | exact}, {"BinaryExpr": both | floats}
-        return (tree := self.exact(node)), to_tree(from_tree(tree).cast(pl.Float64))
+        return (tree := self.exact(node)), to_tree(_as_floats(tree, dtype, unit))
 
     def window_call(self, call: Tree) -> Tree:
         """It must stay one call, so its result may be wide."""
@@ -306,7 +352,7 @@ class _Checker:
                 )
         call = node["Function"]
         values, *others = call["input"]
-        return {"Function": call | {"input": [_Checker(self.schema)._widened(values), *others]}}
+        return {"Function": call | {"input": [self._unguarded._widened(values), *others]}}
 
     def _choice(self, choice: Tree, change: Callable[["_Checker", Tree], Tree]) -> Tree:
         chosen = from_tree(predicate := self.exact(choice["predicate"])).fill_null(False)
@@ -320,7 +366,7 @@ class _Checker:
     def _product(self, node: Tree) -> Tree:
         """A product can pass 128 bits, so it is compared with the same product of floats."""
         is_power = node["Function"]["function"] == {"Pow": "Generic"}
-        tree = with_children(node, (self if is_power else _Checker(self.schema)).exact)
+        tree = with_children(node, (self if is_power else self._unguarded).exact)
         if '{"Hash":' in json.dumps(node) or not self._is_integer(node["Function"]["input"][0]):
             return tree
         if not self._type(node).is_integer():
@@ -399,6 +445,18 @@ def _with_inner_columns(node: Tree, kind: str, names: Collection[str]) -> Tree:
         case list():
             return [_with_inner_columns(each, kind, names) for each in node]
     return node
+
+
+def _unit(dtype: pl.DataType) -> str | None:
+    return dtype.time_unit if isinstance(dtype, pl.Datetime | pl.Duration) else None
+
+
+def _as_floats(node: Tree, dtype: pl.DataType, unit: str | None) -> pl.Expr:
+    """A time or date is counted in this unit."""
+    if not (unit and dtype.is_temporal()):
+        return from_tree(node).cast(pl.Float64)
+    tick = 86_400e9 if dtype == pl.Date else _NANOSECONDS[_unit(dtype) or "ns"]
+    return from_tree(node).cast(pl.Int64).cast(pl.Float64) * (tick / _NANOSECONDS[unit])
 
 
 def _wide_type(dtype: DataType) -> DataType:
