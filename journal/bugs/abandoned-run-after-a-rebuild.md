@@ -6,6 +6,6 @@
 
 **Cause.** A copy holds the rank that its run had when it was made, and copies are never changed.
 
-**Fix.** A finished run that a retry has passed is no longer wanted in the backup, and `train` waits until its copy has gone. It stays on the nodes, and is copied anew if a retry goes back to it. The first version also removed a later stage that had yet to go on, which a second check (a model) found. The new rank itself is still not in the backup. So a standby that has read the passed run keeps it, another job's run between the two comes first on a new cluster, and the passed run's id can be given again.
+**Fix.** The new rank is written as an empty file in the copy's folder, and `train` waits for it. A cluster that reads the backup applies it at each listing. The first version removed the abandoned run's copy instead. A second check (a model) found that a standby kept that run, that another job's run between the two came first on a new cluster, and that the removed run's id was given again. That version is undone.
 
 **Test.** `test_a_run_that_a_retry_returned_is_the_newest_on_a_new_cluster_too` in `tests/backup/test_decisions.py`, and `tests/backup/test_returned_runs.py`.

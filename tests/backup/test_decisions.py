@@ -4,6 +4,7 @@ import itertools
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from drumline.control.backups import COPY_INTERVAL_S, LONGEST_RETRY_S, PATIENCE_S, RETRY_S
 from drumline.control.controller import Controller
@@ -63,6 +64,8 @@ class Cluster(Bench):
                     self.send(messages.AdoptRuns({folder: self.backup.runs[folder] for folder in folders}))
                 case messages.WriteCopy():
                     self.backup.write(order)
+                case messages.RankCopy(folder, ranked_at):
+                    self.backup.copies[folder] = replace(self.backup.copies[folder], ranked_at=ranked_at)
                 case messages.DeleteCopies(folders, deleted):
                     self.backup.deleted += deleted
                     for folder in folders:

@@ -1,7 +1,5 @@
 """A retry that goes back to an earlier run of its job changes which one the name means."""
 
-import pytest
-
 from drumline.protocol.call_messages import NoteCall, ReturnRun
 from drumline.protocol.control_messages import CancelJob, OpenRun
 from tests.backup.test_decisions import Backup, Cluster, _distinct_cluster_ids  # noqa: F401
@@ -18,10 +16,6 @@ def go_back(cluster, program, run):
     program.call(ReturnRun(program.caller, run)), cluster.work()
 
 
-def open_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 def test_the_stage_that_a_retry_has_yet_to_go_on_with_stays_in_the_backup():
     program = (cluster := Cluster(Backup())).submitted(key="night")
     first, _ = saved(cluster, program, 0), saved(cluster, program, 1, final=False)
@@ -30,7 +24,6 @@ def test_the_stage_that_a_retry_has_yet_to_go_on_with_stays_in_the_backup():
     assert cluster.backup.steps() == [(1, 1), (2, 1)]
 
 
-@open_bug("a copy keeps the rank that its run had then")
 def test_a_returned_run_passes_another_jobs_on_a_new_cluster_too():
     program = (cluster := Cluster(Backup())).program()
     first, _ = saved(cluster, program, 0), saved(cluster, cluster.program(), 0)
@@ -38,7 +31,6 @@ def test_a_returned_run_passes_another_jobs_on_a_new_cluster_too():
     assert Cluster(cluster.backup).meaning("model")[1].owner == first
 
 
-@open_bug("a passed run leaves the backup with no mark")
 def test_a_standby_follows_a_retry_back_to_its_first_run():
     program = (cluster := Cluster(Backup())).program()
     first, _ = saved(cluster, program, 0), saved(cluster, program, 1)
@@ -47,7 +39,6 @@ def test_a_standby_follows_a_retry_back_to_its_first_run():
     assert [run.run for run in sorted(standby.status().gangs, key=lambda run: run.ranked_at)][-1] == first
 
 
-@open_bug("a passed run leaves the backup with no mark")
 def test_the_id_of_a_passed_run_is_not_given_again():
     program = (cluster := Cluster(Backup())).program()
     first, second = saved(cluster, program, 0), saved(cluster, program, 1)

@@ -94,6 +94,16 @@ def test_other_files_in_a_runs_folder_outlast_it(folder):
     assert [copy.run for copy in backup.listing().copies] == [2]
 
 
+def test_a_new_rank_is_a_file_of_the_copy_and_goes_with_it(folder):
+    backup, copy = Backup(Folder(str(folder))), next(folder.glob("runs/r1.*"))
+    backup.note_rank(copy.name, 1799347800.25001), (copy / "rank-1799347900.00001").touch()
+    assert (copy / "rank-1799347800.25001").exists()
+    found = sorted((each.run, each.ranked_at, each.is_whole) for each in backup.listing().copies)
+    assert found == [(1, 1799347900.00001, True), (2, 0, True)]
+    backup.delete(copy.name)
+    assert not list(copy.glob("*"))
+
+
 def test_a_changed_description_is_noticed(folder):
     path = next(folder.glob("runs/r1.*/run-*"))
     path.write_bytes(path.read_bytes().replace(b"whole", b"whale"))

@@ -71,6 +71,8 @@ class Agent:
                     await self._do(backup.write_key, key)
             case messages.WriteCopy():
                 await self._write(backup, order)
+            case messages.RankCopy(folder, ranked_at):
+                await self._do(backup.note_rank, folder, ranked_at)
             case messages.RestoreCopy():
                 await leader.call(await self._restore(backup, order))
             case messages.CheckCopy(folder):

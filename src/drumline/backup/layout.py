@@ -23,9 +23,10 @@ _FOLDER = re.compile(r"r(\d+)\.cluster(\d+)\.generation(-?\d+)\.step(-?\d+)\.(ru
 _KEY = re.compile(r"[0-9a-f]{24}-[0-9a-f]{24}")
 _DESCRIPTION = re.compile(r"run-(\d+)")
 _PACK = re.compile(r"pack-\d+")
+_RANK = re.compile(r"rank-(\d+\.\d+)")
 _DELETED = re.compile(r"r(\d+)\.cluster(\d+)")
 _BEGUN, _UNFINISHED = "begun", "unfinished"
-_OWN_FILE = re.compile(rf"(pack-\d+|run-\d+|{_BEGUN}|{_UNFINISHED})(\.new)?")
+_OWN_FILE = re.compile(rf"(pack-\d+|run-\d+|{_RANK.pattern}|{_BEGUN}|{_UNFINISHED})(\.new)?")
 
 
 class DamagedCopyError(DataLostError):
@@ -79,7 +80,10 @@ class Backup:
                 )
                 was_completed = bool(stated or has_receipt or (_BEGUN in files and not is_marked))
                 is_whole, is_abandoned = has_receipt and stated == [packed], is_marked and not was_completed
-                copies.append(RunCopy(folder, run, version, claim, was_completed, is_whole, is_abandoned))
+                rank = max((float(each[1]) for name in files if (each := _RANK.fullmatch(name))), default=0)
+                copies.append(
+                    RunCopy(folder, run, version, claim, was_completed, is_whole, is_abandoned, rank)
+                )
         deleted = [
             (int(m[1]), int(m[2])) for name in self._place.sizes("deleted") if (m := _DELETED.fullmatch(name))
         ]
@@ -98,6 +102,9 @@ class Backup:
     def note_deleted(self, run: int, claim: int) -> None:
         with contextlib.suppress(OSError):  # A full disk must not keep it from making room.
             self._place.write(f"deleted/r{run}.cluster{claim}", b"")
+
+    def note_rank(self, folder: str, ranked_at: float) -> None:
+        self._place.write(f"runs/{folder}/rank-{float(ranked_at)!r}", b"")
 
     def write_pack(self, folder: str, number: int, data: bytes) -> None:
         self._place.write(f"runs/{folder}/pack-{number}", data)

@@ -62,6 +62,11 @@ class Contents:
             return False
         return _is_original(copy, record) or copy.version >= version_of(self._runs.all[record.id])
 
+    def unranked(self, record: RunRecord) -> str | None:
+        """The folder of its copy, if that lacks the rank that a retry has given the run."""
+        copy = self.whole.get(record.id)
+        return copy.folder if copy and record.was_returned and copy.ranked_at < record.ranked_at else None
+
     def folder_to_restore(self, record: RunRecord) -> str | None:
         """A run may have been adopted from a copy that lacks only its receipt. A whole one is then older."""
         whole, adopted = self.whole.get(record.id), self._record.adopted.get(number_of(record.id))
@@ -125,9 +130,6 @@ def wanted_of(runs: dict[str, GangRun]) -> list[RunRecord]:
     A run without a checkpoint is among them if it is the newest, since it makes `resume=True` refuse.
     """
     trained = [gang for gang in runs.values() if gang.record.generations and not gang.record.deleted]
-    # A copy keeps the rank that its run had then, so one that a retry has passed would come first.
-    last_of_job = {gang.record.job: gang for gang in trained}
-    trained = [gang for gang in trained if not gang.record.is_passed or last_of_job[gang.record.job] is gang]
     saved = [gang for gang in trained if gang.owns_checkpoint]
     finished = [gang for gang in saved if gang.record.state == "finished"]
     running = [gang for gang in trained if gang.record.state == "open"]

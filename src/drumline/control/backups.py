@@ -252,17 +252,13 @@ class Backups:
         # Newer runs may have taken its place already.
         awaited = [record] if record in wanted else [each for each in wanted if each.state == "finished"]
         for each in awaited:
-            if self._refusal or not (self._view and self._view.contents.is_copied(each)):
+            contents = self._view.contents if self._view else None
+            if self._refusal or not (contents and contents.is_copied(each)) or contents.unranked(each):
                 if problem := self._refusal or self._problem(each.id, PATIENCE_S, for_s=PATIENCE_S):
                     raise ClusterUnavailableError(
                         f"run {record.name!r} has ended and is saved on the cluster, but is not in the "
                         f"backup: {problem}"
                     )
-                raise NotYet
-        if self._view and not (self._refusal or self._problem(OLD_COPIES, SILENCE_S)):
-            contents, runs = self._view.contents, self._runs.of_job(request.job)
-            passed = (contents.whole.get(each.record.id) for each in runs if each.record.is_passed)
-            if any(copy and copy.folder in contents.surplus({record.name: wanted}) for copy in passed):
                 raise NotYet
 
     def _await_keys(self, _: object) -> None:
@@ -376,6 +372,9 @@ class Backups:
             self._outbox.save(record)
         claim = Claim(self._state, record, listing)
         self._view = _View(listing, claim, Contents(self._state, record, copies, claim.numbers))
+        for id, known in self._view.contents.known.items():
+            if (gang := self._runs.all.get(id)) and gang.record.restored:
+                self._runs.follow_rank(gang.record, max((copy.ranked_at for copy in known), default=0))
         return self._view
 
     def _follow_move(self, record: BackupRecord, listing: BackupListing) -> None:
@@ -393,6 +392,8 @@ class Backups:
         copy, order = view.contents.whole.get(self._subject), self._order
         if isinstance(order, messages.WriteCopy) and not (copy and copy.version >= order.version):
             self._note_failure(self._subject, "its copy was written, but the backup does not list it whole")
+        elif isinstance(order, messages.RankCopy) and not (copy and copy.ranked_at >= order.ranked_at):
+            self._note_failure(self._subject, "its new rank was written, but the backup does not list it")
         elif isinstance(order, messages.WriteKeys) and not view.listing.keys.issuperset(order.keys):
             self._note_failure(KEYS, "jobs' keys were written, but the backup does not list them")
         elif isinstance(order, messages.DeleteCopies) and set(order.deleted) - set(view.listing.deleted):
@@ -401,7 +402,7 @@ class Backups:
             self._failures.pop(self._subject, None)
             if isinstance(order, messages.CheckCopy | messages.RestoreCopy):
                 self._verified_at[order.folder] = self._outbox.now
-            elif copy:
+            elif copy and isinstance(order, messages.WriteCopy):
                 self._verified_at[copy.folder] = self._outbox.now
 
     def _await_work(self, _: object) -> None:
@@ -516,10 +517,13 @@ class Backups:
         wanted = {name: wanted_of(runs) for name, runs in by_name(self._runs.all).items()}
         if (keys := self._missing_keys(view)) and self._may_try(KEYS):
             yield KEYS, messages.WriteKeys(keys)
+        records = [record for records in wanted.values() for record in records]
+        for record in records:
+            if (folder := contents.unranked(record)) and self._may_try(record.id):
+                yield record.id, messages.RankCopy(folder, record.ranked_at)
         folders, marks = contents.surplus(wanted), contents.marks()
         if (folders or marks) and self._may_try(OLD_COPIES):
             yield OLD_COPIES, messages.DeleteCopies(folders, marks)
-        records = [record for records in wanted.values() for record in records]
         # Newest first, or a cluster that is lost meanwhile would leave a name with only its older run.
         due = [record for record in reversed(records) if self._is_due(record, contents)]
         for record in sorted(

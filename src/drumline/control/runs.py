@@ -142,13 +142,17 @@ class Runs:
         )
         if named[-1] is not gang:
             record.ranked_at = named[-1].record.ranked_at + 1e-5
-            for each in named[named.index(gang) :]:
-                each.record.is_passed = each is not gang and each.record.state == "finished"
-                self._outbox.save(each.record)
+            record.was_returned = True
+            self._outbox.save(record)
+
+    def follow_rank(self, record: RunRecord, ranked_at: float) -> None:
+        """Of an adopted run, to which a retry has gone back on the cluster that wrote it."""
+        if ranked_at > record.ranked_at:
+            record.ranked_at, self._last_rank = ranked_at, max(self._last_rank, ranked_at)
+            self._outbox.save(record)
 
     def _rank(self, record: RunRecord) -> None:
         """Make it the newest of its name, even if the clock has gone back."""
-        record.is_passed = False
         record.ranked_at = self._last_rank = max(self._events.wall_clock(), self._last_rank + 1e-3)
 
     def adopt(self, record: RunRecord) -> None:

@@ -25,6 +25,7 @@ class RunCopy(Struct, frozen=True):
     was_completed: bool  # As far as the files that it has left show.
     is_whole: bool
     is_abandoned: bool = False  # It is marked as being written or deleted, and was not completed.
+    ranked_at: float = 0  # Its run's new rank, if a retry has gone back to it.
 
 
 class BackupListing(Struct, frozen=True):
@@ -95,7 +96,14 @@ class WriteKeys(Struct, tag=True):
     keys: list[str]
 
 
-BackupOrder = WriteKeys | ClaimBackup | DescribeRuns | WriteCopy | RestoreCopy | DeleteCopies | CheckCopy
+class RankCopy(Struct, tag=True):
+    folder: str
+    ranked_at: float
+
+
+BackupOrder = (
+    WriteKeys | ClaimBackup | DescribeRuns | WriteCopy | RestoreCopy | DeleteCopies | CheckCopy | RankCopy
+)
 
 
 class NextBackupOrder(Request[BackupOrder | None], id=1501):
