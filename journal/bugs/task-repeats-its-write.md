@@ -12,6 +12,6 @@ written is refused, since the task's other reads have seen the new rows too and 
 Any other write is made again, so a task that clears its folder or fetches new files still works. A task that had finished leaves a folder with rows alone.
 Passing over every committed write was rejected: a retry after a failed check would have kept the bad rows. It costs one call to the program for each write, and a counter for each task.
 The notes end with the program's attempt, so a worker's write that changes its own input also puts the job, the `dl.once` keys under which it was started and the attempt in its files' tag. A later attempt's such write under the same keys is refused.
-A compaction changes no row, so it is always allowed, and passes that mark on. Counting a filter as one was undone, since its bound may come from the rows.
+A compaction changes no row, so it is always allowed. Counting a filter as one was undone, since its bound may come from the rows.
 
 **Test.** `tests/data/engine/test_repeated_task_writes.py`.

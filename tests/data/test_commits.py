@@ -467,7 +467,7 @@ def test_a_writer_that_wakes_after_a_later_write_knows_that_its_own_was_made(tmp
     write.commit()
 
 
-@pytest.mark.xfail(strict=True, raises=dl.InputError, reason="staging folders are seen only beside files")
-def test_a_reader_completes_a_tables_first_write(tmp_path, monkeypatch):
-    killed_after(0, table := Table(str(tmp_path), {}), monkeypatch)
-    assert table.read() == ["b0"] * 2
+@pytest.mark.parametrize("below", ["", "/day=1", "/*/*.parquet"])
+def test_a_reader_completes_a_tables_first_write(new_table, monkeypatch, below):
+    killed_after(0, table := Table((other := new_table()).name + "-new", other.options), monkeypatch)
+    assert set(table.read(below)) == {"b0"}

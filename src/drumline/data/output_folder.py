@@ -74,10 +74,8 @@ class Folder:
     def holds_finished(self, tag: str, since_attempt: int) -> bool:
         if any(map(marked_by, self.files())):
             return False
-        writes = writes_among(self.files()).items()
-        return any(
-            not lacks and write.tag == tag and write.attempt >= since_attempt for write, lacks in writes
-        )
+        whole = (write for write, lacks in writes_among(self.files()).items() if not lacks)
+        return any(write.tag.endswith(tag) and write.attempt >= since_attempt for write in whole)
 
     def stagings(self) -> list[Staging]:
         """Of the writes to this folder, to one below it, and to a table of which it is a partition."""

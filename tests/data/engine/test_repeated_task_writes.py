@@ -23,6 +23,13 @@ def double_materialized():
     rows = dl.read_parquet(HERE / "fares").with_columns(pl.col("fare") * 2).materialize()
     rows.write_parquet(HERE / "fares", overwrite=True)
 
+def copy_back():
+    dl.read_parquet(HERE / "next").write_parquet(HERE / "fares", overwrite=True)
+
+def produce():
+    [each.unlink() for each in (HERE / "fares").iterdir()]
+    pl.select(fare=1).write_parquet(HERE / "fares/new.parquet")
+
 def trim():
     rows = dl.read_parquet(HERE / "fares")
     rows.filter(pl.col("fare") < 9).write_parquet(HERE / "fares", overwrite=True)  # It may be a quantile.
@@ -36,6 +43,17 @@ def in_a_gang(fn):
 def double_in_memory():
     rows = pl.read_parquet(HERE / "fares/*.parquet") * 2
     dl.from_polars(rows).write_parquet(HERE / "fares", overwrite=True)
+"""
+
+GANG = """
+def fit(gang):
+    {}
+    for epoch in gang.epochs(3):
+        {}
+        if epoch.index == 1:
+            die_once()
+
+dl.train(fit, workers=1)
 """
 
 REBUILT = """
@@ -156,24 +174,25 @@ def test_a_task_whose_result_was_lost_writes_only_to_an_empty_folder(cluster, is
             False,
             4,
         ),
-        pytest.param(
+        (
             "in_a_task(lambda: (double('fares', 'next'), double('next', 'fares'))); die_once()",
             True,
             4,
-            marks=pytest.mark.xfail(strict=True, reason="a mark does not say which folders the rows came by"),
         ),
-        pytest.param(
+        (
             "dl.train(lambda gang: (in_a_task(double), die_once()), workers=1)",
             True,
             2,
-            marks=pytest.mark.xfail(strict=True, reason="a gang's generations share no notes"),
         ),
-        pytest.param(
+        (
             "in_a_task(compact); double(); die_once()",
             True,
             2,
-            marks=pytest.mark.xfail(strict=True, reason="a task's compaction drops the program's tag"),
         ),
+        ("in_a_task(double); compact(); die_once()", True, 2),
+        ("in_a_task(double); double(); die_once()", True, 4),
+        ("in_a_task(lambda: double('fares', 'next')); in_a_task(copy_back); die_once()", True, 2),
+        ("produce(); in_a_task(compact); double(); die_once()", False, 2),
         ("in_a_task(compact); die_once(); in_a_task(double)", False, 2),
         ("in_a_task(double); in_a_task(double)", False, 4),
         (
@@ -190,4 +209,27 @@ def test_a_restarted_programs_task_does_not_repeat_its_rewrite(
     pl.select(fare=1).write_parquet(tmp_path / "fares/first.parquet")
     job = submit(shared_cluster, f"HERE = pathlib.Path('{tmp_path}')" + STEPS + steps, check=not is_refused)
     assert column(tmp_path / "fares", "fare") == [fare]
-    assert ("has already replaced" in job.output) == is_refused
+    assert ("Nothing was written" in job.output) == is_refused
+
+
+@pytest.mark.parametrize(
+    "set_up, each_epoch, is_refused, fare",
+    [
+        ("double()", "pass", True, 2),
+        ("pass", "epoch.index == 1 and double()", True, 2),
+        ("compact()", "epoch.index == 1 and in_a_task(double)", True, 2),
+        ("compact()", "epoch.index == 1 + (HERE / 'died').exists() and double()", False, 4),
+        ("produce(); double()", "pass", False, 2),
+        ("pass", "export(time.time()); double('fares', 'next')", False, 1),
+    ],
+)
+def test_a_restarted_gang_does_not_repeat_its_rewrite(
+    shared_cluster, tmp_path, set_up, each_epoch, is_refused, fare
+):
+    (tmp_path / "fares").mkdir()
+    pl.select(fare=1).write_parquet(tmp_path / "fares/first.parquet")
+    program = shared_cluster.run(
+        HEAD + STEPS + GANG.format(set_up, each_epoch), tmp_path, check=not is_refused
+    )
+    assert column(tmp_path / "fares", "fare") == [fare]
+    assert ("has already replaced" in program.output) == is_refused

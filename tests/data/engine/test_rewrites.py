@@ -25,6 +25,12 @@ def another_program_compacts():
             each.unlink()
         rows.write_parquet(TABLE / "compacted.parquet")
 
+def a_drumline_program_compacts():
+    code = "import sys, drumline as dl; dl.read_parquet(t := sys.argv[1]).write_parquet(t, overwrite=True)"
+    ours = ("DRUMLINE_ADDRESS", "DRUMLINE_TOKEN")
+    variables = {{k: v for k, v in os.environ.items() if k in ours or not k.startswith("DRUMLINE_")}}
+    subprocess.run([sys.executable, "-c", code, TABLE], env=variables, check=True)
+
 HERE = TABLE.parent
 """
 
@@ -94,6 +100,7 @@ def test_a_restarted_programs_compaction_takes_in_the_files_that_have_come(share
             2,
             marks=pytest.mark.xfail(strict=True, reason="files newer than the attempt count as its own"),
         ),
+        ("is_first('began') or a_drumline_program_compacts(); double(); die_once()", True, 2),
         ("compact(); another_program_compacts(); die_once()", False, 1),
         ("[each.unlink() for each in TABLE.iterdir()]; produce('new'); double(); die_once()", False, 2),
     ],

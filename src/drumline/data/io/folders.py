@@ -163,10 +163,18 @@ class FolderSearch:
                 if (folder := _parent(folder)).endswith(":/"):  # It was a bucket.
                     break
 
-    def _refuse_table(self, folder: str) -> None:
-        contents = self._list_if_allowed(folder)
+    def note_writes_to(self, folder: str) -> None:
+        """Or to a table of which it is a partition. The search has found no file there."""
+        self._note_writes(self._list_if_allowed(folder))
+        if is_partition(basename(folder)):
+            self.note_writes_to(_parent(folder))
+
+    def _note_writes(self, contents: Contents) -> None:
         self.markers += [file.path for file in contents.files if marked_by(file.path)]
         self.stagings += [path for path in contents.folders if basename(path).startswith(STAGING)]
+
+    def _refuse_table(self, folder: str) -> None:
+        self._note_writes(contents := self._list_if_allowed(folder))
         for log in contents.folders:
             if (name := basename(log)) not in _TABLES:
                 continue

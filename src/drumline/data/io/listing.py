@@ -35,6 +35,10 @@ class Piece(NamedTuple):
     stop: int
 
 
+class _NoFilesError(InputError):
+    pass
+
+
 class Listing:
     def __init__(
         self,
@@ -72,7 +76,12 @@ class Listing:
         """The files in reading order, and the folders in which they were searched for."""
         last: object = None
         for _ in range(_LOOKS):
-            files, roots = self._search(search := FolderSearch(self.storage))
+            try:
+                files, roots = self._search(search := FolderSearch(self.storage))
+            except _NoFilesError as error:  # The folder's first write may have committed.
+                if any(self._finish_write(finish_committed, path) for path in search.stagings):
+                    continue
+                raise InputError(*error.args) from None
             doubts: object = search.markers
             if search.markers:
                 if doubts == last:
@@ -113,7 +122,8 @@ class Listing:
                 root = WILDCARD.split(path)[0].rpartition("/")[0]
                 found = search.find(root, path[len(root) + 1 :].split("/"), self._leftovers)
             if not found:
-                raise InputError(f"{path}: no file matches." if is_pattern else f"{path}: no such file.")
+                search.note_writes_to(root)
+                raise _NoFilesError(f"{path}: no file matches." if is_pattern else f"{path}: no such file.")
             search.refuse_tables(found, root)
             files += sorted(found, key=lambda file: file.path)
             roots.add(root)

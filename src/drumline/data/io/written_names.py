@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 STAGING = ".drumline-staging-"
+MARK_DIGITS = _TAG_DIGITS = 16  # Any marks come before a tag. Before 0.5.0, tags were shorter.
 _MARKER = re.compile(r"/unfinished-write-(\d+)-(\w+)\.parquet$")
 _PART = re.compile(r"/part-\d+-(\d+)(?:-(\d+))?-([0-9a-f]+)\.parquet$")
 
@@ -38,7 +39,12 @@ def is_part(path: str) -> bool:
 
 
 def tag_in(path: str) -> str:
-    return path.removesuffix(".parquet").rpartition("-")[2]
+    return path.removesuffix(".parquet").rpartition("-")[2][-_TAG_DIGITS:]
+
+
+def marks_in(path: str) -> str:
+    found = _PART.search(path)
+    return found[3][:-_TAG_DIGITS] if found and len(found[3]) % MARK_DIGITS == 0 else ""
 
 
 def writes_among(paths: Iterable[str]) -> dict[WriteId, int]:

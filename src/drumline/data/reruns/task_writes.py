@@ -1,69 +1,91 @@
 """Decides whether a task's `write_parquet` is made, passed over or refused when the task runs again.
 
-The program keeps notes of its tasks' writes, but they end with its attempt. So a write that changes its
-own input also leaves a mark in its files' tag: the job's scope and the attempt.
+The program keeps notes of its workers' writes, but they end with its attempt. Later attempts go by the
+marks in the files' names.
 """
 
+import os
 import pickle
-import re
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from drumline.data.io.written_names import tag_in
+from drumline.data.io.written_names import marks_in, tag_in
 from drumline.data.logical.pinning import Pinned
+from drumline.data.logical.plan import Plan
 from drumline.data.output_folder import Folder
-from drumline.data.reruns.description import frame_sources
+from drumline.data.reruns import marks
+from drumline.data.reruns.description import describe, frame_sources, request_form
 from drumline.data.reruns.rewrites import only_compacts, pinned_listings
 from drumline.errors import ResumeError
 from drumline.runtime.context import current_worker
-from drumline.runtime.tasks.client import worker_client
-from drumline.runtime.tasks.messages import NoteForReruns, TaskSpec
-from drumline.runtime.tasks.notes import Recalled
+from drumline.runtime.tasks.client import Question, worker_client
+from drumline.runtime.tasks.messages import FindNotes, NoteForReruns, TaskSpec
+from drumline.runtime.tasks.notes import Recalled, place_of
 
-_TAG_DIGITS = 16  # Any mark comes before them.
+
+class _Source(NamedTuple):
+    """A folder that a write's rows have come from, directly or by way of this attempt's other writes."""
+
+    folder: str
+    marks: str
+    is_changed: bool  # On the way, by more than a compaction.
 
 
 class _Note(NamedTuple):
     folder: str
     tag: str
+    read: set[str]  # Tags.
     frames: list[int]
     is_compaction: bool  # A second one changes no row.
+    sources: set[_Source]  # But for its own folder, which its marks stand for.
+    generation: int
+    turn: object  # In a gang, what a later generation's write has too if it repeats this one.
 
 
 class TaskWrite:
     """Make it after the folder and the plan's files are listed, so that it knows all of their writers."""
 
-    def __init__(self, call: TaskSpec, pinned: Pinned, folder: Folder, tag: str) -> None:
-        self._call, self._folder = call, folder
+    def __init__(self, call: TaskSpec, plan: Plan, pinned: Pinned, folder: Folder, tag: str) -> None:
+        self._folder = folder
         paths = [file.path for _, files in pinned_listings(pinned) for file in files]
-        self._read, self._replaced = set(map(tag_in, paths)), set(map(tag_in, filter(folder.replaces, paths)))
         self._in_folder = {tag_in(path) for path in folder.files() if path.endswith(".parquet")}
+        is_changing = not only_compacts(pinned.plan)
+        sources = _sources_of(paths, is_changing)
+        own = {each for each in sources if folder.replaces(f"{each.folder}/.parquet")}
+        self._inherited = marks.split("".join(sorted({each.marks for each in own})))
+        self._is_rewrite = any(each.is_changed for each in own)
+        self._mark = marks.Mark(call.scope, current_worker().caller.attempt)
+
         frames = [source.unordered_digest() for source in frame_sources(pinned.plan)]
-        self._note = _Note(folder.url, tag, frames, bool(self._replaced) and only_compacts(pinned.plan))
-        [answer] = worker_client().ask(NoteForReruns(0, call.id, pickle.dumps(self._note)))
-        assert answer
-        self._recalled: Recalled = pickle.loads(answer.data)
+        generation, *place = place_of(call) or (0,)
+        turn = (place, frames, describe(request_form(plan)).digest) if place else None
+        is_compaction = not is_changing and any(map(folder.replaces, paths))
+        self._note = _Note(
+            folder.url, tag, set(map(tag_in, paths)), frames, is_compaction, sources - own, generation, turn
+        )
+        self._recalled: Recalled = _ask(NoteForReruns(0, call.id, pickle.dumps(self._note), tag))
         self._earlier: list[_Note] = list(map(pickle.loads, self._recalled.earlier))
-        self._here = [each for each in self._earlier if each.folder == folder.url]
-        self._mark = self._call.scope and f"{self._call.scope}{current_worker().caller.attempt:04x}"
+        self._present: list[_Note] = list(map(pickle.loads, self._recalled.present))
+        self._here = [
+            each
+            for each in self._earlier
+            if each.folder == folder.url and (each.generation == generation or each.turn == turn)
+        ]
 
     @property
     def tag(self) -> str:
-        if self._note.is_compaction:
-            return max(map(_mark_in, self._replaced)) + self._note.tag
-        return self._mark + self._note.tag if self._replaced else self._note.tag
+        return marks.passed_on(self._inherited, self._mark if self._is_rewrite else None) + self._note.tag
 
     @property
     def own_tags(self) -> set[str]:
         """Those in the folder that earlier runs left."""
-        return _written_by(self._here, self._in_folder)
+        return _tags_of(self._here) & self._in_folder
 
     def is_made(self) -> bool:
         """Whether the task is run only for its lost result. Others may have written to the folder since."""
-        this_runs = _written_by(list(map(pickle.loads, self._recalled.present)), self._in_folder)
-        return self._recalled.had_finished and bool(self._here and self._in_folder - this_runs)
+        return self._recalled.had_finished and bool(self._here and self._in_folder - _tags_of(self._present))
 
     def check_repeatable(self) -> None:
-        if self._reads_an_earlier_attempts_change():
+        if self._is_rewrite and self._mark.follows_any(self._inherited):
             raise ResumeError(
                 f"the program was started again, and a task's write to {self._folder.name} may be one that "
                 "has already replaced its own input. Nothing was written. Give each such task a key, as in "
@@ -71,37 +93,41 @@ class TaskWrite:
             )
         if self._reads_an_earlier_runs_change() or (self.own_tags and self._has_doubtful_frames()):
             raise ResumeError(
-                f"the task is being run again, and its earlier write to {self._folder.name} has already "
-                "replaced what may be its input. Nothing was written. Write to a folder that the task does "
+                f"the task or step is being run again, and its earlier write to {self._folder.name} has "
+                "already replaced what may be its input. Nothing was written. Write to a folder that it does "
                 "not read, and empty it first if the rows differ in each run. Or write in the program"
             )
-
-    def _reads_an_earlier_attempts_change(self) -> bool:
-        marks = set(map(_mark_in, self._replaced)) - {self._mark}
-        scope = self._call.scope
-        return bool(scope) and not self._note.is_compaction and any(each.startswith(scope) for each in marks)
 
     def _reads_an_earlier_runs_change(self) -> bool:
         """From the first write that this one may repeat, or from any that came after it."""
         if not self._here or all(each.is_compaction for each in [self._note, *self._here]):
             return False
-        return bool(_written_by(self._earlier[self._earlier.index(self._here[0]) :], self._read))
+        read = set(self._note.read)
+        for each in reversed(self._present):
+            read |= each.read if each.tag in read else set()
+        return bool(_tags_of(self._earlier[self._earlier.index(self._here[0]) :]) & read)
 
     def _has_doubtful_frames(self) -> bool:
         """Any library can have read them from the folder. But a retry after an error wants new rows."""
         frames, writers = self._note.frames, list(self._here)
-        while not _written_by(
-            writers[-1:], self._in_folder
-        ):  # Those after the last made were refused or lost.
+        while writers[-1].tag not in self._in_folder:  # Those after the last made were refused or lost.
             writers.pop()
         is_new = bool(frames) and all(each.frames != frames for each in writers)
         return is_new and not self._recalled.had_raised
 
 
-def _mark_in(tag: str) -> str:
-    return tag[:-_TAG_DIGITS] if re.fullmatch("[0-9a-f]{32}", tag) else ""
+def _sources_of(paths: list[str], is_changing: bool) -> set[_Source]:
+    sources = {_Source(os.path.dirname(path), marks_in(path), is_changing) for path in paths}
+    notes: list[_Note] = list(map(pickle.loads, _ask(FindNotes(0, list(set(map(tag_in, paths)))))))
+    further = (each for note in notes for each in note.sources)
+    return sources | {each._replace(is_changed=each.is_changed or is_changing) for each in further}
 
 
-def _written_by(notes: list[_Note], tags: set[str]) -> set[str]:
-    own = {each.tag for each in notes}
-    return {tag for tag in tags if tag[-_TAG_DIGITS:] in own}
+def _ask(question: Question) -> Any:
+    [answer] = worker_client().ask(question)
+    assert answer
+    return pickle.loads(answer.data)
+
+
+def _tags_of(notes: list[_Note]) -> set[str]:
+    return {each.tag for each in notes}

@@ -8,13 +8,14 @@ from typing import Any
 from msgspec.structs import replace
 
 from drumline.data import publish
+from drumline.data.io.written_names import tag_in
 from drumline.data.logical.fingerprint import settings_of
 from drumline.data.logical.pinning import Pinned, pin
 from drumline.data.logical.plan import Plan, Scan
 from drumline.data.operators.partitions import check_keys
 from drumline.data.output_folder import Folder
 from drumline.data.planner.query import run_query
-from drumline.data.reruns import opened_files, rewrites, side_files
+from drumline.data.reruns import marks, opened_files, rewrites, side_files
 from drumline.data.reruns.description import (
     describe,
     digest_of,
@@ -37,7 +38,7 @@ from drumline.runtime.reruns.job_log import JobLog, job_log_of
 from drumline.runtime.reruns.retries import last_end, variable_digests
 from drumline.runtime.session import Session
 from drumline.runtime.tasks import runner
-from drumline.runtime.tasks.notes import current_keys
+from drumline.runtime.tasks.notes import current_keys, scope_of
 
 
 def write_once(
@@ -69,11 +70,16 @@ def write_once(
 def _write_unlogged(log: JobLog, plan: Plan, folder: Folder, overwrite: bool) -> None:
     tag, pinned = tag_of(log, log.new_index()), pin(plan)
     if not (call := runner.running):
-        return _write(log, pinned, folder, tag, overwrite)
-    write = TaskWrite(call, pinned, folder, tag)
+        return _write(log, pinned, folder, _marks_for(pinned, folder, None) + tag, overwrite)
+    write = TaskWrite(call, plan, pinned, folder, tag)
     if not write.is_made():
         write.check_repeatable()
         _write(log, pinned, folder, write.tag, overwrite, write.own_tags)
+
+
+def _marks_for(pinned: Pinned, folder: Folder, own: marks.Mark | None) -> str:
+    read = (file.path for _, files in rewrites.pinned_listings(pinned) for file in files)
+    return marks.passed_on(marks.marks_of(filter(folder.replaces, read)), own)
 
 
 @dataclass(frozen=True)
@@ -97,6 +103,8 @@ class _WriteCall:
         frames = [source.pin() for source in frame_sources(plan)]
         variables = variable_digests(log.session.key)
         self._replaced = [] if rewrites.only_compacts(plan) else rewrites.replaced_input(plan, folder)
+        # Its scope is not that of the program's tasks, whose writes the job's log does not have.
+        self._mark = marks.Mark(scope_of((None, *current_keys.get())), log.session.caller.attempt)
         newest = max(self._replaced, key=lambda file: file.modified_ns, default=None)
         self._note = WriteNote(
             folder.url,
@@ -168,7 +176,11 @@ class _WriteCall:
         log.note(index, note)
         self._history.add(index, note)
         with loaded_models_of(log).watching(index, self._has_functions) as loaded:
-            _write(log, pin(self._plan), self._folder, tag_of(log, index), overwrite, own_tags)
+            pinned = pin(self._plan)
+            tag = _marks_for(pinned, self._folder, self._mark if self._replaced else None) + tag_of(
+                log, index
+            )
+            _write(log, pinned, self._folder, tag, overwrite, own_tags)
         log.last_write[note.folder] = index
         opened = set(opened_files.read_by_queries) if self._has_functions else set()
         read = side_files.digests_of(side_files.named_by(self._texts) | opened, began)
@@ -181,8 +193,9 @@ class _WriteCall:
     def _check_not_hidden(self) -> None:
         """If an earlier rewrite's input is gone, others' files may hold its result, or new input."""
         began_ns = self._note.interval.start * 1e9  # The program may have put its input there itself.
-        foreign = (each for each in self._replaced if self._history.writer_of(each.path) is None)
-        if not self._earlier or all(each.modified_ns > began_ns for each in foreign):
+        foreign = [each for each in self._replaced if self._history.writer_of(each.path) is None]
+        is_marked = self._mark.follows_any(marks.marks_of(each.path for each in foreign))
+        if not self._earlier or (not is_marked and all(each.modified_ns > began_ns for each in foreign)):
             return
         present = {"", *(digest_of(each[:3]) for each in self._replaced)}
         if any(each.note.replaces not in present for each in self._earlier):
@@ -251,7 +264,7 @@ def _write(
                 f"write_parquet: these rows were read from {folder.name} before {path} came or changed, and "
                 "the write would delete that file. Nothing was written. Read the folder again."
             )
-    history.written.add(tag)
+    history.written.add(tag_in(tag))
     run_query(
         log.session, pinned, lambda query: publish.write_parquet(query, folder, tag, overwrite, own_tags)
     )

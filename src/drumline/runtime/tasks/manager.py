@@ -22,7 +22,7 @@ from drumline.runtime.loans import Loans
 from drumline.runtime.local_store import LocalStore
 from drumline.runtime.tasks import messages as m
 from drumline.runtime.tasks.keeping import ValueKeeper
-from drumline.runtime.tasks.notes import Recalled
+from drumline.runtime.tasks.notes import JobNotes, Recalled
 from drumline.runtime.tasks.references import TaskRecord, Waiter
 from drumline.runtime.tasks.worker_pools import ActorSupervisor, JobState, WorkerOwner, WorkerPool
 
@@ -64,6 +64,7 @@ class TaskManager:
         self.references, self.keeper = self._job.references, ValueKeeper(self._job, drains, local_store)
         self._callable: dict[int, m.Definition] = {}  # By the ref that a process holds while it may call it.
         self._largest_seen = 0
+        self._notes = JobNotes()
         self.absent = AbsentNodes(self._cluster, self._refuse_what_cannot_fit)
         self._worker_pools: dict[int, WorkerPool] = {}
         self._actors: dict[int, ActorSupervisor] = {}
@@ -84,6 +85,7 @@ class TaskManager:
             m.CreateActor: self._create_actor,
             m.FindActor: self._find_actor,
             m.NoteForReruns: self._note,
+            m.FindNotes: self._find_notes,
             m.WorkerWaiting: self._on_waiting,
             m.ModulesReloaded: lambda *_: self._replace_pooled_workers(),
         }
@@ -252,6 +254,7 @@ class TaskManager:
                 parent.children.append(call.id)
                 task.made_in = parent.present_run()
         if actor:
+            task.made_in = task.made_in or self._notes.generation_of(actor.order.lease)
             actor.add(requester, task)
         elif call.role != "task":
             self.references.settle(task, [m.failed(ActorDiedError, "the actor has ended")])
@@ -342,7 +345,12 @@ class TaskManager:
         if task := self.references.pending.get(order.call):
             recalled = (run := task.present_run()).recall()
             run.notes.append((run, order.note))
+        self._notes.by_key[order.key] = order.note
         requester.answer(m.Answer(order.ticket, [m.Value(pickle.dumps(recalled))]))
+
+    def _find_notes(self, requester: Requester, order: m.FindNotes) -> None:
+        found = list(filter(None, map(self._notes.by_key.get, order.keys)))
+        requester.answer(m.Answer(order.ticket, [m.Value(pickle.dumps(found))]))
 
     def _kill(self, order: m.Kill) -> None:
         if actor := self._actors.get(order.actor):

@@ -64,6 +64,7 @@ class TaskSpec(_Compact, tag=1):
     inline: bool = False  # Its result travels in a message, however large it is.
     setting: tuple[str, ...] = ()  # The definitions that hold its caller's `Setting`. A method needs none.
     scope: str = ""  # Of the program's call from which it stems. See `scope_of`.
+    place: tuple[int, ...] = ()  # Of the gang member from which it stems. See `place_of`.
 
 
 class Definition(_Compact, tag=2, gc=True, weakref=True):
@@ -163,6 +164,14 @@ class NoteForReruns(_Compact, tag=14):
     ticket: int
     call: int
     note: bytes
+    key: str
+
+
+class FindNotes(_Compact, tag=15):
+    """Answered with the pickled list of the notes, of any call, that have one of these keys."""
+
+    ticket: int
+    keys: list[str]
 
 
 Drop = int  # The commonest order is just the ref's id.
@@ -182,6 +191,7 @@ Order = (
     | WorkerWaiting
     | ModulesReloaded
     | NoteForReruns
+    | FindNotes
 )
 
 

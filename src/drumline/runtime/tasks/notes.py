@@ -3,18 +3,25 @@
 import functools
 import hashlib
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from typing import NamedTuple
 
-from drumline.protocol.types import NONCE_VARIABLE
+from drumline.protocol.types import NONCE_VARIABLE, Lease
+from drumline.runtime.tasks.messages import TaskSpec
 
 # Of the `once` calls that are under way, outermost first. Only calls under equal keys can be the same.
 current_keys: ContextVar[tuple[str, ...]] = ContextVar("keys", default=())
+member_place: Callable[[], tuple[int, ...]] | None = None  # Set in a gang's member.
+
+
+def place_of(call: TaskSpec) -> tuple[int, ...]:
+    """If a running call stems from a gang: the generation, and then where the training function is."""
+    return member_place() if member_place else call.place
 
 
 @functools.lru_cache(maxsize=64)
-def scope_of(keys: tuple[str, ...]) -> str:
+def scope_of(keys: tuple[str | None, ...]) -> str:
     """The same in each attempt of a submitted program, and in no other job."""
     nonce = os.environ.get(NONCE_VARIABLE)
     return hashlib.sha256(repr([nonce, *keys]).encode()).hexdigest()[:12] if nonce else ""
@@ -58,3 +65,17 @@ class Run(NamedTuple):
 
 
 Notes = list[tuple[Run, bytes]]
+
+
+class JobNotes:
+    """What outlives the records of single calls."""
+
+    def __init__(self) -> None:
+        self.by_key: dict[str, bytes] = {}
+        self._of_gangs: dict[str, Notes] = {}
+
+    def generation_of(self, lease: Lease | None) -> Run | None:
+        """A gang's generations count as runs of one call, from which its members' calls stem."""
+        if not lease or lease.kind != "gang" or lease.in_group:
+            return None
+        return Run(-1, lease.generation + 1, False, True, None, self._of_gangs.setdefault(lease.pool, []))

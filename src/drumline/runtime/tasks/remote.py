@@ -18,7 +18,7 @@ from drumline.runtime.serialization import dumps, is_plain
 from drumline.runtime.tasks import runner, values
 from drumline.runtime.tasks.client import Client
 from drumline.runtime.tasks.messages import MAX_INLINE_BYTES, CreateActor, Definition, Put, TaskSpec
-from drumline.runtime.tasks.notes import current_keys, scope_of
+from drumline.runtime.tasks.notes import current_keys, place_of, scope_of
 from drumline.runtime.tasks.refs import ObjectRef, foreign_ref
 from drumline.runtime.tasks.writing import write_value
 
@@ -136,6 +136,7 @@ def _new_call(
     call.returns, call.slots, call.inline = options.num_returns, options.slots, bool(options.inline)
     if parent := runner.running:
         call.parent, call.depth = parent.id, parent.depth + 1
+        call.place = place_of(parent)
     call.scope = parent.scope if parent else scope_of(current_keys.get())
     if not args and not kwargs:
         return call, []

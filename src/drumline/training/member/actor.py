@@ -10,6 +10,7 @@ from drumline.errors import Error
 from drumline.rpc.frames import ConnectionLostError
 from drumline.runtime.context import current_worker
 from drumline.runtime.failures import task_error
+from drumline.runtime.tasks import notes
 from drumline.training.checkpoints.set_layouts import load_in_hash_order
 from drumline.training.collectives.group import CollectiveGroup, Listener, Peer
 from drumline.training.member.awaited_order import AwaitedOrder
@@ -64,6 +65,7 @@ class Member:
             lambda: (group.calls, steps.reporter.data_s),
             lambda: steps.batch_rows is not None,
         )
+        notes.member_place = lambda: (launch.sender.generation, *map(int, steps.place_in_code))
         send_files = watch_files(link, launch.spec.call)
         if launch.spec.deterministic:
             tracker.files.watch(link.halt_for)

@@ -146,6 +146,12 @@ class StepController:
         return self.step, self._group.epoch
 
     @property
+    def place_in_code(self) -> tuple[int, int, bool]:
+        """The same when that code runs again."""
+        step = -1 if not self._epochs_called else self.step if self.shown_step is None else self.shown_step
+        return step, self._epoch.index if self._epoch else -1, self._is_in_batch
+
+    @property
     def batch_rows(self) -> int | None:
         """Of the batch in hand, for training or validation."""
         return next(reversed(self._validating.values())) if self._validating else self._training_rows
@@ -169,10 +175,8 @@ class StepController:
         return self.guarded(call, *arguments)
 
     def map_reduce(self, fn: Function, batch: Batch, piece_rows: int) -> np.ndarray:
-        """Where it is called seeds the pieces, so that must be the same when code runs again."""
-        step = -1 if not self._epochs_called else self.step if self.shown_step is None else self.shown_step
-        place = step, self._epoch.index if self._epoch else -1, self._is_in_batch
-        return self.collective(self.pieces, fn, batch, piece_rows, place)
+        """Where it is called seeds the pieces."""
+        return self.collective(self.pieces, fn, batch, piece_rows, self.place_in_code)
 
     def start_all_reduce(
         self, array: np.ndarray, op: str, out: np.ndarray | None, then: Callable[[np.ndarray], object] | None
