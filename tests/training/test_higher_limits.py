@@ -8,7 +8,7 @@ import pytest
 import drumline as dl
 from tests.training.programs import crash_once_saved
 
-pytestmark = [pytest.mark.usefixtures("connected"), pytest.mark.xfail(reason="the resume ends early")]
+pytestmark = pytest.mark.usefixtures("connected")
 
 
 def train(fit, *limits, name=None, workers=2, **options):

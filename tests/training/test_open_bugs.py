@@ -122,58 +122,6 @@ def test_boosting_notices_codes_that_differ_by_rank():
     assert train(fit)[0] < 0.1
 
 
-@known("a `break` is not seen while a variable holds an `enumerate` of the batches, so the epoch is over")
-def test_a_resume_after_a_break_from_a_held_enumerate_trains_on_every_row():
-    def fit(gang, epochs, limit):
-        rows = 0
-        for epoch in gang.epochs(epochs):
-            pairs = enumerate(epoch.batches(10))
-            for _, batch in pairs:
-                if gang.step >= limit:
-                    return rows
-                rows += sum(gang.all_gather(len(batch["id"])))
-        return rows
-
-    train(lambda gang: fit(gang, 1, 3), "limit")
-    or_refused(lambda: train(lambda gang: fit(gang, 2, 99), "limit", resume=True), 240)
-
-
-@known(
-    "a finished run goes on only if it is given more epochs, and only variables that flag a stop are reset"
-)
-@pytest.mark.parametrize("epochs", [3, 4])
-def test_a_higher_limit_of_steps_is_reached(epochs):
-    def fit(gang, epochs, limit):
-        state = {"is_done": False}
-        for epoch in gang.epochs(epochs):
-            for _ in epoch.batches(10):
-                if gang.step >= limit:
-                    state["is_done"] = True
-                    break
-            if state["is_done"]:
-                break
-        return gang.step
-
-    train(lambda gang: fit(gang, 3, 2), f"higher {epochs}")
-    or_refused(lambda: train(lambda gang: fit(gang, epochs, 14), f"higher {epochs}", resume=True), 14)
-
-
-@known("what a step did before it tested its limit is saved, and done again")
-def test_a_count_above_the_test_of_a_limit_is_not_advanced_twice():
-    def fit(gang, epochs, limit):
-        steps = 0
-        for epoch in gang.epochs(epochs):
-            for batch in epoch.batches(10):
-                steps += 1
-                if steps > limit:
-                    return None
-                gang.all_gather(len(batch["id"]))
-        return steps
-
-    train(lambda gang: fit(gang, 1, 3), "counted")
-    or_refused(lambda: train(lambda gang: fit(gang, 2, 99), "counted", resume=True), 12)
-
-
 @known("the plan of materialized rows no longer has their vocabulary")
 def test_a_warm_start_notices_other_codes_in_materialized_rows():
     def night(cities, **options):
@@ -184,20 +132,3 @@ def test_a_warm_start_notices_other_codes_in_materialized_rows():
 
     night("OOR", name="cities")
     or_refused(lambda: night("RRO", init_from="cities"), "refused")
-
-
-@known("of the variables that flag a stop, only one that is set to True is reset")
-def test_a_higher_limit_is_reached_by_a_loop_that_notes_why_it_stopped():
-    def fit(gang, epochs, limit):
-        why = None
-        for epoch in gang.epochs(epochs):
-            for _ in epoch.batches(10):
-                if gang.step >= limit:
-                    why = "limit"
-                    break
-            if why:
-                break
-        return gang.step
-
-    train(lambda gang: fit(gang, 3, 2), "why")
-    or_refused(lambda: train(lambda gang: fit(gang, 4, 14), "why", resume=True), 14)

@@ -263,7 +263,7 @@ def test_another_size_gets_the_rest_of_the_rows_and_what_the_code_below_the_loop
     assert train(counts_rows, 2, 999, name="resized", resume=True, workers=3).values[0] == 2200
 
 
-def test_rows_that_must_be_passed_over_are_named(capfd):
+def test_an_epoch_that_cannot_be_taken_up_exactly_is_named(capfd):
     def fit(gang, epochs, limit):
         for epoch in gang.epochs(epochs):
             for _ in map(len, epoch.batches(5)):
@@ -271,5 +271,5 @@ def test_rows_that_must_be_passed_over_are_named(capfd):
                     return
 
     train(fit, 1, 3, name="hidden")
-    assert train(fit, 2, 999, name="hidden", resume=True).steps == 13
-    assert "passes over any rows that epoch 0 had left" in capfd.readouterr().err
+    assert train(fit, 2, 999, name="hidden", resume=True).steps == 20
+    assert "takes up epoch 0 at batch 3" in capfd.readouterr().err

@@ -100,7 +100,8 @@ class LeftEpoch(Struct, frozen=True):
 
     position: Position
     state: "RankState | None"  # As a checkpoint in mid-epoch has it.
-    obstacle: str | None = None  # Why there is none.
+    obstacle: str | None = None  # Why there is none. The rest of the epoch then starts from the final state.
+    rows: int | None = None  # As `RankState` has them there. If None, the rest of the epoch is passed over.
 
 
 class Touched(Struct, frozen=True):
@@ -132,6 +133,7 @@ class RankState(Struct, frozen=True):
     set_up: Packed | None = None  # The constants of tracked objects and schedulers, as the loop began.
     codes: dict[str, tuple[int, str]] = {}  # Of the training rows' vocabularies: see `data.codes`.
     left_epoch: LeftEpoch | None = None  # Only in a final checkpoint.
+    limits: dict[str, int] = {}  # Likewise, if the loop was left early: see `member.limits`.
 
     def digests(self) -> Iterator[str]:
         carried = self.carried.packed() if self.carried else ()

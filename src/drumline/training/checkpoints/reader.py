@@ -7,6 +7,8 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from drumline.errors import DataLostError
 from drumline.protocol.control_messages import NODE_RETURN_S, ListNodes, SavedCheckpoint
 from drumline.rpc.retry import attempts_async
@@ -56,12 +58,20 @@ class CheckpointReader:
         )
 
     @cached_property
-    def why_rows_are_skipped(self) -> str | None:
-        """If the run had left an epoch that cannot be taken up."""
+    def note_on_left_epoch(self) -> str | None:
+        """What to tell the user, if the run had left an epoch that cannot be taken up exactly."""
         found = [rank.left_epoch for rank in self.manifest.ranks]
+        why = next((left.obstacle for left in found if left and left.obstacle), None)
         if len({left and left.position for left in found}) > 1:
-            return "the ranks left it in different ways"
-        return next((left.obstacle for left in found if left and left.obstacle), None)
+            why = "the ranks left it in different ways"
+        if not why:
+            return None
+        if (position := self._start[0]).batch is None:
+            return f"passes over any rows that epoch {position.epoch - 1} had left, because {why}"
+        return (
+            f"takes up epoch {position.epoch} at batch {position.batch}, with the state that its loop ended "
+            f"with, so the epoch's own counts begin again, because {why}"
+        )
 
     def resumption(self, rank: int, workers: int) -> Resumption:
         (position, ranks), inline = self._start, self.manifest.inline
@@ -80,10 +90,15 @@ class CheckpointReader:
     @cached_property
     def _start(self) -> tuple[Position, list[RankState]]:
         ranks = self.manifest.ranks
-        found = [(left.position, left.state) for rank in ranks if (left := rank.left_epoch) and left.state]
-        if not found or self.why_rows_are_skipped:
+        found = [left for rank in ranks if (left := rank.left_epoch)]
+        if len(found) < len(ranks) or len({left.position for left in found}) != 1:
             return self.manifest.position, ranks
-        return found[0][0], [state for _, state in found]
+        if len(states := [left.state for left in found if left.state]) == len(ranks):
+            return found[0].position, states
+        if any(left.rows is None for left in found):
+            return self.manifest.position, ranks
+        pairs = zip(ranks, found, strict=True)
+        return found[0].position, [replace(rank, rows=left.rows) for rank, left in pairs]
 
     async def _piece(self, digest: str) -> bytes:
         if digest in self.manifest.inline:

@@ -313,10 +313,8 @@ class Coordinator:
             self._state.tell(f"goes on with {workers} of its {self._spec.workers} workers")
         if start:
             self._name_lost_variables(start)
-        if start and (why := start.why_rows_are_skipped):
-            self._state.warn_once(
-                "skipped", f"passes over any rows that epoch {position.epoch - 1} had left, because {why}"
-            )
+        if start and (note := start.note_on_left_epoch):
+            self._state.warn_once("left epoch", note)
 
     def _name_lost_variables(self, start: CheckpointReader) -> None:
         lost = {name for rank in start.manifest.ranks if rank.carried for name in rank.carried.lost}

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from drumline.training.checkpoints.format import LeftEpoch, Position, RankState
 from drumline.training.member.carried.arrays import arrays_in
+from drumline.training.member.carried.leaving import is_cut_at, stops_above_uses
 from drumline.training.member.snapshots import Pieces, Snapshots
 from drumline.training.member.tracking import Tracker
 
@@ -21,36 +22,47 @@ class LeftEpochs:
         self._marks: dict[str, object] = {}  # Of the tracked objects that the rest of the epoch left alone.
 
     def wants(self, position: Position) -> bool:
-        """Call while the batches close."""
-        return not self._is_cap(position) and self._tracker.carrier.way_out() is not None
+        """A loop that leaves each epoch at the same batch has finished this one."""
+        return position.batch != self._habits.cut_at
 
-    def on_break(self, position: Position, rows: tuple[int, int], has_called: bool) -> None:
+    def on_break(self, position: Position, rows: tuple[int, int], has_called: bool, is_closing: bool) -> None:
         """`position` and the first of `rows` are from before the batch in hand, and the second is its length.
 
         That batch counts as trained unless the loop has yet to read it, or to make its usual collective call.
+        Unless the batches are closing, this is the end of the loop over the epochs.
         """
         carrier = self._tracker.carrier
         way_out = carrier.way_out()
-        assert way_out
-        is_trained = not way_out.is_above_uses() and (has_called or not self._habits.steps_call)
+        is_unread = way_out.is_above_uses() if way_out else stops_above_uses(carrier.batch_calls)
+        is_trained = not is_unread and (has_called or not self._habits.steps_call)
         position = replace(
             position, batch=(position.batch or 0) + is_trained, step=position.step + is_trained
         )
+        if position.batch != position.batch_size and is_cut_at(carrier.batch_calls, position.batch or 0):
+            return
+        left = LeftEpoch(position, None, rows=rows[0] + rows[1] * is_trained)
+        if not (way_out and (is_closing or carrier.has_its_counters)):
+            self._left = replace(left, obstacle=NOT_SEEN)
+            return
         if not self._snapshots.start:
-            self._left = LeftEpoch(position, None, "its first state was not kept")
+            self._left = replace(left, obstacle="its first state was not kept")
             return
         try:
             with carrier.as_if_staying(way_out, is_trained):
-                state, pieces = self._snapshots.capture_epoch(position, rows[0] + rows[1] * is_trained)
+                state, pieces = self._snapshots.capture_epoch(position, left.rows or 0)
         except Exception as error:  # Any object's own code may raise, and nothing would see that from here.
-            self._left = LeftEpoch(position, None, f"its state could not be saved: {error!r}")
+            self._left = replace(left, obstacle=f"its state could not be saved: {error!r}")
             return
         if obstacle := state.carried and state.carried.obstacle:
-            self._left = LeftEpoch(position, None, obstacle)
+            self._left = replace(left, obstacle=obstacle)
             return
-        self._left, self._layouts = LeftEpoch(position, state), self._layouts_now()
+        self._left, self._layouts = replace(left, state=state), self._layouts_now()
         self._marks = self._tracker.marks_by_name()
         self._pieces = {digest: bytes(each) for digest, each in pieces.items()}
+
+    @property
+    def has_seen_break(self) -> bool:
+        return self._left is not None
 
     def forget(self) -> None:
         if self._left:
@@ -60,11 +72,9 @@ class LeftEpochs:
         self.forget()
         self._habits.cut_at = batch
 
-    def on_loop_end(self, position: Position, is_late: bool) -> None:
+    def on_loop_end(self, is_late: bool) -> None:
         """Call if an epoch's batches are unfinished. If `is_late`, the code below the loop has run."""
-        if not (self._left or self._is_cap(position)):
-            self._left = LeftEpoch(position, None, NOT_SEEN)
-        elif self._left and self._left.state:
+        if self._left and self._left.state:
             now = {} if is_late else self._tracker.marks_by_name()
             self._marks = {name: marks for name, marks in self._marks.items() if marks == now.get(name)}
 
@@ -82,13 +92,9 @@ class LeftEpochs:
             if marks[name] != self._marks.get(name, marks[name]) and layouts[name] == layout
         }
         later = {name: each for name, each in final.tracked.items() if name not in left.state.tracked}
-        state = replace(left.state, tracked=left.state.tracked | below | later)
+        state = replace(left.state, tracked=left.state.tracked | below | later, limits=final.limits)
         own = {each: self._pieces[each] for each in state.digests() if each in self._pieces}
         return replace(final, left_epoch=replace(left, state=state)), {**own, **pieces}
-
-    def _is_cap(self, position: Position) -> bool:
-        """A loop that leaves each epoch at the same batch has finished this one."""
-        return position.batch == self._habits.cut_at
 
     def _layouts_now(self) -> dict[str, object]:
         return {

@@ -27,6 +27,7 @@ from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.epoch import Batch, Epoch, Epochs, Pending, Reading
 from drumline.training.member.epoch_values import EpochValues
 from drumline.training.member.left_epoch import LeftEpochs
+from drumline.training.member.limits import Limits
 from drumline.training.member.map_reduce.purity import Purity, refuse_in_piece
 from drumline.training.member.map_reduce.sharing import Function, MapReduce
 from drumline.training.member.relay_switch import RelaySwitch
@@ -85,7 +86,6 @@ class StepController:
         self._summariser = Summariser(link, group.rank, tracker, snapshots, spec)
         self._values = EpochValues(tracker, snapshots, resumption)
         self._left = LeftEpochs(tracker, snapshots)
-        snapshots.complete_final = self._left.add_to
 
         # Where this generation began. None of these changes.
         self._resumption = resumption  # The checkpoint, if there is one.
@@ -93,6 +93,11 @@ class StepController:
         # Whether the checkpoint is an earlier run's, whose function may have been another.
         self.is_resumed = bool(resumption and resumption.saved.artifact.owner != link.sender.run)
         self._had_finished = bool(resumption and resumption.saved.artifact.final)
+
+        self._limits = Limits(tracker, start.step)
+        snapshots.complete_final = lambda final, pieces: self._left.add_to(
+            replace(final, limits=self._limits.found), pieces
+        )
 
         # Where a restart would go on, if a snapshot were taken now.
         self.step = start.step  # The batches finished, over all epochs.
@@ -106,6 +111,7 @@ class StepController:
 
         # Where the training function is.
         self._epochs_called = False
+        self._has_more_epochs = True  # Than the checkpoint's function asked for.
         self._stage: Stage = "set-up"
         self.is_in_set_up, self.has_shown_step = True, False  # The second is of set-up alone.
         self._is_open = False  # Whether the loop is a trainer's.
@@ -113,6 +119,7 @@ class StepController:
         self._calls_before = 0  # The collective calls before that epoch.
         self._epochs_iterator: Callable[[], object] = lambda: None  # A weak reference.
         self._epoch: Epoch | None = None  # None outside the epoch loop's body.
+        self._reading = Reading()  # Of that epoch's batches.
         self._watched: object = None  # Calls back if `break` frees a generator around the batches.
         self._has_batched = False  # Whether a batch loop has begun in this generation.
         self._training_rows: int | None = None  # Of the training batch in hand, even during validation.
@@ -267,10 +274,10 @@ class StepController:
             ):
                 self._training_rows = None
                 if is_first:
-                    self._on_break(*reading.in_hand)
+                    self._on_break(is_closing=True)
 
         if is_first := not reading.batches:
-            reading.batches = self._begin_batches(epoch, size)
+            reading.batches, self._reading = self._begin_batches(epoch, size), reading
             self._watched = self._tracker.carrier.watch_generator(on_break)
         elif reading.in_hand:
             self._end_batch(reading, *reading.in_hand)
@@ -278,6 +285,7 @@ class StepController:
             reading.in_hand = rows, (calls := group.calls)
             self._summariser.before_step(self.step)
             self._hold(rows)
+            self._tracker.carrier.begin_step()
             self._tracker.gradient_weights.add_batch(rows)
             self.pieces.on_batch(epoch.index, group.batch, batch)
             group.meanwhile = self._prepare_batch
@@ -353,15 +361,16 @@ class StepController:
         group.batch = self._next_batch = group.batch + 1
         self._end_step(rows)
 
-    def _on_break(self, rows: int, calls: int) -> None:
+    def _on_break(self, is_closing: bool) -> None:
         """A trainer keeps what its epoch has made in its own state."""
         if self._is_open or self._stage != "in the loop" or (self.resizer and self.resizer.has_poisoned):
             return
-        if self._left.wants(position := self._position()):
+        if self._reading.in_hand and self._left.wants(position := self._position()):
+            rows, calls = self._reading.in_hand
             self.guarded(self._group.background.finish)
             self.pieces.purity.cure()
             position = replace(position, resizes=self._resizes)
-            self._left.on_break(position, (self.epoch_rows, rows), self._group.calls != calls)
+            self._left.on_break(position, (self.epoch_rows, rows), self._group.calls != calls, is_closing)
 
     def _enter_batches(self, epoch: Epoch, size: int) -> None:
         tracker, values, start = self._tracker, self._values, self._start
@@ -377,7 +386,12 @@ class StepController:
         if self.resizer:
             self.resizer.note_batches(marks, values.remade.keys())
         if is_here:
+            has_flags = self._had_finished and not self._is_open
+            if has_flags and resumption.state.epoch_start:
+                self._limits.note_unset(leaves)
             values.restore(resumption, leaves, marks, is_resized, self.is_resumed)
+            if has_flags:
+                self._limits.clear_flags(tracker.carrier.batch_calls)
         self.shown_step = None
         if is_resized:
 
@@ -440,6 +454,10 @@ class StepController:
         """The loop's one exit. If `is_late`, it was not noticed until the function had returned."""
         if self._stage != "in the loop":
             return
+        if self._epoch and self._next_batch is not None and not self._left.has_seen_break:
+            self._on_break(is_closing=False)
+        if stage == "left" and not (is_late or self._is_open):
+            self.guarded(self._note_stop)
         self._stage, carrier = stage, self._tracker.carrier
         self._training_rows = None
         self._validating.clear()
@@ -449,7 +467,7 @@ class StepController:
             has_begun = self._group.calls != self._calls_before
         if self._epoch and not self._is_open and has_begun:
             if "data" in self.loaders:
-                self.guarded(self._left.on_loop_end, self._position(), is_late)
+                self.guarded(self._left.on_loop_end, is_late)
             self._next_epoch, self._next_batch = self._index + 1, None
         carrier.epochs_done, carrier.was_left_early = self._next_epoch - self._start.epoch, stage == "left"
         self.one_model.at_loop_end(is_late)
@@ -457,6 +475,16 @@ class StepController:
         obstacle = "it changed size with no step left to take" if is_poisoned else None
         self.guarded(self._tracker.leave_epochs, UNSEEN_END if is_late else obstacle)
         self._copying.leave_loop(self.step)
+
+    def _note_stop(self) -> None:
+        start = self._start
+        has_finished_its_epoch = start.batch is not None and (self._index, self._next_epoch) == (
+            start.epoch,
+            start.epoch + 1,
+        )
+        if self.step <= start.step + 1 or has_finished_its_epoch:
+            self._limits.check_stop(self.step)
+        self._limits.on_stop(self.step)
 
     def _is_summarised(self) -> bool:
         return self.step < self._summariser.until and self._training_rows is not None and not self._validating
@@ -471,7 +499,8 @@ class StepController:
                 "say which loop it is in"
             )
         self._epochs_called = True
-        if not is_open and self.reporter.epochs <= (self._start.epochs or self._start.epoch):
+        self._has_more_epochs = is_open or self.reporter.epochs > (self._start.epochs or self._start.epoch)
+        if not (self._has_more_epochs or (self._resumption and self._resumption.state.limits)):
             self.end_if_unchanged()
 
     def _rounds(self, count: int, rows: int, top: FrameType) -> Generator[int, None, None]:
@@ -515,6 +544,7 @@ class StepController:
 
     def _reenter_epochs(self) -> None:
         self._stage = "in the loop"
+        self._limits.found = {}
         self._tracker.reenter_epochs()
         self.one_model.reenter_loop()
         self._end_epoch()
@@ -530,6 +560,11 @@ class StepController:
             exempt = self.step, self._link.sender.generation, self._group.size
             self.guarded(tracker.pin_integers, self.step, exempt)
         self.guarded(tracker.arrive, "epochs", self._epochs_iterator())
+        if finished := self._had_finished and not self._is_open and self._resumption:
+            self.guarded(self._limits.compare, finished.state.limits)
+            if not (self._has_more_epochs or (self._limits.raised and self._start.epoch < count)):
+                self.end_if_unchanged()
+            tracker.carrier.repeats_epoch = not (was_saved_here or finished.state.epoch_start)
         if self.resizer:
             self.resizer.note_set_up()
         if self._wants_survey:
@@ -539,12 +574,14 @@ class StepController:
             self.shown_step = start.step
         if tracker.renewed:
             self._snapshots.tell(f"takes other values for the tracked {some_of(tracker.renewed)} from set-up")
+        if finished and not finished.state.epoch_start:
+            self.guarded(self._limits.clear_flags, ())
         if was_saved_here:
             self._join()
 
     def _begin_epoch(self) -> Epoch:
         self._group.epoch, self._group.batch = self._index, 0
-        self._epoch = Epoch(self, self._index)
+        self._epoch, self._reading = Epoch(self, self._index), Reading()
         self._tracker.carrier.begin_epoch()
         self._began = monotonic(), self.step
         self._copying.begin("epoch")

@@ -4,7 +4,7 @@ import dis
 import sys
 import zlib
 from bisect import bisect_left, bisect_right
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cache, lru_cache
 from itertools import pairwise, takewhile
 from types import CodeType
@@ -31,6 +31,7 @@ class Site:
     """An instruction at which a frame waits for a call or an iterator."""
 
     place: tuple[CodeType, dis.Positions | None]  # Equal for the compiler's copies of one expression.
+    offset: int = field(compare=False)
     live: frozenset[str]  # The variables that may be read before they are next assigned.
     loops: frozenset[int]  # The offsets of the `for` loops around it, apart from its own.
     own_loop: int | None  # Set if it is the head of a `for` loop.
@@ -43,15 +44,15 @@ class Site:
 
 
 @lru_cache(maxsize=16)
-def _instructions(code: CodeType) -> list[dis.Instruction]:
+def instructions_of(code: CodeType) -> list[dis.Instruction]:
     """Decoding takes longer than any of the analyses."""
     return list(dis.get_instructions(code))
 
 
 @cache
 def site_at(code: CodeType, offset: int) -> Site:
-    instructions = _instructions(code)
-    index = _index_at(code, offset)
+    instructions = instructions_of(code)
+    index = index_at(code, offset)
     here = instructions[index]
     loops = {
         each.offset: not _is_plain_for(instructions[at:])
@@ -61,6 +62,7 @@ def site_at(code: CodeType, offset: int) -> Site:
     own_loop = here.offset if here.offset in loops else None
     return Site(
         (code, here.positions),
+        here.offset,
         _live_variables(code)[index],
         frozenset(loops.keys() - {here.offset}),
         own_loop,
@@ -86,60 +88,66 @@ def imported_names(code: CodeType) -> tuple[str, ...]:
 @cache
 def iterator_place(code: CodeType, offset: int) -> int | None:
     """Where the value stack has the iterator that a `for` or a `yield from` waits for."""
-    index = _index_at(code, offset)
-    below = {"FOR_ITER": 1, "SEND": 2}.get(_instructions(code)[index].opname)
+    index = index_at(code, offset)
+    below = {"FOR_ITER": 1, "SEND": 2}.get(instructions_of(code)[index].opname)
     return _depths(code)[index] - below - _INDEX if below else None
 
 
 def leaves_loop(code: CodeType, loop: int, offset: int) -> bool:
     """Say whether it drops a value inside that `for` loop, as `break` and `return` do with its iterator."""
-    head, here = (_instructions(code)[_index_at(code, each)] for each in (loop, offset))
+    head, here = (instructions_of(code)[index_at(code, each)] for each in (loop, offset))
     return here.opname in ("POP_TOP", "POP_ITER") and loop < offset < head.argval
 
 
 @cache
 def has_exit(code: CodeType, loop: int) -> bool:
     """Say whether the body of that `for` loop returns, or takes its iterator off the value stack."""
-    instructions, head, depths = _instructions(code), _index_at(code, loop), _depths(code)
+    instructions, head, depths = instructions_of(code), index_at(code, loop), _depths(code)
     return any(
         (name := instructions[index].opname) in ("RETURN_VALUE", "RETURN_CONST")
         or (name in ("POP_TOP", "POP_ITER") and depths.get(index) == depths[head])
-        for index in range(head + 1, _index_at(code, instructions[head].argval))
+        for index in range(head + 1, index_at(code, instructions[head].argval))
     )
 
 
 def statements_between(code: CodeType, loop: int, offset: int) -> int:
     """Roughly: the assignments and bare calls below the head of that `for` loop, and before the offset."""
-    head, *body, last = _instructions(code)[_index_at(code, loop) : _index_at(code, offset) + 1]
-    below = (each for each in body if _line_of(head) < _line_of(each) < _line_of(last))
+    head, *body, last = instructions_of(code)[index_at(code, loop) : index_at(code, offset) + 1]
+    below = (each for each in body if line_of(head) < line_of(each) < line_of(last))
     return sum(each.opname.startswith(("STORE_", "POP_TOP")) for each in below)
 
 
-def _line_of(instruction: dis.Instruction) -> int:
+def line_of(instruction: dis.Instruction) -> int:
     return (instruction.positions and instruction.positions.lineno) or 0
 
 
-def flags_set_before(code: CodeType, offset: int) -> list[str]:
-    """The variables that are set to True between the last test and the `break` there."""
-    before = [
-        each for each in _instructions(code)[: _index_at(code, offset)] if each.opname != "EXTENDED_ARG"
-    ]
-    last_test = max(at for at, each in enumerate(before) if each.opcode in _JUMPS)
+def words_of(instruction: dis.Instruction) -> list[str | int]:
+    """The names, texts and integers that it loads."""
+    if not instruction.opname.startswith(("LOAD_", "STORE_FAST_LOAD")):
+        return []
+    found = instruction.argval if isinstance(instruction.argval, tuple) else (instruction.argval,)
+    return [each for each in found if type(each) in (str, int)]
+
+
+@cache
+def successors_in(code: CodeType) -> list[list[int]]:
+    """By instruction: those that may run next, unless it raises."""
+    instructions = instructions_of(code)
+    index_of = {each.offset: index for index, each in enumerate(instructions)}
     return [
-        store.argval[0] if isinstance(store.argval, tuple) else store.argval
-        for load, store in pairwise(before[last_test:])
-        if load.opname in ("LOAD_CONST", "LOAD_COMMON_CONSTANT") and load.argrepr == "True"
-        if store.opname.startswith(("STORE_FAST", "STORE_DEREF"))
+        ([index_of[each.argval]] if each.opcode in _JUMPS else [])
+        + ([index + 1] if each.opname not in _NO_FALL_THROUGH and index + 1 < len(instructions) else [])
+        for index, each in enumerate(instructions)
     ]
 
 
 @cache
 def deleted_in(code: CodeType, loops: frozenset[int]) -> frozenset[str]:
     """The variables that those `for` loops delete. The compiler checks each later read of one."""
-    ends = {each.offset: each.argval for each in _instructions(code) if each.offset in loops}
+    ends = {each.offset: each.argval for each in instructions_of(code) if each.offset in loops}
     return frozenset(
         each.argval
-        for each in _instructions(code)
+        for each in instructions_of(code)
         if each.opname in ("DELETE_FAST", "DELETE_DEREF")
         and any(at < each.offset < end for at, end in ends.items())
     )
@@ -148,11 +156,11 @@ def deleted_in(code: CodeType, loops: frozenset[int]) -> frozenset[str]:
 @cache
 def totals_in(code: CodeType) -> frozenset[str]:
     """Those that are set once and then added to, and that an `all_reduce` or `sum(all_gather())` adds up."""
-    instructions, summed, sums = _instructions(code), set[str](), list[dis.Instruction]()
+    instructions, summed, sums = instructions_of(code), set[str](), list[dis.Instruction]()
     divisions = [each for each in instructions if each.opname == "BINARY_OP" and each.argrepr in ("/", "/=")]
     sizes = [each for each in instructions if each.argval == "size"]
     means = [division for division in divisions if any(_lies_in(size, division) for size in sizes)]
-    read = (_reads_and_writes(each)[0] for each in instructions if any(_lies_in(each, one) for one in means))
+    read = (reads_and_writes(each)[0] for each in instructions if any(_lies_in(each, one) for one in means))
     averaged = set[str]().union(*read)
     for call in (each for each in instructions if each.opname.startswith("CALL")):
         inside = [each for each in instructions if _lies_in(each, call)]
@@ -160,17 +168,17 @@ def totals_in(code: CodeType) -> frozenset[str]:
         is_sum = "all_reduce" in words or {"sum", "all_gather"} <= words
         if is_sum and not any(_lies_in(each, call) for each in sums):
             sums.append(call)
-            stores_after = (_reads_and_writes(each)[1] for each in instructions if each.offset > call.offset)
+            stores_after = (reads_and_writes(each)[1] for each in instructions if each.offset > call.offset)
             is_mean = (
                 any(_lies_in(call, each) for each in means)
                 or next(filter(None, stores_after), set()) & averaged
             )
             if not is_mean and words.isdisjoint(("mean", "min", "max", "/")):
-                summed.update(*(_reads_and_writes(each)[0] for each in inside))
+                summed.update(*(reads_and_writes(each)[0] for each in inside))
     stores = [
         (name, before.opname == "BINARY_OP" and before.argrepr in ("+", "+="))
         for before, each in pairwise(instructions)
-        for name in _reads_and_writes(each)[1]
+        for name in reads_and_writes(each)[1]
     ]
     return frozenset(name for name in summed if (name, True) in stores and stores.count((name, False)) == 1)
 
@@ -187,40 +195,38 @@ def literals_of(code: CodeType) -> list[object]:
     """From Python 3.14, small integers are not among the constants."""
     return [
         *code.co_consts,
-        *(each.argval for each in _instructions(code) if each.opname == "LOAD_SMALL_INT"),
+        *(each.argval for each in instructions_of(code) if each.opname == "LOAD_SMALL_INT"),
     ]
 
 
 def exit_line(code: CodeType, offset: int) -> int:
     """That of the `break` or `return` which led there. The end of a `with` has that block's first line."""
-    before = _instructions(code)[: _index_at(code, offset) + 1]
+    before = instructions_of(code)[: index_at(code, offset) + 1]
     last_test = max(at for at, each in enumerate(before) if each.opcode in _JUMPS)
-    return max(map(_line_of, before[last_test:]))
+    return max(map(line_of, before[last_test:]))
 
 
 def targets_of(code: CodeType, loop: int) -> set[str]:
     """The variables that the head of that `for` loop assigns."""
-    head, *rest = _instructions(code)[_index_at(code, loop) :]
+    head, *rest = instructions_of(code)[index_at(code, loop) :]
     stores = takewhile(lambda each: each.opname.startswith(("STORE_", "UNPACK_", "EXTENDED_ARG")), rest)
-    return {
-        name for each in stores if _line_of(each) == _line_of(head) for name in _reads_and_writes(each)[1]
-    }
+    return {name for each in stores if line_of(each) == line_of(head) for name in reads_and_writes(each)[1]}
 
 
 def lines_that_read(code: CodeType, loop: int, names: set[str]) -> list[int]:
     """In that `for` loop."""
-    head, *rest = _instructions(code)[_index_at(code, loop) :]
+    head, *rest = instructions_of(code)[index_at(code, loop) :]
     body = (each for each in rest if each.offset < head.argval)
-    return [_line_of(each) for each in body if not names.isdisjoint(_reads_and_writes(each)[0])]
+    return [line_of(each) for each in body if not names.isdisjoint(reads_and_writes(each)[0])]
 
 
-def _index_at(code: CodeType, offset: int) -> int:
-    return bisect_right([each.offset for each in _instructions(code)], offset) - 1
+def index_at(code: CodeType, offset: int) -> int:
+    return bisect_right([each.offset for each in instructions_of(code)], offset) - 1
 
 
 def _operands(code: CodeType, index: int, loops: list[int]) -> tuple[range | None, str]:
     """Below them lie the iterators of the `for` loops, and the state of `with` and `except` blocks."""
-    instructions, depths = _instructions(code), _depths(code)
+    instructions, depths = instructions_of(code), _depths(code)
     if (name := instructions[index].opname) == "FOR_ITER":
         return range(0), ""
     index += name == "PRECALL"  # In Python 3.11 that may make the call itself.
@@ -245,7 +251,7 @@ def _operands(code: CodeType, index: int, loops: list[int]) -> tuple[range | Non
 @cache
 def _depths(code: CodeType) -> dict[int, int]:
     """The height of the value stack before each instruction that can be reached."""
-    instructions = _instructions(code)
+    instructions = instructions_of(code)
     index_of = {each.offset: index for index, each in enumerate(instructions)}
     handlers = dis.Bytecode(code).exception_entries  # type: ignore[attr-defined]
     waiting = [(index_of[entry.target], entry.depth + 1 + entry.lasti) for entry in handlers] + [(0, 0)]
@@ -269,7 +275,7 @@ def _depths(code: CodeType) -> dict[int, int]:
 def _is_in_with(code: CodeType, offset: int) -> bool:
     """Follow an exception from there outwards. A `with` block's handler calls `__exit__` at once."""
     handlers = dis.Bytecode(code).exception_entries  # type: ignore[attr-defined]
-    exits = {one.offset for one, two in pairwise(_instructions(code)) if two.opname == "WITH_EXCEPT_START"}
+    exits = {one.offset for one, two in pairwise(instructions_of(code)) if two.opname == "WITH_EXCEPT_START"}
     for _ in handlers:
         offset = next((entry.target for entry in handlers if entry.start <= offset < entry.end), -1)
         if offset in exits:
@@ -318,7 +324,7 @@ def _calls_next(call: dis.Instruction, before: list[dis.Instruction]) -> bool:
 @cache
 def _live_variables(code: CodeType) -> list[frozenset[str]]:
     """By instruction: the usual backward data-flow analysis. Closures may read their cells at any time."""
-    instructions = _instructions(code)
+    instructions = instructions_of(code)
     always = frozenset(code.co_cellvars + code.co_freevars)
     # Pandas reads `@name` in a query from the caller's frame.
     texts = [each for each in code.co_consts if type(each) is str]
@@ -334,11 +340,8 @@ def _live_variables(code: CodeType) -> list[frozenset[str]]:
     flow = []
     for index, each in enumerate(instructions):
         successors = [index_of[entry.target] for entry in handlers if entry.start <= each.offset < entry.end]
-        if each.opcode in _JUMPS:
-            successors.append(index_of[each.argval])
-        if each.opname not in _NO_FALL_THROUGH and index + 1 < len(instructions):
-            successors.append(index + 1)
-        flow.append((index, successors, *_reads_and_writes(each)))
+        successors += successors_in(code)[index]
+        flow.append((index, successors, *reads_and_writes(each)))
     live, settled = [always] * len(instructions), False
     while not settled:
         settled = True
@@ -349,7 +352,7 @@ def _live_variables(code: CodeType) -> list[frozenset[str]]:
     return live
 
 
-def _reads_and_writes(instruction: dis.Instruction) -> tuple[set[str], set[str]]:
+def reads_and_writes(instruction: dis.Instruction) -> tuple[set[str], set[str]]:
     name = instruction.opname
     if "_FAST" not in name and instruction.opcode not in dis.haslocal:
         return set(), set()

@@ -90,6 +90,9 @@ class Carrier:
         self._unwrapped: set[Hashable] = set()  # Call paths that were searched, and have no wrappers.
         self._counter_addresses: list[int] | None = None  # As `leaving.counters_around` found them.
         self._leaving: tuple[leaving.Exit, bool] | None = None  # With whether the batch in hand counts.
+        self._counting: dict[FrameType, frozenset[str]] = {}  # See `leaving.counting_frames`.
+        self._numbers: dict[FrameType, dict[str, object]] = {}  # Theirs, as the step began.
+        self.repeats_epoch = False  # Whether the saved state had counted the epoch that it goes on in.
 
     def enter_epochs(self, source: object, saved_labels: list[str]) -> None:
         self._saved_labels = saved_labels
@@ -110,14 +113,35 @@ class Carrier:
         self._batches = _Loop(lambda: None, [])
         self._older = set(map(id, self._variables(self._epoch_calls).values()))
         self._remade.clear()
+        self._counting, self._numbers = {}, {}
         if self._first_counts is None:
             self._first_counts = self._epoch_counts(False) if self._wrappers(self._epoch_calls, False) else []
 
     def enter_batches(self, source: object) -> None:
         self._batches = _Loop(_weakly(source), frames.calls_below(self.top))
         self._counter_addresses = leaving.counters_around(self._batches.first)
+        self._counting = leaving.counting_frames(self._batches.first)
         made = (each for each in self._variables(self._batches.first).values() if id(each) not in self._older)
         self._remade.update(each for each in made if type(each) is GeneratorType)
+
+    def begin_step(self) -> None:
+        for frame, names in self._counting.items():
+            self._numbers[frame] = leaving.numbers_in(frame, names)
+
+    @property
+    def epoch_calls(self) -> list[ActiveCall]:
+        """Those that asked for the epoch."""
+        return self._epoch_calls
+
+    @property
+    def batch_calls(self) -> list[ActiveCall]:
+        """Those that asked for its first batch by a loop of their own."""
+        return [call for call in self._batches.first if call.site.takes_one_item]
+
+    @property
+    def has_its_counters(self) -> bool:
+        """Whether a variable holds each `enumerate` around the batches, which are not closing."""
+        return set(self._counter_addresses or ()) <= set(map(id, self._counters(self._batches)))
 
     def hides_its_end(self) -> bool:
         """Say whether a `break` could leave the epochs unnoticed, since a variable holds their iterator."""
@@ -176,11 +200,10 @@ class Carrier:
             self.baseline, memory, self.epoch_index, is_the_loops, self._frames(outer + calls)
         )
         variables = self._variables(outer + calls)
-        if self._leaving:
-            frame, _, flags = self._leaving[0]
-            labels = [label for label, each in self._frames(outer + calls).items() if each is frame]
-            names = [f"{label}.{flag}" for label in labels for flag in flags]
-            variables |= {name: False for name in names if name in variables}
+        if self._leaving and not self._leaving[1]:  # The step is done again, so its counts are taken back.
+            for label, frame in self._frames(outer + calls).items():
+                numbers = {f"{label}.{name}": each for name, each in self._numbers.get(frame, {}).items()}
+                variables |= {name: each for name, each in numbers.items() if name in variables}
         try:
             in_with = any(call.site.in_with for call in calls)
             writer.write(variables, in_with, frames.under_construction(calls))
@@ -242,7 +265,7 @@ class Carrier:
         if counts := loop["batch counts" if in_epoch else "epoch counts"]:
             counters = self._counters(self._batches if in_epoch else self._epochs)
             for counter, count in zip(counters, counts, strict=False):
-                frames.set_count(counter, count)
+                frames.set_count(counter, count - (self.repeats_epoch and not in_epoch))
 
     def _deletable(self, calls: list[ActiveCall]) -> dict[str, tuple[FrameType, str]]:
         """The live variables that a loop around the steps may delete."""

@@ -150,7 +150,8 @@ def _wrapped_by(iterator: object) -> set[int]:
 
 
 def _is_running(obj: Any) -> bool:
-    return type(obj) is GeneratorType and obj.gi_running and not _is_own(obj.gi_frame)
+    frame = obj.gi_frame if type(obj) is GeneratorType else None  # Another thread's may end at any time.
+    return frame is not None and obj.gi_running and not _is_own(frame)
 
 
 def _is_own(frame: Any) -> bool:

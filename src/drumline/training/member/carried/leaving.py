@@ -7,6 +7,7 @@ from types import FrameType, GeneratorType
 from typing import NamedTuple
 
 from drumline.training.member.carried import bytecode, operands
+from drumline.training.member.carried.exits import exits_at
 from drumline.training.member.carried.frames import ActiveCall, read_variables
 
 
@@ -15,24 +16,51 @@ class Exit(NamedTuple):
 
     frame: FrameType
     loop: int  # The offset of its `for`.
-    flags: list[str]  # The variables that it has set to True on its way, as in `done = True`.
+    flags: int  # How many values are assigned on its way, as in `done = True`.
 
     def is_above_uses(self) -> bool:
         """Say whether the batch is read only further down or, if it is never read, nothing has been done."""
         frame = self.frame
-        counts = {name for name, each in read_variables(frame).items() if type(each) is int}
-        names = bytecode.targets_of(frame.f_code, self.loop) - counts
+        names = bytecode.targets_of(frame.f_code, self.loop) - _counts_in(frame)
         if lines := bytecode.lines_that_read(frame.f_code, self.loop, names):
             return min(lines) > bytecode.exit_line(frame.f_code, frame.f_lasti)
-        return bytecode.statements_between(frame.f_code, self.loop, frame.f_lasti) <= len(self.flags)
+        return bytecode.statements_between(frame.f_code, self.loop, frame.f_lasti) <= self.flags
 
 
 def exit_among(calls: list[ActiveCall]) -> Exit | None:
     """`calls` read the batches. None if an exception closes those, or an iterator around them has ended."""
     for frame, site in reversed(calls):
         if site.own_loop is not None and bytecode.leaves_loop(frame.f_code, site.own_loop, frame.f_lasti):
-            return Exit(frame, site.own_loop, bytecode.flags_set_before(frame.f_code, frame.f_lasti))
+            return Exit(frame, site.own_loop, len(exits_at(frame.f_code, site).flags))
     return None
+
+
+def stops_above_uses(calls: list[ActiveCall]) -> bool:
+    """For a `break` that was not seen: say whether every way out of their loops leaves the batch unread."""
+    found = [(frame, exits) for frame, site in calls if (exits := exits_at(frame.f_code, site)).tests]
+    return bool(found) and all(exits.lie_above_uses(_counts_in(frame)) for frame, exits in found)
+
+
+def is_cut_at(calls: list[ActiveCall], count: int) -> bool:
+    """Say whether a loop with no way out names that number, as `islice(batches, 100)` does."""
+    found = [exits_at(frame.f_code, site) for frame, site in calls]
+    return any(count in each.head for each in found) and not any(each.tests for each in found)
+
+
+def _counts_in(frame: FrameType) -> set[str]:
+    return {name for name, each in read_variables(frame).items() if type(each) is int}
+
+
+def counting_frames(calls: list[ActiveCall]) -> dict[FrameType, frozenset[str]]:
+    """Those with a `break` or `return` in their `for` loop, and the variables that its rounds assign."""
+    return {
+        call.frame: exits_at(call.frame.f_code, call.site).assigned for call in calls if can_leave([call])
+    }
+
+
+def numbers_in(frame: FrameType, names: frozenset[str]) -> dict[str, object]:
+    variables = read_variables(frame)
+    return {name: variables[name] for name in names if type(variables.get(name)) in (int, float)}
 
 
 def can_leave(calls: list[ActiveCall]) -> bool:

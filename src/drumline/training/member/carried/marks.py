@@ -10,7 +10,7 @@ import xxhash
 
 from drumline.training.member.carried import arrays
 from drumline.training.member.carried.baseline import MOST_ENTRIES, pickle_digest
-from drumline.training.member.carried.kinds import PLAIN, are_plain, contents, kind_of
+from drumline.training.member.carried.kinds import CONTAINERS, PLAIN, are_plain, contents, kind_of, put_back
 from drumline.training.member.carried.walk import Slot, walk
 
 MOST_NAMED_ENTRIES = 256  # A larger container of plain values is one value.
@@ -34,6 +34,16 @@ def leaves_of(variables: dict[str, Any], fixed: Mapping[str, Any]) -> dict[str, 
         if found.kind == "array" and (autograd := arrays.autograd_of(found.obj)):
             found.edges["grad"] = autograd[2]
     return leaves
+
+
+def put_in_slot(leaf: Leaf, value: Any) -> bool:
+    """Replace it in its variable, attribute or entry. Returns False if that cannot be done."""
+    if not leaf.slot or (kind := kind_of(holder := leaf.slot[0])) not in CONTAINERS:
+        return False
+    if (held := contents(holder, kind)).get(leaf.slot[1], held) is not leaf.value:
+        return False
+    put_back(holder, kind, held | {leaf.slot[1]: value})
+    return True
 
 
 def is_flat(value: Any) -> bool:

@@ -1,0 +1,99 @@
+"""What made a loop stop early, and what a resume that goes on must do about it."""
+
+from collections.abc import Collection, Mapping
+from typing import Any
+
+from drumline.errors import ResumeError
+from drumline.training.member.carried.exits import exits_at
+from drumline.training.member.carried.frames import ActiveCall
+from drumline.training.member.carried.marks import Leaf, leaves_of, put_in_slot
+from drumline.training.member.tracking import Tracker
+from drumline.training.repeats import some_of
+
+_LITERAL = "a test of "
+_FLAG_TYPES = bool, int, str, type(None)
+
+
+class Limits:
+    """A limit is an integer that a test for leaving the loop names, or that the step had reached there.
+
+    A flag is a plain value that is assigned only on the way out of the batches.
+    """
+
+    def __init__(self, tracker: Tracker, step: int) -> None:
+        self._tracker, self._carrier, self._first_step = tracker, tracker.carrier, step
+        self._unset: dict[str, Any] = {}  # The plain values before the run that is resumed could set a flag.
+        self._set: dict[str, Any] = {}  # Those that it had changed, and that no way out explains.
+        self.found: dict[str, int] = {}  # For the final checkpoint.
+        self.raised: dict[str, int] = {}  # Those of the finished run that set-up now makes higher.
+
+    def on_stop(self, step: int) -> None:
+        """Call where the loop is left early."""
+        tested = self._tested()
+        self.found = {
+            name: value
+            for name, value in self._integers(self._tracker.leaves()).items()
+            if abs(value - step) <= 1 or _last_word(name) in tested or name.startswith(_LITERAL)
+            if value.bit_length() < 63 and name.isprintable()
+        }
+
+    def compare(self, saved: Mapping[str, int]) -> None:
+        """Call as a finished run's loop begins again, before anything is restored."""
+        self.note_unset(leaves := self._tracker.leaves())
+        self.raised = {
+            name: value
+            for name, value in self._integers(leaves).items()
+            if value > saved.get(name, value) and value != self._first_step  # A copy of the step is none.
+        }
+
+    def note_unset(self, leaves: Mapping[str, Leaf]) -> None:
+        self._unset = {name: leaf.value for name, leaf in leaves.items() if type(leaf.value) in _FLAG_TYPES}
+
+    def clear_flags(self, calls: Collection[ActiveCall]) -> None:
+        """Call once the finished run's state is back. `calls` read the batches, if it goes on in them."""
+        flags = {each for frame, site in calls for each in exits_at(frame.f_code, site).flags}
+        variables, self._set = self._carrier.live_variables(), {}
+        for name, leaf in leaves_of(variables, self._tracker.objects).items():
+            if (
+                type(leaf.value) not in _FLAG_TYPES
+                or (unset := self._unset.get(name, leaf.value)) == leaf.value
+            ):
+                continue
+            # Below a `while` loop, a count of the epochs looks like one of the way out.
+            is_count = type(unset) is int and not all(call.site.own_loop is not None for call in calls)
+            is_cleared = _last_word(name) in flags and not is_count and put_in_slot(leaf, unset)
+            if not is_cleared and type(leaf.value) is not int:
+                self._set[name] = leaf.value
+        self._carrier.assign(variables)
+
+    def check_stop(self, step: int) -> None:
+        """Call if the loop is left at the first test that a flag of the finished run could have decided."""
+        if not (short := [name for name, value in self.raised.items() if step + 1 < value]):
+            return
+        tested, leaves = self._tested(), self._tracker.leaves()
+        if names := [
+            name
+            for name, value in self._set.items()
+            if name in leaves and leaves[name].value == value and not tested.isdisjoint(name.split(".")[1:])
+        ]:
+            raise ResumeError(
+                f"the limit in {some_of(short)} is higher now, but the loop stopped at step {step}, with "
+                f"{some_of(names)} still as the finished run had left it. Test the limit itself for the "
+                "`break`, or start a new run with init_from. The checkpoint is kept"
+            )
+
+    def _tested(self) -> set[str | int]:
+        calls = self._carrier.epoch_calls + self._carrier.batch_calls
+        return {each for frame, site in calls for each in exits_at(frame.f_code, site).tested}
+
+    def _integers(self, leaves: Mapping[str, Leaf]) -> dict[str, int]:
+        """With the largest literal of the tests in each function that takes the epochs."""
+        found = {name: leaf.value for name, leaf in leaves.items() if type(leaf.value) is int}
+        for frame, site in self._carrier.epoch_calls:
+            if numbers := [each for each in exits_at(frame.f_code, site).tested if type(each) is int]:
+                found[_LITERAL + frame.f_code.co_name] = max(numbers)
+        return found
+
+
+def _last_word(name: str) -> str:
+    return name.rpartition(".")[2]
