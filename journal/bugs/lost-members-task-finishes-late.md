@@ -7,5 +7,7 @@
 **Cause.** A dead worker's refs were dropped, but its tasks went on.
 
 **Fix.** A task that a dead worker was waiting for is killed, with the tasks that make its inputs, unless another process holds its result. Other tasks go on: their caller may have saved a checkpoint since, and will not call them again.
+The first version waited for the worker's connection to close, which a lost machine's does only after 30 s, and left actors alone. The program now closes it once it gives the worker up, and ends an actor that only the dead worker could call.
+A shared actor finishes its running method, which still comes before the successor's calls.
 
 **Test.** `tests/faults/scenarios/test_orphans.py`.

@@ -3,6 +3,8 @@
 import os
 import signal
 
+import pytest
+
 from tests.faults.hosts import CLIENT
 from tests.support.processes import is_running
 
@@ -70,6 +72,43 @@ print("trained")
 wait("reported")
 """
 
+WAITS_ON_A_MACHINE = """
+@dl.remote
+def publish():
+    note_first(str(os.getpid()))
+    wait("never")
+
+def fit(gang):
+    if not gang.generation:
+        (HERE / "node").write_text(current_worker().node.id)
+        published = publish.remote()
+        wait("first")  # So it is on another node.
+        dl.get([published, dl.remote(lambda: print("waiting")).remote()])
+
+dl.train(fit, workers=1)
+print("trained")
+wait("never")
+"""
+
+WAITS_FOR_AN_ACTOR = """
+@dl.remote
+class Publisher:
+    def publish(self):
+        note_first(str(os.getpid()))
+        wait("never")
+
+shared = Publisher.remote() if sys.argv[2] == "True" else None
+
+def fit(gang):
+    if not gang.generation:
+        (HERE / "member").write_text(str(os.getpid()))
+        dl.get((shared or Publisher.remote()).publish.remote())
+
+dl.train(fit, workers=1)
+print("trained")
+wait("never")
+"""
+
 
 def first(cluster, program):
     program.wait_for_output("first")
@@ -93,3 +132,21 @@ def test_a_task_that_only_a_lost_member_waited_for_is_ended(cluster):
     assert not is_running(orphan)
     (cluster.work / "go").touch()
     program.wait()
+
+
+def test_so_is_one_whose_member_was_on_a_machine_that_fell_silent(make_hosts):
+    program = (hosts := make_hosts(slots=1)).start(HEAD + WAITS_ON_A_MACHINE, hosts.work)
+    orphan = int(first(hosts, program))
+    program.wait_for_output("waiting")
+    hosts.cut_off((hosts.work / "node").read_text())
+    program.wait_for_output("trained")
+    assert not is_running(orphan)
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_so_is_its_actor_unless_another_holds_that(cluster, is_shared):
+    program = cluster.start(HEAD + WAITS_FOR_AN_ACTOR, cluster.work, is_shared)
+    orphan = int(first(cluster, program))
+    os.kill(int((cluster.work / "member").read_text()), signal.SIGKILL)
+    program.wait_for_output("trained")
+    assert is_running(orphan) == is_shared

@@ -143,7 +143,7 @@ class TaskManager:
     def _join(self, connection: Connection, request: m.RegisterWorker) -> int:
         if request.lease.id not in self._job.owners:
             raise FencedError("the program has given this worker up")
-        self._job.joined.add(request.lease.id)
+        self._job.joined[request.lease.id] = connection
         self._requesters[connection] = requester = Requester(connection.notify, request.lease)
 
         def leave() -> None:
@@ -156,14 +156,22 @@ class TaskManager:
             self.references.drop([ref for ref, count in requester.holds.items() for _ in range(count)])
             # Its successor makes these calls again, and theirs must be the last word.
             for task in awaited:
-                if task and task.call.role == "task" and not self.references.is_wanted(task):
+                if task and task.call.role in ("task", "method") and not self.references.is_wanted(task):
                     inputs = list(map(self.references.producer, task.call.needs + task.call.refs))
-                    if self._stop(task, force=True):
+                    if self._stop(task, force=True) or self._end_unshared_actor(task):
                         awaited += inputs
             self.act()
 
         connection.on_close(leave)
         return next(self._first_ids)
+
+    def _end_unshared_actor(self, task: TaskRecord) -> bool:
+        """A running method cannot be stopped alone. But its actor can, if nothing else will ever call it."""
+        actor = self._actors.get(task.call.actor)
+        if not (actor and task.pending and self.references.holds(task.call.actor) == 1):
+            return False
+        self._kill(m.Kill(task.call.actor, True))
+        return True
 
     def unmet_need(self, member: str, gang: list[Lease]) -> str | None:
         """What a member waits for, if no node has room for that beside its gang and its job's actors."""

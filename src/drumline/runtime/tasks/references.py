@@ -116,6 +116,9 @@ class ReferenceTable:
         entries = filter(None, map(self._entries.get, task.results))
         return task.is_left_running or any(entry.holds for entry in entries)
 
+    def holds(self, ref: int) -> int:
+        return self._entries[ref].holds
+
     def put(self, ref: int, value: Value | None) -> None:
         self._entries[ref] = entry = _Reference(ref, None)
         if value:

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from drumline.errors import ActorDiedError, TaskError, WorkerCrashedError
 from drumline.protocol.types import PLAIN, Lease, Preload
+from drumline.rpc.connection import Connection
 from drumline.runtime.leases import LeasePool, LeasePools
 from drumline.runtime.tasks import dispatch
 from drumline.runtime.tasks.actor_calls import ActorCalls
@@ -38,7 +39,7 @@ class JobState:
         # Each lasts while a process may call it, or a task or an actor may run again.
         self.definitions = weakref.WeakValueDictionary[str, Definition]()
         self.owners: dict[str, WorkerOwner] = {}  # By lease.
-        self.joined: set[str] = set()  # Of those leases, the ones whose workers can act on the cluster.
+        self.joined: dict[str, Connection] = {}  # Of those leases, the ones whose workers give orders.
         self.readers: defaultdict[str, set[str]] = defaultdict(set)  # The nodes with a copy of each object.
         self.cluster_slots = self.waiting_workers = 0
 
@@ -94,9 +95,9 @@ async def _run_worker(
     job.act(owner)
     end = await asyncio.shield(link.end)
     del job.owners[lease.id]
-    if lease.id in job.joined:
-        job.joined.remove(lease.id)
-        if not link.is_end_confirmed and lease.kind != "gang" and lease.node in job.pools.cluster.nodes:
+    if (orders := job.joined.pop(lease.id, None)) and not link.is_end_confirmed:
+        orders.abort()  # A lost machine closes nothing, and the calls that it waited for must end.
+        if lease.kind != "gang" and lease.node in job.pools.cluster.nodes:
             await job.workers.give_up(lease)  # Before its calls run again.
     return ActorExit(end.cause, link.death(), end.detail, link.is_end_confirmed)
 
