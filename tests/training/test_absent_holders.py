@@ -1,0 +1,75 @@
+"""A run waits for the machines that hold its checkpoint, or are to hold it."""
+
+import pytest
+
+UNREACHABLE = """
+    import sys, time
+    import numpy as np
+    import drumline as dl
+    from drumline.protocol.node_messages import ReadPart
+    from drumline.rpc.frames import ConnectionLostError
+    from drumline.rpc.pool import ConnectionPool
+    from drumline.training.checkpoints import reader
+
+    def fit(gang):
+        gang.track(weights=np.arange(3.0))
+
+    dl.train(fit, workers=1, name="run")
+    failures, ask = [int(sys.argv[1])], ConnectionPool.ask
+
+    async def ask_over_failed_links(pool, address, request, timeout_s):
+        if isinstance(request, ReadPart) and failures[0]:
+            failures[0] -= 1
+            raise ConnectionLostError(f"{address} did not answer")
+        return await ask(pool, address, request, timeout_s)
+
+    ConnectionPool.ask, reader.READ_TIMEOUT_S = ask_over_failed_links, 0
+    if failures[0] < 0:
+        reader.NODE_RETURN_S = 1
+    print(dl.load_checkpoint("run").state["weights"].sum())
+"""
+FINAL = """
+    import os, sys, time
+    import drumline as dl
+    from drumline.training.checkpoints import saver
+
+    def fit(gang):
+        print("holding", flush=True)
+        while not os.path.exists(sys.argv[1]):
+            time.sleep(0.02)
+        return "saved"
+
+    def in_haste(timeout_s, *rest, attempts=saver.attempts_async):
+        print("patience", timeout_s, flush=True)
+        return attempts(timeout_s / int(sys.argv[2]), *rest)
+
+    saver.attempts_async = in_haste
+    print(dl.train(fit, workers=1, name="run").values[0])
+"""
+
+
+@pytest.mark.xfail(strict=True, reason="only a node that the controller misses is waited for")
+def test_live_holders_that_the_program_cannot_reach_are_waited_for(cluster):
+    assert cluster.run(UNREACHABLE, "30").stdout.split() == ["3.0"]
+
+
+def test_the_wait_for_holders_out_of_reach_ends(cluster):
+    program = cluster.run(UNREACHABLE, "-1", check=False)
+    assert "DataLostError: no copy of the newest saved" in program.stderr and "not answer" in program.stderr
+
+
+@pytest.mark.parametrize("returns", [True, False])
+def test_the_final_checkpoint_waits_five_minutes_for_a_second_machine(make_cluster, returns):
+    cluster = make_cluster(nodes=2, slots=2)
+    program = cluster.start(FINAL, gate := cluster.work / "go", "1" if returns else "300")
+    program.wait_for_output("holding")
+    [other] = {"n0", "n1"} - {cluster.status()["gangs"][0]["members"][0]["node"]}
+    cluster.kill(other)
+    gate.touch()
+    if returns:
+        cluster.wait_for_status(lambda status: "final checkpoint" in (status["jobs"][0]["waiting_for"] or ""))
+        cluster.up()
+        assert program.wait().stdout.split()[-3:] == ["patience", "300.0", "saved"]
+    else:
+        assert program.wait(check=False).returncode != 0
+        assert "the final checkpoint could not be saved" in program.stderr
