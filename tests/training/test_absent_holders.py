@@ -3,7 +3,7 @@
 import pytest
 
 UNREACHABLE = """
-    import sys, time
+    import sys
     import numpy as np
     import drumline as dl
     from drumline.protocol.node_messages import ReadPart
@@ -48,7 +48,6 @@ FINAL = """
 """
 
 
-@pytest.mark.xfail(strict=True, reason="only a node that the controller misses is waited for")
 def test_live_holders_that_the_program_cannot_reach_are_waited_for(cluster):
     assert cluster.run(UNREACHABLE, "30").stdout.split() == ["3.0"]
 

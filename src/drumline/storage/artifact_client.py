@@ -13,7 +13,7 @@ from drumline.protocol.node_messages import ArtifactPart, CheckArtifact, HoldArt
 from drumline.protocol.types import Artifact, Caller, NodeInfo
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.channel import Channel
-from drumline.rpc.frames import FencedError
+from drumline.rpc.frames import ConnectionLostError, FencedError
 from drumline.rpc.pool import ConnectionPool
 
 COPIES = 2
@@ -23,6 +23,10 @@ HEDGE_AFTER_S, HEDGE_BYTES_PER_S = 1.5, 50e6
 HOLD_LIMIT_S, HOLD_LIMIT_BYTES_PER_S = 60.0, 1e6
 MAX_SOURCE_FAILURES = 3
 _DAMAGED = "its copy is damaged"
+
+
+class OutOfReachError(DataLostError):
+    """No copy could be read, but a holder that did not answer may have a good one."""
 
 
 def digest_of(data: bytes | bytearray | memoryview) -> str:
@@ -148,7 +152,9 @@ def _attempts(holders: Sequence[NodeInfo]) -> list[tuple[NodeInfo, float]]:
 
 def _no_copy(artifact: Artifact, problems: dict[str, Error]) -> DataLostError:
     why = "; ".join(f"{node}: {problem}" for node, problem in problems.items()) or "no holder is alive"
-    return DataLostError(f"no copy of {artifact.owner} at step {artifact.step} can be read ({why})")
+    is_silent = any(isinstance(problem, ConnectionLostError) for problem in problems.values())
+    kind = OutOfReachError if is_silent else DataLostError
+    return kind(f"no copy of {artifact.owner} at step {artifact.step} can be read ({why})")
 
 
 @contextlib.contextmanager

@@ -13,13 +13,13 @@ from drumline.errors import DataLostError
 from drumline.protocol.control_messages import NODE_RETURN_S, ListNodes, SavedCheckpoint
 from drumline.rpc.retry import attempts_async
 from drumline.runtime.session import Session
-from drumline.storage.artifact_client import read_part
+from drumline.storage.artifact_client import OutOfReachError, read_part
 from drumline.training.checkpoints.format import Manifest, Packed, Position, RankState, decode_manifest
 from drumline.training.messages import InitialState, Resumption
 
 T = TypeVar("T")
 
-READ_TIMEOUT_S = 30.0  # Unless a node is away, which may have a copy.
+READ_TIMEOUT_S = 30.0  # Unless a node that may have a copy is away or out of reach.
 RETRY_INTERVAL_S = 0.25
 
 
@@ -143,7 +143,10 @@ async def read_with_retries(
             problem = error
         began = began or time.monotonic()
         if (waited_s := time.monotonic() - began) > READ_TIMEOUT_S:
-            was_away, is_away = is_away, await _is_a_node_away(session)
+            was_away, is_away = (
+                is_away,
+                isinstance(problem, OutOfReachError) or await _is_a_node_away(session),
+            )
             if not (was_away or is_away):  # One that has just returned gets a try.
                 break
     raise DataLostError(
