@@ -12,7 +12,7 @@ from drumline.protocol import control_messages as messages
 from drumline.protocol.control_messages import NotRecordedError
 from drumline.protocol.drain_messages import Drain
 from drumline.protocol.node_messages import DropCopies, UnnotedCopies
-from drumline.protocol.types import Artifact
+from drumline.protocol.types import Artifact, NodeInfo
 from tests.control.harness import Bench
 from tests.control.test_runs import start
 
@@ -235,3 +235,46 @@ def test_a_single_host_that_boots_again_with_only_new_nodes_is_still_one_host():
     bench.register("new-n0"), bench.register("new-n1")
     program = bench.program()
     assert program.admit(program.open_run(1)).done
+
+
+def move_to_new_node(bench, id, host):
+    bench.kill(id)
+    node = bench.nodes.pop(id)
+    bench.nodes[f"new-{id}"] = type(node)(replace(node.info, id=f"new-{id}", host=host, address=f"{host}:1"))
+
+
+def admits_a_gang(bench):
+    program = bench.program()
+    return program.admit(program.open_run(1)).done
+
+
+@pytest.mark.xfail(strict=True, reason="only a node that returns links a host's names from two boots")
+def test_a_single_host_stays_one_over_several_boots_that_also_stop_its_controller():
+    bench = Bench(nodes=2)
+    for boot in "second", "third":
+        records = dict(bench.records)
+        for id in list(bench.nodes):
+            move_to_new_node(bench, id, boot)
+        bench.restart_controller(records)
+        bench.wait(4)
+        assert admits_a_gang(bench)
+
+
+def test_a_host_that_joins_before_the_first_has_reported_is_a_second_one():
+    bench = Bench(nodes=2)
+    bench.restart_controller(reporting=[])
+    for id in "m0", "m1":
+        bench.nodes[id] = type(bench.nodes["n0"])(NodeInfo(id, 0, "", "", "second", 2, 0))
+        bench.register(id)
+    bench.register("n0"), bench.register("n1")
+    bench.kill("n0"), bench.kill("n1")
+    assert not admits_a_gang(bench)
+
+
+def test_two_hosts_stay_two_if_one_returns_with_new_nodes():
+    bench = Bench(nodes=4, hosts=2)
+    bench.kill("n1"), bench.kill("n3")
+    for id in "n0", "n2":
+        move_to_new_node(bench, id, "after the boot")
+    bench.register("new-n0"), bench.register("new-n2")
+    assert not admits_a_gang(bench)
