@@ -226,7 +226,6 @@ def test_the_last_saved_checkpoint_counts_if_both_holders_of_an_unconfirmed_one_
     assert saved_step(bench) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="only a node that returns links a host's names from two boots")
 def test_a_single_host_that_boots_again_with_only_new_nodes_is_still_one_host():
     bench = Bench(nodes=2)
     for id, node in list(bench.nodes.items()):
@@ -245,18 +244,21 @@ def move_to_new_node(bench, id, host):
 
 def admits_a_gang(bench):
     program = bench.program()
-    return program.admit(program.open_run(1)).done
+    is_admitted = program.admit(run := program.open_run(1)).done
+    program.call(messages.FailRun(program.caller, run.id, "it was only a try"))
+    return is_admitted
 
 
-@pytest.mark.xfail(strict=True, reason="only a node that returns links a host's names from two boots")
 def test_a_single_host_stays_one_over_several_boots_that_also_stop_its_controller():
     bench = Bench(nodes=2)
     for boot in "second", "third":
-        records = dict(bench.records)
-        for id in list(bench.nodes):
+        records, old = dict(bench.records), list(bench.nodes)
+        for id in old:
             move_to_new_node(bench, id, boot)
         bench.restart_controller(records)
         bench.wait(4)
+        for id in {"n0", *old} - {"n1"}:  # A lone controller waits for all but one.
+            bench.send(messages.RemoveNode(id)).result()
         assert admits_a_gang(bench)
 
 

@@ -177,6 +177,8 @@ class Membership:
         info = replace(request.node, incarnation=max(previous, request.node.incarnation) + 1)
         if previous:
             self._note_reboot(self.records[id], info)
+        if not self.live and len(known := self._known_hosts()) == 1:  # No two hosts have run together.
+            self._rename_host(known.pop(), info.host)
         drain = self.records[id].drain if previous and request.node.incarnation else None
         self.records[id] = NodeRecord(id, info, request.pid, request.dir, request.versions, "alive")
         self.records[id].follows_reboots = True
@@ -193,6 +195,10 @@ class Membership:
         self._rotation[info.id] = member
         self.measurements.add(info, processor)
         self._note_old_reboots(info)
+        if self.hosts[info.host] == 1:  # Its host has not booted again after all.
+            for record in (each for each in self._kept() if each.rebooted_as and each.info.host == info.host):
+                record.rebooted_as = None
+                self._outbox.save(record)
         self._absent.discard(info.id)
         if self._outbox.now <= self._report_by:  # Each report extends the wait for the others.
             self._report_by = min(self._outbox.now + self._report_wait_s, 2 * MAX_SILENCE_S)
@@ -291,9 +297,12 @@ class Membership:
         # A node's address may move with it, so it is those of the nodes that are there already that tell.
         there = {_ip_of(each.info) for each in self._kept() if self._host_of(each) == now.host}
         if not there or _ip_of(before.info) in there:
-            for record in (each for each in self._kept() if self._host_of(each) == old):
-                record.rebooted_as = now.host
-                self._outbox.save(record)
+            self._rename_host(old, now.host)
+
+    def _rename_host(self, old: str, new: str) -> None:
+        for record in (each for each in self._kept() if self._host_of(each) == old != new):
+            record.rebooted_as = new
+            self._outbox.save(record)
 
     def _note_old_reboots(self, now: NodeInfo) -> None:
         """For the boots that an earlier release saw, only the address is left to go by."""

@@ -55,7 +55,7 @@ class NodeRecord(Record):
     state: Literal["alive", "dead", "unheard", "removed"]
     last_told: int | None = None  # Once it is dead, the newest revision that it can have heard of.
     drain: DrainMode | None = None  # It lasts as long as the node's process.
-    rebooted_as: str | None = None  # The name of its host, if a neighbour has returned under a new one.
+    rebooted_as: str | None = None  # The name of its host, if that has booted again since.
     follows_reboots: bool = False  # Not if it last joined under 0.4.0 or earlier, which noted none.
 
 
