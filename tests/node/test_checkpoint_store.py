@@ -85,7 +85,7 @@ async def test_a_repeated_part_is_stored_once_and_lasts_as_long_as_its_last_arti
     await asyncio.gather(*(node.call(HoldArtifact(CALLER, second, parts)) for _ in range(3)))
     assert sum(path.stat().st_size for path in files_of(node)) < len(LARGE) + 2000
     await node.link.call(PruneArtifacts(1, "r1", second))
-    assert len(files_of(node)) == 2
+    assert len(files_of(node)) == 3
     assert [await read(node, second, content) for content in (b"small", LARGE)] == [b"small", LARGE]
     await node.link.call(PruneArtifacts(1, "r1", None))
     assert files_of(node) == []
@@ -145,7 +145,7 @@ async def test_a_checkpoint_that_is_being_read_outlasts_newer_ones_but_not_its_r
         await node.link.call(PruneArtifacts(1, "r1", last := await hold(node, b"%d" % step, step=step)))
     assert len(files_of(node, "*.bundle")) == 2
     await node.link.call(PruneArtifacts(1, "r1", last, ended=True))
-    assert len(files_of(node)) == 1
+    assert len(files_of(node)) == 2
 
 
 @with_rig
@@ -187,7 +187,7 @@ async def test_a_damaged_copy_is_kept_but_not_offered_until_it_is_replaced(rig, 
     await node.link.call(NoteCommit(1, artifact := await hold(node, b"root", LARGE), 1))
     flip(files_of(node, pattern)[0], offset)
     assert await node.restart() == {}
-    assert len(files_of(node)) == 3
+    assert len(files_of(node)) == 4
     await hold(node, b"root", LARGE)
     assert await read(node, artifact, LARGE) == LARGE
     await node.link.call(PruneArtifacts(1, "r1", None))
@@ -202,7 +202,7 @@ async def test_a_damaged_copy_goes_on_the_controllers_word_and_a_sound_one_stays
     flip(files_of(node, "*.part")[0], 0)
     await node.restart()
     await node.link.call(DropCopies(1, [damaged, sound]))
-    assert len(files_of(node)) == 2
+    assert len(files_of(node)) == 3
     assert await read(node, sound, b"other") == b"other"
 
 
@@ -247,7 +247,7 @@ async def test_a_failed_write_is_refused_and_leaves_the_saved_copy(rig):
     resource.prlimit(node.process.pid, resource.RLIMIT_FSIZE, (2**20, 2**20))
     with pytest.raises(OutOfSpaceError):
         await hold(node, b"two", LARGE, step=2)
-    assert len(files_of(node)) == 1
+    assert len(files_of(node)) == 2
     assert await read(node, saved, b"one") == b"one"
 
 
@@ -315,7 +315,7 @@ async def test_the_scrub_finds_damage_that_nobody_reads(rig, monkeypatch):
     held = open_vault(rig, lost := [])
     (damaged, parts), (intact, others) = artifact_of(b"one"), artifact_of(b"two", step=2)
     await held.hold(damaged, parts)
-    flip(next((rig.folder / "vault").iterdir()), -1)
+    flip(next((rig.folder / "vault").glob("*.bundle")), -1)
     await held.hold(intact, others)
     scrub = asyncio.create_task(held.scrub_forever())
     assert await until(lambda: lost) == [damaged]
@@ -342,7 +342,7 @@ async def test_an_unknown_format_is_refused_and_left_alone(rig, monkeypatch):
         await open_vault(rig, []).hold(*artifact_of(b"root"))
     with pytest.raises(Error, match="has format 2"):
         open_vault(rig, [])
-    assert len(list((rig.folder / "vault").iterdir())) == 1
+    assert len(list((rig.folder / "vault").iterdir())) == 2
 
 
 @with_rig
@@ -353,12 +353,11 @@ async def test_a_bundle_whose_manifest_is_damaged_goes_with_its_run(rig):
     flip(next((rig.folder / "vault").glob("*.bundle")), 70)
     vault = open_vault(rig, [])
     await vault.prune(PruneArtifacts(1, "r2", None))
-    assert vault.doubted == [artifact] and len(list((rig.folder / "vault").iterdir())) == 3
+    assert vault.doubted == [artifact] and len(list((rig.folder / "vault").iterdir())) == 4
     await vault.prune(PruneArtifacts(1, "r1", None))
     assert not list((rig.folder / "vault").iterdir())
 
 
-@pytest.mark.xfail(strict=True, reason="without its manifest and its note, the node cannot tell whose it is")
 @with_rig
 async def test_a_bundle_that_was_never_committed_goes_with_its_run_though_its_manifest_is_damaged(rig):
     await open_vault(rig, []).hold(*artifact_of(b"root", LARGE))

@@ -76,7 +76,7 @@ class CheckpointStore:
         self._held: dict[Artifact, _HeldArtifact] = {}
         self._doubted: dict[Artifact, _HeldArtifact] = {}
         self._unknown: dict[Path, int | None] = {}  # As `files.Scan` has them.
-        self._identified: dict[Artifact, Path] = {}  # Those of them whose commit notes say what they are.
+        self._identified: dict[Artifact, Path] = {}  # Those of them whose labels say what they are.
         self._has_doubts = asyncio.Event()
         self._users: Counter[Path] = Counter()  # Of each file: held or doubted artifacts, and new ones.
         self._naming = asyncio.Lock()  # Orders renames and deletions, which run on several threads.
@@ -100,12 +100,9 @@ class CheckpointStore:
             for layout, revision in scanned:
                 kept[layout.artifact] = _HeldArtifact(layout, revision)
                 self._users.update(layout.files)
-                if revision is not None:  # 0.4.0 left its notes empty.
-                    files.name_in_note(layout, revision)
+                files.label(layout)  # 0.4.0 wrote none, and a power cut may have emptied it.
         self._unknown = found.unknown
-        self._identified = {
-            each: path for path in found.unknown if (each := files.identify(path, found.unknown[path]))
-        }
+        self._identified = {each: path for path in found.unknown if (each := files.identify(path))}
         for path in [*self._unknown, *(each.layout.path for each in found.doubted)]:
             log.error("%s is damaged or cannot be read. It is kept, and checked again", path)
             self._has_doubts.set()
@@ -265,8 +262,10 @@ class CheckpointStore:
             ]
             await self._release(released, also_remove=notes)
             for path in unknown.values():
-                if (revision := self._unknown.pop(path, None)) is not None:
-                    await off_loop(files.remove, [path, files.commit_note_of(path, revision)])
+                if path in self._unknown:
+                    revision = self._unknown.pop(path)
+                    notes = [] if revision is None else [files.commit_note_of(path, revision)]
+                    await off_loop(files.remove, [path, *notes, files.label_of(path)])
                     await self._remove_spare_parts()
 
     async def _remove_spare_parts(self) -> None:
@@ -296,7 +295,7 @@ class CheckpointStore:
                 await off_loop(files.sync_all, drafts.values())
                 async with self._naming:
                     if layout.artifact not in self._held:  # A repeat of the request may have overtaken this.
-                        await off_loop(files.publish, self._folder, drafts)
+                        await off_loop(files.publish, layout, drafts)
                         revision = self._unknown.pop(layout.path, None)
                         self._identified.pop(layout.artifact, None)
                         if replaced := self._doubted.pop(layout.artifact, None):

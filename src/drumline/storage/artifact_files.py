@@ -45,7 +45,7 @@ class ArtifactLayout(NamedTuple):
 
     @property
     def files(self) -> set[Path]:
-        return {self.path} | {extent.path for extent in self.parts.values()}
+        return {self.path, label_of(self.path)} | {extent.path for extent in self.parts.values()}
 
     def commit_note(self, revision: int) -> Path:
         return commit_note_of(self.path, revision)
@@ -65,6 +65,10 @@ class Scan(NamedTuple):
 
 def commit_note_of(bundle: Path, revision: int) -> Path:
     return bundle.with_suffix(f".{revision}.commit")
+
+
+def label_of(bundle: Path) -> Path:
+    return bundle.with_suffix(".label")
 
 
 def _seal(version: int, manifest: bytes) -> bytes:
@@ -128,32 +132,31 @@ def sync_all(paths: Iterable[Path]) -> None:
         sync(path)
 
 
-def publish(folder: Path, drafts: dict[Path, Path]) -> None:
+def publish(layout: ArtifactLayout, drafts: dict[Path, Path]) -> None:
     """Give fsynced drafts their final names. A crash midway leaves an artifact that `scan` doubts."""
     for final, draft in drafts.items():
         draft.replace(final)
-    sync(folder)
+    sync(layout.path.parent)
+    label(layout)
 
 
 def note_commit(layout: ArtifactLayout, revision: int) -> None:
     layout.commit_note(revision).touch(0o600)
     sync(layout.path.parent)
-    name_in_note(layout, revision)
 
 
-def name_in_note(layout: ArtifactLayout, revision: int) -> None:
+def label(layout: ArtifactLayout) -> None:
     """It is needed only to delete a bundle whose manifest is damaged, so a full disk may leave it out."""
-    with contextlib.suppress(OSError):
-        if not (note := layout.commit_note(revision)).stat().st_size:
-            write(note, 0, msgspec.json.encode(layout.artifact))
+    if not identify(layout.path):
+        with contextlib.suppress(OSError):
+            write(label_of(layout.path), 0, msgspec.json.encode(layout.artifact))
 
 
-def identify(bundle: Path, revision: int | None) -> Artifact | None:
-    """Whose a bundle is, without its manifest. Its name is the digest of what its commit note holds."""
-    if revision is not None:
-        with contextlib.suppress(OSError), commit_note_of(bundle, revision).open("rb") as note:
-            if digest_of(named := note.read()) == bundle.stem:
-                return msgspec.json.decode(named, type=Artifact)
+def identify(bundle: Path) -> Artifact | None:
+    """Whose a bundle is, without its manifest. Its name is the digest of what its label holds."""
+    with contextlib.suppress(OSError), label_of(bundle).open("rb") as file:
+        if digest_of(named := file.read()) == bundle.stem:
+            return msgspec.json.decode(named, type=Artifact)
     return None
 
 
