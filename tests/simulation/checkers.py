@@ -18,7 +18,8 @@ class Checkers:
         self.acknowledged = {}  # Each run's newest artifact.
         # After a disk is put back, what no node remembers may be done again. Checkpoints must still hold.
         self.is_rolled_back = False
-        self.may_use_one_host = False  # An operator has removed the other.
+        self.given_up = set()  # Nodes that an operator has asked to remove.
+        self._removed = set()  # Those that the records on disk have as removed just now.
         self._requests = {}
         self._noted = defaultdict(set)
         self._recorded = set()
@@ -64,6 +65,8 @@ class Checkers:
         elif value and key.startswith("node/"):
             (node,) = schema.load({key: value}, schema.NodeRecord)
             self.require(node.state == "alive" or node.id in self.disturbed, "false death", node.id)
+            is_removed = node.state == "removed" and node.id in self.given_up
+            (self._removed.add if is_removed else self._removed.discard)(node.id)
 
     def on_noted(self, node, artifact):
         self._noted[artifact].add(node.id)
@@ -102,13 +105,13 @@ class Checkers:
 
     def _is_on_two(self, artifact, or_same):
         def hosts(nodes):
-            return 1 if self.may_use_one_host else len({self.cluster.nodes[id].info.host for id in nodes})
+            return len({self.cluster.nodes[id].info.host for id in nodes})
 
         return any(
             other.owner == artifact.owner
             and (other.order > artifact.order or (or_same and other == artifact))
             and len(nodes) >= min(2, len(self.cluster.nodes))
-            and hosts(nodes) >= min(2, hosts(self.cluster.nodes))
+            and hosts(nodes) >= min(2, hosts(self.cluster.nodes.keys() - self._removed))
             for other, nodes in self._noted.items()
         )
 

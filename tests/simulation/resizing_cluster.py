@@ -5,6 +5,8 @@ from tests.simulation.checkers import Checkers
 from tests.simulation.cluster import FAULTS_BEGIN_S, FAULTS_END_S, Cluster
 from tests.simulation.nodes import Node
 
+REMOVAL_S = 2 * FAULTS_END_S
+
 
 class ResizeCheckers(Checkers):
     def _on_reply(self, request, acknowledged_before, value):
@@ -17,6 +19,7 @@ class ResizeCheckers(Checkers):
 
 class ResizingCluster(Cluster):
     checkers_class = ResizeCheckers
+    drew_second_host = False
 
     def __init__(self, seed, trace=False):
         super().__init__(seed, trace)
@@ -37,17 +40,36 @@ class ResizingCluster(Cluster):
             if all(each.finished or each.excused for each in self.workloads.values()):
                 self.nodes[node.info.id] = Node(self, self._infos[node.info.id], node.disk)
             else:
-                others = {info.host for id, info in self._infos.items() if id != node.info.id}
-                if (
-                    len(others) == 1 and node.info.host not in others
-                ):  # Nothing is saved until it is given up.
-                    self.checkers.may_use_one_host = True
-                    self.operator.start(self.operator.ask(RemoveNode(node.info.id)))
+                self._meanwhile(node.info.id)
                 self.world.after(1.0, return_once_all_have_finished)
 
-        if (node := self.random.choice(list(self.nodes.values()))).alive:
+        if (node := self._choose(self.random.choice(list(self.nodes.values())))).alive:
             self.world.log("FAULT", "_take_node_away", node.info.id)
             self.checkers.disturbed.add(node.info.id)
             self.checkers.restart_hold_clocks()
             node.kill(self.random.random() < 0.5)
             self.world.after(1.0, return_once_all_have_finished)
+
+    def is_second_host(self, id):
+        others = {info.host for other, info in self._infos.items() if other != id}
+        return len(others) == 1 and self._infos[id].host not in others
+
+    def _choose(self, drawn):
+        """Nothing may be saved without the second host, so `LostHostCluster` takes that case."""
+        self.drew_second_host = self.is_second_host(drawn.info.id)
+        return self.nodes["n0"] if self.drew_second_host else drawn
+
+    def _meanwhile(self, id):
+        """The jobs must finish with no operator's help."""
+
+
+class LostHostCluster(ResizingCluster):
+    """The second host's only node goes. Nothing may be saved on one host until its removal is on disk."""
+
+    def _choose(self, drawn):
+        return drawn
+
+    def _meanwhile(self, id):
+        if self.world.now > REMOVAL_S:
+            self.checkers.given_up.add(id)
+            self.operator.start(self.operator.ask(RemoveNode(id)))

@@ -7,7 +7,7 @@ from tests.simulation.engine import Engine
 from tests.simulation.fleet import Fleet
 from tests.simulation.generation import Generation
 from tests.simulation.moving_cluster import MovingCluster
-from tests.simulation.resizing_cluster import ResizingCluster
+from tests.simulation.resizing_cluster import LostHostCluster, ResizingCluster
 from tests.simulation.shared_cluster import SharedCluster
 from tests.simulation.store import Store
 
@@ -25,7 +25,9 @@ def simulate(seed, trace=False):
         Copies(seed).run()
         MovingCluster(seed, trace).run()
     if seed % RESIZING_EVERY == 1:
-        ResizingCluster(seed, trace).run()
+        (cluster := ResizingCluster(seed, trace)).run()
+        if cluster.drew_second_host:
+            LostHostCluster(seed, trace).run()
     if seed % LINKS_EVERY == 2:
         BrokenLinks(seed, trace).run()
     if seed % SHARED_EVERY == 4:
