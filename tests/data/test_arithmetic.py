@@ -217,3 +217,30 @@ def test_a_struct_of_integers_times_one_of_floats_keeps_its_fractions():
     rows = pl.DataFrame({"counts": [{"bus": 1, "tram": 3}], "weights": [{"bus": 0.5, "tram": 0.25}]})
     weighted = dl.from_polars(rows).select(c("counts") * c("weights"))
     assert weighted.collect().item() == {"bus": 0.5, "tram": 0.75}
+
+
+FLAG, NARROW = pl.when(sold > unsold).then(1).otherwise(0), unsold.cast(pl.Float32)
+
+
+@pytest.mark.xfail(strict=True, reason="the checked run gets a type of its own")
+@pytest.mark.parametrize(
+    "expression",
+    [
+        (2 * FLAG - 1) * NARROW,
+        NARROW / (FLAG + 1),
+        NARROW.fill_null(1 - FLAG),
+        pl.when(sold > 0).then(-FLAG).otherwise(2) * NARROW,
+        pl.coalesce(c("key").cast(pl.Int8), 1 - FLAG),
+    ],
+    ids=str,
+)
+def test_arithmetic_on_chosen_literals_takes_the_other_operands_type(expression):
+    rows = dl.from_polars(ROWS)
+    assert_frame_equal(rows.select(x=expression).collect(), ROWS.select(x=expression))
+    largest = [each.group_by("key").agg(x=expression.max()) for each in (rows, ROWS)]
+    assert_frame_equal(largest[0].collect(), largest[1])
+
+
+def test_arithmetic_on_chosen_literals_must_fit(rows):
+    with pytest.raises(dl.PlanError, match="does not fit"):
+        rows.select(FLAG * 2_000_000_000 * 2).collect()

@@ -3,6 +3,7 @@
 import bz2
 import contextlib
 import datetime as dt
+import json
 import lzma
 import zipfile
 
@@ -318,3 +319,33 @@ def test_the_last_day_may_lie_beyond_the_sample(tmp_path):
 def test_a_guessed_time_keeps_its_seventh_digit(tmp_path):
     path = write(tmp_path / "a.csv", "t,n\n2027-01-04T10:00:00.1234567,1\n")
     assert read(dl.read_csv(path, try_parse_dates=True))["t"].dt.nanosecond().item() == 123_456_700
+
+
+@pytest.mark.xfail(strict=True, reason="each file is judged alone")
+def test_one_json_file_shows_the_order_of_all_files_dates(tmp_path):
+    write(tmp_path / "a.json", '{"v":"01/02/2027"}\n')
+    write(tmp_path / "b.json", '{"v":"25/01/2027"}\n')
+    days = read(dl.read_ndjson(tmp_path, schema={"v": pl.Date}))["v"]
+    assert days.to_list() == [dt.date(2027, 2, 1), dt.date(2027, 1, 25)]
+
+
+@pytest.mark.xfail(strict=True, reason="Polars cannot cast the null")
+@pytest.mark.parametrize(
+    ("dtype", "values"),
+    [
+        (pl.Array(pl.Int8, (2, 2)), [[[1, 2], [3, 4]], None]),
+        (pl.List(pl.Array(pl.Int8, (1, 2))), [[[[1, 2]], None], None]),
+        (pl.Struct({"a": pl.Array(pl.Int8, (1, 1, 2))}), [{"a": [[[1, 2]]]}, {"a": None}, None]),
+    ],
+    ids=str,
+)
+def test_a_json_array_of_arrays_may_be_null(tmp_path, dtype, values):
+    path = write(tmp_path / "a.json", "".join(json.dumps({"v": each}) + "\n" for each in values))
+    column = read(dl.read_ndjson(path, schema={"v": dtype}))["v"]
+    assert (column.dtype, column.to_list()) == (dtype, values)
+
+
+@pytest.mark.xfail(strict=True, reason="its digits make the guess nanoseconds")
+def test_the_last_day_may_have_nine_digits(tmp_path):
+    path = write(tmp_path / "a.csv", "t,n\n2027-01-02 03:04:05,1\n9999-12-31 23:59:59.999999999,2\n")
+    assert read(dl.read_csv(path, try_parse_dates=True))["t"].dt.year().to_list() == [2027, 9999]

@@ -40,6 +40,43 @@ def test_a_run_of_0_3_resumes_on_a_csv_file_with_decimal_commas(tmp_path, as_0_3
     assert resumes(dl.read_csv(path).select("id"))
 
 
+@pytest.mark.xfail(strict=True, reason="the guessed types are in the fingerprint")
+@pytest.mark.parametrize("is_used", [False, True])
+@pytest.mark.parametrize(
+    ("folder", "time", "old_type"),
+    [
+        ("logs", "2027-01-01T00:00:00.000000001", pl.Datetime("us")),
+        ("logs", "25/01/27", pl.Date()),
+        ("at=27-01-05", None, pl.Date()),
+    ],
+)
+def test_a_run_of_0_4_resumes_unless_it_used_a_time_that_is_now_guessed_otherwise(
+    tmp_path, monkeypatch, connected, folder, time, old_type, is_used
+):
+    def train(rows, resume):
+        rows = rows.select(pl.col("id") + (pl.col("at").cast(pl.String).str.len_bytes() if is_used else 0))
+        name = f"guessed {len(time or '')} {is_used}"
+        return dl.train(order_sensitive(1 + resume, 50), rows, workers=1, name=name, resume=resume)
+
+    (tmp_path / folder).mkdir()
+    (tmp_path / folder / "a.csv").write_text(
+        "id,at\n" + f"1,{time}\n" * 100 if time else "id\n" + "1\n" * 100
+    )
+    old = dl.read_csv(tmp_path, try_parse_dates=True)
+    source = old.plan.source
+    source.sampled_schema = pl.Schema(source.sampled_schema | {"at": old_type})
+    source.read = lambda *_, **__: (pl.DataFrame({"id": [1] * 100, "at": "as it was read"}) for _ in [0])
+    with monkeypatch.context() as patch:
+        patch.setenv("DRUMLINE_DATASET_VERSION", "4")
+        train(old, resume=False)
+    rows = dl.read_csv(tmp_path, try_parse_dates=True)
+    if is_used:
+        with pytest.raises(dl.ResumeError, match="read a date or time otherwise"):
+            train(rows, resume=True)
+    else:
+        assert train(rows, resume=True).steps == 4
+
+
 def test_a_run_of_0_3_resumes_with_a_package_from_another_folder(make_cluster, tmp_path):
     (tmp_path / "units.py").write_text("def miles(km):\n    return km * 2\n")
     program = """
