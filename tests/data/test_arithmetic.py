@@ -222,13 +222,19 @@ def test_a_struct_of_integers_times_one_of_floats_keeps_its_fractions():
 FLAG, NARROW = pl.when(sold > unsold).then(1).otherwise(0), unsold.cast(pl.Float32)
 
 
-@pytest.mark.xfail(strict=True, reason="the checked run gets a type of its own")
 @pytest.mark.parametrize(
     "expression",
     [
         (2 * FLAG - 1) * NARROW,
         NARROW / (FLAG + 1),
         NARROW.fill_null(1 - FLAG),
+        (FLAG - 1) / (FLAG + 1) * NARROW,
+        (1 - FLAG.fill_null(0)) * NARROW,
+        (FLAG * 3) // 2 % 5 * NARROW,
+        (FLAG + 1) ** 2 * NARROW,
+        (FLAG - 1).abs() * 0.5 * NARROW,
+        (1 - FLAG).clip(0, 1) * NARROW.cast(pl.Float16),
+        pl.when(sold > 0).then(1 - FLAG).otherwise(NARROW),
         pl.when(sold > 0).then(-FLAG).otherwise(2) * NARROW,
         pl.coalesce(c("key").cast(pl.Int8), 1 - FLAG),
     ],

@@ -321,7 +321,6 @@ def test_a_guessed_time_keeps_its_seventh_digit(tmp_path):
     assert read(dl.read_csv(path, try_parse_dates=True))["t"].dt.nanosecond().item() == 123_456_700
 
 
-@pytest.mark.xfail(strict=True, reason="each file is judged alone")
 def test_one_json_file_shows_the_order_of_all_files_dates(tmp_path):
     write(tmp_path / "a.json", '{"v":"01/02/2027"}\n')
     write(tmp_path / "b.json", '{"v":"25/01/2027"}\n')
@@ -329,7 +328,6 @@ def test_one_json_file_shows_the_order_of_all_files_dates(tmp_path):
     assert days.to_list() == [dt.date(2027, 2, 1), dt.date(2027, 1, 25)]
 
 
-@pytest.mark.xfail(strict=True, reason="Polars cannot cast the null")
 @pytest.mark.parametrize(
     ("dtype", "values"),
     [
@@ -345,7 +343,6 @@ def test_a_json_array_of_arrays_may_be_null(tmp_path, dtype, values):
     assert (column.dtype, column.to_list()) == (dtype, values)
 
 
-@pytest.mark.xfail(strict=True, reason="its digits make the guess nanoseconds")
 def test_the_last_day_may_have_nine_digits(tmp_path):
     path = write(tmp_path / "a.csv", "t,n\n2027-01-02 03:04:05,1\n9999-12-31 23:59:59.999999999,2\n")
     assert read(dl.read_csv(path, try_parse_dates=True))["t"].dt.year().to_list() == [2027, 9999]

@@ -40,7 +40,6 @@ def test_a_run_of_0_3_resumes_on_a_csv_file_with_decimal_commas(tmp_path, as_0_3
     assert resumes(dl.read_csv(path).select("id"))
 
 
-@pytest.mark.xfail(strict=True, reason="the guessed types are in the fingerprint")
 @pytest.mark.parametrize("is_used", [False, True])
 @pytest.mark.parametrize(
     ("folder", "time", "old_type"),

@@ -1,6 +1,7 @@
-"""The types that releases 0.1.0 and 0.2.0 guessed, which their fingerprints hold even for unused columns.
+"""The types that earlier releases guessed, which their fingerprints hold even for unused columns.
 
-Polars guessed them, from each sampled file's first rows. That the rows are the same is checked apart.
+In 0.1.0 and 0.2.0 Polars guessed them, from each sampled file's first rows.
+That the rows are the same is checked apart.
 """
 
 import copy
@@ -11,7 +12,7 @@ from typing import Any
 
 import polars as pl
 
-from drumline.data.io.drift import widen
+from drumline.data.io.drift import in_microseconds, widen
 from drumline.data.io.files import FileSource
 from drumline.data.io.hive import partition_of
 from drumline.data.io.listing import Piece
@@ -19,6 +20,7 @@ from drumline.data.io.ndjson import NdjsonFormat
 from drumline.data.io.source import Split, Tally
 from drumline.data.io.storage import File
 from drumline.data.io.text import SAMPLE_BYTES, Lines
+from drumline.data.io.times import is_dated
 from drumline.errors import InputError
 
 _ROWS = 100
@@ -45,6 +47,19 @@ def with_old_types(source: FileSource) -> FileSource:
     guessed = {name: types[name] for name in source.guessed if types.get(name, pl.Null) != pl.Null}
     old.schema = pl.Schema({**source.sampled_schema, **guessed, **old.hive})
     return source if (old.schema, old.hive) == (source.schema, source.hive) else old
+
+
+def with_times_of_0_4(source: FileSource) -> FileSource:
+    """As above, for 0.3.0 and 0.4.0. They guessed microseconds for nanoseconds, and dates for `27-01-05`."""
+    if not (source.hive or source.stated_options.get("try_parse_dates")):
+        return source
+    changed = {}
+    for name, dtype in with_old_types(source).schema.items():
+        if is_dated(dtype) and (now := source.schema[name]) != dtype:
+            changed[name] = dtype if now == pl.String else in_microseconds(now)
+    old = copy.copy(source)
+    old.sampled_schema = pl.Schema(source.sampled_schema | changed)
+    return source if old.sampled_schema == source.sampled_schema else old
 
 
 def _types_in(source: FileSource, file: File) -> dict[str, Any]:

@@ -24,7 +24,7 @@ from drumline.data.logical.pinning import Pinned, pin
 from drumline.data.logical.plan import Aggregate, Plan, Scan, walk
 from drumline.data.logical.window_nodes import Totals, Window
 from drumline.data.old_records import misreading, old_fingerprint
-from drumline.data.old_types import with_old_types
+from drumline.data.old_types import with_old_types, with_times_of_0_4
 from drumline.data.operators.blocks import count_rows
 from drumline.data.planner import record
 from drumline.data.planner.planner import plan_last_stage
@@ -55,7 +55,9 @@ def earlier_terms(plan: Plan | None) -> list[dict[str, str]]:
     if plan is None:
         return []
     pins, found = list(pin(plan).pins.values()), []
-    for release, each in ("0.4", plan), ("0.3", plan), ("0.3", _with_sources(plan, _without_decimal_commas)):
+    plans = dict.fromkeys([plan, _with_sources(plan, with_times_of_0_4)])
+    forms = [(release, each) for each in plans for release in ("0.4", "0.3")]
+    for release, each in forms + [("0.3", _with_sources(each, _without_decimal_commas)) for each in plans]:
         present = digesting_as.set(release)  # type: ignore[arg-type]
         try:
             found.append(terms(each, fingerprint.fingerprint(each, pins)))
@@ -107,6 +109,12 @@ def may_be_misread_by_0_3(plan: Plan, saved: bytes) -> bool:
     if record.version_of(saved) >= Version.V0_4:
         return False
     return any(s.operator == "read_csv" or s.schema != s.sampled_schema for s in _file_sources(plan))
+
+
+def may_be_misread_by_0_4(plan: Plan, saved: bytes) -> bool:
+    """Whether the run began before release 0.5.0, on files whose times now get another type."""
+    is_earlier = record.version_of(saved) < Version.V0_5
+    return is_earlier and any(with_times_of_0_4(source) is not source for source in _file_sources(plan))
 
 
 async def wrapped_sum(session: Session, plan: Plan, saved: bytes) -> str | None:

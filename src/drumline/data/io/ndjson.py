@@ -69,14 +69,22 @@ class NdjsonFormat:
     unknown_type = pl.Null()
 
     def suited_to(self, storage: Storage, files: Sequence[File], declared: Collection[str]) -> Self:
-        """Refuses dates of which a file's first lines do not show whether the day comes first."""
+        """Refuses dates of which no file's first lines show whether the day comes first."""
         dated = {name: dtype for name, dtype in self.chosen.items() if _dates_as_text(dtype) != dtype}
+        doubts, settled = dict[int, tuple[File, RecordError]](), set[int]()
         for file in files if dated else ():
             with self.decoder.open(storage, file) as text, suppress(pl.exceptions.PolarsError):
                 data = text.ahead(Lines(text.eol), SMALL_FILE_BYTES).replace(text.eol, b"\n")
-                for texts, _ in _date_texts(data, dated) if data else ():
+                for at, (texts, _) in enumerate(_date_texts(data, dated) if data else ()):
                     if doubt := on_dates(texts):
-                        raise RecordError(_offset_of(texts[doubt[0]], data), doubt[1])
+                        doubts.setdefault(
+                            at, (file, RecordError(_offset_of(texts[doubt[0]], data), doubt[1]))
+                        )
+                    elif texts.str.contains("[0-9]").any():
+                        settled.add(at)
+        for file, error in (each for at, each in doubts.items() if at not in settled):
+            with self.decoder.open(storage, file):  # This gives the error its file and line.
+                raise error
         return self
 
     def noted_keys(self, storage: Storage, files: Sequence[File]) -> set[str]:
@@ -289,7 +297,8 @@ def _polars(data: bytes, schema: Mapping[str, Any], lenient: bool = False) -> pl
         lists, dtype = frame[name], schema[name]
         if lenient and isinstance(dtype, pl.Array):
             lists = lists.zip_with((lists.list.len() == dtype.size).fill_null(False), lists.clear(len(lists)))
-        frame = frame.with_columns(lists.cast(dtype))
+        # A wrong length fails even so. A strict cast also fails on a null for an array of arrays.
+        frame = frame.with_columns(lists.cast(dtype, strict=False))
     # Polars reads the items of a List(Null), which is the guess for empty lists, as nulls whatever they are.
     as_text = {name: text for name, dtype in schema.items() if (text := _items_as_text(dtype)) != dtype}
     if as_text and not lenient:

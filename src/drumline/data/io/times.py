@@ -22,8 +22,21 @@ def guessed_type(texts: pl.Series, by_polars: Any) -> Any:
         return by_polars
     if texts.str.contains(SHORT_YEAR).any():
         return pl.String()
-    is_finer = isinstance(by_polars, pl.Datetime) and texts.str.contains(NANOSECONDS).any()
+    is_finer = isinstance(by_polars, pl.Datetime) and _have_nanoseconds(texts, by_polars).any()
     return pl.Datetime("ns", by_polars.time_zone) if is_finer else by_polars
+
+
+def _have_nanoseconds(texts: pl.Series, dtype: pl.Datetime) -> pl.Series:
+    """Apart from those beyond their reach, such as the 9999-12-31 23:59:59.999999999 that means "never"."""
+    found = texts.str.contains(NANOSECONDS)
+    return found & ~_are_far(texts, dtype) if found.any() else found
+
+
+def _are_far(texts: pl.Series, dtype: pl.Datetime) -> pl.Series:
+    rows = texts.str.strip_chars().to_frame("time").write_csv().encode()
+    schema = {"time": pl.Datetime("us", dtype.time_zone)}
+    ticks = pl.read_csv(rows, schema=schema, ignore_errors=True)["time"].to_physical()
+    return (ticks.abs() > _MICROSECONDS_IN_NS).fill_null(False)
 
 
 def may_be_changed(values: pl.Series) -> bool:
@@ -40,14 +53,11 @@ def changes(texts: pl.Series, dtype: Any, is_guessed: bool) -> Iterator[tuple[pl
     as_text = "Give it the type pl.String, and parse it with str.to_date(format)."
     found = [(texts.str.contains(SHORT_YEAR), f"has a year of fewer than four digits. {as_text}")]
     if isinstance(dtype, pl.Datetime) and dtype.time_unit == "ns":
-        rows = texts.str.strip_chars().to_frame("time").write_csv().encode()
-        schema = {"time": pl.Datetime("us", dtype.time_zone)}
-        ticks = pl.read_csv(rows, schema=schema, ignore_errors=True)["time"].to_physical()
         cause = (
             "is outside the years 1677 to 2262, which nanoseconds reach. Give it the type pl.Datetime('us')."
         )
-        found.append((ticks.abs() > _MICROSECONDS_IN_NS, cause))
+        found.append((_are_far(texts, dtype), cause))
     elif isinstance(dtype, pl.Datetime) and is_guessed:
         cause = "has nanoseconds, which the guessed type would lose. Give it the type pl.Datetime('ns')."
-        found.append((texts.str.contains(NANOSECONDS), cause))
+        found.append((_have_nanoseconds(texts, dtype), cause))
     return ((which.fill_null(False), cause) for which, cause in found if which.any())

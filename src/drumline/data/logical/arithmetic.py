@@ -178,7 +178,10 @@ class _Checker:
         if not _MAY_WRAP.search(json.dumps(node)):
             return node
         if (wide := self._wide(node)) is not None:
-            return to_tree(self._guarded(from_tree(wide)).cast(self._type(node)))
+            fitted = self._guarded(from_tree(wide)).cast(self._type(node))
+            return to_tree(
+                pl.when(fitted.is_not_null()).then(from_tree(node)) if self._is_untyped(node) else fitted
+            )
         match node:
             case {"Cast": {"options": "Overflowing"}}:
                 return node
@@ -382,7 +385,19 @@ class _Checker:
         return any(_is_link(each) and self._is_integer(each) for each in operands) and (
             self._type(node) in (pl.Boolean, pl.Float64)
             and all(self._type(each).is_integer() or self._type(each) == pl.Float64 for each in operands)
+            and not self._is_untyped(node)
         )
+
+    def _is_untyped(self, node: Tree) -> bool:
+        """Like a literal, arithmetic on `when(...).then(1)` takes the type of what it is combined with."""
+        if '"Ternary"' not in json.dumps(node) or self._type(node) not in (
+            pl.Int32,
+            pl.Int64,
+            pl.UInt64,
+            pl.Float64,
+        ):
+            return False
+        return self._type(to_tree(from_tree(node) * pl.lit(1).cast(pl.Float32))) == pl.Float32
 
     def _is_integer(self, node: Tree) -> bool:
         """Asks Polars only about the leaves, since `sum(columns)` has as many levels as columns."""

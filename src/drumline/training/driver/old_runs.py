@@ -18,6 +18,10 @@ _ADVICE_FOR_0_3 = (
     "otherwise. If they end in empty rows that are no data, pass empty_rows='skip' and resume. Otherwise "
     "start a new run, from load_checkpoint if its model is worth keeping"
 )
+_ADVICE_FOR_0_4 = (
+    "The release that began it read a date or time otherwise: it dropped nanoseconds, and took a year of two "
+    "digits for the first century. Start a new run, with init_from if its model is worth keeping"
+)
 
 
 async def old_terms(plan: Plan | None) -> dict[str, str]:
@@ -37,10 +41,13 @@ async def check_rows(
         return
     if not has_old_terms and (cause := await asyncio.to_thread(resuming.skipped_partition, plan, record)):
         raise ResumeError(f"cannot resume the run: {cause}. {_ADVICE_FOR_0_3}")
-    if not has_old_terms and not resuming.may_be_misread_by_0_3(plan, record):
+    if has_old_terms or resuming.may_be_misread_by_0_3(plan, record):
+        advice = MISREAD_ADVICE if has_old_terms else _ADVICE_FOR_0_3
+    elif await asyncio.to_thread(resuming.may_be_misread_by_0_4, plan, record):
+        advice = _ADVICE_FOR_0_4
+    else:
         return
     if cause := await _other_rows(session, plan, name, rules, saved):
-        advice = MISREAD_ADVICE if has_old_terms else _ADVICE_FOR_0_3
         raise ResumeError(f"cannot resume the run on {resuming.file_labels(plan)}: {cause}. {advice}")
 
 
