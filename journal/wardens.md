@@ -13,7 +13,7 @@ ends, the pipes close, and the kernel kills their owners. The controller tells e
 | Renewing only while a leader answers | Every gang would end in an outage of the controllers |
 | Holding a process in a signal handler until its node has rejoined | It would spare a suspended host its restart, but native code and other threads write on meanwhile |
 | One pipe for all | Whether closing one reader signals the others depends on the kernel |
-| Guarding tasks and actors too | A suspended host would lose its actors' state, which cannot be made again |
+| Guarding tasks and actors on a lone host too | Nothing is replaced while it is suspended, and it would lose its actors' state, which cannot be made again |
 
 The lease is 2 s longer than the controller's present limit on silence. So it ends nothing on a node that counts as alive, unless the controller stood still as well.
 

@@ -4,14 +4,12 @@ import json
 
 from drumline.training.collectives.relay.reports import LongSums
 from drumline.training.driver.hubs.trial import FIRST_WAIT_S, HubTrial
+from tests.support.machines import EACH_NODE_A_MACHINE
 from tests.support.waiting import wait_for
 
 # Each logical node is then a machine of its own, and none seems too slow on a busy host.
-APART = """
-import os
-from drumline import linux
+APART = f"""{EACH_NODE_A_MACHINE}
 from drumline.control import moves
-linux.machine_name = lambda: str(os.getpgrp())
 moves.FARTHEST_HUB = 1e9
 """
 

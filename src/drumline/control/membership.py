@@ -223,7 +223,7 @@ class Membership:
         # Longer than any silence that is put up with, so that it ends nothing on a node that counts as alive.
         lease_s = MIN_WARD_LEASE_S - SILENCE_S + self._silence_limit_s + self._allowance_s(member)
         member.ward_leases_s = member.ward_leases_s[1], lease_s
-        return Heard(member.rest_s, self.saved_revision, wanted, self.epoch, lease_s)
+        return Heard(member.rest_s, self.saved_revision, wanted, self.epoch, lease_s, len(self.hosts) > 1)
 
     def quiet_at(self, id: str) -> float:
         """By when a silent node's members and programs have ended, if the node is paused."""

@@ -192,6 +192,7 @@ class NodeDaemon:
 
     def on_heartbeat_answered(self, heard: Heard) -> None:
         self._wards.lease_s = heard.ward_lease_s
+        self._workers.guard_all(heard.has_other_hosts)
         if self._folder.witness(self._config.id, heard):
             self._tasks.spawn(self._folder.write_allegiance())
         if heard.wanted:

@@ -1,4 +1,4 @@
-"""Has the kernel end a node's gang members and submitted programs if the node stands still for too long.
+"""Has the kernel end a node's workers and submitted programs if the node stands still for too long.
 
 They write the user's files, and a paused machine may wake after their successors have. The warden is a small
 process that holds a lifeline of each, and a timer that the node keeps putting off. See journal/wardens.md.

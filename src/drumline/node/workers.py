@@ -42,6 +42,7 @@ class _WorkerProcess:
         self.started: asyncio.Future[WorkerInfo] = asyncio.get_running_loop().create_future()
         self.process: Process | None = None
         self.abort_reason: str | None = None
+        self.is_guarded = False
 
     def report_end(self, outcome: Exit) -> None:
         if outcome.cause == "lease ended" and self.abort_reason:
@@ -80,6 +81,7 @@ class Workers:
         self._running: dict[str, _WorkerProcess] = {}
         self._assigned = asyncio.Event()
         self._expiry_timer: asyncio.TimerHandle | None = None
+        self._guards_all = False
 
     @property
     def leases(self) -> list[Lease]:
@@ -100,6 +102,27 @@ class Workers:
         self._assigned.set()
         self._forkers.plain.expect_work(bool(self._table.held))
         self._expire_unused()
+
+    def guard_all(self, is_wanted: bool) -> None:
+        """Not on a lone host: nothing is replaced while that stands still, so its actors keep their state."""
+        if is_wanted and not self._guards_all:
+            for worker in self._running.values():
+                self._tasks.spawn(self._guard_late(worker))
+        self._guards_all = is_wanted
+
+    async def _guard(self, worker: _WorkerProcess) -> None:
+        if (process := worker.process) and not worker.is_guarded:
+            worker.is_guarded = True
+            with contextlib.ExitStack() as on_failure:
+                on_failure.callback(process.kill)
+                await self._wards.prepare()
+                if not process.ended.done():
+                    self._wards.guard(process)
+                on_failure.pop_all()
+
+    async def _guard_late(self, worker: _WorkerProcess) -> None:
+        with contextlib.suppress(OSError):  # It has been killed, which is reported as any end is.
+            await self._guard(worker)
 
     def end(self, lease_id: str) -> None:
         self._table.end(lease_id)
@@ -180,12 +203,8 @@ class Workers:
             finally:
                 for output in outputs:
                     os.close(output)
-            if worker.lease.kind == "gang" and not worker.lease.in_group:
-                with contextlib.ExitStack() as on_failure:
-                    on_failure.callback(worker.process.kill)
-                    await self._wards.prepare()
-                    self._wards.guard(worker.process)
-                    on_failure.pop_all()
+            if self._guards_all or (worker.lease.kind == "gang" and not worker.lease.in_group):
+                await self._guard(worker)
             worker.started.set_result(info)
             if worker.lease.id not in self._table.held:
                 worker.process.kill()

@@ -103,6 +103,7 @@ class Heard(Struct, array_like=True):
     wanted: TakeSpeedSample | None = None  # To come with a later heartbeat.
     epoch: int = 0  # For the `Witness` too.
     ward_lease_s: float = MIN_WARD_LEASE_S
+    has_other_hosts: bool = False  # Then the node's host may stand still while the cluster goes on.
 
 
 class Heartbeat(Request[Heard], id=102):

@@ -7,6 +7,7 @@ import time
 import pytest
 
 from drumline.protocol.control_messages import MIN_WARD_LEASE_S
+from tests.support.machines import EACH_NODE_A_MACHINE
 from tests.support.processes import is_running
 from tests.support.waiting import wait_for
 
@@ -34,8 +35,24 @@ def fit(gang):
     if gang.rank == 0:
         save()
 
+class Saver:
+    def save(self):
+        save()
+
 dl.connect()
-dl.train(fit, dl.range(20), workers=2) if sys.argv[2] == "member" else save()
+match sys.argv[2]:
+    case "member":
+        dl.train(fit, dl.range(20), workers=2)
+    case "program":
+        save()
+    case "task":
+        dl.get(dl.remote(save).remote())
+    case "actor":
+        saver = dl.remote(Saver).options(max_restarts=1).remote()
+        try:
+            dl.get(saver.save.remote())
+        except dl.ActorDiedError:
+            dl.get(saver.save.remote())
 """
 
 
@@ -61,7 +78,7 @@ with dl.reserve(1) as group:
 def start(cluster, who):
     """Returns the job, and the node of the process that is about to save."""
     path, first = cluster.write(PROGRAM), cluster.work / "first"
-    if who == "member":
+    if who != "program":
         job = cluster.start(path, cluster.work, who)
     else:
         job = cluster.start_cli("submit", path, "--", cluster.work, who)
@@ -79,6 +96,31 @@ def test_it_has_ended_before_its_successor_runs(cluster, who):
     assert (cluster.work / "seen").read_text() == "zombie"
     cluster.wait_for_node(node, "alive")
     assert not (cluster.work / "saved").exists()
+
+
+def on_own_machines(make_cluster, folder):
+    (folder / "sitecustomize.py").write_text(EACH_NODE_A_MACHINE)
+    cluster = make_cluster(up=False)
+    cluster.env["PYTHONPATH"] = str(folder)
+    return cluster.up(nodes=3, slots=1)
+
+
+@pytest.mark.parametrize("who", ["task", "actor"])
+def test_a_task_or_actor_of_a_paused_machine_is_ended_before_that_wakes(make_cluster, tmp_path, who):
+    job, node = start(cluster := on_own_machines(make_cluster, tmp_path), who)
+    cluster.pause(node)
+    job.wait()
+    wait_for(lambda: not is_running(int((cluster.work / "first").read_text())), "the first to end")
+    cluster.resume(node)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a task's next run does not wait for the lease's end")
+def test_a_task_has_ended_before_its_successor_runs(make_cluster, tmp_path):
+    job, node = start(cluster := on_own_machines(make_cluster, tmp_path), "task")
+    cluster.pause(node)
+    job.wait()
+    cluster.resume(node)
+    assert (cluster.work / "seen").read_text() == "zombie"
 
 
 def test_it_has_ended_though_the_gang_restarts_for_another_cause(make_cluster):
