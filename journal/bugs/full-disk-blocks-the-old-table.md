@@ -10,3 +10,4 @@
 marker is.
 
 **Test.** `tests/data/test_commits.py`: `test_a_full_disk_leaves_the_old_table`.
+The script that first showed it gives its disk 38 inodes. Since [each write stores a refusal](dead-write-on-a-full-disk.md), which takes two, its first write no longer fits and there is no old table to check. A second reader (a model) found that it passes with each count from 40 to 72.
