@@ -1,6 +1,7 @@
 """A split keeps the sides that it had in 0.4.0. Where it cannot, a model of then is not scored on it."""
 
 import datetime as dt
+from functools import partial
 from weakref import WeakKeyDictionary
 
 import numpy as np
@@ -164,21 +165,50 @@ def test_a_model_of_0_4_is_not_scored_on_sides_that_have_changed(tmp_path, monke
         assert all(step() for step in steps)
 
 
-@pytest.mark.xfail(strict=True, reason="the function's order is not noticed, or a cut has gone by it")
+def open_bug(before, reason):
+    return pytest.param(before, marks=pytest.mark.xfail(strict=True, reason=reason))
+
+
+def dated(frame, day):
+    return shuffled(frame).select(pl.lit(day).alias("first"), "id", last=pl.lit(day))
+
+
 @pytest.mark.parametrize(
     "before",
     [
-        lambda rows: rows.map_batches(shuffled).repartition(2),
-        lambda rows: rows.map_batches(lambda frame: stamped(shuffled(frame))),
-        lambda rows: rows.map_batches(lambda frame: shuffled(frame) if frame["id"][0] else frame),
+        open_bug(lambda rows, _: rows.map_batches(lambda frame: stamped(shuffled(frame))), "stamp"),
+        open_bug(lambda rows, at: rows.map_batches(partial(dated, day=at)), "stamp"),
+        open_bug(
+            lambda rows, _: rows.map_batches(lambda frame: shuffled(frame) if frame["id"][0] else frame),
+            "only the first frames are compared",
+        ),
+        open_bug(lambda rows, _: rows.map_batches(shuffled).materialize(), "stored rows are drawn by place"),
     ],
-    ids=["cut again", "stamped", "only in later blocks"],
+    ids=["stamped", "stamped by the day", "only in later blocks", "materialized"],
 )
 def test_two_programs_get_disjoint_sides_after_any_unordered_function(before):
     def side(at):  # Each is of a dataset of its own, as in two programs.
-        return before(dl.range(900, 3)).random_split([0.5, 0.5])[at].collect()
+        return before(dl.range(900, 3), at).random_split([0.5, 0.5])[at].collect()["id"]
 
-    assert side(0).join(side(1), on="id").is_empty()
+    assert pl.concat([side(0), side(1)]).sort().to_list() == list(range(900))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="one side alone is not compared")
+@pytest.mark.parametrize(
+    "cut",
+    [
+        lambda rows: rows.repartition(2),
+        lambda rows: rows.filter(c("id") > 5).limit(500),
+        lambda rows: rows.sample(500).select("id"),
+        lambda rows: rows.with_row_index(),
+    ],
+)
+def test_a_split_is_refused_if_a_step_has_gone_by_an_unordered_functions_order(cut):
+    rows = dl.range(900, 3).map_batches(shuffled)
+    with pytest.raises(dl.PlanError, match=r"random_split.*maintain_order"):
+        cut(rows).random_split([0.5, 0.5])[0].count()
+    for sound in (cut(rows.sort("id")), cut(rows).materialize()):
+        assert sum(side.count() for side in sound.random_split([0.5, 0.5])) == sound.count()
 
 
 @pytest.mark.xfail(strict=True, reason="a step that goes by a shuffle's order is now planned alone")

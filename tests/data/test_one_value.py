@@ -348,9 +348,28 @@ def test_a_functions_files_whose_column_has_only_nulls_are_read_with_its_type(tm
 
 
 @pytest.mark.xfail(strict=True, reason="a function's types are not learned for a write")
-def test_a_functions_files_have_one_schema(tmp_path):
-    dl.range(20_000, 40).map_batches(annotate).write_parquet(tmp_path)
-    assert {pl.read_parquet_schema(path)["note"] for path in tmp_path.glob("*.parquet")} == {pl.String()}
+@pytest.mark.parametrize("keys", [None, "odd", "note"])
+def test_a_functions_files_have_one_schema(tmp_path, keys):
+    def more(frame):
+        kind = pl.lit("bus", pl.Categorical)
+        return annotate(frame).with_columns(odd=c("id") % 2, kind=kind, nested=pl.struct("note"))
+
+    (rows := dl.range(20_000, 40).map_batches(more)).write_parquet(tmp_path, partition_by=keys)
+    files = list(tmp_path.rglob("*.parquet"))
+    assert len({str(pl.read_parquet_schema(path)) for path in files}) == 1
+    assert not list(tmp_path.rglob("*.staged"))
+    assert_frame_equal(dl.read_parquet(tmp_path).collect(), rows.collect(), check_row_order=not keys)
+
+
+@pytest.mark.xfail(strict=True, raises=dl.PlanError, reason="a function's types are not learned for a run")
+def test_a_run_takes_a_functions_column_that_has_only_nulls_in_a_block():
+    def tip(frame):
+        return frame.with_columns(tip=pl.Series([1.5 if n >= 100 else None for n in frame["id"]]))
+
+    def fit(gang):
+        return {str(batch["tip"].dtype) for epoch in gang.epochs(1) for batch in epoch.batches(50)}
+
+    assert dl.train(fit, dl.range(200, 2).map_batches(tip), workers=1).values == [{"float64"}]
 
 
 def test_fill_null_leaves_no_null_in_half_floats_as_in_0_4():
@@ -433,12 +452,34 @@ def test_a_function_that_is_not_deterministic_has_one_value_in_a_query(uses, bef
     assert one.join(other, on="u", how="semi").count() == 100
 
 
+def with_noise(frame):
+    return frame.with_columns(u=np.random.default_rng().random(frame.height))
+
+
 @pytest.mark.xfail(
     strict=True, reason="behind a fence, a function whose input is shared is planned otherwise"
 )
-def test_a_function_has_one_value_behind_two_fences_beside_its_input():
-    rows = (source := dl.range(100).with_columns(n=1)).map_batches(with_ids)
-    assert firsts(rows.join(source, on="id")).join(firsts(rows), on="u", how="semi").count() == 100
+@pytest.mark.parametrize("function", [with_ids, with_noise])
+@pytest.mark.parametrize("other", [firsts, lambda rows: dl.concat(rows.random_split([0.5, 0.5]))])
+def test_a_function_has_one_value_behind_two_fences_beside_its_input(function, other):
+    rows = (source := dl.range(100).with_columns(n=1)).map_batches(function)
+    assert firsts(rows.join(source, on="id")).join(other(rows), on="u", how="semi").count() == 100
+
+
+@pytest.mark.xfail(strict=True, reason="to share its rows would move those of one split")
+def test_a_function_has_one_value_before_two_splits_beside_its_input():
+    rows = (source := dl.range(100).with_columns(n=1)).map_batches(with_noise)
+    one, other = (dl.concat(each.random_split([0.5, 0.5])) for each in (rows, rows.join(source, on="id")))
+    assert one.join(other, on="u", how="semi").count() == 100
+
+
+@pytest.mark.xfail(strict=True, reason="Python objects cannot be stored")
+def test_a_function_that_leaves_objects_has_one_value():
+    def parse(frame):
+        return with_ids(frame).with_columns(shape=pl.Series([object()] * frame.height, dtype=pl.Object))
+
+    rows = dl.range(100).map_batches(parse).select("id", "u")
+    assert rows.join(firsts(rows), on="u", how="semi").count() == 100
 
 
 @pytest.mark.xfail(strict=True, reason="a whole block is held whatever its size, and merging it takes a copy")
