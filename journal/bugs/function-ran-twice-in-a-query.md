@@ -10,8 +10,12 @@ once.
 **Fix.** No filter or selection moves past a function, so its copies are planned alike unless something else uses its input.
 `fences.share_functions` replaces them with one, whose frames are stored with their partitions and estimates, so that no later
 step is planned otherwise. It costs storing those rows. Comparing the copies' digests was rejected, since it would refuse a
-harmless timestamp. A function still runs twice behind two such steps if one of them also uses its input. So does one that leaves Python objects, which cannot be
-stored; refusing them broke programs that drop them in the next step.
+harmless timestamp. Behind two such steps, one of which also uses its input, the copies are cut otherwise, and sharing them would give a
+dataset other first rows than it has alone. There `functions.Copies` runs it twice on its first frames, and shares one copy only if the
+values differ. A copy before a split never takes another's rows, since its sides would then depend on the query, so two splits can
+still see two values, as in 0.4.0. A function that leaves Python objects, which cannot be stored, runs for each use; refusing those
+broke programs that drop them in the next step. Undoing the separate planning would be worse: it moved rows across splits for
+deterministic programs, and this takes a function that breaks the manual's rule.
 
-**Test.** `tests/data/test_one_value.py`: `test_a_function_that_is_not_deterministic_has_one_value_in_a_query`, and an expected
-failure after it.
+**Test.** `tests/data/test_one_value.py`: `test_a_function_that_is_not_deterministic_has_one_value_in_a_query`, and the tests
+after it, of which two are expected failures.

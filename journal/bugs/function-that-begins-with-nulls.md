@@ -12,7 +12,8 @@ in the same way first, and holds every frame to them. The first frames are thus 
 Null. Storing the rows first would have ended streaming.
 Refusing every other difference of types broke programs that cast after a pandas function, so that is
 left to the next store, except before a `concat` that relies on the first frames. `iter_batches` learns the types once it meets a
-Null column. A write and `dl.train` do not, since that would call every function twice on its first frames.
+Null column. `dl.train` does not, since that would call every function twice on its first frames, and a whole pass more for a column
+that is always Null. It refuses such blocks, and names `schema=`.
 
 **Test.** `tests/data/test_one_value.py`: `test_a_column_that_begins_with_nulls_has_its_type_in_every_frame` and the two tests
 after it.

@@ -122,7 +122,10 @@ def test_a_split_is_whole_disjoint_and_unmoved_by_later_steps():
 
 def test_sides_that_a_function_would_make_overlap_are_refused():
     shuffled = dl.range(900, 3).map_batches(lambda frame: frame[np.random.default_rng().permutation(300)])
-    one, other = shuffled.with_row_index().random_split([0.5, 0.5])  # Each query numbers them anew.
+    later = dl.range(900, 3).map_batches(
+        lambda frame: frame[np.random.default_rng().permutation(300)] if frame["id"][0] else frame
+    )
+    one, other = later.random_split([0.5, 0.5])  # Its first frames show no disorder.
     one.collect()
     for result in (other.collect, other.count):
         with pytest.raises(dl.DataLostError, match=r"random_split.*maintain_order"):

@@ -176,8 +176,8 @@ def dated(frame, day):
 @pytest.mark.parametrize(
     "before",
     [
-        open_bug(lambda rows, _: rows.map_batches(lambda frame: stamped(shuffled(frame))), "stamp"),
-        open_bug(lambda rows, at: rows.map_batches(partial(dated, day=at)), "stamp"),
+        lambda rows, _: rows.map_batches(lambda frame: stamped(shuffled(frame))),
+        lambda rows, at: rows.map_batches(partial(dated, day=at)),
         open_bug(
             lambda rows, _: rows.map_batches(lambda frame: shuffled(frame) if frame["id"][0] else frame),
             "only the first frames are compared",
@@ -193,7 +193,6 @@ def test_two_programs_get_disjoint_sides_after_any_unordered_function(before):
     assert pl.concat([side(0), side(1)]).sort().to_list() == list(range(900))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="one side alone is not compared")
 @pytest.mark.parametrize(
     "cut",
     [

@@ -347,7 +347,6 @@ def test_a_functions_files_whose_column_has_only_nulls_are_read_with_its_type(tm
     same(dl.read_parquet(tmp_path).collect(), rows.collect())
 
 
-@pytest.mark.xfail(strict=True, reason="a function's types are not learned for a write")
 @pytest.mark.parametrize("keys", [None, "odd", "note"])
 def test_a_functions_files_have_one_schema(tmp_path, keys):
     def more(frame):
@@ -456,9 +455,6 @@ def with_noise(frame):
     return frame.with_columns(u=np.random.default_rng().random(frame.height))
 
 
-@pytest.mark.xfail(
-    strict=True, reason="behind a fence, a function whose input is shared is planned otherwise"
-)
 @pytest.mark.parametrize("function", [with_ids, with_noise])
 @pytest.mark.parametrize("other", [firsts, lambda rows: dl.concat(rows.random_split([0.5, 0.5]))])
 def test_a_function_has_one_value_behind_two_fences_beside_its_input(function, other):

@@ -10,6 +10,7 @@ import contextlib
 import os
 from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from functools import partial
 
 import polars as pl
@@ -17,12 +18,15 @@ import polars as pl
 from drumline.data.io.staging import OPEN, PLAN_FORMAT, CommitPlan, Staging, folders_of, for_each, stamp_of
 from drumline.data.io.written_names import STAGING, WriteId
 from drumline.data.logical.nested_splits import footer_notes
-from drumline.data.operators.parquet import WriteParquet, encode
+from drumline.data.operators.codec import codec_of
+from drumline.data.operators.parquet import ReadStaged, WriteParquet, encode
 from drumline.data.operators.partitions import count_keys
+from drumline.data.operators.work import Part
 from drumline.data.output_folder import Folder
-from drumline.data.planner.flow import Flow, schema_of
+from drumline.data.planner.flow import Branch, Flow, Input, schema_of
 from drumline.data.planner.planner import plan_last_stage, sorted_by
 from drumline.data.planner.query import Query
+from drumline.data.planner.sizes import FRAME_BYTES
 from drumline.data.planner.subsets import first_partitions
 from drumline.errors import Error, ResumeError
 from drumline.protocol.control_messages import ConfirmAttempt
@@ -81,8 +85,26 @@ async def _stage(query: Query, folder: Folder, staging: Staging) -> tuple[list[s
     notes = footer_notes(query.pinned.plan)
     sink = WriteParquet(staging.files, staging.path, flow.keep_frames and not keys, keys, notes)
     stage = await query.run("last", flow, sink, "write_parquet")
-    names = [part.layout.decode() for part in stage.parts if part.rows]
-    return names, schema_of(stage) or query.pinned.plan.schema
+    schema = schema_of(stage)
+    names = await _with_one_schema(query, sink, [part for part in stage.parts if part.rows], schema)
+    return names, schema or query.pinned.plan.schema
+
+
+async def _with_one_schema(
+    query: Query, sink: WriteParquet, parts: list[Part], schema: pl.Schema | None
+) -> list[str]:
+    """The files' names. Those in which a function left a column without a type are written again."""
+    names = [part.layout.decode() for part in parts]
+    untyped = {
+        id for id in {part.schema for part in parts} if dict(codec_of(id).schema) != dict(schema or {})
+    }
+    if schema and (places := [at for at, part in enumerate(parts) if part.schema in untyped]):
+        inputs = [Input(os.path.basename(names[at]), FRAME_BYTES) for at in places]
+        flow = Flow((Branch(ReadStaged(sink.destination, sink.staging, schema), inputs),), (), 0)
+        stage = await query.run("typed", flow, replace(sink, keep_frames=True), "write_parquet")
+        for at, part in zip(places, (part for part in stage.parts if part.rows), strict=True):
+            names[at] = part.layout.decode()
+    return names
 
 
 async def _with_few_keys(query: Query, flow: Flow, keys: tuple[str, ...]) -> Flow:

@@ -6,7 +6,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from drumline.data.operators.context import Context, Frames
-from drumline.data.operators.keys import Hashes, hash_keys, scramble
+from drumline.data.operators.keys import Hashes, hash_column, hash_keys, scramble
 from drumline.data.operators.work import Part
 from drumline.data.versions import Version
 
@@ -25,16 +25,30 @@ def note_order(label: bytes, context: Context, frames: Frames) -> Frames:
 
 def note_first_rows(context: Context, frames: Frames) -> Frames:
     """Passes nothing on. Notes which rows the first frames have, and in which order."""
-    heights, seen = 0, dict[str, list[Hashes]](exact=[], whole=[])
+    heights, seen = 0, dict[str, list[Hashes]](exact=[], whole=[], deciding=[])
     for frame in frames:
         if frame.height and (frame := frame.select(~pl.selectors.object())).width:
             seen["exact"].append(hash_keys(frame, _exact_columns(frame) or None, context.version))
             seen["whole"].append(hash_keys(frame, None, context.version))
+            places, deciding = _order_of_values(frame, context.version)
+            seen["deciding"].append(deciding[np.argsort(places)])
             if (heights := heights + frame.height) >= COMPARED_ROWS:
                 break
     for hashes in map(np.concatenate, filter(None, seen.values())):
         which, order = (xxhash.xxh3_64_hexdigest(each.data) for each in (np.sort(hashes), hashes))
         context.parts.append(Part(heights, 0, order, b"", layout=which.encode()))
+    return iter(())
+
+
+def note_first_values(context: Context, frames: Frames) -> Frames:
+    """Passes nothing on. Notes which rows the first frames have, in whatever order."""
+    heights, total = 0, 0
+    for frame in frames:
+        if frame.height and (frame := frame.select(~pl.selectors.object())).width:
+            total += int(hash_keys(frame, None, context.version).sum())
+            if (heights := heights + frame.height) >= COMPARED_ROWS:
+                break
+    context.parts.append(Part(heights, 0, f"{total % 2**64:x}", b""))
     return iter(())
 
 
@@ -73,23 +87,27 @@ def add_draw_by_values(
 
 
 def _order_of_values(frame: pl.DataFrame, version: Version) -> tuple[NDArray[np.intp], Hashes]:
-    """Floats and nested values only break ties, since they may differ by rounding, noise or inner order."""
-    floats = [name for name, dtype in frame.schema.items() if dtype.is_float()]
-    nested = [name for name, dtype in frame.schema.items() if dtype.is_nested()]
-    exact = [
-        name for name, dtype in frame.schema.items() if name not in floats + nested and dtype != pl.Object
-    ]
-    hashes = hash_keys(frame, exact, version) if exact else np.zeros(frame.height, np.uint64)
-    hashes = hashes[order := np.argsort(hashes, kind="stable")]
-    repeats = hashes[1:] == hashes[:-1]
-    if (floats or nested) and len(tied := np.flatnonzero(np.append(repeats, 0) | np.append(0, repeats))):
-        rows = frame[floats + nested][order[tied]]
-        rest = hash_keys(rows, rows.columns, version)
-        keys = [pl.Series(hashes[tied]), *map(rows.get_column, floats), pl.Series(rest)]
-        named = pl.DataFrame({str(at): key for at, key in enumerate(keys)})
-        within = named.select(pl.arg_sort_by(named.columns, maintain_order=True)).to_series().to_numpy()
-        order[tied] = order[tied][within]
-        hashes[tied] += rest[within]
+    """The rows in order, and in that order a hash of what decided each one's place.
+
+    A column only breaks the ties that earlier ones leave, so a timestamp or an id that is added moves no row.
+    Floats and nested values come last, since they may differ by rounding, noise or inner order.
+    """
+    columns = (each for each in frame if each.dtype != pl.Object)
+    order, tied = np.arange(frame.height), np.arange(frame.height)
+    hashes, groups = np.zeros(frame.height, np.uint64), np.zeros(frame.height, np.int64)
+    for column in sorted(columns, key=lambda each: (each.dtype.is_nested(), each.dtype.is_float())):
+        if not len(tied):
+            break
+        own = hash_column(values := column.gather(order[tied]), version)
+        if (own == own[0]).all():
+            continue
+        keys = pl.DataFrame({"group": groups, "value": values if values.dtype.is_float() else own})
+        within = keys.select(pl.arg_sort_by(keys.columns, maintain_order=True)).to_series().to_numpy()
+        order[tied], own = order[tied][within], own[within]
+        hashes[tied] = scramble(hashes[tied] + own)
+        starts = np.append(True, (groups[1:] != groups[:-1]) | (own[1:] != own[:-1]))
+        is_tied = ~(starts & np.append(starts[1:], True))
+        tied, groups = tied[is_tied], np.cumsum(starts)[is_tied]
     return order, hashes
 
 

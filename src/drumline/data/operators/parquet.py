@@ -82,3 +82,20 @@ class WriteParquet:
             context.parts.append(
                 Part(frame.height, 0, "", codec.codec_for(frame).id, layout=(folder + name).encode())
             )
+
+
+@dataclass(frozen=True)
+class ReadStaged:
+    """The rows of a file that `WriteParquet` made, with their keys, in the types of the whole table."""
+
+    destination: Destination
+    staging: str
+    schema: pl.Schema
+
+    def __call__(self, context: Context, name: str) -> Frames:
+        if (data := self.destination.read(f"{self.staging}/{name}")) is None:
+            raise Error(f"write_parquet: {self.staging} lacks a file. All nodes must share that folder.")
+        note = pl.read_parquet_metadata(io.BytesIO(data)).get(parquet_keys.NOTE)
+        frame = pl.read_parquet(io.BytesIO(data))
+        keys = parquet_keys.noted(note.encode()).values() if note else ()
+        yield codec.conform(frame.hstack([key.new_from_index(0, frame.height) for key in keys]), self.schema)

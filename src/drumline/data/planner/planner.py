@@ -84,6 +84,7 @@ async def plan_last_stage(
     draws = [node for node in walk(plan) if isinstance(node, Draw) and node.may_go_by_values]
     before_draws = {each for draw in draws for each in walk(draw) if isinstance(each, nodes.MapBatches)}
     unordered, shown = set[Plan](), dict[Plan, pl.Schema | None]()
+    copies = functions.Copies(query, plan)
 
     async def build(node: Plan) -> Flow:
         planner = _Operators(query, keys[node], node, limits.get(node), node in coarse)
@@ -95,17 +96,21 @@ async def plan_last_stage(
             split_mixes.check_key_split(query, node, likely_schema(node.inputs[0], shown))
         if isinstance(node, Draw):
             by_values = not unordered.isdisjoint(walk(node))
+            if by_values:
+                random_split.refuse_if_cut_by_order(node, unordered)
             flow = random_split.with_draws(query, node, keys[node], inputs[0], by_values)
         else:
             flow = await planner.build(inputs, schema)
         flow = replace(flow, schema=schema, properties=known[node])
         flow = flow if flow.keep_frames else flow.as_blocks(False)
-        is_unknown = isinstance(node, nodes.MapBatches) and schema is None and node in needs_types
-        if is_unknown and (learned := await learn_schema(query, keys[node], flow)):
-            flow = flow.then(None, steps.HoldTo(flow.labels[-1], learned, node in trusted))
-            shown[node] = learned
         if node in before_draws and await random_split.has_no_fixed_order(query, keys[node], flow):
             unordered.add(node)
+        flow = await copies.with_one_value(node, keys[node], flow)
+        is_unknown = isinstance(node, nodes.MapBatches) and schema is None and node in needs_types
+        if is_unknown and (learned := await learn_schema(query, keys[node], flow)):
+            assert isinstance(node, nodes.MapBatches)
+            flow = flow.then(None, steps.HoldTo(function_label(node), learned, node in trusted))
+            shown[node] = learned
         if uses[node] > 1 and node in fenced and isinstance(node, nodes.MapBatches):
             flow = await functions.stored_as_it_is(query, keys[node], flow)
         elif uses[node] > 1 and node in fenced:  # Storing it for one part would recut the others.

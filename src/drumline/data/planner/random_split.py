@@ -4,29 +4,30 @@ A row's side goes by its place, so a function that gives other rows in each quer
 sides. Tasks therefore note the rows that they saw, and the driver compares the queries' notes.
 """
 
+from collections.abc import Set
 from dataclasses import replace
 from functools import partial
 from weakref import WeakKeyDictionary
 
 import xxhash
 
-from drumline.data.logical.lowered import DRAW, Draw, Read
-from drumline.data.logical.plan import MapBatches, Plan, walk
-from drumline.data.operators.blocks import count_rows
+from drumline.data.logical.lowered import DRAW, Draw, Fence, Read
+from drumline.data.logical.plan import ByRow, Concat, MapBatches, Plan, Repartition, WithRowIndex, walk
+from drumline.data.logical.subsets import ByPlace
 from drumline.data.operators.draws import add_draw, add_draw_by_values, note_first_rows, note_order
-from drumline.data.operators.work import Part
 from drumline.data.planner.flow import Flow
-from drumline.data.planner.query import Query, together
-from drumline.data.planner.subsets import GROWTH, first_partitions
+from drumline.data.planner.functions import runs_differ
+from drumline.data.planner.query import Query
 from drumline.data.scheduler.stage import Stage
-from drumline.errors import DataLostError
+from drumline.errors import DataLostError, PlanError
 
-ENOUGH_ROWS = 200  # Chance gives so many in the same order twice only if each frame has one or two.
-
+_REMEDY = (
+    "Pass maintain_order=True to group_by, unique and join inside the function, or call materialize() "
+    "before random_split."
+)
 _OVERLAP = (
     "random_split: a map_batches before it gave other rows, or another order, than last time, so the sides "
-    "would overlap. Pass maintain_order=True to group_by, unique and join inside the function, or call "
-    "materialize() before random_split."
+    f"would overlap. {_REMEDY}"
 )
 
 # For each dataset that was split: by version of its input and partition, the digest of its order.
@@ -35,20 +36,25 @@ _orders: "WeakKeyDictionary[Plan, dict[tuple[int, bytes], str]]" = WeakKeyDictio
 
 async def has_no_fixed_order(query: Query, key: str, flow: Flow) -> bool:
     """Whether a function, run twice on the flow's start, gives the same rows in two orders."""
+    return await runs_differ(query, key, flow.then(None, note_first_rows), "no fixed order", "order")
 
-    async def notes(count: int, turn: int) -> list[Part]:
-        start = first_partitions(flow.then(None, note_first_rows), count)
-        stage = await query.run(f"{key}.order {count}.{turn}", start, count_rows, "compare orders")
-        return [part for part in stage.parts if part.digest]
 
-    name, count = f"{key}.no fixed order", 1
-    while name not in query.saved.choices:
-        one, other = await together([notes(count, turn) for turn in range(2)])
-        differs = any(a.layout == b.layout and a.digest != b.digest for a, b in zip(one, other, strict=False))
-        if differs or count >= flow.partitions or sum(part.rows for part in one) >= ENOUGH_ROWS:
-            query.choose(name, differs)
-        count *= GROWTH
-    return bool(query.saved.choices[name])
+def refuse_if_cut_by_order(draw: Draw, unordered: Set[Plan]) -> None:
+    """No draw can mend a step that has chosen, numbered or cut up the rows by such a function's order."""
+    pending = [(draw.inputs[0], False)]
+    seen = set(pending)
+    while pending:
+        node, is_cut = pending.pop()
+        if is_cut and node in unordered:
+            raise PlanError(
+                "random_split: a map_batches before it orders its rows differently each time, and a limit, "
+                "sample, with_row_index or repartition goes by that order, so the sides would overlap. "
+                f"{_REMEDY}"
+            )
+        cuts = isinstance(node, ByPlace | WithRowIndex) or (isinstance(node, Repartition) and not node.by)
+        if cuts or isinstance(node, ByRow | Fence | Concat | Draw):
+            pending += (inputs := {(child, is_cut or cuts) for child in node.inputs} - seen)
+            seen |= inputs
 
 
 def with_draws(query: Query, draw: Draw, key: str, flow: Flow, by_values: bool) -> Flow:

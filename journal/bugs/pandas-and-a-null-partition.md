@@ -1,0 +1,12 @@
+# pandas cannot read a table with a null partition key
+
+**Found by** a check of the limits that the manual and the journal listed (a model).
+
+**How it showed.** `pd.read_parquet` raised an error of PyArrow's on a folder that `write_parquet(partition_by=)` had written.
+
+**Cause.** PyArrow reads the key as a dictionary, takes the standard name `__HIVE_DEFAULT_PARTITION__` for a null, and cannot
+unify dictionaries with nulls for pandas. It fails on its own tables too.
+
+**Fix.** None is possible in the writer. Under any other name, other readers would silently get a text in place of the null.
+
+**Test.** `tests/data/test_one_value.py`: `test_pandas_reads_a_partition_whose_key_is_null`, an expected failure.
