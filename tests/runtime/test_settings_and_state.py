@@ -248,14 +248,12 @@ UNFOLLOWED = {
 }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the source does not show who changes it")
 @pytest.mark.parametrize("way", UNFOLLOWED)
 def test_state_that_is_changed_by_a_roundabout_way_is_each_processs_own(shared_cluster, way):
     module = UNFOLLOWED[way] + "    return PIDS == [os.getpid()]"
     assert answer(shared_cluster, module, "m.ask()", "m.ask()") == "True\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker keeps what it has taken back")
 def test_a_task_that_only_reads_a_counter_gets_the_programs_on_any_worker(shared_cluster):
     program = """
     import drumline as dl, tally
@@ -266,7 +264,6 @@ def test_a_task_that_only_reads_a_counter_gets_the_programs_on_any_worker(shared
     assert run(shared_cluster, program, tally="n = 0\ndef add():\n    global n\n    n += 1") == ["{3}"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its stand-in is refused where it is only read")
 def test_a_worker_may_look_into_a_cache_that_was_too_large_to_send(shared_cluster):
     module = "CACHE = {}\ndef fill(key): return CACHE.setdefault(key, key)"
     program = "for key in range(10**5):\n    m.fill(key)"

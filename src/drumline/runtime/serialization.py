@@ -19,7 +19,8 @@ from typing import Any
 import cloudpickle
 
 from drumline.errors import PicklingError
-from drumline.runtime.imports import keepers
+from drumline.runtime.imports import reach
+from drumline.runtime.ownership import is_users
 
 ALIGNMENT = 64
 _COUNT = struct.Struct("<cI")
@@ -28,7 +29,7 @@ _PLAIN_TYPES = frozenset({type(None), bool, int, float, str, bytes})
 
 
 def _reduce_code(code: CodeType) -> tuple[Any, ...]:
-    keepers.sent.add((code.co_filename, code.co_firstlineno))
+    reach.sent.add((code.co_filename, code.co_firstlineno))
     return _named_code, (*cloudpickle.Pickler.dispatch_table[CodeType](code), code.co_filename)
 
 
@@ -79,6 +80,11 @@ class _CodePickler(ModulePickler):
         {CodeType: _reduce_code, functools._lru_cache_wrapper: _reduce_cached},
         *cloudpickle.Pickler.dispatch_table.maps,
     )
+
+    def reducer_override(self, obj: Any) -> Any:
+        if type(obj) is types.FunctionType and is_users(obj.__module__ or ""):  # It may go by name.
+            reach.sent.add((obj.__code__.co_filename, obj.__code__.co_firstlineno))
+        return super().reducer_override(obj)
 
 
 packing = threading.local()  # While `packing.found` is a list, refs that are pickled add themselves to it.

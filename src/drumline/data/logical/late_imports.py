@@ -3,7 +3,6 @@
 import ast
 import contextlib
 import functools
-import os
 from collections.abc import Iterable, Iterator
 from importlib.machinery import PathFinder
 from importlib.util import resolve_name
@@ -12,7 +11,7 @@ from types import CodeType
 from typing import NamedTuple
 
 from drumline.runtime.code_names import imports_in, nested_code
-from drumline.runtime.imports.uses import first_line, parsed
+from drumline.runtime.imports.uses import parsed
 from drumline.runtime.ownership import is_installed
 
 _ALWAYS = ""
@@ -24,35 +23,26 @@ class _Part(NamedTuple):
 
     needs: frozenset[str]
     mentions: set[str]
-    line: int = 0  # Of a function.
 
 
-def reach_of_imports(
-    code: CodeType, package: str | None, others: Iterable[CodeType]
-) -> tuple[set[str], set[tuple[str, int]]]:
-    """The names that are mentioned there, and the file and line of each function. Both go by name alone.
-
-    `others` may be handed the modules.
-    """
-    pending = [
-        (path, part) for path, source in _sources(imports_in(code), package) for part in _parts(source)
-    ]
+def reach_of_imports(code: CodeType, package: str | None, others: Iterable[CodeType]) -> set[str]:
+    """The names that are mentioned there, as far as names alone tell. `others` may be handed the modules."""
+    pending = [part for source in _sources(imports_in(code), package) for part in _parts(source)]
     codes = (each for outer in (code, *(others if pending else ())) for each in nested_code(outer))
     known = {_ALWAYS, *(name for each in codes for name in each.co_names)}
-    names, functions = set[str](), set[tuple[str, int]]()
+    names = set[str]()
 
     def can_run(part: _Part) -> bool:
         return part.needs <= known or not known.isdisjoint(_PICKS_BY_NAME)
 
-    while ready := [each for each in pending if can_run(each[1])]:
-        pending = [each for each in pending if not can_run(each[1])]
-        names = names.union(*(part.mentions for _, part in ready))
-        functions |= {(path, part.line) for path, part in ready if part.needs <= known}
+    while ready := [each for each in pending if can_run(each)]:
+        pending = [each for each in pending if not can_run(each)]
+        names = names.union(*(part.mentions for part in ready))
         known |= names
-    return names, functions
+    return names
 
 
-def _sources(imports: Iterable[str], package: str | None) -> Iterator[tuple[str, bytes]]:
+def _sources(imports: Iterable[str], package: str | None) -> Iterator[bytes]:
     pending, seen = [(each, package) for each in imports], set()
     for name, package in pending:
         with contextlib.suppress(ImportError, OSError):
@@ -62,7 +52,7 @@ def _sources(imports: Iterable[str], package: str | None) -> Iterator[tuple[str,
                     break
                 if spec.origin and spec.origin not in seen and spec.origin.endswith(".py"):
                     seen.add(spec.origin)
-                    yield os.path.abspath(spec.origin), (source := Path(spec.origin).read_bytes())
+                    yield (source := Path(spec.origin).read_bytes())
                     parent = ".".join(parts[: count - (spec.submodule_search_locations is None)])
                     pending += ((each, parent) for each in _imports(source))
                 folders = list(spec.submodule_search_locations or ())
@@ -97,10 +87,9 @@ def _parts_of(statements: list[ast.stmt], owner: str | None) -> Iterator[_Part]:
                 yield _Part(frozenset([name]), _mentions(*bases, *decorators))
                 yield from _parts_of(body, name)
             case ast.FunctionDef(name) | ast.AsyncFunctionDef(name):
-                # A library may call any method, but a keeper counts only if it is named.
+                # A library may call any method.
                 holder = owner if owner is not None else _ALWAYS if node.decorator_list else name
                 yield _Part(frozenset([holder]), _mentions(node))
-                yield _Part(frozenset([holder, name]), set(), first_line(node))
             case _:
                 yield _Part(frozenset([owner or _ALWAYS]), _mentions(node))
 

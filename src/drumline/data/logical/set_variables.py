@@ -13,24 +13,22 @@ from drumline.data.logical.late_imports import reach_of_imports
 from drumline.linux import stat_of
 from drumline.runtime.code_names import READS_ATTRIBUTE, READS_GLOBAL, names_used
 from drumline.runtime.imports.edits import Edits
-from drumline.runtime.imports.places import key_of
 from drumline.runtime.imports.variables import part_of
 
 
 def named_by(function: FunctionType, edits: Edits, reached: Sequence[FunctionType]) -> dict[str, Any]:
-    """Not those that a `reached` function keeps, of which each worker has its own."""
+    """The `reached` functions may be handed the modules that it imports."""
     if not edits:
         return {}
     code, own = function.__code__, function.__globals__.get("__name__")
     variables, attributes = names_used(code, READS_GLOBAL), names_used(code, READS_ATTRIBUTE)
     codes = (each.__code__ for each in reached)
-    behind, keepers = reach_of_imports(code, function.__globals__.get("__package__"), codes)
-    keepers |= {(os.path.abspath(path), line) for path, line in map(key_of, reached)}
+    behind = reach_of_imports(code, function.__globals__.get("__package__"), codes)
     found = {}
     for module, edit in ((each, edit) for each in edits for edit in edits[each]):
         name = edit.path[0]
         is_named = name in attributes or (module == own and name in variables)
-        if (is_named or name in behind) and keepers.isdisjoint(edit.keepers):
+        if is_named or name in behind:
             value = functools.reduce(part_of, edit.path, sys.modules[module])
             found[".".join(map(str, [module, *edit.path]))] = value
     return dict(sorted(found.items()))

@@ -6,18 +6,17 @@ from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple, NoReturn
 
 from drumline.errors import PicklingError
-from drumline.runtime.imports.keepers import Keeper, Kept
+from drumline.runtime.imports.settings import Kind
 from drumline.runtime.imports.variables import ABSENT, Change, Path, is_generator
 
 MOST_BYTES = 64 * 2**20  # For each module.
-MOST_KEPT_BYTES = 2**18  # Of its variables that have keepers. Most are caches, which no worker will use.
+MOST_UNREAD_BYTES = 2**18  # Of its variables that no worker's code names. Most are the program's caches.
 
 
 class Edit(NamedTuple):
     path: Path
     pickled: bytes | None  # None if it was deleted.
     is_refill: bool
-    keepers: frozenset[Keeper] = frozenset()
 
 
 Edits = dict[str, tuple[Edit, ...]]  # By module.
@@ -49,18 +48,18 @@ for _name in "add", "sub", "mul", "truediv":
 
 
 def edits_of(
-    module: str, changes: Iterable[tuple[Change, Kept]], imported: Mapping[int, str]
+    module: str, changes: Iterable[tuple[Change, Kind]], imported: Mapping[int, str]
 ) -> tuple[Edit, ...]:
     """`imported` names the objects that the module's import made, by id. A worker has its own of each."""
-    edits, room = [], {False: MOST_BYTES, True: MOST_KEPT_BYTES}
-    for change, (keepers, stays, is_assigned) in changes:
-        if is_generator(change.value) and is_generator(change.before):
+    edits, room = [], {False: MOST_BYTES, True: MOST_UNREAD_BYTES}
+    for change, kind in changes:
+        if kind is Kind.STATE or (is_generator(change.value) and is_generator(change.before)):
             continue
         if id(change.value) in imported and not change.is_refill:
             change = change._replace(value=_Variable(module, imported[id(change.value)]))
-        if not stays and (edit := _edit(module, change, room[bool(keepers)], is_assigned or bool(keepers))):
-            edits.append(edit._replace(keepers=keepers))
-            room[bool(keepers)] -= len(edit.pickled or b"")
+        if edit := _edit(module, change, room[kind is Kind.UNREAD], kind is not Kind.HANDED):
+            edits.append(edit)
+            room[kind is Kind.UNREAD] -= len(edit.pickled or b"")
     return tuple(edits)
 
 

@@ -1,21 +1,16 @@
 """A worker follows the process that called it: into its folder, and in the edits of its modules."""
 
 import contextlib
-import functools
 import os
-import threading
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import starmap
 from types import ModuleType
 from typing import Any, NamedTuple
 
-from drumline.errors import Error
-from drumline.runtime.imports import tripwires
 from drumline.runtime.imports.edits import Edit, Edits, Unsent, value_of
-from drumline.runtime.imports.keepers import Keeper
 from drumline.runtime.imports.recording import record
-from drumline.runtime.imports.variables import ABSENT, Path, Snapshot, part_of, swap
+from drumline.runtime.imports.variables import swap
 
 LARGE_BYTES = 10_000
 
@@ -57,57 +52,18 @@ class _Layer:
 
     edits: Edits
     made: dict[str, list[tuple[Edit, Any]]] = field(default_factory=dict)
-    called: set[Keeper] = field(default_factory=set)
-    taken: set[str] = field(default_factory=set)  # The edits that a restored run had taken back.
-    wired: set[str] = field(default_factory=set)
-    as_sent: dict[tuple[str, Path], Snapshot] = field(default_factory=dict)  # Of the edits that have keepers.
 
     def catch_up(self) -> None:
         for name, edits in self.edits.items():
             if name in record.modules and name not in self.made:
                 self.made[name] = []
-                wanted = (edit for edit in edits if self.wants(name, edit))
-                values = [(edit, value_of(name, edit)) for edit in wanted]  # This may import modules.
+                values = [(edit, value_of(name, edit)) for edit in edits]  # This may import modules.
                 del self.made[name]  # So that the modules are in the order in which they were edited.
                 self.made[name] = _swap_all(name, values)
-                kept = (edit.path for edit, _ in self.made[name] if edit.keepers)
-                self.as_sent |= {(name, path): Snapshot(_value_at(name, path)) for path in kept}
-        if keepers := {each for edits in self.edits.values() for edit in edits for each in edit.keepers}:
-            tripwires.lay(keepers - self.called, new := list(record.modules.keys() - self.wired))
-            self.wired.update(new)
-
-    def wants(self, name: str, edit: Edit) -> bool:
-        is_taken = edit.keepers and _label(name, edit) in self.taken
-        return not is_taken and edit.keepers.isdisjoint(self.called)
-
-    def has_changed(self, name: str, edit: Edit) -> bool:
-        return any(self.as_sent[name, edit.path].changes((), _value_at(name, edit.path)))
-
-    def take_back(self, keeper: Keeper) -> None:
-        self.undo(lambda _, edit: keeper in edit.keepers)
-        self.called.add(keeper)
-
-    def undo(self, is_chosen: Callable[[str, Edit], bool], keeps_values: bool = False) -> None:
-        """Of edits that have keepers. What this process has itself changed since stays, as its own."""
-        for name, values in reversed(self.made.items()):
-            for edit, own in [each for each in values if each[0].keepers and is_chosen(name, each[0])]:
-                if not (keeps_values or self.has_changed(name, edit)):
-                    _swap_all(name, [(edit, own)])
-                values[:] = [each for each in values if each[0] is not edit]
 
     def flip(self) -> None:
         """Take the edits back, or make them again. Two modules may share an object, so the order matters."""
         self.made = {name: _swap_all(name, values) for name, values in reversed(self.made.items())}
-
-
-def _label(name: str, edit: Edit) -> str:
-    return f"{name} {edit.path!r}"
-
-
-def _value_at(name: str, path: Path) -> Any:
-    with contextlib.suppress(LookupError, Error):
-        return functools.reduce(part_of, path, record.modules[name].module)
-    return ABSENT
 
 
 def _swap_all(name: str, values: list[tuple[Edit, Any]]) -> list[tuple[Edit, Any]]:
@@ -134,7 +90,6 @@ def _noting_additions() -> Iterator[None]:
 class Follower:
     def __init__(self) -> None:
         self._layer = _Layer({})
-        self._lock = threading.RLock()
         self._home: str | None = None
         self._stands_for: tuple[str | None, str | None] = None, None  # The folder it is in, and the caller's.
 
@@ -154,39 +109,13 @@ class Follower:
             record.sources.inherit(edits)
             self._layer.catch_up()
 
-    def on_call(self, path: str, line: int) -> None:
-        """A keeper is about to run."""
-        if (path, line) not in self._layer.called:
-            with self._lock:
-                self._layer.take_back((path, line))
-                tripwires.lift((path, line))
-
-    def taken_back(self) -> list[str] | None:
-        """For a checkpoint: the edits that have given way to this process's own values, if any could."""
-        layer = self._layer
-        kept = [(name, edit) for name, edits in layer.edits.items() for edit in edits if edit.keepers]
-        return [_label(*each) for each in kept if not layer.wants(*each)] if kept else None
-
-    @contextlib.contextmanager
-    def restoring(self, taken_back: Collection[str] | None) -> Iterator[None]:
-        """A restored value may equal the program's, and must not be taken back later."""
-        layer = self._layer
-        layer.taken.update(taken_back or ())
-        layer.undo(lambda name, edit: _label(name, edit) in layer.taken)
-        yield
-        if taken_back is None:  # That run had none of the program's values, so all that it saved is its own.
-            made = [(name, edit) for name, values in layer.made.items() for edit, _ in values if edit.keepers]
-            keepers = {key for name, edit in made if layer.has_changed(name, edit) for key in edit.keepers}
-            layer.taken.update(_label(name, edit) for name, edit in made if edit.keepers & keepers)
-            layer.undo(lambda name, edit: _label(name, edit) in layer.taken, keeps_values=True)
-
     @contextlib.contextmanager
     def importing(self, module: ModuleType, source: bytes, before: Edits | None) -> Iterator[None]:
         """The module sees the others as it did in the program, as `from settings import RATE` needs."""
         outer = self._layer
         if is_other := before is not None and before != outer.edits:
             outer.flip()
-            self._layer = _Layer(before or {}, called=set(outer.called), taken=outer.taken)
+            self._layer = _Layer(before or {})
         try:
             self._layer.catch_up()
             with (
@@ -198,7 +127,6 @@ class Follower:
             if is_other:
                 self._layer.flip()
                 self._layer = outer
-                outer.wired.clear()  # The import may have tripped some wires.
                 outer.flip()
         outer.catch_up()
 

@@ -74,6 +74,9 @@ class Program:
         for code in self.codes:
             self._link(code)
 
+    def codes_at(self, keys: Iterable[tuple[str, int]]) -> list[Code]:
+        return [self._at[key] for key in keys if key in self._at]
+
     def forget_values(self) -> None:
         self._writers = None
 
@@ -104,7 +107,7 @@ class Program:
                 for use in uses
                 for trail in self.trails(code, use.chain)
                 if isinstance(use, Call) or type(trail.value) is property
-                for key in _keys_of(trail.value)
+                for key in keys_of(trail.value)
             ]
         self.writes[code] = list(body.writes)
         for use, key in file.callees[body]:
@@ -139,7 +142,7 @@ class Program:
             yield trail
         elif steps[0] is Step.CALL or type(value) is property:
             rest = steps[steps[0] is Step.CALL :]
-            for code in filter(None, map(self._at.get, _keys_of(value) if depth < DEEPEST_CALL else ())):
+            for code in self.codes_at(keys_of(value) if depth < DEEPEST_CALL else ()):
                 for chain in code.body.results:
                     for result in self.trails(code, chain, [holder], depth + 1):
                         yield from self._walk(Trail(places + result.places, result.value), None, rest, depth)
@@ -153,7 +156,7 @@ class Program:
             yield from self._walk(onward, value, steps[1:], depth)
 
 
-def _keys_of(value: Any) -> list[tuple[str, int]]:
+def keys_of(value: Any) -> list[tuple[str, int]]:
     """Of the functions that run when it is called."""
     if type(value) is MethodType:
         value = value.__func__

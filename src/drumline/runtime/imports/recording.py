@@ -9,7 +9,7 @@ from types import ModuleType
 
 from drumline.runtime.imports import variables
 from drumline.runtime.imports.edits import Edit, Edits, edits_of
-from drumline.runtime.imports.keepers import Kept
+from drumline.runtime.imports.settings import Kind
 from drumline.runtime.imports.sources import Sources
 from drumline.runtime.imports.variables import Change, Snapshot, Watch
 from drumline.runtime.notebooks import present_cell
@@ -27,8 +27,8 @@ class Imported:
         self._watch: Watch | None = None
         self._edits: tuple[Edit, ...] = ()
         self._changes: list[Change] = []
-        self._kept: list[Kept] = []
-        self._version: object = None  # Of the sources in which those keepers were found.
+        self._kinds: list[Kind] = []
+        self._version: object = None  # Of the sources that gave those kinds.
         self._codes = [(function, function.__code__) for function in variables.functions_of(module)]
 
     def was_patched(self) -> bool:
@@ -45,13 +45,13 @@ class Imported:
         if has_changed := not self._watch or self._watch.has_changed():
             self._compare(within_import)
         if has_changed or (self._changes and not within_import and self._version != sources.version):
-            kept = [sources.kept(self.module, each) for each in self._changes]
-            if has_changed or kept != self._kept:
+            kinds = [sources.kind(self.module, each) for each in self._changes]
+            if has_changed or kinds != self._kinds:
                 chosen = {id(each.value) for each in self._changes}
                 made = ((name, old) for name, old in self._baseline.items() if id(old.value) in chosen)
                 imported = {id(old.value): name for name, old in made if old.is_marker}
-                self._edits = edits_of(self.module.__name__, zip(self._changes, kept, strict=True), imported)
-            self._kept, self._version = kept, sources.version
+                self._edits = edits_of(self.module.__name__, zip(self._changes, kinds, strict=True), imported)
+            self._kinds, self._version = kinds, sources.version
         return self._edits
 
     def _compare(self, within_import: bool) -> None:

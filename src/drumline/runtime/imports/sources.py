@@ -1,16 +1,16 @@
-"""The user's code that this process has, and the keepers that have been found in it."""
+"""The user's code that this process has, and what it says of each changed variable."""
 
 import linecache
 import os
 import sys
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from types import FrameType, ModuleType
-from typing import Any, Protocol
+from typing import Protocol
 
-from drumline.runtime.imports import keepers
 from drumline.runtime.imports.edits import Edits
-from drumline.runtime.imports.keepers import Kept
 from drumline.runtime.imports.places import File, Program
+from drumline.runtime.imports.reach import Reach, sent
+from drumline.runtime.imports.settings import Kind, kind_of
 from drumline.runtime.imports.uses import Step
 from drumline.runtime.imports.variables import Change, Path
 from drumline.runtime.notebooks import present_cell
@@ -29,27 +29,33 @@ class Sources:
         self._modules: Sequence[tuple[str, _Module]] = ()
         self._files: dict[str, File] = {}
         self._program: Program | None = None
-        self._found: dict[tuple[str, Path, bool, type], Kept] = {}
-        self._inherited: dict[tuple[str, Path], Kept] = {}
+        self._found: dict[tuple[str, Path, bool, type], Kind] = {}
+        self._inherited: set[tuple[str, Path]] = set()
+        self._reach: Reach | None = None
+        self._running: set[tuple[str, int]] = set()
 
     def update(self, modules: Sequence[tuple[str, _Module]]) -> None:
-        if self.version != (version := (len(modules), len(keepers.sent), present_cell())):
+        if self.version != (version := (len(modules), len(sent), present_cell())):
             self.version, self._modules, self._program, self._found = version, modules, None, {}
         if self._program:
             self._program.forget_values()
 
     def inherit(self, edits: Edits) -> None:
         """A worker passes on what its caller found, which had the script's variables to go by."""
-        self._inherited = {(name, edit.path): Kept(edit.keepers) for name in edits for edit in edits[name]}
+        self._inherited = {(name, edit.path) for name in edits for edit in edits[name]}
 
-    def kept(self, module: ModuleType, change: Change) -> Kept:
-        if (inherited := self._inherited.get((module.__name__, change.path))) == Kept():
-            return inherited
-        program = self._program = self._program or Program([*self._of_modules(), *_scripts()])
+    def kind(self, module: ModuleType, change: Change) -> Kind:
+        if (module.__name__, change.path) in self._inherited:
+            return Kind.SETTING
+        if not (self._program and self._reach):
+            self._running.update((each.f_code.co_filename, each.f_code.co_firstlineno) for each in _frames())
+            self._program = Program([*self._of_modules(), *_scripts()])
+            self._reach = Reach(self._program, self._running)
+        program = self._program
         # A cache's entries are all alike, apart from any that the code names.
         path = change.path[:1] + tuple(key if key in program.keys else Step.ANY for key in change.path[1:])
         if (key := (module.__name__, path, change.is_refill, type(change.value))) not in self._found:
-            self._found[key] = keepers.kept(program, module, change)
+            self._found[key] = kind_of(program, self._reach, module, change)
         return self._found[key]
 
     def _of_modules(self) -> list[File]:
@@ -62,15 +68,21 @@ class Sources:
         return list(self._files.values())
 
 
-def _scripts() -> list[File]:
-    """A worker has the script's variables only in the functions that it is running."""
-    namespaces: dict[str, dict[str, Any]] = {}
+def _frames() -> Iterator[FrameType]:
     for top in sys._current_frames().values():
         frame: FrameType | None = top
         while frame:
-            if frame.f_globals.get("__name__") == "__main__" and not _is_drumlines(frame):
-                namespaces[frame.f_code.co_filename] = frame.f_globals
+            yield frame
             frame = frame.f_back
+
+
+def _scripts() -> list[File]:
+    """A worker has the script's variables only in the functions that it is running."""
+    namespaces = {
+        frame.f_code.co_filename: frame.f_globals
+        for frame in _frames()
+        if frame.f_globals.get("__name__") == "__main__" and not _is_drumlines(frame)
+    }
     files = [File(path, "".join(linecache.getlines(path)), each, True) for path, each in namespaces.items()]
     main = vars(sys.modules["__main__"])
     cells = main.get("_ih", ()) if present_cell() else ()

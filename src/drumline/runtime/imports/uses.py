@@ -54,6 +54,10 @@ class Body:
     line: int
     outer: "Body | None" = None
     owner: tuple[str, ...] = ()  # The class that its first parameter stands for.
+    name: str = ""
+    has_bases: bool = False  # That class.
+    is_decorated: bool = False
+    is_implicit: bool = False  # It is called without being named: a lambda, or a special method.
     has_arguments: bool = False
     only_stores: bool = True  # It stores what it is handed, and returns nothing.
     has_imports: bool = False
@@ -65,6 +69,11 @@ class Body:
     resets: set[Use] = field(default_factory=set)  # The writes that leave no value.
     calls: list[Call] = field(default_factory=list)
     results: list[Chain] = field(default_factory=list)
+    lent: list[Use] = field(default_factory=list)  # What a call may change, if its result is not used.
+    values: set[str] = field(default_factory=set)  # The names that it uses other than by calling them.
+    attributes: list[tuple[str, bool, list[Chain]]] = field(
+        default_factory=list
+    )  # With whether it calls each.
 
     @functools.cached_property
     def keys(self) -> set[Any]:
@@ -104,7 +113,8 @@ class _Reader(ast.NodeVisitor):
         self._origins: dict[str, list[Use]] = {}  # What was read to make each local variable.
         self._drawn_on: list[Use] = []  # All reads so far, with those behind the local variables.
         self._classes: tuple[str, ...] = ()
-        self._is_builder = self._is_testing = False
+        self._is_builder = self._is_testing = self._has_bases = False
+        self._callees: set[ast.AST] = set()
         bodies.append(body)
 
     def _chains(self, node: ast.AST | None) -> list[Chain]:
@@ -197,6 +207,8 @@ class _Reader(ast.NodeVisitor):
         """All of a chain's expression but the chain itself."""
         if isinstance(node, ast.Subscript):
             self.visit(node.slice)
+        elif isinstance(node, ast.Attribute) and isinstance(node.ctx, ast.Load):
+            self._body.attributes.append((node.attr, node in self._callees, self._chains(node)))
         if isinstance(node, ast.Attribute | ast.Subscript):
             self._visit_operands(node.value)
         elif not isinstance(node, ast.Name):
@@ -206,6 +218,8 @@ class _Reader(ast.NodeVisitor):
         if isinstance(node.ctx, ast.Load):
             self._read(self._chains(node), node)
             self._visit_operands(node)
+            if isinstance(node, ast.Name) and node not in self._callees:
+                self._body.values.add(node.id)
         else:  # The target of `for`, `with` or `del`.
             self._assign(node, None if isinstance(node.ctx, ast.Del) else ast.Constant(...), node)
 
@@ -232,7 +246,16 @@ class _Reader(ast.NodeVisitor):
             self._read(self._chains(node.target), node)
         self._assign(node.target, ast.Constant(...), node)
 
+    def visit_Expr(self, node: ast.Expr) -> None:
+        self.visit(node.value)
+        last = node.value.values[-1] if isinstance(node.value, ast.BoolOp) else node.value
+        if isinstance(last, ast.Call) and getattr(last.func, "id", "") != "print":
+            given = *last.args[:1], *(each.value for each in last.keywords), getattr(last.func, "value", None)
+            chains = (chain for each in given for chain in self._chains(each))
+            self._body.lent += (Use((*chain, Step.ANY), node.lineno) for chain in chains)
+
     def visit_Call(self, node: ast.Call) -> None:
+        self._callees.add(node.func)
         arguments: dict[int | str, ast.expr] = dict(enumerate(node.args))
         arguments |= {each.arg or "**": each.value for each in node.keywords}
         for argument in arguments.values():
@@ -242,9 +265,10 @@ class _Reader(ast.NodeVisitor):
                 self._write(self._within(holder, _key(key)), node, value)
             case ast.Attribute(holder, method), _ if method in _CHANGES:
                 self._visit_change(node, holder, method, arguments)
+                self._body.attributes.append((method, True, self._chains(node.func)))
             case ast.Attribute(holder, "get"), [key, *_]:
                 self._read(self._within(holder, _key(key)), node)
-                self._visit_operands(holder)
+                self._visit_operands(node.func)
             case _:
                 self.visit(node.func)
         handed = {at: chains for at, each in arguments.items() if (chains := self._chains(each))}
@@ -298,15 +322,19 @@ class _Reader(ast.NodeVisitor):
 
     def visit_ClassDef(self, node: ast.ClassDef) -> None:
         meanings, self._classes = dict(self._meanings), (*self._classes, node.name)
+        had_bases, self._has_bases = self._has_bases, bool(node.bases)
         self.generic_visit(node)
-        self._meanings, self._classes = meanings, self._classes[:-1]
+        self._meanings, self._classes, self._has_bases = meanings, self._classes[:-1], had_bases
 
     def visit_FunctionDef(self, node: Function) -> None:
         decorators, given = getattr(node, "decorator_list", []), node.args
         for each in decorators:
             self.visit(ast.copy_location(ast.Call(each, [], []), each))
         is_static = any(isinstance(each, ast.Name) and each.id == "staticmethod" for each in decorators)
-        body = Body(first_line(node), self._body, () if is_static else self._classes)
+        name = getattr(node, "name", "")
+        body = Body(first_line(node), self._body, () if is_static else self._classes, name, self._has_bases)
+        body.is_decorated = bool(decorators)
+        body.is_implicit = not name or (name.endswith("__") and name != "__init__")
         placed = given.posonlyargs + given.args
         names = [each.arg for each in (*placed, *given.kwonlyargs, given.vararg, given.kwarg) if each]
         body.has_arguments = len(names) > bool(body.owner)
@@ -321,7 +349,7 @@ class _Reader(ast.NodeVisitor):
                 *self._chains(defaults[at] if at < len(defaults) else None),
             ]
         reader = _Reader(body, meanings, self.bodies)
-        reader._locals, reader._is_builder = set(names), getattr(node, "name", "") in _BUILDS
+        reader._locals, reader._is_builder = set(names), body.name in _BUILDS
         for statement in [ast.Return(node.body)] if isinstance(node, ast.Lambda) else node.body:
             reader.visit(statement)
 

@@ -9,7 +9,6 @@ from types import BuiltinMethodType, FrameType, GeneratorType, MethodType
 from typing import Any
 
 from drumline.errors import ResumeError
-from drumline.runtime.imports.following import follower
 from drumline.runtime.ownership import is_users
 from drumline.training.checkpoints.format import Carried, CarriedValue
 from drumline.training.checkpoints.packing import pack, unpack
@@ -220,8 +219,6 @@ class Carrier:
             "operands": [name for name in variables if operands.PREFIX in name],
             "deleted": sorted(self._deletable(outer + calls).keys() - variables.keys()),
         }
-        if (taken_back := follower.taken_back()) is not None:
-            loop["taken back"] = taken_back
         if is_last and self.was_left_early and self._first_counts:  # The counters have gone.
             if any(
                 _is_generator(call) and call.frame in self._frames(outer).values()
@@ -248,8 +245,7 @@ class Carrier:
         loop = unpack(saved.loop, pieces)
         reader = ChangeReader(self.baseline, streams, data, self.epoch_at, self._frames(calls))
         self._check_operands(variables := self._variables(calls), loop.get("operands", ()), calls)
-        with follower.restoring(loop.get("taken back")):
-            values = reader.apply(variables)
+        values = reader.apply(variables)
         if not in_epoch and "numbers" in loop:  # All that format 2 holds of the epoch's start.
             values |= loop["numbers"].pop((), {})
             for path, numbers in loop["numbers"].items():

@@ -1,28 +1,26 @@
-"""Finds a variable's keepers: the functions that look at it and may then change it, as a cache's do.
+"""Tells the program's settings, which travel, from the state of which each process has its own.
 
-A worker has the program's value of a variable until it calls a keeper, and its own from then on. What the
-program has set outright has no keepers. journal/what-workers-inherit.md says why.
+A variable is state if a worker may run code that changes it, unless the program has set it outright.
+journal/what-workers-inherit.md says why.
 """
 
+import enum
 import functools
-import os
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from types import ModuleType
 from typing import Any, NamedTuple
 
-from drumline.runtime.imports.places import Code, Place, Program, identity, key_of
+from drumline.runtime.imports.places import Code, Place, Program, identity
+from drumline.runtime.imports.reach import Reach
 from drumline.runtime.imports.uses import Step, Use
-from drumline.runtime.imports.variables import Change, functions_in, is_generator, part_of
-
-Keeper = tuple[str, int]  # The file of a function, and its first line.
-
-sent: set[Keeper] = set()  # The functions that this process has pickled whole.
+from drumline.runtime.imports.variables import Change, is_generator, part_of
 
 
-class Kept(NamedTuple):
-    keepers: frozenset[Keeper] = frozenset()
-    stays: bool = False  # No worker could see its keeper's call: that is a library's, or travels whole.
-    is_assigned: bool = False  # By the script.
+class Kind(enum.Enum):
+    STATE = enum.auto()
+    SETTING = enum.auto()
+    HANDED = enum.auto()  # To a module's function, which may be using it as scratch space.
+    UNREAD = enum.auto()  # Only the program changes it, and no worker's code names it.
 
 
 class _Write(NamedTuple):
@@ -32,29 +30,26 @@ class _Write(NamedTuple):
     beside: frozenset[Place]  # All that its function changes.
 
 
-def kept(program: Program, module: ModuleType, change: Change) -> Kept:
-    search = _Search(program, module, change)
-    writes = list(search.writes())
-    if not is_generator(change.value) and any(map(search.is_outright, writes)):
-        return Kept(is_assigned=any(each.code.file.is_script for each in writes))
+def kind_of(program: Program, reach: Reach, module: ModuleType, change: Change) -> Kind:
+    search = _Search(program, reach, module, change)
     if search.is_cached_property():
-        return Kept(stays=True)
-    writes = [each for each in writes if change.is_refill or not each.is_within]
-    guards = {code for each in writes for code in search.guards(each)}
-    if setters := {each.code for each in writes if search.is_handed_a_value(each)}:
-        guards &= setters  # A getter's call of it, for a default, is no reason to drop that value.
-        writes = [each for each in writes if each.code in setters]
-    keepers = [code for code in guards | {each.code for each in writes} if guards and code.body.line]
-    making = set(map(key_of, functions_in([type(change.value).__new__])))  # Unpickling would call it.
-    return Kept(
-        frozenset((os.path.abspath(file.path), body.line) for file, body in keepers if not file.is_script),
-        any(code.key in making or (code.file.is_script and code.key in sent) for code in guards),
-    )
+        return Kind.STATE
+    shown = list(search.writes())
+    if not is_generator(change.value) and any(map(search.is_outright, shown)):
+        return Kind.SETTING if any(each.code.file.is_script for each in shown) else Kind.HANDED
+    writes = [each for each in shown if change.is_refill or not each.is_within]
+    if setters := list(filter(search.is_handed_a_value, writes)):
+        return Kind.STATE if any(map(search.is_called_by_workers, setters)) else Kind.SETTING
+    if any(each.code in reach.of_workers for each in writes):
+        return Kind.STATE
+    if any(each.code in reach.of_program and each.use not in each.code.body.resets for each in writes):
+        return Kind.SETTING if change.path[0] in reach.named_by_workers else Kind.UNREAD
+    return Kind.SETTING if search.is_the_programs_doing(change, writes) else Kind.STATE
 
 
 class _Search:
-    def __init__(self, program: Program, module: ModuleType, change: Change) -> None:
-        self._program, self._namespace, self._value = program, vars(module), change.value
+    def __init__(self, program: Program, reach: Reach, module: ModuleType, change: Change) -> None:
+        self._program, self._reach, self._namespace, self._value = program, reach, vars(module), change.value
         self._holders: list[Any] = [module]
         self._key = change.path[-1]
         self._places: set[Place] = set()
@@ -63,6 +58,36 @@ class _Search:
             if at or not key.startswith("_"):  # A loop of `setattr` over a module is for its public names.
                 self._places.add((identity(self._holders[-1]), Step.ANY))
             self._holders.append(part_of(self._holders[-1], key))
+
+    def is_the_programs_doing(self, change: Change, writes: list[_Write]) -> bool:
+        """For a change that the source does not show, such as one that a library has made."""
+        reach, holder = self._reach, self._value if change.is_refill else self._holders[-2]
+        only_program = reach.of_program - reach.of_workers
+
+        def leads_to(code: Code, uses: Iterable[Use], places: set[Place]) -> bool:
+            trails = (each for use in uses for each in self._program.trails(code, use.chain, self._holders))
+            return any(not places.isdisjoint(each.places) for each in trails)
+
+        def is_lent_by(codes: set[Code]) -> bool:
+            return any(leads_to(code, code.body.lent, {(identity(holder), Step.ANY)}) for code in codes)
+
+        if holder is self._holders[0]:  # Its own functions would have to say `global`.
+            return (
+                not writes
+                or any(each.code in reach.of_program for each in writes)
+                or is_lent_by(only_program)
+            )
+        if is_lent_by(only_program):
+            return True
+        is_read = (
+            leads_to(code, code.body.reads, self._places) or self._is_aliased(code) for code in only_program
+        )
+        return not is_lent_by(reach.of_workers) and any(is_read)
+
+    def _is_aliased(self, code: Code) -> bool:
+        """As after `from settings import CONFIG`."""
+        found = (code.file.namespace.get(key) for key in code.body.keys)
+        return any(each is holder for each in found for holder in self._holders[1:] if each is not None)
 
     def writes(self) -> Iterator[_Write]:
         for code in self._program.writers_of([*self._holders, self._value]):
@@ -84,9 +109,17 @@ class _Search:
     def is_handed_a_value(self, write: _Write) -> bool:
         """Whether its function is a setter that looks first, and the script calls that."""
         body, callers = write.code.body, self._program.callers[write.code]
-        is_called = any(each.file.is_script and each.key not in sent for each, _ in callers)
+        is_called = any(each.file.is_script and each not in self._reach.of_workers for each, _ in callers)
         is_setter = body.has_arguments and not (body.returns or body.computes)
         return is_called and is_setter and self._guards(write.code, write.use.line, write)
+
+    def is_called_by_workers(self, setter: _Write) -> bool:
+        """Other than by a getter of its module, for a default."""
+        return setter.code in self._reach.entries or any(
+            code in self._reach.of_workers
+            and not (code.file is setter.code.file and self._guards(code, line, setter))
+            for code, line in self._program.callers[setter.code]
+        )
 
     def is_outright(self, write: _Write) -> bool:
         """Whether the program makes this write, or hands a value down to it, with no guard on the way."""
@@ -94,11 +127,12 @@ class _Search:
         while pending and write.use not in write.code.body.resets:
             code, line = step = pending.pop()
             is_inside, callers = code.file.namespace is self._namespace, self._program.callers[code]
-            if code.file.is_script and code.key not in sent:
+            is_shared = code in self._reach.of_workers
+            if code.file.is_script and not (is_shared and (code != write.code or any(self.guards(write)))):
                 return True
             if step in seen or code.file.is_script or self._guards(code, line, write):
                 continue
-            if not (is_inside or callers):
+            if not (is_inside or callers or is_shared):
                 return True
             seen.add(step)
             pending += (

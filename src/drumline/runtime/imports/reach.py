@@ -1,0 +1,82 @@
+"""Which of the user's functions a worker may run, and which the program may. Doubt counts as a worker."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from types import FunctionType, ModuleType
+
+from drumline.runtime.imports.places import Code, Program, key_of, keys_of
+from drumline.runtime.imports.uses import Chain, Import, Step, Use
+from drumline.runtime.imports.variables import ABSENT, functions_in
+
+sent: set[tuple[str, int]] = set()  # The file and first line of each function that this process has pickled.
+
+
+class Reach:
+    """`running` has the functions that were seen on this process's stacks."""
+
+    def __init__(self, program: Program, running: set[tuple[str, int]]) -> None:
+        self._program = program
+        self._callees = {code: {each for each, _ in program.callees[code]} for code in program.codes}
+        self._named: dict[str, list[Code]] = defaultdict(list)
+        for code in program.codes:
+            self._named[code.body.name].append(code)
+            if code.body.outer and code.body.outer.line:
+                self._callees[Code(code.file, code.body.outer)].add(code)
+        handed = {each for code in program.codes for each in self._link(code)}
+        called = set[Code]().union(*self._callees.values())
+        values = {(code.file, name) for code in program.codes for name in code.body.values}
+
+        def is_entry(code: Code) -> bool:
+            body = code.body
+            if code.key in sent and not (body.owner and code in called):  # A class travels whole.
+                return True
+            is_local = (
+                body.outer and body.outer.line and (body.is_decorated or (code.file, body.name) in values)
+            )
+            is_overriding = body.owner and body.has_bases and code not in called
+            is_open = code in handed or body.is_implicit or is_local or is_overriding
+            return bool(is_open) and code.key not in running
+
+        # The functions of which the source does not show every caller.
+        self.entries = {code for code in program.codes if code.body.line and is_entry(code)}
+        imports = (code for code in program.codes if not (code.body.line or code.file.is_script))
+        at_import = {each for code in imports for each in self._callees[code] if each.file is not code.file}
+        self.of_workers = self._closure(self.entries | at_import)
+        self.of_program = self._closure(
+            code for code in program.codes if code.file.is_script or code.key in running
+        )
+        self.named_by_workers = {key for code in self.of_workers for key in code.body.keys}
+
+    def _closure(self, codes: Iterable[Code]) -> set[Code]:
+        found = set(pending := list(codes))
+        for code in pending:
+            pending += (new := self._callees[code] - found)
+            found |= new
+        return found
+
+    def _link(self, code: Code) -> Iterator[Code]:
+        """Adds the calls that can be matched only by name, and yields the functions that it hands on."""
+        program, body = self._program, code.body
+        calls = Counter(Use(call.chain, call.line) for call in body.calls)
+        for use in Counter(body.reads) - calls:
+            for _, value in program.trails(code, use.chain):
+                if type(value) is not property:
+                    yield from program.codes_at(keys_of(value))
+        for use in calls:
+            is_picked = use.chain[-1] is Step.ANY
+            for _, value in program.trails(code, use.chain[:-1] if is_picked else use.chain):
+                if is_picked:
+                    parts = getattr(value, "__dict__", {}) if isinstance(value, type | ModuleType) else {}
+                    self._callees[code].update(program.codes_at(map(key_of, functions_in(parts.values()))))
+                elif type(value) is FunctionType:  # A decorator that left it as it was may have kept it.
+                    yield from (each for each in program.codes_at([key_of(value)]) if each.body.is_decorated)
+        imports_by_name = not body.keys.isdisjoint(("import_module", "modules"))
+        for name, is_called, chains in body.attributes:
+            if name in self._named and (imports_by_name or not self._is_known(code, chains)):
+                alike = [each for each in self._named[name] if each.body.owner or imports_by_name]
+                self._callees[code].update(alike)
+                yield from () if is_called else alike
+
+    def _is_known(self, code: Code, chains: list[Chain]) -> bool:
+        values = (value for chain in chains for _, value in self._program.trails(code, chain))
+        return any(type(chain[0]) is Import for chain in chains) or any(each is not ABSENT for each in values)
