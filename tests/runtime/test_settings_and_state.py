@@ -1,4 +1,4 @@
-"""What the program sets in a module reaches workers. What a module's functions keep is each process's own."""
+"""What the program sets in a module reaches workers. What a worker may change is each process's own."""
 
 import pytest
 
@@ -82,6 +82,66 @@ SETTINGS = {
         "WORDS = []\ndef load():\n    if not WORDS:\n        WORDS.extend('ab')",
         "m.load()",
         "len(m.WORDS)",
+    ),
+    "loader_with_an_unused_caller_and_a_common_name": (
+        "WORDS = []\ndef load(): WORDS or WORDS.extend('ab')\ndef unused(): load()",
+        "m.load()\nmodel = type('Model', (), {'load': lambda self: 0})",
+        "model().load() + len(m.WORDS)",
+    ),
+    "loader_with_a_decorator": (
+        "def timed(f):\n    def wrapper(): return f()\n    return wrapper\n"
+        "WORDS = []\n@timed\ndef load(): WORDS or WORDS.extend('ab')",
+        "def main():\n    def prepare(): m.load()\n    prepare()\nmain()",
+        "len(m.WORDS)",
+    ),
+    "large_table": (
+        "WORDS = []\ndef load(): WORDS or WORDS.extend(range(200_000))",
+        "m.load()",
+        "len(m.WORDS) // 10**5",
+    ),
+    "parser_that_fills_the_module": (
+        "RATE = 1\ndef unused(rate):\n    global RATE\n    RATE = rate",
+        "import argparse\nparser = argparse.ArgumentParser()\nparser.add_argument('RATE', type=int)\n"
+        "parser.parse_args(['2'], namespace=m)",
+        "m.RATE",
+    ),
+    "library_that_the_script_calls": ("QUEUE = []", "import heapq\nheapq.heappush(m.QUEUE, 2)", "m.QUEUE[0]"),
+    "loop_over_the_parts": (
+        "LAYERS = [{'units': 1}]",
+        "for layer in m.LAYERS:\n    layer['units'] = 2",
+        "m.LAYERS[0]['units']",
+    ),
+    "script_function_that_both_run": (
+        "RATE = 1",
+        "def choose(): m.RATE = 2\nchoose()\ndl.get(dl.remote(choose).remote())",
+        "m.RATE",
+    ),
+    "object_with_slots": (
+        "class Config:\n    __slots__ = ('rate',)\nconfig = Config()\nconfig.rate = 1",
+        "m.config.rate = 2",
+        "m.config.rate",
+    ),
+    "object_that_replaces_its_dict": (
+        "class Config: pass\nconfig = Config()",
+        "dl.get(dl.remote(int).remote())\nm.config.__dict__ = {'rate': 2}",
+        "m.config.rate",
+    ),
+    "set_up_that_both_apply_once": (
+        "RATES = {'a': 1}\ndef scale(n):\n    for key, rate in RATES.items():\n        RATES[key] = rate * n",
+        "m.scale(2)",
+        "m.scale(2) or m.RATES['a']",
+    ),
+    "flag_beside_a_librarys_object": (
+        "import io\nTEXT, is_read = io.StringIO(), False\ndef read(text='2'):\n    global is_read\n"
+        "    TEXT.write(text)\n    is_read = True\ndef get(): return is_read or read() or TEXT.getvalue()",
+        "m.read('2')",
+        "m.get()",
+    ),
+    "flag_beside_a_connection": (
+        "import sqlite3\ndb, is_open = None, False\ndef connect(path):\n    global db, is_open\n"
+        "    db = sqlite3.connect(path)\n    is_open = True",
+        "m.connect(':memory:')",
+        "m.is_open or m.connect(':memory:') or m.db.execute('select 2').fetchone()[0]",
     ),
 }
 
@@ -172,7 +232,7 @@ def test_a_generator_that_the_program_has_seeded_is_not_cloned(shared_cluster, f
     assert answer(shared_cluster, module, "m.seed(0)", "m.draw() != m.random.Random(0).random()") == "True\n"
 
 
-def test_a_keeper_in_the_script_or_another_module_counts_for_every_kind_of_call(shared_cluster):
+def test_a_writer_in_the_script_or_another_module_counts_for_every_kind_of_call(shared_cluster):
     program = """
     import os, drumline as dl, state, helpers
     def read():
@@ -190,13 +250,6 @@ def test_a_keeper_in_the_script_or_another_module_counts_for_every_kind_of_call(
     assert run(shared_cluster, program, state="first = second = None", helpers=helpers) == [
         " ".join(["True"] * 6)
     ]
-
-
-def test_a_kept_value_that_is_too_large_is_refused_by_name_where_it_is_only_read(shared_cluster):
-    module = "WORDS = []\ndef load():\n    if not WORDS:\n        WORDS.extend(range(200_000))"
-    program = "m.load()\ndef refusal():\n    try:\n        len(m.WORDS)\n"
-    program += "    except dl.Error as error:\n        return str(error)"
-    assert answer(shared_cluster, module, program, "'m.WORDS' in refusal()") == "True\n"
 
 
 def test_a_modules_main_may_read_the_default_before_it_assigns(shared_cluster):
@@ -245,6 +298,13 @@ UNFOLLOWED = {
     "library": "import heapq\nPIDS = []\ndef ask():\n    PIDS or heapq.heappush(PIDS, os.getpid())\n",
     "hooks": "PIDS = []\ndef fill(): PIDS[:] = [os.getpid()]\nHOOKS = [fill]\n"
     "def ask():\n    PIDS or [hook() for hook in HOOKS]\n",
+    "registry": "PIDS, HOOKS = [], []\ndef hook(f): return HOOKS.append(f) or f\n"
+    "@hook\ndef fill(): PIDS[:] = [os.getpid()]\ndef ask():\n    PIDS or [each() for each in HOOKS]\n",
+    "loop": "PIDS = []\ndef ask():\n    for each in [PIDS]:\n        each or each.append(os.getpid())\n",
+    "method": "PIDS = []\nclass Own:\n    def fill(self): PIDS[:] = [os.getpid()]\n"
+    "def ask():\n    own = Own()\n    PIDS or own.fill()\n",
+    "name": "import sys\nPIDS = []\ndef fill(): PIDS[:] = [os.getpid()]\n"
+    "def ask():\n    PIDS or getattr(sys.modules[__name__], 'fi' + 'll')()\n",
 }
 
 
@@ -254,23 +314,55 @@ def test_state_that_is_changed_by_a_roundabout_way_is_each_processs_own(shared_c
     assert answer(shared_cluster, module, "m.ask()", "m.ask()") == "True\n"
 
 
-def test_a_task_that_only_reads_a_counter_gets_the_programs_on_any_worker(shared_cluster):
+def test_a_task_that_only_reads_a_counter_gets_its_workers_count(shared_cluster):
     program = """
     import drumline as dl, tally
-    tally.add(), tally.add(), tally.add()
+    for _ in range(100):
+        tally.add()
     add, read = dl.remote(tally.add), dl.remote(lambda: tally.n)
-    print({dl.get(each.remote()) for each in (read, add) * 5} - {None})
+    print(max(dl.get(each.remote()) or 0 for each in (read, add) * 5) < 5)
     """
-    assert run(shared_cluster, program, tally="n = 0\ndef add():\n    global n\n    n += 1") == ["{3}"]
+    assert run(shared_cluster, program, tally="n = 0\ndef add():\n    global n\n    n += 1") == ["True"]
 
 
-def test_a_worker_may_look_into_a_cache_that_was_too_large_to_send(shared_cluster):
+def test_an_actor_that_is_handed_the_counter_later_has_its_own(shared_cluster):
+    program = """
+    import drumline as dl, counts
+    counts.add(), counts.add()
+    actor = dl.remote(type("Caller", (), {"call": lambda self, f: f()})).remote()
+    print(dl.get(actor.call.remote(lambda: counts.add())))
+    """
+    counts = "n = 0\ndef add():\n    global n\n    n += 1\n    return n"
+    assert run(shared_cluster, program, counts=counts) == ["1"]
+
+
+def test_a_late_import_leaves_what_the_worker_has_set(shared_cluster):
+    program = """
+    import drumline as dl, chosen, copier
+    chosen.RATE = chosen.ALL["rate"] = 0.5
+    def read():
+        chosen.RATE = chosen.ALL["rate"] = 2
+        import copier
+        return copier.RATE, copier.ALL["rate"]
+    print(*dl.get(dl.remote(read).remote()))
+    """
+    modules = {"chosen": "RATE, ALL = 1, {'rate': 1}", "copier": "from chosen import ALL, RATE"}
+    assert run(shared_cluster, program, **modules) == ["2 2"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker could have called the loader")
+def test_a_table_reaches_a_task_that_passes_over_its_loader(shared_cluster):
+    module, program = "WORDS = []\ndef load(): WORDS or WORDS.extend('ab')", "m.load()\nanew = False"
+    assert answer(shared_cluster, module, program, "anew and m.load() or len(m.WORDS)") == "2\n"
+
+
+def test_a_worker_may_look_into_a_cache_that_only_the_program_fills(shared_cluster):
     module = "CACHE = {}\ndef fill(key): return CACHE.setdefault(key, key)"
     program = "for key in range(10**5):\n    m.fill(key)"
     assert answer(shared_cluster, module, program, "m.CACHE.get(-1, 2)") == "2\n"
 
 
-def test_a_table_stays_in_a_gang_that_could_load_it_but_does_not(shared_cluster):
+def test_a_gang_that_makes_sure_of_a_table_has_it(shared_cluster):
     program = """
     import drumline as dl, weights
     weights.load()

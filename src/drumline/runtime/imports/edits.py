@@ -51,16 +51,19 @@ def edits_of(
     module: str, changes: Iterable[tuple[Change, Kind]], imported: Mapping[int, str]
 ) -> tuple[Edit, ...]:
     """`imported` names the objects that the module's import made, by id. A worker has its own of each."""
-    edits, room = [], {False: MOST_BYTES, True: MOST_UNREAD_BYTES}
+    edits, handed, room = [], [], {False: MOST_BYTES, True: MOST_UNREAD_BYTES}
     for change, kind in changes:
         if kind is Kind.STATE or (is_generator(change.value) and is_generator(change.before)):
             continue
         if id(change.value) in imported and not change.is_refill:
             change = change._replace(value=_Variable(module, imported[id(change.value)]))
-        if edit := _edit(module, change, room[kind is Kind.UNREAD], kind is not Kind.HANDED):
+        edit = _edit(module, change, room[kind is Kind.UNREAD], kind is Kind.HANDED)
+        handed += [edit] * (kind is Kind.HANDED)
+        if edit:
             edits.append(edit)
             room[kind is Kind.UNREAD] -= len(edit.pickled or b"")
-    return tuple(edits)
+    # A flag must not come without its connection. Workers can then set up both.
+    return tuple(edits if all(handed) else (each for each in edits if each not in handed))
 
 
 class _Variable:
@@ -84,7 +87,7 @@ def value_of(module: str, edit: Edit) -> Any:
         return Unsent(f"{_describe(module, edit.path)} cannot be unpickled on this worker: {error!r}")
 
 
-def _edit(module: str, change: Change, room: int, is_wanted: bool) -> Edit | None:
+def _edit(module: str, change: Change, room: int, can_stay: bool) -> Edit | None:
     from drumline.runtime.serialization import dumps, noting_refs  # Importing `drumline` must stay quick.
 
     if change.value is ABSENT:
@@ -97,8 +100,8 @@ def _edit(module: str, change: Change, room: int, is_wanted: bool) -> Edit | Non
         if refs:  # Every later call would keep their values and actors alive.
             raise PicklingError(f"{what} has refs or actors in it, which travel only as arguments")
     except PicklingError as error:
-        is_too_large = is_wanted and isinstance(error.__context__, OverflowError)
-        if (change.is_refill and not is_too_large) or change.before is None or change.before is ABSENT:
+        is_handle = change.is_refill and not isinstance(error.__context__, OverflowError)
+        if can_stay or is_handle or change.before is None or change.before is ABSENT:
             return None  # A connection, a lock or the like, of which each process makes its own.
         pickled = pickle.dumps(Unsent(str(error)))
     return Edit(change.path, pickled, change.is_refill)

@@ -1,6 +1,7 @@
 """A worker follows the process that called it: into its folder, and in the edits of its modules."""
 
 import contextlib
+import functools
 import os
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -8,9 +9,10 @@ from itertools import starmap
 from types import ModuleType
 from typing import Any, NamedTuple
 
+from drumline.errors import Error
 from drumline.runtime.imports.edits import Edit, Edits, Unsent, value_of
 from drumline.runtime.imports.recording import record
-from drumline.runtime.imports.variables import swap
+from drumline.runtime.imports.variables import ABSENT, Path, part_of, swap
 
 LARGE_BYTES = 10_000
 
@@ -52,6 +54,7 @@ class _Layer:
 
     edits: Edits
     made: dict[str, list[tuple[Edit, Any]]] = field(default_factory=dict)
+    put: dict[tuple[int, Any], tuple[str, Edit, Any, Any]] = field(default_factory=dict)  # By holder and key.
 
     def catch_up(self) -> None:
         for name, edits in self.edits.items():
@@ -59,11 +62,31 @@ class _Layer:
                 self.made[name] = []
                 values = [(edit, value_of(name, edit)) for edit in edits]  # This may import modules.
                 del self.made[name]  # So that the modules are in the order in which they were edited.
-                self.made[name] = _swap_all(name, values)
+                self.made[name] = _swap_all(name, [each for each in values if self._claim(name, *each)])
+
+    def _claim(self, name: str, edit: Edit, value: Any) -> bool:
+        """Modules that share an object each have its edits. A late one must not undo what was done since."""
+        path, key = (edit.path, ABSENT) if edit.is_refill else (edit.path[:-1], edit.path[-1])
+        holder = _value_at(name, path)
+        if (id(holder), key) in self.put or (id(holder), ABSENT) in self.put:
+            return False
+        self.put[id(holder), key] = name, edit, value, holder
+        return True
+
+    def assigned_here(self) -> list[tuple[str, Edit, Any]]:
+        """What this process has put in the place of the caller's values."""
+        now = ((name, edit, put, _value_at(name, edit.path)) for name, edit, put, _ in self.put.values())
+        return [(name, edit, own) for name, edit, put, own in now if own is not put and not edit.is_refill]
 
     def flip(self) -> None:
         """Take the edits back, or make them again. Two modules may share an object, so the order matters."""
         self.made = {name: _swap_all(name, values) for name, values in reversed(self.made.items())}
+
+
+def _value_at(name: str, path: Path) -> Any:
+    with contextlib.suppress(LookupError, Error):
+        return functools.reduce(part_of, path, record.modules[name].module)
+    return ABSENT
 
 
 def _swap_all(name: str, values: list[tuple[Edit, Any]]) -> list[tuple[Edit, Any]]:
@@ -111,19 +134,26 @@ class Follower:
 
     @contextlib.contextmanager
     def importing(self, module: ModuleType, source: bytes, before: Edits | None) -> Iterator[None]:
-        """The module sees the others as it did in the program, as `from settings import RATE` needs."""
-        outer = self._layer
+        """The module sees the others as it did in the program, as `from settings import RATE` needs.
+
+        What this process has assigned itself stays.
+        """
+        outer, own, displaced = self._layer, [], []
         if is_other := before is not None and before != outer.edits:
+            own = outer.assigned_here()
             outer.flip()
             self._layer = _Layer(before or {})
         try:
             self._layer.catch_up()
+            displaced = [(name, _swap_all(name, [(edit, value)])) for name, edit, value in own]
             with (
                 record.importing(module, source),
                 _noting_additions() if before is None else contextlib.nullcontext(),
             ):
                 yield
         finally:
+            for name, values in reversed(displaced):
+                _swap_all(name, values)
             if is_other:
                 self._layer.flip()
                 self._layer = outer

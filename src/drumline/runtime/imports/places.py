@@ -68,6 +68,7 @@ class Program:
         self._at = {code.key: code for code in self.codes}
         self.callers: dict[Code, list[tuple[Code, int]]] = defaultdict(list)  # With the line of each call.
         self.callees: dict[Code, list[tuple[Code, int]]] = defaultdict(list)
+        self.handers: dict[Code, list[tuple[Code, int]]] = defaultdict(list)  # Those that pass arguments.
         self.writes: dict[Code, list[Use]] = {}
         self.keys = {key for code in self.codes for key in code.body.keys}  # All that the code spells out.
         self._writers: dict[int, set[int]] | None = None
@@ -114,6 +115,8 @@ class Program:
             if callee := self._at.get(key):
                 self.callers[callee].append((code, use.line))
                 self.callees[code].append((callee, use.line))
+                if isinstance(use, Call) and not use.is_bare:
+                    self.handers[callee].append((code, use.line))
                 if isinstance(use, Call):
                     self.writes[code] += _through(use, callee.body)
         if body.outer and body.outer.line:

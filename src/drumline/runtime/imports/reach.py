@@ -30,9 +30,8 @@ class Reach:
             body = code.body
             if code.key in sent and not (body.owner and code in called):  # A class travels whole.
                 return True
-            is_local = (
-                body.outer and body.outer.line and (body.is_decorated or (code.file, body.name) in values)
-            )
+            is_kept = body.is_decorated or (code.file, body.name) in values
+            is_local = body.outer and body.outer.line and is_kept
             is_overriding = body.owner and body.has_bases and code not in called
             is_open = code in handed or body.is_implicit or is_local or is_overriding
             return bool(is_open) and code.key not in running
@@ -42,9 +41,9 @@ class Reach:
         imports = (code for code in program.codes if not (code.body.line or code.file.is_script))
         at_import = {each for code in imports for each in self._callees[code] if each.file is not code.file}
         self.of_workers = self._closure(self.entries | at_import)
-        self.of_program = self._closure(
-            code for code in program.codes if code.file.is_script or code.key in running
-        )
+        # The script, and a `main` that it has called.
+        self.top = {code for code in program.codes if code.file.is_script or code.key in running}
+        self.of_program = self._closure(self.top)
         self.named_by_workers = {key for code in self.of_workers for key in code.body.keys}
 
     def _closure(self, codes: Iterable[Code]) -> set[Code]:

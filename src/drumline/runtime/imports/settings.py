@@ -19,7 +19,7 @@ from drumline.runtime.imports.variables import Change, is_generator, part_of
 class Kind(enum.Enum):
     STATE = enum.auto()
     SETTING = enum.auto()
-    HANDED = enum.auto()  # To a module's function, which may be using it as scratch space.
+    HANDED = enum.auto()  # To a function that workers may run too.
     UNREAD = enum.auto()  # Only the program changes it, and no worker's code names it.
 
 
@@ -36,12 +36,12 @@ def kind_of(program: Program, reach: Reach, module: ModuleType, change: Change) 
         return Kind.STATE
     shown = list(search.writes())
     if not is_generator(change.value) and any(map(search.is_outright, shown)):
-        return Kind.SETTING if any(each.code.file.is_script for each in shown) else Kind.HANDED
+        writers = {each.code for each in shown}
+        return Kind.HANDED if writers & reach.of_workers and not writers & reach.top else Kind.SETTING
     writes = [each for each in shown if change.is_refill or not each.is_within]
-    if setters := list(filter(search.is_handed_a_value, writes)):
-        return Kind.STATE if any(map(search.is_called_by_workers, setters)) else Kind.SETTING
     if any(each.code in reach.of_workers for each in writes):
-        return Kind.STATE
+        setters = list(filter(search.is_handed_a_value, writes))
+        return Kind.HANDED if setters and not any(map(search.is_called_by_workers, setters)) else Kind.STATE
     if any(each.code in reach.of_program and each.use not in each.code.body.resets for each in writes):
         return Kind.SETTING if change.path[0] in reach.named_by_workers else Kind.UNREAD
     return Kind.SETTING if search.is_the_programs_doing(change, writes) else Kind.STATE
@@ -71,18 +71,13 @@ class _Search:
         def is_lent_by(codes: set[Code]) -> bool:
             return any(leads_to(code, code.body.lent, {(identity(holder), Step.ANY)}) for code in codes)
 
-        if holder is self._holders[0]:  # Its own functions would have to say `global`.
-            return (
-                not writes
-                or any(each.code in reach.of_program for each in writes)
-                or is_lent_by(only_program)
-            )
         if is_lent_by(only_program):
             return True
-        is_read = (
+        if holder is self._holders[0]:  # A module's own function would have to say `global`.
+            return not writes or any(each.code in reach.of_program for each in writes)
+        return not is_lent_by(reach.of_workers) and any(
             leads_to(code, code.body.reads, self._places) or self._is_aliased(code) for code in only_program
         )
-        return not is_lent_by(reach.of_workers) and any(is_read)
 
     def _is_aliased(self, code: Code) -> bool:
         """As after `from settings import CONFIG`."""
@@ -107,9 +102,9 @@ class _Search:
         return any(isinstance(vars(each).get(self._key), functools.cached_property) for each in classes)
 
     def is_handed_a_value(self, write: _Write) -> bool:
-        """Whether its function is a setter that looks first, and the script calls that."""
-        body, callers = write.code.body, self._program.callers[write.code]
-        is_called = any(each.file.is_script and each not in self._reach.of_workers for each, _ in callers)
+        """Whether its function is a setter that looks first, and the program calls that."""
+        body, callers = write.code.body, self._program.handers[write.code]
+        is_called = any(each in self._reach.top and each not in self._reach.of_workers for each, _ in callers)
         is_setter = body.has_arguments and not (body.returns or body.computes)
         return is_called and is_setter and self._guards(write.code, write.use.line, write)
 
@@ -130,15 +125,21 @@ class _Search:
             is_shared = code in self._reach.of_workers
             if code.file.is_script and not (is_shared and (code != write.code or any(self.guards(write)))):
                 return True
+            if (
+                code in self._reach.top
+                and not is_shared
+                and not self._guards(code, line, write, only_tests=True)
+            ):
+                return True
             if step in seen or code.file.is_script or self._guards(code, line, write):
                 continue
             if not (is_inside or callers or is_shared):
                 return True
             seen.add(step)
+            is_handed = write.code.body.stores_own
+            handers = self._program.handers[code] if is_handed else []
             pending += (
-                each
-                for each in callers
-                if code.body.has_arguments or not is_inside or each[0].file is code.file
+                each for each in callers if each in handers or not is_inside or each[0].file is code.file
             )
         return False
 
@@ -151,12 +152,13 @@ class _Search:
                 if self._guards(*step, write):
                     yield step[0]
 
-    def _guards(self, code: Code, line: int, write: _Write) -> bool:
+    def _guards(self, code: Code, line: int, write: _Write, only_tests: bool = False) -> bool:
         """Whether it has looked by that line at anything that the write's function changes."""
         if not code.body.line or (code == write.code and code.body.only_stores and code.body.has_arguments):
             return False
-        # Other code than the module's may print a default, or hand it to a parser, before it assigns.
-        looks = code.body.reads if code.file.namespace is self._namespace else code.body.tests
+        # The program's own code may print a default, or hand it to a parser, before it assigns.
+        is_strict = code.file.namespace is self._namespace or code in self._reach.of_workers
+        looks = code.body.reads if is_strict and not only_tests else code.body.tests
         reads = [(code, use) for use in looks if use.line <= line]
         lines = {use.line for _, use in reads}
         helpers = (each for each, at in self._program.callees[code] if at in lines and each != write.code)

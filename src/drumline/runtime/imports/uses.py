@@ -5,7 +5,7 @@ import contextlib
 import enum
 import functools
 import warnings
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -45,6 +45,7 @@ class Call(NamedTuple):
     chain: Chain
     line: int
     arguments: dict[int | str, list[Chain]]
+    is_bare: bool  # It has no arguments at all.
 
 
 @dataclass(eq=False)
@@ -60,6 +61,7 @@ class Body:
     is_implicit: bool = False  # It is called without being named: a lambda, or a special method.
     has_arguments: bool = False
     only_stores: bool = True  # It stores what it is handed, and returns nothing.
+    stores_own: bool = False  # Something that comes from its own variables, such as its arguments.
     has_imports: bool = False
     returns: bool = False
     computes: bool = False  # It stores something that does not come from its own variables.
@@ -71,9 +73,7 @@ class Body:
     results: list[Chain] = field(default_factory=list)
     lent: list[Use] = field(default_factory=list)  # What a call may change, if its result is not used.
     values: set[str] = field(default_factory=set)  # The names that it uses other than by calling them.
-    attributes: list[tuple[str, bool, list[Chain]]] = field(
-        default_factory=list
-    )  # With whether it calls each.
+    attributes: list[tuple[str, bool, list[Chain]]] = field(default_factory=list)  # The flag marks a call.
 
     @functools.cached_property
     def keys(self) -> set[Any]:
@@ -185,7 +185,37 @@ class _Reader(ast.NodeVisitor):
             is_handed = any(isinstance(each, ast.Name) and each.id in self._locals for each in parts)
             calls = (each.func for each in parts if isinstance(each, ast.Call))
             self._body.computes |= not is_handed
+            self._body.stores_own |= is_handed
+            self._body.only_stores &= isinstance(value, ast.BoolOp | ast.IfExp) or all(
+                map(self._is_given, parts)
+            )
             self._body.only_stores &= is_handed and all(getattr(each, "id", "") in _CASTS for each in calls)
+
+    def _is_given(self, node: ast.AST) -> bool:
+        """Not if it draws on a global, as `RATE * factor` does."""
+        if not isinstance(node, ast.Name) or node.id in _CASTS:
+            return True
+        roots = [
+            chain[0]
+            for chain in (*self._chains(node), *(use.chain for use in self._origins.get(node.id, ())))
+        ]
+        given = (
+            each for each in roots if type(each) is Parameter and (each.position or not self._body.owner)
+        )
+        return len(list(given)) == len([each for each in roots if each not in _CASTS])
+
+    def _note_origins(self, targets: Iterable[ast.AST], first: int) -> None:
+        names = (each for target in targets for each in ast.walk(target) if isinstance(each, ast.Name))
+        for name in names if self._body.line else ():
+            if isinstance(name.ctx, ast.Store) and name.id not in self._globals:
+                self._origins[name.id] = list(dict.fromkeys(self._drawn_on[first:]))
+
+    def visit_For(self, node: ast.For) -> None:
+        first = len(self._drawn_on)
+        self.visit(node.iter)
+        self._note_origins([node.target], first)
+        for each in node.target, *node.body, *node.orelse:
+            self.visit(each)
 
     def _assign(self, target: ast.AST, value: ast.AST | None, node: Any) -> None:
         match target:
@@ -231,10 +261,7 @@ class _Reader(ast.NodeVisitor):
             is_local = all(isinstance(each, ast.Name) and each.id not in self._globals for each in targets)
             first = len(self._drawn_on)
             (self.visit if is_local else self._visit_stored)(node.value)
-            names = (each for target in targets for each in ast.walk(target) if isinstance(each, ast.Name))
-            for name in names if self._body.line else ():
-                if isinstance(name.ctx, ast.Store) and name.id not in self._globals:
-                    self._origins[name.id] = list(dict.fromkeys(self._drawn_on[first:]))
+            self._note_origins(targets, first)
             for target in targets:
                 self._assign(target, node.value, node)
 
@@ -272,7 +299,9 @@ class _Reader(ast.NodeVisitor):
             case _:
                 self.visit(node.func)
         handed = {at: chains for at, each in arguments.items() if (chains := self._chains(each))}
-        self._body.calls += (Call(callee, node.lineno, handed) for callee in self._chains(node.func))
+        self._body.calls += (
+            Call(callee, node.lineno, handed, not arguments) for callee in self._chains(node.func)
+        )
 
     def _visit_change(
         self, node: ast.Call, holder: ast.expr, method: str, arguments: dict[int | str, ast.expr]

@@ -1,7 +1,6 @@
 """Finds what has been changed in a module's variables, and makes the same changes in another process."""
 
 import contextlib
-import dataclasses
 import enum
 import functools
 import operator
@@ -33,7 +32,9 @@ class Change(NamedTuple):
 
 class _Slots(Mapping[str, Any]):
     def __init__(self, instance: Any) -> None:
-        self._instance, self._names = instance, [field.name for field in dataclasses.fields(instance)]
+        members = (each for kind in type(instance).__mro__ for each in vars(kind).values())
+        self._instance = instance
+        self._names = [each.__name__ for each in members if type(each) is types.MemberDescriptorType]
 
     def __getitem__(self, name: str) -> Any:
         return getattr(self._instance, name, None)
@@ -57,7 +58,7 @@ def _contents(value: object) -> Collection[Any] | None:
         return None
     if kind.__dictoffset__:
         return vars(value)
-    return _Slots(value) if dataclasses.is_dataclass(kind) else None
+    return _Slots(value) if "__slots__" in vars(kind) else None
 
 
 def _is_dunder(key: object) -> bool:
@@ -90,6 +91,11 @@ class Snapshot:
         """An object that may be told from others by identity, and in which every change is seen."""
         return type(self.value) is object or (self.contents is not None and is_plain(self.value))
 
+    @property
+    def is_of_attributes(self) -> bool:
+        """Such an object may be given another `__dict__`, as pydantic's are."""
+        return type(self.contents) is dict and self.contents is not self.value
+
     def walk(self) -> Iterator["Snapshot"]:
         yield self
         for part in (self.parts or {}).values():
@@ -102,7 +108,7 @@ class Snapshot:
         elif self.bytes is not None and self.bytes != mark_of(value):
             yield Change(path, value, value, is_refill=True)
         elif self.contents is not None:
-            yield from self._changes_within(path, self.contents)
+            yield from self._changes_within(path, vars(value) if self.is_of_attributes else self.contents)
 
     def _changes_within(self, path: Path, contents: Collection[Any]) -> Iterator[Change]:
         has_grown = len(contents) > self.length + MOST_NEW_ENTRIES
@@ -197,6 +203,7 @@ class Watch:
         parts = [part for each in snapshot_of(module).values() for part in each.walk()]
         found = {id(part.value): part for part in parts if type(part.value) is not tuple}.values()
         self._large = [part.contents for part in found if part.contents is not None and part.parts is None]
+        self._objects = [part for part in found if part.is_of_attributes]
         self._arrays = [part for part in found if part.bytes is not None]
         self._views: list[Iterable[Any]] = [vars(module), vars(module).values()]
         for contents in (part.contents for part in found if part.parts is not None):
@@ -210,6 +217,8 @@ class Watch:
         except RuntimeError:  # Another thread is changing it.
             return True
         if len(now) != len(self._seen) or any(map(operator.is_not, now, self._seen)):
+            return True
+        if any(vars(part.value) is not part.contents for part in self._objects):
             return True
         if self._arrays and any(part.bytes != mark_of(part.value) for part in self._arrays):
             return True
