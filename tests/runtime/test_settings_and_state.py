@@ -123,7 +123,7 @@ SETTINGS = {
     ),
     "object_that_replaces_its_dict": (
         "class Config: pass\nconfig = Config()",
-        "dl.get(dl.remote(int).remote())\nm.config.__dict__ = {'rate': 2}",
+        "dl.get(dl.remote(lambda: 0).remote())\nm.config.__dict__ = {'rate': 2}",
         "m.config.rate",
     ),
     "set_up_that_both_apply_once": (
@@ -416,3 +416,25 @@ def test_another_module_may_test_the_state_through_a_local_variable(shared_clust
     print(user.is_own(), dl.get(dl.remote(user.is_own).remote()))
     """
     assert run(shared_cluster, program, held="PID = None", user_of_held=user) == ["True True"]
+
+
+@pytest.mark.parametrize(
+    ("top", "body", "counted"),
+    [
+        ("from config import ALL as SOME", "SOME['rate']", True),
+        ("RATE = config.ALL['rate']\nTWICE = 2 * RATE", "TWICE", True),
+        ("RATE = config.ALL['rate']", "0", False),
+        ("", "config.note('other', 1)", False),
+    ],
+)
+def test_a_setting_is_a_value_of_the_functions_that_read_it_or_its_copy(shared_cluster, top, body, counted):
+    program = """
+    import drumline as dl, config
+    from drumline.data.logical.digests import set_variables_in
+    config.note("rate", 2)
+    import trainer
+    print(bool(set_variables_in(trainer.fit)))
+    """
+    config = "ALL = {}\ndef note(key, value): ALL[key] = value"
+    trainer = f"import config\n{top}\ndef fit(): return {body}"
+    assert run(shared_cluster, program, config=config, trainer=trainer) == [str(counted)]

@@ -3,6 +3,7 @@
 import ast
 import contextlib
 import functools
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from importlib.machinery import PathFinder
 from importlib.util import resolve_name
@@ -92,6 +93,22 @@ def _parts_of(statements: list[ast.stmt], owner: str | None) -> Iterator[_Part]:
                 yield _Part(frozenset([holder]), _mentions(node))
             case _:
                 yield _Part(frozenset([owner or _ALWAYS]), _mentions(node))
+
+
+@functools.cache
+def origins_in(source: bytes) -> dict[str, set[str]]:
+    """For each variable that a module's top level binds, the names from which it makes it."""
+    origins: dict[str, set[str]] = defaultdict(set)
+    for node in parsed(source).body:
+        match node:
+            case ast.ImportFrom(_, aliases):
+                for each in aliases:
+                    origins[each.asname or each.name].add(each.name)
+            case ast.Assign() | ast.AnnAssign():
+                for part in ast.walk(node):
+                    if isinstance(part, ast.Name) and isinstance(part.ctx, ast.Store):
+                        origins[part.id] |= _mentions(node)
+    return dict(origins)
 
 
 def _mentions(*nodes: ast.AST) -> set[str]:

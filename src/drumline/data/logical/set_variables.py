@@ -5,14 +5,16 @@ import functools
 import os
 import sys
 import time
-from collections.abc import Sequence
-from types import FunctionType
+from collections.abc import Iterable, Sequence
+from types import CodeType, FunctionType
 from typing import Any
 
-from drumline.data.logical.late_imports import reach_of_imports
+from drumline.data.logical.late_imports import origins_in, reach_of_imports
 from drumline.linux import stat_of
 from drumline.runtime.code_names import READS_ATTRIBUTE, READS_GLOBAL, names_used
 from drumline.runtime.imports.edits import Edits
+from drumline.runtime.imports.recording import record
+from drumline.runtime.imports.uses import bodies_of
 from drumline.runtime.imports.variables import part_of
 
 
@@ -21,9 +23,13 @@ def named_by(function: FunctionType, edits: Edits, reached: Sequence[FunctionTyp
     if not edits:
         return {}
     code, own = function.__code__, function.__globals__.get("__name__")
-    variables, attributes = names_used(code, READS_GLOBAL), names_used(code, READS_ATTRIBUTE)
+    variables, attributes = set(names_used(code, READS_GLOBAL)), set(names_used(code, READS_ATTRIBUTE))
+    if imported := record.modules.get(str(own)):
+        variables = variables - _only_written(code, imported.source)
     codes = (each.__code__ for each in reached)
     behind = reach_of_imports(code, function.__globals__.get("__package__"), codes)
+    for module, each in record.modules.copy().items():
+        behind |= _made_from(attributes | variables if module == own else attributes, each.source)
     found = {}
     for module, edit in ((each, edit) for each in edits for edit in edits[each]):
         name = edit.path[0]
@@ -32,6 +38,23 @@ def named_by(function: FunctionType, edits: Edits, reached: Sequence[FunctionTyp
             value = functools.reduce(part_of, edit.path, sys.modules[module])
             found[".".join(map(str, [module, *edit.path]))] = value
     return dict(sorted(found.items()))
+
+
+def _made_from(names: Iterable[str], source: bytes) -> set[str]:
+    """What a module's import has put into these variables, as by `SLOPE = config.ALL["slope"]`."""
+    origins, pending, found = origins_in(source), list(names), set[str]()
+    for name in pending:
+        pending += (new := origins.get(name, set()) - found)
+        found |= new
+    return found
+
+
+def _only_written(code: CodeType, source: bytes) -> set[str]:
+    """The globals into which a function stores without looking, as `TIMES[name] = seconds` does."""
+    bodies = [each for each in bodies_of(source) if each.line == code.co_firstlineno]
+    if len(bodies) != 1 or any(each.outer is bodies[0] for each in bodies_of(source)):
+        return set()
+    return {use.chain[0] for use in bodies[0].writes} - {use.chain[0] for use in bodies[0].reads}
 
 
 def without_clock_readings(values: dict[str, Any]) -> dict[str, Any]:

@@ -118,29 +118,25 @@ class _Search:
 
     def is_outright(self, write: _Write) -> bool:
         """Whether the program makes this write, or hands a value down to it, with no guard on the way."""
-        pending, seen = [(write.code, write.use.line)], set()
+        pending, seen, top = [(write.code, write.use.line)], set(), self._reach.top
         while pending and write.use not in write.code.body.resets:
             code, line = step = pending.pop()
             is_inside, callers = code.file.namespace is self._namespace, self._program.callers[code]
             is_shared = code in self._reach.of_workers
             if code.file.is_script and not (is_shared and (code != write.code or any(self.guards(write)))):
                 return True
-            if (
-                code in self._reach.top
-                and not is_shared
-                and not self._guards(code, line, write, only_tests=True)
-            ):
+            if code in top and not (is_shared or self._guards(code, line, write, only_tests=True)):
                 return True
             if step in seen or code.file.is_script or self._guards(code, line, write):
                 continue
             if not (is_inside or callers or is_shared):
                 return True
             seen.add(step)
-            is_handed = write.code.body.stores_own
-            handers = self._program.handers[code] if is_handed else []
-            pending += (
-                each for each in callers if each in handers or not is_inside or each[0].file is code.file
-            )
+            if is_inside or is_shared:
+                handers = self._program.handers[code] if write.code.body.stores_own else []
+                helpers = (each for each in callers if each[0].file is code.file and each[0] not in top)
+                callers = [*handers, *helpers]
+            pending += callers
         return False
 
     def guards(self, write: _Write) -> Iterator[Code]:

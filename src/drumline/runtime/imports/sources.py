@@ -86,7 +86,11 @@ def _scripts() -> list[File]:
     files = [File(path, "".join(linecache.getlines(path)), each, True) for path, each in namespaces.items()]
     main = vars(sys.modules["__main__"])
     cells = main.get("_ih", ()) if present_cell() else ()
-    return [*(File(f"cell {at}", cell, main, True) for at, cell in enumerate(cells)), *files]
+    # IPython keeps each cell's text under the name that its code has.
+    kept = (each for each in list(linecache.cache.values()) if cells and len(each) == 4 and each[1] is None)
+    paths = {"".join(lines).strip(): path for _, _, lines, path in kept}
+    named = {paths.get(cell.strip(), f"cell {at}"): cell for at, cell in enumerate(cells)}
+    return [*(File(path, cell, main, True) for path, cell in named.items() if path not in namespaces), *files]
 
 
 def _is_drumlines(frame: FrameType) -> bool:

@@ -186,23 +186,19 @@ class _Reader(ast.NodeVisitor):
             calls = (each.func for each in parts if isinstance(each, ast.Call))
             self._body.computes |= not is_handed
             self._body.stores_own |= is_handed
-            self._body.only_stores &= isinstance(value, ast.BoolOp | ast.IfExp) or all(
-                map(self._is_given, parts)
-            )
+            is_default = isinstance(value, ast.BoolOp | ast.IfExp)
+            self._body.only_stores &= is_default or all(map(self._is_given, parts))
             self._body.only_stores &= is_handed and all(getattr(each, "id", "") in _CASTS for each in calls)
 
     def _is_given(self, node: ast.AST) -> bool:
         """Not if it draws on a global, as `RATE * factor` does."""
         if not isinstance(node, ast.Name) or node.id in _CASTS:
             return True
-        roots = [
-            chain[0]
-            for chain in (*self._chains(node), *(use.chain for use in self._origins.get(node.id, ())))
-        ]
-        given = (
-            each for each in roots if type(each) is Parameter and (each.position or not self._body.owner)
+        chains = *self._chains(node), *(use.chain for use in self._origins.get(node.id, ()))
+        return all(
+            bool(root.position or not self._body.owner) if type(root) is Parameter else root in _CASTS
+            for root, *_ in chains
         )
-        return len(list(given)) == len([each for each in roots if each not in _CASTS])
 
     def _note_origins(self, targets: Iterable[ast.AST], first: int) -> None:
         names = (each for target in targets for each in ast.walk(target) if isinstance(each, ast.Name))
