@@ -1,10 +1,12 @@
 """Real clusters, lost with all of their disks."""
 
+import contextlib
 import json
 import os
 import re
 import shutil
 import signal
+import sqlite3
 from pathlib import Path
 
 import pytest
@@ -215,3 +217,21 @@ def test_a_finished_key_does_nothing_on_a_new_cluster(make_cluster, tmp_path):
         cluster.close()
     assert (tmp_path / "bills").read_text() == "x"
     assert not any("tuesday" in path.name for path in backup.rglob("*"))
+
+
+def test_a_mount_that_is_missing_at_the_first_start_after_the_upgrade_is_noticed(make_cluster, tmp_path):
+    cluster = make_cluster(backup=(backup := tmp_path / "backup"))
+    train(cluster, "monday").wait()
+    cluster.cli("down")
+    # As release 0.4.0 left them.
+    config = json.loads((path := cluster.dir / "run/c0.json").read_text())
+    del config["inherits_backup"]
+    path.write_text(json.dumps(config))
+    with contextlib.closing(sqlite3.connect(cluster.dir / "controllers/c0/records.sqlite")) as records:
+        records.executescript("DELETE FROM records WHERE key = 'backup/place'; DROP TABLE digest")
+    backup.rename(tmp_path / "server"), backup.mkdir()
+    assert "Mount it again" in cluster.cli("up", check=False).stderr
+    assert not list(backup.iterdir())
+    (tmp_path / "server").rename(backup)
+    train(cluster, "monday").wait()
+    assert len(list(backup.glob("completed/*"))) == 2

@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import secrets
 
 import pytest
 from msgspec.structs import replace
@@ -21,10 +22,11 @@ from tests.control.harness import Bench
 class Backup:
     def __init__(self):
         self.claims, self.copies, self.runs, self._numbers = [], {}, {}, itertools.count()
-        self.damaged, self.deleted = set(), []
+        self.damaged, self.deleted, self.names = set(), [], {}
 
     def listing(self):
-        return BackupListing(sorted(self.claims), list(self.copies.values()), self.deleted)
+        name = self.names.get(max(self.claims, default=[0])[0], "")
+        return BackupListing(sorted(self.claims), list(self.copies.values()), self.deleted, name=name)
 
     def write(self, order, is_whole=True):
         folder, number = f"folder{next(self._numbers)}", int(order.run.id[1:])
@@ -38,7 +40,7 @@ class Backup:
 
 
 class Cluster(Bench):
-    option = "/backup"
+    option, is_inherited = "/backup", False
 
     def __init__(self, backup, is_read=True, nodes=4):
         super().__init__(nodes=nodes, slots=40)
@@ -48,7 +50,7 @@ class Cluster(Bench):
 
     def _start(self, *restarts):
         super()._start(*restarts)
-        self.machine.backups.use(self.option)
+        self.machine.backups.use(self.option, self.is_inherited)
 
     def next_order(self):
         return self.send(messages.NextBackupOrder(self.backup.listing())).result()
@@ -60,6 +62,8 @@ class Cluster(Bench):
                     return
                 case messages.ClaimBackup(number, cluster):
                     self.backup.claims.append((number, cluster))
+                case messages.NameBackup(claim):
+                    self.backup.names[claim] = secrets.token_hex(8)
                 case messages.DescribeRuns(folders):
                     self.send(messages.AdoptRuns({folder: self.backup.runs[folder] for folder in folders}))
                 case messages.WriteCopy():

@@ -1,5 +1,6 @@
 """A cluster that only reads the backup, or whose records may be old, goes by what the backup holds now."""
 
+import copy
 import itertools
 
 import pytest
@@ -141,13 +142,10 @@ def test_a_damaged_copy_gives_way_to_its_repair(cluster, has_trained, is_running
     assert new.answer(found).artifact.step == 2
 
 
-UNKNOWN = pytest.mark.xfail(strict=True, reason="a backup is known only by the copies that were adopted")
-
-
 @pytest.mark.parametrize(
     "is_late",
     [
-        pytest.param(False, id="its runs are superseded", marks=UNKNOWN),
+        pytest.param(False, id="its runs are superseded"),
         pytest.param(True, id="it is mounted late"),
     ],
 )
@@ -167,14 +165,31 @@ def test_a_reader_knows_its_moved_backup_though(cluster, is_late):
     assert step(Cluster(cluster.backup)) == 5
 
 
-@pytest.mark.xfail(strict=True, reason="the records of 0.4.0 do not say that the cluster had a backup")
-def test_a_mount_that_is_missing_at_the_upgrade_is_not_written_to(cluster):
-    cluster.backup = Backup()
+def test_a_reader_does_not_follow_a_copy_of_its_backup_that_another_cluster_has_gone_on_with(cluster):
+    other = Cluster(copy.deepcopy(cluster.backup))
+    other.backup._numbers = itertools.count(100)
+    for number in 3, 4:
+        cluster.answer(cluster.await_backup(cluster.train(number)))
+        other.answer(other.await_backup(other.train(10 * number)))
+    reader = Cluster(cluster.backup)
+    reader.option, reader.backup = "/other", other.backup
+    reader.restart_controller()
+    with pytest.raises(ClusterUnavailableError, match="another cluster's runs"):
+        step(reader)
+
+
+@pytest.mark.parametrize("is_inherited", [True, False])
+def test_a_mount_that_is_missing_at_the_upgrade_is_not_written_to(cluster, is_inherited):
+    real, cluster.backup, cluster.is_inherited = cluster.backup, Backup(), is_inherited
     cluster.restart_controller(
         {key: value for key, value in cluster.records.items() if key != "backup/place"}
     )
     cluster.work()
-    assert not cluster.backup.claims
+    assert bool(cluster.backup.claims) != is_inherited
+    if is_inherited:
+        cluster.backup = real
+        cluster.answer(cluster.await_backup(cluster.train(3)))
+        assert step(Cluster(real)) == 3
 
 
 def test_a_reader_does_not_take_its_owners_new_place_for_the_old_one(cluster):

@@ -115,3 +115,13 @@ def test_a_later_format_is_refused(folder):
     (folder / f"clusters/2-abc.v{VERSION + 1}").touch()
     with pytest.raises(Error, match=f"format {VERSION + 1}"):
         Backup(Folder(str(folder))).listing()
+
+
+def test_a_backup_has_the_name_that_its_last_claim_gave_it(folder):
+    backup = Backup(Folder(str(folder)))
+    backup.write_name(1)
+    name = backup.listing().name
+    backup = Backup(Folder(str(folder.rename(folder.with_name("moved")))))
+    assert name and backup.listing().name == name
+    backup.claim(2, "abc")
+    assert not backup.listing().name

@@ -19,6 +19,7 @@ from drumline.storage.artifact_client import digest_of
 VERSION = 1
 PACK_BYTES = 16 * 2**20
 _CLAIM = re.compile(r"(\d+)-(\w+)\.v(\d+)")
+_NAME = re.compile(r"(\d+)-[0-9a-f]{16}")
 _FOLDER = re.compile(r"r(\d+)\.cluster(\d+)\.generation(-?\d+)\.step(-?\d+)\.(running|ended)\.[0-9a-f]{8}")
 _KEY = re.compile(r"[0-9a-f]{24}-[0-9a-f]{24}")
 _DESCRIPTION = re.compile(r"run-(\d+)")
@@ -60,6 +61,9 @@ class Backup:
     def claim(self, number: int, cluster: str) -> None:
         self._place.write(f"clusters/{number}-{cluster}.v{VERSION}", b"")
 
+    def write_name(self, claim: int) -> None:
+        self._place.write(f"names/{claim}-{secrets.token_hex(8)}", b"")
+
     def listing(self) -> BackupListing:
         receipts = self._place.sizes("completed")
         folders: dict[str, dict[str, int]] = defaultdict(dict, {folder: {} for folder in receipts})
@@ -88,8 +92,10 @@ class Backup:
             (int(m[1]), int(m[2])) for name in self._place.sizes("deleted") if (m := _DELETED.fullmatch(name))
         ]
         keys = set(filter(_KEY.fullmatch, self._place.sizes("keys")))
-        # Claims are read last, so that they include the writer of every listed copy.
-        return BackupListing(self.claims(), copies, deleted, keys)
+        names = list(filter(None, map(_NAME.fullmatch, self._place.sizes("names"))))
+        claims = self.claims()  # Last, so that they include the writer of every listed copy.
+        name = min((each[0] for each in names if claims and int(each[1]) == claims[-1][0]), default="")
+        return BackupListing(claims, copies, deleted, keys, name)
 
     def write_key(self, name: str) -> None:
         self._place.write(f"keys/{name}", b"")

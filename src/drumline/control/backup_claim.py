@@ -48,7 +48,7 @@ class Claim:
         """Set if the place shows nothing of what it has held, as a mount point with nothing mounted does."""
         record, listing = self._record, self._listing
         has_trace = listing.claims or any(copy.is_whole for copy in listing.copies)
-        if has_trace or not (record.was_claimed or record.adopted):
+        if has_trace or not (record.was_claimed or record.adopted or record.was_inherited):
             return None
         return (
             f"{record.place} no longer holds this cluster's backup. Mount it again. If it is lost for good, "

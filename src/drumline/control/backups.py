@@ -34,7 +34,7 @@ FIRST_LISTING_S = 10.0  # For which a new leader waits for a backup that is sile
 SILENCE_S = 60.0  # Longer than any one request of the agent to the backup should take.
 RETRY_S, LONGEST_RETRY_S = 2.0, 30.0
 NO_JOB = "-"
-OLD_COPIES, KEYS = "old copies", "keys"
+OLD_COPIES, KEYS, NAME = "old copies", "keys", "name"
 _STRAY = "is of no run that this cluster knows, and is left alone"
 
 
@@ -101,7 +101,7 @@ class Backups:
     def place(self) -> str | None:
         return self._record.place if self._record else None
 
-    def use(self, place: str | None) -> None:
+    def use(self, place: str | None, is_inherited: bool = False) -> None:
         """The controller's option, at the start of its term. None keeps the place, and "" gives it up."""
         cluster, before = self._state.cluster, self.place
         if place is None or place == (before or ""):
@@ -109,9 +109,11 @@ class Backups:
         if place:
             last, has_runs = self._record, cluster.runs > 0
             self._record = BackupRecord("place", place, cluster.epoch, was_read=has_runs, is_closed=has_runs)
-            if last:
+            self._record.was_inherited = is_inherited and has_runs and not last
+            if last and has_runs:
                 is_reader = not (last.is_closed or last.claim)
                 self._record.left_off = (cluster.runs, last.adopted) if is_reader else last.left_off
+                self._record.name_read = last.name_read
             self._outbox.save(self._record)
         else:
             self._record = None
@@ -380,12 +382,16 @@ class Backups:
     def _follow_move(self, record: BackupRecord, listing: BackupListing) -> None:
         """A cluster that has begun no run goes on reading its backup, once that shows at the new place."""
         cluster, owners = self._state.cluster, {id for _, id in listing.claims}
-        # Only a folder's random name tells. An owner that is given a new place makes the same claim there.
+        # Only random names tell. An owner that is given a new place makes the same claim there.
         originals = {each.record.restored.folder for each in self._runs.all.values() if each.record.restored}
-        is_same = any(copy.folder in originals for copy in listing.copies) and cluster.id not in owners
-        if is_same and record.left_off and record.left_off[0] == cluster.runs:
+        has_original = any(copy.folder in originals for copy in listing.copies)
+        is_same = has_original or (listing.name and listing.name == record.name_read)
+        if is_same and cluster.id not in owners and record.left_off and record.left_off[0] == cluster.runs:
             record.adopted, record.left_off = record.left_off[1], None
             record.claim, record.was_claimed, record.was_read, record.is_closed = 0, False, False, False
+            self._outbox.save(record)
+        if not record.is_closed and listing.name and listing.name != record.name_read:
+            record.name_read = listing.name
             self._outbox.save(record)
 
     def _check_last_order(self, view: _View) -> None:
@@ -394,6 +400,8 @@ class Backups:
             self._note_failure(self._subject, "its copy was written, but the backup does not list it whole")
         elif isinstance(order, messages.RankCopy) and not (copy and copy.ranked_at >= order.ranked_at):
             self._note_failure(self._subject, "its new rank was written, but the backup does not list it")
+        elif isinstance(order, messages.NameBackup) and not view.listing.name:
+            self._note_failure(NAME, "its name was written, but the backup does not list it")
         elif isinstance(order, messages.WriteKeys) and not view.listing.keys.issuperset(order.keys):
             self._note_failure(KEYS, "jobs' keys were written, but the backup does not list them")
         elif isinstance(order, messages.DeleteCopies) and set(order.deleted) - set(view.listing.deleted):
@@ -534,6 +542,8 @@ class Backups:
             # Holders count once a commit is durable.
             elif self._outbox.is_idle and not (record.restored and contents.is_listed(record.id)):
                 self._note_failure(record.id, "no live node holds its checkpoint")
+        if view.claim.is_held and not view.listing.name and self._may_try(NAME):
+            yield NAME, messages.NameBackup(view.claim.own[0])
         # Only while it could be copied again.
         for record in filter(self._has_holders, records if view.claim.is_held else ()):
             copy = contents.whole.get(record.id)

@@ -182,6 +182,8 @@ class BackupRecord(Record):
     unmarked: list[int] = []  # Runs that an operator has deleted, of which the backup does not say so yet.
     # Its count of runs and `adopted`, when it had only read and was given a place without that backup.
     left_off: tuple[int, dict[int, tuple[int, RunVersion]]] | None = None
+    name_read: str = ""  # Of the backup that it has only read.
+    was_inherited: bool = False  # An earlier release, which kept no such record, used this place.
     needs_listing: bool = False  # The records are a copy, and have not been compared with the backup since.
 
 

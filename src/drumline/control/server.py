@@ -101,7 +101,7 @@ class ControllerServer:
         nonce = secrets.token_hex(8)
         machine = Controller(term.number, term.revision, stored, lone, nonce, time.time, term.restarts)
         machine.board.controllers = self._controllers
-        machine.backups.use(self._config.backup)
+        machine.backups.use(self._config.backup, self._config.inherits_backup)
         if machine.backups.place:
             self.has_backup.set()
         self._machine, self._writes, self._unfed = machine, asyncio.Queue(), deque()

@@ -176,6 +176,7 @@ class LocalCluster:
                 lifeline_fd=self.lifeline_fd,
                 log_file=str(self.folder.log_file(peer.id)),
                 backup=shape.backup,
+                inherits_backup=self.folder.inherits_backup(peer.id, shape.backup),
             )
             for peer in peers
         ]

@@ -35,6 +35,7 @@ class BackupListing(Struct, frozen=True):
         tuple[int, int]
     ] = []  # Runs that were deleted, each with a claim that is not below its copies'.
     keys: set[str] = set()  # Digests that stand for the keys of finished jobs.
+    name: str = ""  # Random, from the cluster with the last claim. It moves with the backup.
 
 
 class RunDescription(Struct, frozen=True):
@@ -64,6 +65,10 @@ class RunHistory(Struct, frozen=True):
 class ClaimBackup(Struct, tag=True):
     number: int
     cluster: str
+
+
+class NameBackup(Struct, tag=True):
+    claim: int
 
 
 class DescribeRuns(Struct, tag=True):
@@ -102,7 +107,15 @@ class RankCopy(Struct, tag=True):
 
 
 BackupOrder = (
-    WriteKeys | ClaimBackup | DescribeRuns | WriteCopy | RestoreCopy | DeleteCopies | CheckCopy | RankCopy
+    WriteKeys
+    | ClaimBackup
+    | DescribeRuns
+    | WriteCopy
+    | RestoreCopy
+    | DeleteCopies
+    | CheckCopy
+    | RankCopy
+    | NameBackup
 )
 
 
