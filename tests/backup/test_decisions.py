@@ -7,7 +7,9 @@ import secrets
 import pytest
 from msgspec.structs import replace
 
-from drumline.control.backups import COPY_INTERVAL_S, LONGEST_RETRY_S, PATIENCE_S, RETRY_S
+from drumline.control.backup_failures import LONGEST_RETRY_S, RETRY_S
+from drumline.control.backup_service import PATIENCE_S
+from drumline.control.backups import COPY_INTERVAL_S
 from drumline.control.controller import Controller
 from drumline.errors import ClusterUnavailableError, DataLostError, Error
 from drumline.protocol import backup_messages as messages

@@ -6,7 +6,7 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from drumline.control.backups import RETRY_S
+from drumline.control.backup_failures import RETRY_S
 from drumline.control.records.interface import COPIED_START
 from drumline.errors import ClusterUnavailableError
 from drumline.protocol.backup_messages import AdoptRuns, AwaitKeys, AwaitRemoval, BackupProgress

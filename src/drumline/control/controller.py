@@ -4,6 +4,7 @@ from collections.abc import Callable, Mapping
 from functools import partial
 
 from drumline.control import effects, schema, staleness
+from drumline.control.backup_service import BackupService
 from drumline.control.backups import Backups
 from drumline.control.draining import Draining
 from drumline.control.effects import Effect, Input, NotYet, Received, Reply, RequestId
@@ -66,9 +67,10 @@ class Controller:
             Vacating: self._draining.report,
             messages.ConfirmRecords: self._confirm_records,
         }
-        self.backups = Backups(state, stored, self._awaited)
+        self.backups = Backups(state, stored)
+        self._backup_service = BackupService(state, self.backups, self._awaited)
         self.board.is_in_backup = self.backups.holds
-        self._program_handlers |= self.backups.handlers
+        self._program_handlers |= self._backup_service.handlers
         self._is_announced = False
         self._rebuilt_at: float | None = None
         self._is_current = False  # The records are known to be the newest.
@@ -141,7 +143,7 @@ class Controller:
             elif handler := self._program_handlers.get(type(request)):
                 self._check_ready(request)
                 check_size(request)
-                self.backups.prepare_for(request)
+                self._backup_service.prepare_for(request)
                 handler(call, request)
             elif type(request) not in self._nodes.handlers and not isinstance(request, messages.Heartbeat):
                 raise Error(f"a controller does not serve {type(request).__name__}")

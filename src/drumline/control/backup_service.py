@@ -1,0 +1,252 @@
+"""Programs' requests that depend on the backup: each is held until it can be answered, or is refused."""
+
+from collections.abc import Callable
+from typing import Any
+
+from drumline.control import resuming
+from drumline.control.backup_contents import by_name, wanted_of
+from drumline.control.backup_failures import LONGEST_RETRY_S, RETRY_S
+from drumline.control.backups import KEYS, OLD_COPIES, STRAY, Backups, View
+from drumline.control.effects import NotYet, RequestId
+from drumline.control.schema import BackupRecord, RunRecord, number_of
+from drumline.control.state import ClusterState
+from drumline.errors import ClusterUnavailableError, DataLostError
+from drumline.protocol import backup_messages as messages
+from drumline.protocol.backup_messages import BackupState
+from drumline.protocol.control_messages import (
+    DeleteCheckpoint,
+    FindCheckpoint,
+    GetRun,
+    OpenRun,
+    Submit,
+)
+from drumline.protocol.status_messages import GetMetrics
+
+FRESH_S = 0.5
+PATIENCE_S, KEYS_PATIENCE_S = 300.0, 10.0
+FIRST_LISTING_S = 10.0  # For which a new leader waits for a backup that is silent.
+SILENCE_S = 60.0  # Longer than any one request of the agent to the backup should take.
+
+
+class BackupService:
+    """Asks `Backups` for listings, claims and restores. `awaited` says what the records are waiting for."""
+
+    def __init__(self, state: ClusterState, backups: Backups, awaited: Callable[[], str | None]) -> None:
+        self._state, self._outbox, self._runs, self._awaited = state, state.outbox, state.runs, awaited
+        self._backups, self._failures = backups, backups.failures
+
+        def answering(decide: Callable[[Any], object]) -> Callable[[RequestId, Any], None]:
+            return lambda call, request: state.outbox.reply(call, decide(request))
+
+        answers: dict[type, Callable[[Any], object]] = {
+            messages.AwaitBackup: self._await_copy,
+            messages.AwaitKeys: self._await_keys,
+            messages.AwaitRemoval: self._await_removal,
+            messages.CheckBackup: self._describe,
+        }
+        self.handlers = {kind: answering(decide) for kind, decide in (backups.answers | answers).items()}
+
+    def prepare_for(self, request: object) -> None:
+        """Hold a request for a run until the backup's runs are known, and its checkpoint is on nodes."""
+        if self._backups.record:
+            self._await_runs(self._backups.record, request)
+        if isinstance(request, OpenRun | FindCheckpoint | GetRun | GetMetrics):
+            self._await_checkpoint(request)
+
+    def _await_runs(self, record: BackupRecord, request: object) -> None:
+        if isinstance(request, Submit) and request.key:
+            if not record.was_read:  # It may hold that key.
+                self._check_usable(is_known=False)
+            self._await_listing(record)
+        if isinstance(request, OpenRun | DeleteCheckpoint):
+            self._take_over(record, request)
+        if isinstance(request, OpenRun | FindCheckpoint):
+            # The backup may know more than records that an operator has just confirmed.
+            is_listed = self._backups.view and not self._backups.view.claim.absence
+            is_trusted = record.epoch == self._state.cluster.epoch and not record.needs_listing
+            is_read = record.was_read and not self._backups.to_adopt()
+            self._check_usable(is_read and bool(is_listed or is_trusted))
+            self._await_listing(record)
+        if isinstance(request, DeleteCheckpoint):
+            gang = self._runs.all.get(request.run)
+            if gang and gang.record.name is not None:
+                record.unmarked.append(number_of(request.run))
+                self._outbox.save(record)
+
+    def _await_checkpoint(self, request: OpenRun | FindCheckpoint | GetRun | GetMetrics) -> None:
+        runs, gang, record = self._runs.all, None, None
+        if isinstance(request, GetRun | GetMetrics):
+            gang = runs.get(request.run)
+        elif isinstance(request, FindCheckpoint):
+            gang = resuming.find(runs, request)
+        elif (
+            isinstance(request, OpenRun)
+            and request.resume
+            and all(each.record.index != request.index for each in self._runs.of_job(request.caller.job))
+        ):
+            record = resuming.to_resume(runs, self._state.jobs, request)
+        if (record := gang.record if gang else record) and record.saved:
+            owner = runs[record.saved.owner].record
+            if not isinstance(request, GetMetrics) or (owner.restored and not owner.restored.was_fetched):
+                self._restore(owner)
+
+    def _take_over(self, record: BackupRecord, request: OpenRun | DeleteCheckpoint) -> None:
+        if record.is_closed and record.epoch == self._state.cluster.epoch:
+            return
+        if self._state.membership.records:
+            self._backups.wants_claim = True
+            self._check_usable(is_known=False)
+        if isinstance(request, DeleteCheckpoint):  # A gang is refused anyway.
+            raise ClusterUnavailableError("a new cluster changes its backup only once a node has joined it")
+
+    def _await_listing(self, record: BackupRecord) -> None:
+        """Another cluster may be changing it, or it may show that the records were rolled back."""
+        now = self._outbox.now
+        if record.is_closed:
+            is_fresh = bool(self._backups.view) or now > FIRST_LISTING_S
+        else:
+            is_fresh = now - self._backups.listed_at <= FRESH_S
+        if not is_fresh and not self._failures.problem("", SILENCE_S):
+            self._backups.wants_listing = True
+            raise NotYet
+
+    def _check_usable(self, is_known: bool) -> None:
+        if self._backups.refusal:
+            raise ClusterUnavailableError(self._backups.refusal)
+        if not is_known:
+            if problem := self._failures.problem("", SILENCE_S):
+                raise ClusterUnavailableError(f"the backup cannot be read: {problem}")
+            raise NotYet
+
+    def _describe(self, _: object) -> BackupState | None:
+        if not (record := self._backups.record):
+            return None
+        if (awaited := self._awaited()) and (self._state.cluster.doubt or self._outbox.now > LONGEST_RETRY_S):
+            return BackupState(record.place, None, [f"The controller is waiting for {awaited}."])
+        view = self._backups.view
+        self._check_usable(
+            bool(view and not view.claim.absence and not next(self._backups.first_orders(view), None))
+        )
+        assert view
+        notes = [
+            f"It lacks run {each.id} of {each.name!r}, which no live node holds."
+            for each in self._backups.lost()
+        ]
+        notes += [f"It also has {copy.folder}, which {STRAY}." for copy in view.contents.strays]
+        if due := [each.id for each in self._uncopied(view)]:
+            notes.append(
+                f"It does not yet hold {', '.join(due)}. Keep the cluster up until `up` no longer says so."
+            )
+        return BackupState(record.place, len(view.contents.whole), notes)
+
+    def _restore(self, record: RunRecord) -> None:
+        lacks_history = record.restored and not record.restored.was_fetched and self._backups.holds(record)
+        if self._backups.has_holders(record) and not lacks_history:
+            return
+        failure, now = self._failures.get(record.id), self._outbox.now
+        if not record.restored:  # Its nodes may return, so the request goes on without the backup's help.
+            if (
+                self._backups.refusal
+                or not self._backups.holds(record)
+                or self._failures.problem(record.id, SILENCE_S, 0, SILENCE_S)
+            ):
+                return
+        elif not self._backups.record:
+            raise DataLostError(self._unrestored(record, "the cluster no longer has a backup"))
+        elif record in self._backups.lost():
+            raise DataLostError(self._unrestored(record, f"{self._backups.place} does not hold it"))
+        elif failure and failure.is_damage and now - failure.last_at < RETRY_S:
+            raise DataLostError(self._unrestored(record, failure.problem))
+        elif problem := self._backups.refusal or self._failures.problem(
+            record.id, SILENCE_S, PATIENCE_S, RETRY_S
+        ):
+            raise ClusterUnavailableError(self._unrestored(record, problem))
+        self._backups.requested[record.id] = None
+        raise NotYet
+
+    def _unrestored(self, record: RunRecord, problem: str) -> str:
+        self._backups.requested.pop(record.id, None)
+        return f"run {record.id} of {record.name!r} could not be restored from the backup: {problem}"
+
+    def _await_copy(self, request: messages.AwaitBackup) -> None:
+        gang = next(
+            (each for each in self._runs.of_job(request.job) if each.record.index == request.index), None
+        )
+        if not (self._backups.record and gang):
+            return
+        if (record := self._runs.get(gang.checkpoint_owner).record).name is None or record.deleted:
+            return
+        wanted = wanted_of(by_name(self._runs.all)[record.name])
+        # Newer runs may have taken its place already.
+        awaited = [record] if record in wanted else [each for each in wanted if each.state == "finished"]
+        for each in awaited:
+            contents = self._backups.view.contents if self._backups.view else None
+            if (
+                self._backups.refusal
+                or not (contents and contents.is_copied(each))
+                or contents.unranked(each)
+            ):
+                if problem := self._backups.refusal or self._failures.problem(
+                    each.id, PATIENCE_S, for_s=PATIENCE_S
+                ):
+                    raise ClusterUnavailableError(
+                        f"run {record.name!r} has ended and is saved on the cluster, but is not in the "
+                        f"backup: {problem}"
+                    )
+                raise NotYet
+
+    def _await_keys(self, _: object) -> None:
+        if not self._backups.record or (
+            self._backups.view and not self._backups.missing_keys(self._backups.view)
+        ):
+            return
+        if (
+            not self._backups.record.is_closed
+            and self._backups.view
+            and not self._backups.view.claim.is_uncontested
+        ):
+            raise ClusterUnavailableError("this cluster only reads it until it begins or deletes a run")
+        if problem := self._backups.refusal or self._failures.problem(KEYS, SILENCE_S, for_s=KEYS_PATIENCE_S):
+            raise ClusterUnavailableError(problem)
+        raise NotYet
+
+    def _await_removal(self, request: messages.AwaitRemoval) -> None:
+        view, run = self._backups.view, request.run
+        is_gone = (
+            view
+            and not view.claim.absence
+            and run not in view.contents.known
+            and self._backups.subject != run
+        )
+        if not self._backups.record:
+            return
+        is_marked = number_of(run) not in self._backups.record.unmarked
+        if view and is_gone and is_marked and not self._backups.refusal and not self._failures.get(""):
+            return self._await_successors(run, view)
+        if problem := self._backups.refusal or self._failures.problem(
+            OLD_COPIES, PATIENCE_S, LONGEST_RETRY_S, SILENCE_S
+        ):
+            raise ClusterUnavailableError(
+                f"the checkpoint of {run} is deleted from the nodes, but may still be in the backup, where a "
+                f"new cluster would find it. The controller goes on trying: {problem}"
+            )
+        raise NotYet
+
+    def _await_successors(self, run: str, view: View) -> None:
+        """Its name may now mean a run that had left the backup."""
+        for each in self._uncopied(view):
+            if each.state != "open":
+                if problem := self._failures.problem(each.id, PATIENCE_S, LONGEST_RETRY_S, SILENCE_S):
+                    raise ClusterUnavailableError(
+                        f"the checkpoint of {run} is deleted, but the backup lacks run {each.id} of "
+                        f"{each.name!r}. The controller goes on trying: {problem}"
+                    )
+                raise NotYet
+
+    def _uncopied(self, view: View) -> list[RunRecord]:
+        wanted = (each for runs in by_name(self._runs.all).values() for each in wanted_of(runs))
+        return [
+            each
+            for each in wanted
+            if self._backups.has_holders(each) and not view.contents.can_stand_in(each)
+        ]
