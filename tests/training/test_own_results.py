@@ -1,0 +1,77 @@
+"""A run that takes a finished one's place may read what that wrote, but may not start from its result."""
+
+import numpy as np
+import pytest
+
+from tests.training.test_retry_edits import submit  # noqa: F401
+
+pytestmark = pytest.mark.xfail(raises=AssertionError, reason="a rewritten file is taken for the model")
+NIGHT = """
+newest = lambda: max(top.glob("w*.npy"), default=None)
+history = lambda: json.loads((top / "history").read_text()) if (top / "history").exists() else []
+
+def fit(gang):
+    gang.track(w=(w := np.zeros(1)))
+    {above}
+    for epoch in gang.epochs(2):
+        {first}
+        w += gang.all_reduce(np.array([RATE]))
+        {last}
+    {below}
+
+RATE = {rate}
+try:
+    dl.train(fit, workers=1, name="night")
+    answer(dl.load_checkpoint("night").state["w"].item())
+except dl.ResumeError as error:
+    answer("earlier run of this call" in str(error) and "refused")
+"""
+ADD = "(top / 'history').write_text(json.dumps([*{}, w[0]]))"
+LOAD, SAVE = "w[:] = np.load(newest()) if newest() else 0", "np.save(top / 'w.npy', w)"
+
+
+@pytest.fixture
+def night(submit):  # noqa: F811
+    def night(rate, above="", first="", last="", below=""):
+        return submit(NIGHT.format(rate=rate, above=above, first=first, last=last, below=below))[0]
+
+    return night
+
+
+HISTORIES = {
+    "below the loop": {"below": ADD.format("history()")},
+    "in each epoch": {"last": ADD.format("history()")},
+    "read in set-up": {"above": "past = history()", "below": ADD.format("past")},
+    "a cache": {"above": ADD.format("history()")},
+}
+
+
+@pytest.mark.parametrize("parts", HISTORIES.values(), ids=HISTORIES)
+def test_a_mended_retry_may_add_to_its_history(cluster, night, parts):
+    (cluster.work / "history").write_text("[]")
+    assert [night(rate, **parts) for rate in (1, 2)] == [2, 4]
+
+
+MODELS = {
+    "one file": {"above": LOAD, "below": SAVE},
+    "the newest file": {"above": LOAD, "below": "np.save(top / f'w{w[0]}.npy', w)"},
+    "in the first epoch": {"first": f"if not epoch.index: {LOAD}", "below": SAVE},
+    "saved by a child": {
+        "above": LOAD,
+        "below": "np.save(top / 'new.npy', w), os.system(f'mv {top}/new.npy {newest()}')",
+    },
+}
+
+
+@pytest.mark.parametrize("parts", MODELS.values(), ids=MODELS)
+def test_a_mended_retry_does_not_start_from_its_own_result(cluster, night, parts):
+    np.save(cluster.work / "w.npy", [100.0])
+    assert [night(rate, **parts) for rate in (1, 2, 2)] == [102, "refused", "refused"]
+    for path in cluster.work.glob("w*.npy"):
+        path.unlink()
+    np.save(cluster.work / "w.npy", [100.0])
+    assert night(2, **parts) == 104
+
+
+def test_nor_does_it_on_the_first_night(night):
+    assert [night(rate, above=LOAD, below=SAVE) for rate in (1, 2)] == [2, "refused"]
