@@ -105,6 +105,25 @@ LOADS_AND_SITES = [
 ]
 
 
+SITE = Site({"call"}, 12, "above", Code({"model": "digest"}, "included"), {"RATE": "digest"})
+RESULTS_AND_STARTS = [
+    replace(TRAIN, site=SITE, replaced={"history": "digest"}, spares_input=True),
+    replace(TRAIN, results={"model.bin": "digest"}, staged="rows", staged_call="call"),
+    UsesNote(5, Code({}, "included"), {}, starts=["", "arrays"]),
+]
+RETURNED_RUNS = [replace(RUN, ranked_at=150.0, was_returned=True, opener="lease", parent="j0")]
+
+
+def test_the_notes_of_results_and_starts_open_whole():
+    notes = FIXTURE.with_name("call-notes-6.bin").read_bytes()
+    assert msgspec.msgpack.decode(notes, type=list[UsesNote | TrainNote]) == RESULTS_AND_STARTS
+
+
+def test_a_stored_run_keeps_its_opener_and_that_it_was_returned():
+    records = FIXTURE.with_name("returned-runs-1.bin").read_bytes()
+    assert msgspec.msgpack.decode(records, type=list[schema.RunRecord]) == RETURNED_RUNS
+
+
 def test_the_notes_of_loads_and_sites_open_whole():
     notes = FIXTURE.with_name("call-notes-5.bin").read_bytes()
     kinds = UsesNote | TrainNote | WriteNote | LoadNote

@@ -5,7 +5,6 @@ import pytest
 
 from tests.training.test_retry_edits import submit  # noqa: F401
 
-pytestmark = pytest.mark.xfail(raises=AssertionError, reason="a rewritten file is taken for the model")
 NIGHT = """
 newest = lambda: max(top.glob("w*.npy"), default=None)
 history = lambda: json.loads((top / "history").read_text()) if (top / "history").exists() else []

@@ -85,13 +85,3 @@ def test_once_is_not_repeated_by_an_unfinished_key_on_a_new_cluster(make_cluster
         cluster = make_cluster(backup=backup)
         cluster.cli("submit", "--key=night", script, check=False), cluster.close()
     assert (tmp_path / "bills").read_text() == "x"
-
-
-@open_bug("only an unfinished run keeps the temporary folder that it first read")
-def test_a_finished_run_on_rows_in_a_fresh_folder_is_kept(cluster):
-    program = """import tempfile
-dl.range(100).write_parquet(stage := tempfile.mkdtemp(dir=top))
-dl.train(summing(), dl.read_parquet(stage), workers=1, name="night")
-lose_machine(), answer(dl.load_checkpoint("night").run)
-"""
-    assert answer_of(cluster, program) == ["r1"]

@@ -40,6 +40,45 @@ def test_an_edit_to_a_file_that_native_code_read_is_not_missed(cluster, night, r
         assert night(program, {"model.py": PATH + reader + FUNCTIONS})[0] == rate
 
 
+WATCHED = {
+    "a task": "import drumline as dl\nread = dl.remote(lambda: int(open(path()).read()))\n"
+    "rate = lambda: dl.get(read.remote())",
+    "sql": "import polars as pl\n"
+    "rate = lambda: int(pl.sql(f'select * from read_csv({path()!r})').collect().columns[0])",
+    "an actor": "import drumline as dl\nclass Rates:\n    def get(self): return int(open(path()).read())\n"
+    "rate = lambda: dl.get(dl.remote(Rates).remote().get.remote())",
+}
+
+
+@pytest.mark.parametrize("reader", WATCHED.values(), ids=WATCHED)
+def test_a_file_that_a_task_or_a_query_in_sql_read_counts(cluster, night, reader):
+    program = (
+        "import model\nanswer(*dl.train(model.fit, workers=1, name='a').values, dl.load_checkpoint('a').run)"
+    )
+    found = []
+    for rate in 1, 1, 2:
+        (cluster.work / "rate 7").write_text(f"{rate}\n")
+        found.append(night(program, {"model.py": PATH + reader + FUNCTIONS}))
+    assert found == [[1, "r1"], [1, "r1"], [2, "r2"]]
+
+
+def test_a_variable_that_a_task_read_counts_and_a_file_that_it_rewrote_does_not(cluster, night):
+    (cluster.work / "calls").touch()
+    program = """
+@dl.remote
+def rate():
+    (top / "calls").write_text((top / "calls").read_text() + "x")
+    return int(os.environ["RATE"])
+
+answer(*dl.train(lambda gang: dl.get(rate.remote()), workers=1, name="a").values, dl.load_checkpoint("a").run)
+"""
+    assert [night(program, options=[f"--env=RATE={rate}"]) for rate in "112"] == [
+        [1, "r1"],
+        [1, "r1"],
+        [2, "r2"],
+    ]
+
+
 def test_the_usual_libraries_cost_no_finished_work(night):
     module = """import pandas, platform, requests, sklearn.linear_model, torch, yaml, matplotlib.pyplot
 rate = lambda: len(platform.processor()) * 0 + 1"""
@@ -113,10 +152,6 @@ answer(*dl.train(fit, workers=1).values)
 
 
 UNNOTICED = {
-    "a task": "import drumline as dl\nread = dl.remote(lambda: int(open(path()).read()))\n"
-    "rate = lambda: dl.get(read.remote())",
-    "sql": "import polars as pl\n"
-    "rate = lambda: int(pl.sql(f'select * from read_csv({path()!r})').collect().columns[0])",
     "with its input overwritten": "import subprocess\ndef rate():\n"
     "    count = open(path('.count')).read()\n    open(path('.count'), 'w').write(count + 'x')\n"
     "    return int(subprocess.check_output(['cat', path()]))",
@@ -158,15 +193,17 @@ except dl.ResumeError as error:
     assert found == [[105], [105], [True], [107]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the write is not watched")
 def test_a_retry_does_not_start_a_run_from_a_file_that_its_child_saved(cluster, night):
     (cluster.work / "w").write_text("100")
     program = """
 save = lambda w: os.system(f"echo {w} > {top}/w")
-dl.train(lambda gang: save(int((top / "w").read_text()) + STEP), workers=1, name="night")
+try:
+    dl.train(lambda gang: save(int((top / "w").read_text()) + STEP), workers=1, name="night")
+except dl.ResumeError:
+    pass
 answer(int((top / "w").read_text()))
 """
-    assert [night(program.replace("STEP", step)) for step in "57"] != [[105], [112]]
+    assert [night(program.replace("STEP", step)) for step in "57"] == [[105], [105]]
 
 
 @pytest.mark.parametrize(("save", "load"), [SAVERS["numpy"], SAVERS["polars"]], ids=["numpy", "polars"])
@@ -210,8 +247,8 @@ def test_a_restart_with_other_rows_does_not_start_from_its_own_result(cluster):
     assert answer_of(cluster, f"{program}lose_machine()") == [105]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a history looks like a model")
-def test_a_mended_retry_may_add_to_its_history(cluster, night):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with no loop, a history looks like a model")
+def test_a_mended_retry_with_no_loop_may_add_to_its_history(cluster, night):
     np.save(cluster.work / "w.npy", [100])
     program = ADDING.replace("ROWS", "10").replace("NAME", "'night'").replace("+ STEP", "* 0 + STEP")
     assert [night(program.replace("STEP", step)) for step in "57"] == [[5], [7]]

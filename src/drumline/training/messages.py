@@ -30,6 +30,13 @@ class InitialState(Struct, frozen=True):
     ] = {}  # Of those, the columns that have other codes in this run, with their number.
 
 
+class Forerunner(Struct, frozen=True):
+    """A finished run whose place a run of a submitted program takes."""
+
+    files: list[str] = []  # That it wrote once its loop had begun, and that are still as it left them.
+    starts: list[str] = []  # As in `FilesUsed`.
+
+
 class MemberSpec(Struct, frozen=True):
     """What every member of every generation is told."""
 
@@ -43,6 +50,7 @@ class MemberSpec(Struct, frozen=True):
     threads: int = 1  # In each member's BLAS and PyTorch.
     initial: InitialState | None = None  # Only for a generation that starts at step 0.
     call: int | None = None  # Its index in a submitted program, which then hears what the members use.
+    forerunner: Forerunner = Forerunner()
     may_shrink: bool = False  # Whether `min_workers` is below `workers`.
     last_recorded: int = 0  # The last lost step of which rank 0 had sent a `StepSummary` by itself.
     codes: dict[str, tuple[int, str]] = {}
@@ -190,6 +198,8 @@ class FilesUsed(FromMember[None], id=1012):
 
     read: list[str]
     written: list[str]
+    results: list[str]  # Written since the loop began.
+    starts: list[str]  # Once it has, a digest of the tracked arrays at step 0, or an empty string.
 
 
 class MemberFailed(FromMember[None], id=1008):

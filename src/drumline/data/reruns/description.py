@@ -5,7 +5,7 @@ import functools
 import os
 import types
 import uuid
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any, NamedTuple, Protocol
 
 import polars as pl
@@ -141,11 +141,13 @@ def times_follow(old: _Timed, new: _Timed, may_be_rounded: bool) -> bool:
     return all_follow_clock(old.readings, new.readings, old.interval, new.interval, may_be_rounded)
 
 
-def request_form(plan: Plan) -> Any:
+def request_form(plan: Plan, paths_of: Callable[[FileSource], object] | None = None) -> Any:
     """Files count by the paths that the program named, whatever is found there."""
     forms: dict[Plan, Any] = {}
 
     def settings(node: Plan) -> Any:
+        if paths_of and isinstance(node, Scan) and isinstance(node.source, FileSource):
+            return source_form(node.source), paths_of(node.source)
         return forms[node] if isinstance(node, Materialized) else _settings(node)
 
     for node in nodes_of([plan]):

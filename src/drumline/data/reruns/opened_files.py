@@ -2,10 +2,13 @@
 
 import functools
 import os
+import pickle
+import re
 import sys
+from collections import defaultdict
 from collections.abc import Callable
 from types import FrameType, ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 from drumline.data.reruns.side_files import MOST_FILES, UNSEEN, VARIABLE
 from drumline.data.reruns.unseen_reads import is_unseen, is_users_doing
@@ -14,6 +17,7 @@ from drumline.runtime.context import current_worker
 from drumline.runtime.on_import import on_import
 from drumline.runtime.ownership import is_users
 from drumline.runtime.session_calls import call_in_session
+from drumline.runtime.tasks import runner
 
 NATIVE_READ = "drumline.native_read"  # An audit event for each path that one of these readers is given.
 _NATIVE_READERS = {
@@ -39,6 +43,7 @@ _NATIVE_WRITERS = {
     "torch": "save",
     "xgboost": "Booster.save_model",
 }
+_SQL_READER = re.compile(r"\bread_\w+\s*\(\s*'((?:[^']|'')*)'", re.IGNORECASE)
 _PATH_OPTIONS = "source", "path", "path_or_paths", "model_file", "fname", "data", "f"
 _WRITING_MODES = "w", "wb", "a", "ab"
 _NOT_DATA = (
@@ -55,14 +60,22 @@ _temporaries: set[str] = set()  # Their names, which are random.
 is_executor = False  # Of a submitted job.
 
 
-def watch_native_readers() -> None:
+class TaskFiles(NamedTuple):
+    read: set[str]
+    written: set[str]
+
+
+used_by_tasks: dict[int, TaskFiles] = {}  # In the program, by the index of the run whose members call them.
+_runs_of_tasks: dict[bytes, int] = {}  # In a task's worker, by its `watch`.
+
+
+@functools.cache
+def watch_native_code() -> None:
     """Python raises no audit event when native code opens a file."""
     for module, names in _NATIVE_READERS.items():
         on_import(module, functools.partial(_wrap, _watched, names.split()))
+    on_import("polars", functools.partial(_wrap, _watched_sql, ["SQLContext.execute"]))
     _watch_variables()
-
-
-def watch_native_writers() -> None:
     for module, names in _NATIVE_WRITERS.items():
         on_import(module, functools.partial(_wrap, _watched_writer, names.split()))
 
@@ -111,11 +124,25 @@ def _watched(reader: Callable[..., Any]) -> Callable[..., Any]:
         source, *rest = [each for each in given if isinstance(each, str | os.PathLike | list | tuple)] or [()]
         for each in source if isinstance(source, list | tuple) else [source]:
             if isinstance(each, str | os.PathLike) and not any(mode in _WRITING_MODES for mode in rest):
-                path = os.path.expanduser(os.fsdecode(each))
-                sys.audit(NATIVE_READ, os.path.join(path, "**") if os.path.isdir(path) else path)
+                _announce_read(os.fsdecode(each))
         return reader(*arguments, **options)
 
     return watched
+
+
+def _watched_sql(execute: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(execute)
+    def watched(context: object, query: str, *arguments: Any, **options: Any) -> Any:
+        for path in _SQL_READER.findall(query):
+            _announce_read(path.replace("''", "'"))
+        return execute(context, query, *arguments, **options)
+
+    return watched
+
+
+def _announce_read(path: str) -> None:
+    path = os.path.expanduser(path)
+    sys.audit(NATIVE_READ, os.path.join(path, "**") if os.path.isdir(path) else path)
 
 
 def _watched_writer(writer: Callable[..., Any]) -> Callable[..., Any]:
@@ -171,13 +198,51 @@ def report_reads() -> None:
             reported.add(path)
             call_in_session(None, note_read, path)
 
-    watch_native_readers()
+    watch_native_code()
     sys.addaudithook(hook)
 
 
 def note_read(path: str) -> None:
     if path not in read_by_queries:
         read_by_queries.add(path if len(read_by_queries) < MOST_FILES else UNSEEN)
+
+
+def watch_tasks_of(run: int) -> None:
+    """In a member: the tasks and actors that it calls, and theirs, report their files for its run."""
+    if runner.running:
+        runner.running.watch = pickle.dumps(functools.partial(_report_for, run))
+
+
+def _report_for(run: int) -> None:
+    """In a task's worker, which may serve other callers too."""
+    assert runner.running
+    is_first, _runs_of_tasks[runner.running.watch] = not _runs_of_tasks, run
+    if not is_first:
+        return
+    reported: defaultdict[tuple[int, bool], set[str]] = defaultdict(set)
+    folder, worker = os.getcwd(), os.getpid()
+
+    def hook(event: str, arguments: tuple[Any, ...]) -> None:
+        note_temporary(event, arguments)
+        if event not in ("open", "os.rename", NATIVE_READ, NATIVE_WRITE) or os.getpid() != worker:
+            return
+        run, is_input = _runs_of_tasks.get(getattr(runner.running, "watch", b"")), is_read(event, arguments)
+        if run is not None and len(paths := reported[run, is_input]) <= MOST_FILES:
+            path = data_path(arguments[event == "os.rename"], folder)
+            if path and path not in paths and _is_for_user(sys._getframe().f_back):
+                paths.add(path)
+                call_in_session(None, _note_for, run, path, is_input)
+
+    watch_native_code()
+    sys.addaudithook(hook)
+
+
+def _note_for(run: int, path: str, is_input: bool) -> None:
+    if files := used_by_tasks.get(run):
+        if not is_input:
+            files.written.add(path)
+        elif len(files.read) < MOST_FILES // 2:  # The members' own come first.
+            files.read.add(path)
 
 
 def _is_for_user(frame: FrameType | None) -> bool:

@@ -135,7 +135,7 @@ def _new_call(
     call = TaskSpec(client.new_ids(options.num_returns), function, _NO_ARGUMENTS, options.max_retries, role)
     call.returns, call.slots, call.inline = options.num_returns, options.slots, bool(options.inline)
     if parent := runner.running:
-        call.parent, call.depth = parent.id, parent.depth + 1
+        call.parent, call.depth, call.watch = parent.id, parent.depth + 1, parent.watch
         call.place = place_of(parent)
     call.scope = parent.scope if parent else scope_of(current_keys.get())
     if not args and not kwargs:

@@ -86,6 +86,8 @@ class Runner:
         try:
             if call.setting:
                 self._follow_caller(call)
+            if call.watch:
+                pickle.loads(call.watch)()
             args, kwargs = _arguments(call)
             if call.role == "method":
                 result = getattr(self._actor, call.function)(*args, **kwargs)

@@ -21,7 +21,7 @@ from drumline.training.driver.inputs import Inputs
 from drumline.training.driver.recorder import Recorder
 from drumline.training.driver.repeat_check import RepeatCheck
 from drumline.training.failures import Restarts
-from drumline.training.messages import FilesUsed, InitialState, MemberSpec
+from drumline.training.messages import FilesUsed, Forerunner, InitialState, MemberSpec
 from drumline.training.repeats import Judge
 
 
@@ -58,6 +58,7 @@ class TrainCall:
     index: int
     ended_run: str | None = None
     files_used: list[FilesUsed] | None = None  # If given, it gets each member's report.
+    forerunner: Forerunner | None = None
 
 
 class RunState:
@@ -101,6 +102,7 @@ class RunState:
             last_recorded=self.check.last.step,
             may_shrink=spec.min_workers < spec.workers,
             call=None if self.call.files_used is None else self.call.index,
+            forerunner=self.call.forerunner or Forerunner(),
         )
 
     @cached_property

@@ -20,6 +20,7 @@ from drumline.training.member.generators import seed_generators
 from drumline.training.member.handle import Gang
 from drumline.training.member.heartbeats import send_heartbeats
 from drumline.training.member.libraries import make_libraries_repeat
+from drumline.training.member.own_results import StartCheck
 from drumline.training.member.relay_switch import RelaySwitch
 from drumline.training.member.saved_pieces import SavedPieces
 from drumline.training.member.snapshots import Snapshots
@@ -66,7 +67,8 @@ class Member:
             lambda: steps.batch_rows is not None,
         )
         notes.member_place = lambda: (launch.sender.generation, *map(int, steps.place_in_code))
-        send_files = watch_files(link, launch.spec.call)
+        check = StartCheck(launch.spec.forerunner, tracker, group, not launch.resumption, link.halt_for)
+        send_files = watch_files(link, launch.spec.call, check)
         if launch.spec.deterministic:
             tracker.files.watch(link.halt_for)
         try:

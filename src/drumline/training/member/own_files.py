@@ -16,6 +16,7 @@ from drumline.runtime.on_import import on_import
 from drumline.runtime.ownership import is_users
 
 WRITTEN_EARLIER = "drumline.written_earlier"  # An audit event for each file that a checkpoint knew.
+SET_UP_ENDS = "drumline.set_up_ends"
 MOST_SETTINGS_BYTES = 2**20  # Of a larger file that set-up reads, only the size is compared.
 _EVENTS = frozenset({"open", "os.rename", "os.remove"})
 _Version = tuple[int, int, int] | None  # None if there is no such file.
@@ -56,6 +57,7 @@ class OwnFiles:
             size = (_version_of(path) or (0, 0))[1]
             digest.update(f"{_digest_of(path) if size <= MOST_SETTINGS_BYTES else size} ".encode())
         self.of_set_up = digest.hexdigest()
+        sys.audit(SET_UP_ENDS)
 
     def _on_set_up_open(self, path: str, flags: int, caller: FrameType | None) -> None:
         is_input = flags & os.O_ACCMODE == os.O_RDONLY and not path.startswith(("/proc/", "/sys/", "/dev/"))

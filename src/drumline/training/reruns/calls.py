@@ -24,6 +24,7 @@ from drumline.training.driver.coordinator import Coordinator, FinishedRun, Other
 from drumline.training.driver.inputs import Inputs
 from drumline.training.driver.old_runs import naming_misread_file
 from drumline.training.driver.run_state import TrainCall, TrainSpec
+from drumline.training.member.own_results import own_result_error
 from drumline.training.repeats import (
     SUMMARISED_STEPS,
     Differs,
@@ -179,11 +180,7 @@ class _Call:
                 "train and the code that changes the file in a call of dl.once"
             )
         if path := evidence.result_in_input(name):
-            raise ResumeError(
-                f"the program was started again, and an earlier run of this call has replaced {path}, which "
-                "it had read. A new run would start from that result. Put the earlier file back or, to go "
-                "on from this one, use a new key"
-            )
+            raise own_result_error(path)
         if folder := write_history_of(log).misread_folder:
             raise ResumeError(
                 f"the program was started again, and has read {folder} above the write that had replaced it. "
@@ -252,7 +249,9 @@ class _Call:
 
         try:
             with used:
-                call = TrainCall(index, files_used=used.reports)
+                call = TrainCall(
+                    index, files_used=used.reports, forerunner=self._evidence.forerunner(self._name)
+                )
                 finished = session.run(_coordinate(session, call, spec, watch))
         except Error:
             self._note_end(index, note, used, began)
@@ -273,10 +272,15 @@ class _Call:
         self._log.unfinished.discard(index)
         texts, now = self._evidence.texts, self._matcher.present.note
         if used:
-            read, written, also_read = used.read, used.written - used.read, used.read_for_rows
+            read, written, also_read = used.read, used.written - used.read, used.read_for_it
         else:  # The attempt that saw the run's end was lost before it had noted that.
             uses = uses_of(self._log, index)[1]
             read, written, also_read = set(), set(), set(uses.files if uses else ())
+        replaced, results = (read & used.written, used.results) if used else (set(), set())
+        if side_files.UNSEEN in read:  # A child or a native library may have written them.
+            changed = {path for path in read if side_files.have_changed([path], began)}
+            replaced, results = replaced | changed, results | (changed - used.written if used else set())
+        results = (results & read).union(side_files.at_named_places(texts, results))
         named = side_files.named_by(texts) - read
         outputs = side_files.outputs_of(texts, written, named, began)
         outputs |= dict.fromkeys(lost, side_files.ANY_CONTENT)
@@ -286,9 +290,8 @@ class _Call:
             named_files=side_files.digests_of(named | (also_read - read), began),
             outputs={path: each for path, each in outputs.items() if not now.has_fresh_name_in([path])},
             ended_at=time.time(),
-            replaced=side_files.digests_of(
-                filter(os.path.isfile, read & used.written if used else ()), math.inf
-            ),
+            replaced=side_files.digests_of(filter(os.path.isfile, replaced), math.inf),
+            results=side_files.digests_of(filter(os.path.isfile, results), math.inf),
             spares_input=bool(used and not used.written and not outputs),
         )
         self._log.note(index, ended)

@@ -1,6 +1,8 @@
 """What has changed between an earlier run and a `train` call that may be its own, and what that allows."""
 
 import math
+import os
+from collections.abc import Iterator
 
 from drumline.data.reruns import side_files
 from drumline.data.reruns.fresh_names import digest_without
@@ -8,6 +10,7 @@ from drumline.data.reruns.loaded_models import loaded_models_of
 from drumline.protocol.call_messages import LoggedCall
 from drumline.runtime.reruns.job_log import JobLog
 from drumline.runtime.reruns.retries import changed_variables, last_end
+from drumline.training.messages import Forerunner
 from drumline.training.reruns.loads import LoadNote
 from drumline.training.reruns.notes import TrainNote
 from drumline.training.reruns.uses import uses_of
@@ -81,20 +84,39 @@ class Evidence:
         return True
 
     def result_in_input(self, name: str | None) -> str:
-        """A file that holds the result of a finished run which a new one would take the place of."""
+        """A file that a forerunner with no loop read and replaced. It has no start to compare with."""
+        for call, old in self._forerunners(name):
+            uses = uses_of(self._log, call.index)[1]
+            if not (uses and uses.starts) and (kept := self._as_left(name, old, old.replaced)):
+                return min(kept)
+        return ""
+
+    def forerunner(self, name: str | None) -> Forerunner:
+        """What the members need to tell whether they start from such a run's result."""
+        found = Forerunner([], [])
+        for call, old in self._forerunners(name):
+            if uses := uses_of(self._log, call.index)[1]:
+                found.files.extend(map(os.path.abspath, self._as_left(name, old, old.results)))
+                found.starts.extend(uses.starts)
+        return found
+
+    def _as_left(self, name: str | None, old: TrainNote, files: dict[str, str]) -> set[str]:
+        kept = files.keys() - side_files.changes(files).keys()
+        if not name and old.code != self._now.code:  # Then only the file ties the two calls together.
+            kept &= side_files.names_of(side_files.named_by(self.texts))
+        return kept
+
+    def _forerunners(self, name: str | None) -> Iterator[tuple[LoggedCall, TrainNote]]:
+        """The finished runs whose place a new one would take."""
         now = self._now
         for call, old in self._log.notes(TrainNote):
             is_left = (call.name, call.state) == (name, "finished") and self._log.is_unclaimed(call.index)
             # A later stage has yet to be come to. After a lost machine, any other call may be the next round.
             is_in_place = (old.after, old.keys) == (now.after, now.keys) and now.is_in_round_of(old)
             is_same = now.has_values_of(old) or now.may_have_moved_from(old) or now.may_be_restart_of(old)
-            if is_left and is_in_place and (old.precedes_retry or (old.data == now.data and is_same)):
-                kept = old.replaced.keys() - side_files.changes(old.replaced).keys()
-                if not name and old.code != now.code:  # Then only the file ties the two calls together.
-                    kept &= side_files.names_of(side_files.named_by(self.texts))
-                if kept:
-                    return min(kept)
-        return ""
+            has_rows = old.data == now.data or now.has_staged_rows_of(old)
+            if is_left and is_in_place and (old.precedes_retry or (has_rows and is_same)):
+                yield call, old
 
     def _is_better_repeated(self, call: LoggedCall, old: TrainNote) -> bool:
         """Whether it may have read something unseen, and a new run would not start from its result."""

@@ -154,7 +154,10 @@ class Matcher:
                 yield Match(call, old, (self._form_for(call, old) or self.present).spec)
 
     def _form_for(self, call: LoggedCall, old: TrainNote) -> Form | None:
-        forms = (form for form in self._forms if form.note.has_data_of(old))
+        forms, now = self._forms, self.present.note
+        if call.state == "finished" and now.has_staged_rows_of(old):  # An unfinished one needs its own files.
+            forms = [*forms, replace(self.present, note=now.on_files_of(old))]
+        forms = [form for form in forms if form.note.has_data_of(old)]
         is_open = call.state == "open"
         return next(
             (each for each in forms if is_same_version(old.versions, each.note.versions, is_open)), None

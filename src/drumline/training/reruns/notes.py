@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from drumline.data.block_stream import Plan
 from drumline.data.reruns.clock_readings import Interval, Reading
@@ -17,6 +17,7 @@ from drumline.data.reruns.description import (
 from drumline.data.reruns.fresh_names import digest_without, fresh_names, steady_digest
 from drumline.data.reruns.later_rounds import Site, current_site
 from drumline.data.reruns.rounds import Round, current_round
+from drumline.data.reruns.staged_rows import staged_digest
 from drumline.runtime.reruns.job_log import JobLog, is_main_thread
 from drumline.runtime.reruns.retries import last_end, variable_digests
 from drumline.runtime.tasks.notes import current_keys
@@ -59,6 +60,9 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
     site: Site | None = None
     replaced: dict[str, str] = {}  # The files that it read and then wrote over, as it left them.
     spares_input: bool = False  # Its function has ended, and wrote no file that a new run might start from.
+    results: dict[str, str] = {}  # Those that it wrote once its loop had begun, as it left them.
+    staged: str = ""  # As `data`, if rows were staged under a fresh name. Those count by their bytes.
+    staged_call: str = ""  # Of that and its function.
     after: int | None = None  # The index of the last run of its name that its attempt had come to, or -1.
 
     @property
@@ -97,6 +101,16 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
         """A run that has saved a checkpoint can do without the one that it started from."""
         return self.data == old.data and self.start in (old.start, "")
 
+    def has_staged_rows_of(self, old: "TrainNote") -> bool:
+        return bool(self.staged) and self.staged == old.staged
+
+    def on_files_of(self, old: "TrainNote") -> "TrainNote":
+        """As it would be if its rows were staged where the old call's were."""
+        note = structs.replace(self, data=old.data, versions=old.versions)
+        if self.staged_call == old.staged_call:
+            return structs.replace(note, digest=old.digest, readings=old.readings, unstable=old.unstable)
+        return note
+
     def has_fresh_name_in(self, paths: Iterable[str]) -> bool:
         return any(name in path for path in paths for name in self.fresh)
 
@@ -111,6 +125,8 @@ def note_of(log: JobLog, fn: object, spec: TrainSpec, plans: dict[str, Plan]) ->
     options = [spec.workers, str(spec.seed), spec.shuffle, *([spec.init_from] if spec.init_from else [])]
     call, parts = describe([fn, forms, *options]), parts_of(fn)
     listed, versions = input_digests(plans.values())
+    if staged := staged_digest(plans.values()):
+        staged = digest_of([staged, list(plans), options])
     note = TrainNote(
         call.digest,
         call.readings,
@@ -122,6 +138,8 @@ def note_of(log: JobLog, fn: object, spec: TrainSpec, plans: dict[str, Plan]) ->
         code=parts.code,
         values=parts.values,
         data=digest_of([forms, options, listed]),
+        staged=staged,
+        staged_call=staged and digest_of([staged, fn]),
         start=getattr(spec.initial, "run", ""),
         versions=versions,
         variables=variable_digests(log.session.key),

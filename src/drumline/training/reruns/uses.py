@@ -27,6 +27,7 @@ class UsesNote(Struct, frozen=True, tag="uses 1"):
     files: dict[str, str]  # A digest of each that was read and not written, from when it was opened.
     outputs: list[str] = []  # The files that were written, and were there to stay.
     loads: list[Load] = []
+    starts: list[str] = []  # As its members reported them. There are none if it has begun no loop.
 
 
 def uses_of(log: JobLog, run: int) -> tuple[int | None, UsesNote | None]:
@@ -45,6 +46,7 @@ class UsesWatch:
         self._watching = loaded_models_of(log).watching(
             run, has_functions, self._note.loads if self._note else ()
         )
+        self._by_tasks = opened_files.used_by_tasks[run] = opened_files.TaskFiles(set(), set())
         self._seen: set[str] = set()
         self._present: set[str] = set()  # Of the written files, at the last look.
         # Those that this attempt has cleared away, as a program does that empties a folder at its top.
@@ -64,8 +66,14 @@ class UsesWatch:
         return {path for each in self.reports[:] for path in each.written}
 
     @property
-    def read_for_rows(self) -> set[str]:
-        return set(opened_files.read_by_queries) if self._has_functions else set()
+    def results(self) -> set[str]:
+        return {path for each in self.reports[:] for path in each.results}
+
+    @property
+    def read_for_it(self) -> set[str]:
+        """By its tasks, and by the functions that make its rows."""
+        for_rows = set(opened_files.read_by_queries) if self._has_functions else set()
+        return (for_rows | set(self._by_tasks.read)) - set(self._by_tasks.written)
 
     def start(self) -> None:
         """Call it once the run is known to be this call's."""
@@ -83,14 +91,19 @@ class UsesWatch:
             self._thread.join()
 
     def _poll(self) -> None:
-        count = -1
+        count: list[int] = []
         with contextlib.suppress(Error):  # The attempt is over.
             for look in itertools.count():
                 is_over, before = self._is_over.wait(POLL_S), count
                 code = Code.used_so_far(self._log.session)
-                count = (
-                    len(self.reports) + len(self.read_for_rows) + len(code.modules) + len(self._loads.made)
+                watched = (
+                    self.reports,
+                    self.read_for_it,
+                    self._by_tasks.written,
+                    code.modules,
+                    self._loads.made,
                 )
+                count = list(map(len, watched))
                 if count != before or (look % LOOKS_PER_SURVEY == 0 and self.written):
                     self._update(code)
                 if is_over:
@@ -98,11 +111,11 @@ class UsesWatch:
 
     def _update(self, code: Code) -> None:
         old = self._note
-        self._seen |= (new := (self.read | self.read_for_rows) - self._seen)
+        self._seen |= (new := (self.read | self.read_for_it) - self._seen)
         files = (old.files if old else {}) | side_files.digests_of(new, math.inf)
         if len(self._seen) > side_files.MOST_FILES:
             files = side_files.digests_of([side_files.UNSEEN], math.inf) | files
-        written = side_files.names_of(self.written)
+        written = side_files.names_of(self.written | set(self._by_tasks.written))
         kept = dict([each for each in files.items() if each[0] not in written][: side_files.MOST_FILES])
         modules = (old.code.modules if old else {}) | code.modules
         before, self._present = self._present, set(filter(os.path.isfile, self.written))
@@ -110,6 +123,10 @@ class UsesWatch:
             path for path in (old.outputs if old else ()) if path in self.cleared or os.path.isfile(path)
         )
         outputs = sorted({*earlier, *(before & self._present)})[: side_files.MOST_FILES]
-        if (note := UsesNote(self._run, Code(modules, code.included), kept, outputs, self._loads.all)) != old:
+        starts = {start for each in self.reports[:] for start in each.starts}.union(old.starts if old else ())
+        note = UsesNote(
+            self._run, Code(modules, code.included), kept, outputs, self._loads.all, sorted(starts)
+        )
+        if note != old:
             self._log.note(self._index, note)
             self._note = note
