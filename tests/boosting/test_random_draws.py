@@ -94,12 +94,27 @@ def test_xgboost_restarts_to_the_same_bits(kind):
     assert (lost.values, lost.generations) == (clean.values, 2)
 
 
-@pytest.mark.xfail(strict=True, raises=dl.TaskError, reason="XGBoost wants such a run to begin at round 0")
-def test_xgboost_adds_to_an_unbiased_ranker():
-    def fit(gang):
-        x = np.random.default_rng(0).integers(0, 30, (600, 4))
-        rows = xgb.DMatrix(x, x[:, 0] // 10, qid=np.arange(600) // 20)
-        dl.xgboost.train(gang, {"objective": "rank:ndcg", "lambdarank_unbiased": True}, rows, 3)
+@pytest.mark.xfail(reason="not yet mended")
+def test_xgboost_adds_to_an_unbiased_ranker_as_it_does_alone_also_after_a_restart():
+    params = {"objective": "rank:ndcg", "lambdarank_unbiased": True}
 
-    dl.train(fit, workers=1, name="ranker")
-    dl.train(fit, workers=1, init_from="ranker")
+    def matrix():
+        x = np.random.default_rng(0).integers(0, 30, (600, 4))
+        return xgb.DMatrix(x, (x[:, 0] + x[:, 1]) // 15, qid=np.arange(600) // 20)
+
+    def fit(gang, rounds, lost=None):
+        def metric(predictions, rows):
+            if lost:
+                crash_once_saved(gang, lost, 4)
+            return "mean", float(predictions.mean())
+
+        more = {"evals": [(rows := matrix(), "all")], "custom_metric": metric}
+        return dl.xgboost.train(gang, params, rows, rounds, **more).predict(rows).tobytes()
+
+    dl.train(lambda gang: fit(gang, 3), workers=1, name="ranker")
+    first = dl.xgboost.load_booster(dl.load_checkpoint("ranker"))
+    alone = xgb.train(params, matrix(), 7, xgb_model=first).predict(matrix()).tobytes()
+    options = {"workers": 1, "init_from": "ranker", "checkpoint_every": 4}
+    assert dl.train(lambda gang: fit(gang, 7), **options).values == [alone]
+    lost = dl.train(lambda gang: fit(gang, 7, "more"), name="more", **options)
+    assert (lost.values, lost.generations) == ([alone], 2)

@@ -317,3 +317,61 @@ def test_a_longer_lambda_schedule_does_not_begin_at_a_rate_of_zero(warms_up):
         return rates
 
     assert resumed(fit, f"lambda {warms_up}", (2,), (4,))[0][-4:] == [1, 0.5, 0.5, 0.25]
+
+
+@pytest.mark.xfail(reason="not yet mended")
+@pytest.mark.parametrize(("kind", "tracks"), [("cosine", False), ("cosine", True), ("sequence", False)])
+def test_a_checkpoint_without_set_ups_constants_follows_a_longer_scheduler(kind, tracks):
+    pytest.importorskip("torch")
+
+    def fit(gang, epochs):
+        rates = scheduled(gang, epochs, kind, tracks)
+        gang._tracker._schedulers = None  # As release 0.4.0 saved it.
+        return rates
+
+    [longer] = dl.train(lambda gang: fit(gang, 6), dl.range(120), workers=1).values
+    assert resumed(fit, f"old {kind} {tracks}", (3,), (6,))[0] == longer
+
+
+@pytest.mark.xfail(reason="not yet mended")
+def test_a_checkpoint_without_set_ups_constants_follows_a_longer_function():
+    torch = pytest.importorskip("torch")
+
+    def fit(gang, epochs):
+        optimiser = torch.optim.SGD([torch.zeros(1, requires_grad=True)], lr=1.0)
+        scheduler, rates = torch.optim.lr_scheduler.LambdaLR(optimiser, lambda at: 1 - at / epochs), []
+        for _ in gang.epochs(epochs):
+            rates.append(optimiser.param_groups[0]["lr"])
+            optimiser.step()
+            scheduler.step()
+        gang._tracker._schedulers = None
+        return rates[2:]
+
+    assert resumed(fit, "old function", (2,), (4,))[0] == [0.5, 0.25]
+
+
+@pytest.mark.xfail(reason="not yet mended")
+def test_a_schedule_that_a_smaller_gang_would_run_past_is_refused():
+    def fit(gang, stops, decay_steps):
+        def rate_at(step):
+            return 1 - step / decay_steps
+
+        rate, width = 1.0, 200
+        for epoch in gang.epochs(3):
+            for _ in epoch.batches(1):
+                rate = rate_at(gang.step) * width / width
+                if stops and gang.step == 10:
+                    raise SystemError("interrupted")
+        return rate
+
+    def resized(name, decay_steps):
+        with pytest.raises(dl.TaskError, match="interrupted"):
+            options = {"name": name, "checkpoint_every": 4}
+            dl.train(lambda gang: fit(gang, True, decay_steps), dl.range(120), workers=2, **options)
+        return dl.train(
+            lambda gang: fit(gang, False, decay_steps), dl.range(120), workers=1, name=name, resume=True
+        )
+
+    assert resized("far off", 1000).values[0] > 0
+    with pytest.raises(dl.ResumeError, match=r"the schedule in \S*decay_steps\S* would not end"):
+        resized("past the end", 190)

@@ -160,3 +160,22 @@ def test_a_call_that_began_above_the_batch_loop_does_not_write_into_restored_sta
         return out[-1]
 
     assert train(fit, "under way")[0] == 14
+
+
+@pytest.mark.xfail(reason="not yet mended")
+def test_what_the_loop_reads_of_set_ups_step_is_the_same_after_a_restart():
+    def fit(gang):
+        first, rows, share, early = gang.step, 10 * gang.step, gang.step / 12, []
+        options = {"from": float(gang.step) + 0.5}
+
+        def rate():
+            return gang.step - start
+
+        start = gang.step
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(5):
+                crash_once_saved(gang, "copied", 4)
+                early.append((first, rows, share, options["from"], rate() - gang.step))
+        return set(early), gang.generation
+
+    assert train(fit, "copied")[0] == ({(0, 0, 0.0, 0.5, 0)}, 1)

@@ -3,7 +3,6 @@
 import sys
 
 import numpy as np
-import polars as pl
 import pytest
 
 import drumline as dl
@@ -41,7 +40,7 @@ def test_hidden_state_that_matters_only_later_is_noticed():
     assert train(fit, "hidden")[0] == 12
 
 
-@known("a log is not checked below the loop, nor if it was first written after the checkpoint")
+@known("a log keeps lost lines if it was begun after the checkpoint, or if they differ when repeated")
 @pytest.mark.parametrize("first", [0, 5])
 def test_a_log_that_is_read_back_has_no_lines_of_lost_steps(tmp_path, first):
     def fit(gang):
@@ -50,36 +49,10 @@ def test_a_log_that_is_read_back_has_no_lines_of_lost_steps(tmp_path, first):
                 crash_once_saved(gang, f"log {first}", 4, at=7)
                 if gang.step >= first:
                     with open(tmp_path / "log", "a") as log:
-                        log.write(".")
+                        log.write("." if first else str(gang.generation))
         return len((tmp_path / "log").read_text())
 
     assert train(fit, f"log {first}", workers=1) == [12 - first]
-
-
-@known("a float of one epoch, or one that is not a plain variable, is taken for an estimate")
-def test_a_sum_of_floats_in_a_dict_survives_shrinking():
-    def fit(gang, epochs):
-        totals = {"ids": 0.0}
-        for epoch in gang.epochs(epochs):
-            for batch in epoch.batches(12 // gang.size):
-                totals["ids"] += float(batch["id"].sum())
-        return sum(gang.all_gather(totals["ids"]))
-
-    train(lambda gang: fit(gang, 1), "floats", 3)
-    or_refused(lambda: train(lambda gang: fit(gang, 2), "floats", resume=True), 2 * 7140)
-
-
-@known("a copy of gang.step itself says where this generation began")
-def test_a_warm_up_that_counts_from_set_ups_step_is_the_same_after_a_restart():
-    def fit(gang):
-        first, early = gang.step, 0
-        for epoch in gang.epochs(1):
-            for _ in epoch.batches(5):
-                crash_once_saved(gang, "constant", 4)
-                early += gang.step - first < 8
-        return early
-
-    or_refused(lambda: train(fit, "constant"), 8)
 
 
 @known("a count of steps is taken for a schedule only if it is the run's length")
@@ -120,15 +93,3 @@ def test_boosting_notices_codes_that_differ_by_rank():
         return np.abs(booster.inplace_predict(codes) - labels).mean()
 
     assert train(fit)[0] < 0.1
-
-
-@known("the plan of materialized rows no longer has their vocabulary")
-def test_a_warm_start_notices_other_codes_in_materialized_rows():
-    def night(cities, **options):
-        rows = dl.from_polars(pl.DataFrame({"city": list(cities)}))
-        coded = dl.Vocabulary.fit(rows, "city").transform(rows).materialize()
-        dl.train(lambda gang: gang.track(table=np.zeros(3)), coded, workers=1, **options)
-        return ["accepted"]
-
-    night("OOR", name="cities")
-    or_refused(lambda: night("RRO", init_from="cities"), "refused")

@@ -1,6 +1,7 @@
 """What each rank adds up for itself is never lost or counted twice in a resize."""
 
 import time
+import types
 
 import numpy as np
 import pytest
@@ -105,3 +106,19 @@ def test_a_code_that_equals_the_runs_length_is_no_schedule():
         return found
 
     assert resized(fit, "codes", 2, 3) == [201] * 3
+
+
+@pytest.mark.xfail(reason="not yet mended")
+def test_a_total_of_floats_in_a_dict_or_an_attribute_is_refused():
+    def fit(gang, epochs):
+        totals, state = {"ids": 0.0, "loss": 0.0}, types.SimpleNamespace(paid=0.0)
+        for epoch in gang.epochs(epochs):
+            for batch in epoch.batches(12 // gang.size):
+                totals["ids"] += float(batch["id"].sum())
+                totals["loss"] += float(batch["id"].mean())
+                state.paid += float(batch["id"].sum())
+        mean = gang.all_reduce(np.array([totals["loss"]]), "mean")
+        return sum(gang.all_gather(totals["ids"])), gang.all_reduce(np.array([state.paid])), mean
+
+    with pytest.raises(dl.ResumeError, match=r"their own fit\.state\.paid(,| and) fit\.totals\.ids, so"):
+        resized(fit, "held floats", 3, 2)

@@ -108,7 +108,7 @@ def test_a_log_is_read_back_only_if_no_lost_step_wrote_to_it(connected, tmp_path
                     lose_twice(gang)
                 if gang.step <= last_line:
                     with open(tmp_path / "log", "a") as log:
-                        log.write(".")
+                        log.write(str(gang.generation))
                 if gang.step == 23:
                     length = len((tmp_path / "log").read_text())
         return length
@@ -136,3 +136,19 @@ def test_code_below_the_loop_may_read_a_log_after_a_restart(connected, tmp_path)
         return len(set((tmp_path / "log").read_text().split()))
 
     assert dl.train(fit, dl.range(24), workers=1, name=tmp_path.name, checkpoint_every=10).values == [24]
+
+
+@pytest.mark.xfail(reason="not yet mended")
+@pytest.mark.parametrize("last_line", [12, 23])
+def test_lines_that_the_repeated_steps_write_again_are_there_once(connected, tmp_path, last_line):
+    def fit(gang):
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(1):
+                crash_once_saved(gang, tmp_path.name, 10, at=19)
+                if gang.step <= last_line:
+                    with open(tmp_path / "log", "a") as log:
+                        print(gang.step, file=log)
+        return np.loadtxt(tmp_path / "log").tolist()
+
+    result = dl.train(fit, dl.range(24), workers=1, name=tmp_path.name, checkpoint_every=10)
+    assert (result.generations, result.values) == (2, [list(range(last_line + 1))])

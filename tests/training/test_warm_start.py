@@ -183,3 +183,16 @@ def test_an_optimiser_takes_the_last_rate_only_along_with_its_scheduler(connecte
     assert dl.train(fit, workers=1, init_from=tracked).values[0] == (
         [1, 0.5] if tracked in ("never", "keeper") else [0.25, 0.125]
     )
+
+
+@pytest.mark.xfail(reason="not yet mended")
+def test_other_codes_in_materialized_rows_are_noticed(connected):
+    def night(cities, **options):
+        rows = dl.from_polars(pl.DataFrame({"city": list(cities)}))
+        coded = dl.Vocabulary.fit(rows, "city").transform(rows).materialize().limit(9).materialize()
+        dl.train(lambda gang: gang.track(table=np.zeros(3)), coded, workers=1, **options)
+
+    night("OOR", name="stored cities")
+    night("OOOR", init_from="stored cities")
+    with pytest.raises(dl.ResumeError, match="do not keep the codes that 'city' had"):
+        night("RRO", init_from="stored cities")
