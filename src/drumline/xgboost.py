@@ -172,11 +172,17 @@ class _XGBoostTrainer:
         if model and "c" in (self._dtrain.feature_types or ()):
             _check_codes(xgb.Booster(model_file=bytearray(saved.model)), self._dtrain)
         # No model holds the biases of the positions, so the saved rounds are computed again.
-        is_regrown = bool(rounds_done) and xgboost_settings.is_on(self._params, "lambdarank_unbiased")
+        is_unbiased = xgboost_settings.is_on(self._params, "lambdarank_unbiased")
+        if is_regrown := bool(rounds_done) and is_unbiased:
+            whole = xgb.Booster(model_file=bytearray(saved.model))
+            first = whole.num_boosted_rounds() - rounds_done
+            model = _first_rounds(whole, first) if first else None
         matrices = [self._dtrain, *(matrix for matrix, _ in self._evals)]
-        self._booster = xgb.Booster(self._params, matrices, None if is_regrown else model)
+        self._booster = xgb.Booster(self._params, matrices, model)
+        # XGBoost begins those biases only in a round that is numbered 0, as its own warm start is.
+        self._round_zero = self._booster.num_boosted_rounds() if is_unbiased else 0
         for number in range(rounds_done if is_regrown else 0):
-            self._update(number, objective)
+            self._update(self._round_zero + number, objective)
         if is_regrown and self.dump() != saved.model:
             raise ResumeError(
                 "with lambdarank_unbiased XGBoost must compute the saved rounds again, and they gave other "
@@ -209,7 +215,7 @@ class _XGBoostTrainer:
             self._booster.set_param("seed", int(np.random.default_rng([given, number]).integers(2**30)))
         if self._samples:
             self._renew_updater()
-        self._booster.update(self._dtrain, number, objective)
+        self._booster.update(self._dtrain, number - self._round_zero, objective)
 
     def _evaluate(
         self, matrix: xgb.DMatrix, name: str, number: int, metric: Callback, is_margin: bool

@@ -94,7 +94,6 @@ def test_xgboost_restarts_to_the_same_bits(kind):
     assert (lost.values, lost.generations) == (clean.values, 2)
 
 
-@pytest.mark.xfail(reason="not yet mended")
 def test_xgboost_adds_to_an_unbiased_ranker_as_it_does_alone_also_after_a_restart():
     params = {"objective": "rank:ndcg", "lambdarank_unbiased": True}
 

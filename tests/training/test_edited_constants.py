@@ -319,7 +319,6 @@ def test_a_longer_lambda_schedule_does_not_begin_at_a_rate_of_zero(warms_up):
     assert resumed(fit, f"lambda {warms_up}", (2,), (4,))[0][-4:] == [1, 0.5, 0.5, 0.25]
 
 
-@pytest.mark.xfail(reason="not yet mended")
 @pytest.mark.parametrize(("kind", "tracks"), [("cosine", False), ("cosine", True), ("sequence", False)])
 def test_a_checkpoint_without_set_ups_constants_follows_a_longer_scheduler(kind, tracks):
     pytest.importorskip("torch")
@@ -333,7 +332,6 @@ def test_a_checkpoint_without_set_ups_constants_follows_a_longer_scheduler(kind,
     assert resumed(fit, f"old {kind} {tracks}", (3,), (6,))[0] == longer
 
 
-@pytest.mark.xfail(reason="not yet mended")
 def test_a_checkpoint_without_set_ups_constants_follows_a_longer_function():
     torch = pytest.importorskip("torch")
 
@@ -350,7 +348,6 @@ def test_a_checkpoint_without_set_ups_constants_follows_a_longer_function():
     assert resumed(fit, "old function", (2,), (4,))[0] == [0.5, 0.25]
 
 
-@pytest.mark.xfail(reason="not yet mended")
 def test_a_schedule_that_a_smaller_gang_would_run_past_is_refused():
     def fit(gang, stops, decay_steps):
         def rate_at(step):

@@ -162,7 +162,6 @@ def test_a_call_that_began_above_the_batch_loop_does_not_write_into_restored_sta
     assert train(fit, "under way")[0] == 14
 
 
-@pytest.mark.xfail(reason="not yet mended")
 def test_what_the_loop_reads_of_set_ups_step_is_the_same_after_a_restart():
     def fit(gang):
         first, rows, share, early = gang.step, 10 * gang.step, gang.step / 12, []

@@ -138,7 +138,6 @@ def test_code_below_the_loop_may_read_a_log_after_a_restart(connected, tmp_path)
     assert dl.train(fit, dl.range(24), workers=1, name=tmp_path.name, checkpoint_every=10).values == [24]
 
 
-@pytest.mark.xfail(reason="not yet mended")
 @pytest.mark.parametrize("last_line", [12, 23])
 def test_lines_that_the_repeated_steps_write_again_are_there_once(connected, tmp_path, last_line):
     def fit(gang):

@@ -185,7 +185,6 @@ def test_an_optimiser_takes_the_last_rate_only_along_with_its_scheduler(connecte
     )
 
 
-@pytest.mark.xfail(reason="not yet mended")
 def test_other_codes_in_materialized_rows_are_noticed(connected):
     def night(cities, **options):
         rows = dl.from_polars(pl.DataFrame({"city": list(cities)}))

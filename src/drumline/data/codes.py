@@ -2,6 +2,7 @@
 
 import polars as pl
 
+from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.plan import Plan, walk
 from drumline.data.logical.recode import Recode
 from drumline.storage.artifact_client import digest_of
@@ -27,7 +28,14 @@ def recoded(plan: Plan | None, earlier: Codes) -> dict[str, int]:
 
 
 def _tables(plan: Plan | None) -> dict[str, pl.DataFrame]:
-    return {node.column: node.table for node in (walk(plan) if plan else ()) if isinstance(node, Recode)}
+    found: dict[str, pl.DataFrame] = {}
+    plans = [plan] if plan else []
+    for each in plans:
+        nodes = list(walk(each))
+        found = {node.column: node.table for node in nodes if isinstance(node, Recode)} | found
+        stored = (node.result.query.pinned.plan for node in nodes if isinstance(node, Materialized))
+        plans += [source for source in dict.fromkeys(stored) if source not in plans]
+    return found
 
 
 def _digest(table: pl.DataFrame, last: int) -> str:

@@ -1,6 +1,8 @@
 """The files that the loop writes, such as the best model so far. A restart does not rewind them."""
 
+import fcntl
 import os
+import signal
 import stat
 import sys
 from collections.abc import Callable, Mapping
@@ -18,6 +20,7 @@ from drumline.runtime.ownership import is_users
 WRITTEN_EARLIER = "drumline.written_earlier"  # An audit event for each file that a checkpoint knew.
 SET_UP_ENDS = "drumline.set_up_ends"
 MOST_SETTINGS_BYTES = 2**20  # Of a larger file that set-up reads, only the size is compared.
+MOST_REPEATED_BYTES = 2**26
 _EVENTS = frozenset({"open", "os.rename", "os.remove"})
 _Version = tuple[int, int, int] | None  # None if there is no such file.
 
@@ -37,6 +40,9 @@ class OwnFiles:
         self.checks_logs = True  # Not below the loop, where a run that is fully trained may plot its log.
         # The files that the loop appends to, and whether each has other lines than a run with no restart.
         self._logs: dict[str, bool] = {}
+        self.cuts_logs = False  # Only one rank may, or each would cut the same lines.
+        self._lost: dict[str, range] = {}  # The bytes that lost steps added to each, until they come again.
+        self._cutting: str | None = None
 
     def watch(self, halt_for: Callable[[GangFailedError], object]) -> None:
         def hook(event: str, arguments: tuple[Any, ...]) -> None:
@@ -74,6 +80,8 @@ class OwnFiles:
 
     def log_sizes(self) -> dict[str, int | None]:
         """None for one that has lines twice, or lacks some."""
+        for name in list(self._lost):
+            self._drop_repeat(name)
         return {
             name: None if is_spoilt else self._size_of(name) for name, is_spoilt in list(self._logs.items())
         }
@@ -82,6 +90,22 @@ class OwnFiles:
         for name, size in sizes.items():
             has_changed = has_lost_steps and size != self._size_of(name)
             self._logs[name] = size is None or has_changed
+            lost = range(0) if size is None or not has_changed else range(size, self._size_of(name))
+            self._lost.pop(name, None)
+            if self.cuts_logs and 0 < len(lost) <= MOST_REPEATED_BYTES:
+                self._lost[name] = lost
+
+    def _drop_repeat(self, name: str) -> None:
+        """Once the repeated steps have added just what the lost ones did, take their copy off again."""
+        if not (lost := self._lost.get(name)) or self._size_of(name) < lost.stop + len(lost):
+            return
+        self._lost.pop(name, None)
+        self._cutting = path = os.path.join(self._folder, name)
+        try:
+            if name in self._logs and _cut_repeat(path, lost):
+                self._logs[name] = False
+        finally:
+            self._cutting = None
 
     def _size_of(self, name: str) -> int:
         return version[1] if (version := _version_of(os.path.join(self._folder, name))) else 0
@@ -95,7 +119,10 @@ class OwnFiles:
             sys.audit(WRITTEN_EARLIER, name)
 
     def _on_event(self, event: str, arguments: tuple[Any, ...], caller: FrameType | None) -> None:
-        path = arguments[0]
+        if (path := arguments[0]) is self._cutting:
+            return
+        if self._lost:
+            self._drop_repeat(self._name_of(path))
         if event == "os.rename":
             self._check(path)
             self._forget(path)
@@ -167,6 +194,22 @@ class OwnFiles:
             return open_writer(file)
 
         torch.serialization._open_zipfile_writer = watched
+
+
+def _cut_repeat(path: str, lost: range) -> bool:
+    """Cut off the file's end if that is a second copy of those bytes. Returns whether it did."""
+    try:
+        with open(path, "r+b") as file:
+            # A lease is granted only if nothing else has the file open, and makes others wait to open it.
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # The usual signal would end this process.
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            file.seek(lost.start)
+            if file.read(len(lost)) != file.read(len(lost) + 1):
+                return False
+            file.truncate(lost.stop)
+    except OSError:
+        return False
+    return True
 
 
 def _is_named_by_user(path: str, frame: FrameType | None) -> bool:

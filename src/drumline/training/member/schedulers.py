@@ -5,7 +5,9 @@ in a state that neither run has: a cosine that had reached 0 would stay there. S
 start, after the same has been shown to give the saved rate with the earlier constants.
 """
 
+import contextlib
 import copy
+import math
 import sys
 import warnings
 from bisect import bisect_right
@@ -40,9 +42,9 @@ class Schedulers:
         self.first: dict[Path, State] = {baseline.nodes[key].path: each for key, each in self._first.items()}
         # Marks of their functions, with the values that those refer to.
         self.lambdas: dict[Path, list[int]] = {
-            baseline.nodes[key].path: sorted(marks_below({"": functions}).values())
+            baseline.nodes[key].path: _marks_of_functions(baseline.nodes[key].obj)
             for key in self._first
-            if (functions := _functions_in(baseline.nodes[key].obj))
+            if _functions_in(baseline.nodes[key].obj)
         }
 
     def follow_edits(self, saved: dict[Path, State], lambdas: dict[Path, list[int]]) -> None:
@@ -54,6 +56,46 @@ class Schedulers:
         for path, marks in self.lambdas.items():
             if lambdas.get(path, marks) != marks:
                 _follow_function(self._baseline.find(path))
+
+    def follow_unrecorded_edits(self) -> None:
+        """For a checkpoint of release 0.4.0. An earlier length counts only if it gives the saved rate."""
+        for path, now in self.first.items():
+            scheduler = self._baseline.find(path)
+            if (then := _with_earlier_lengths(scheduler, now)) != now:
+                restored, steps = _state_of(scheduler), _steps_since(scheduler, now)
+                found = [_stepped(scheduler, restored, each, steps) for each in (now, then)]
+                _load(scheduler, restored)
+                if [each and _rates(each) == _rates(restored) for each in found] == [False, True]:
+                    _follow(scheduler, ".".join(map(str, path)), then, now)
+            # A function that refers to what the loop changes may have had other values at the last step.
+            if self.lambdas.get(path) == _marks_of_functions(scheduler):
+                _follow_function(scheduler)
+
+
+def _with_earlier_lengths(scheduler: Any, now: State) -> State:
+    """Each part's is what was restored, or else where a cosine has the saved rate, or else its own count."""
+    then = copy.deepcopy(now)
+    for part, first in zip(_family(scheduler), then[0], strict=True):
+        for key in first.keys() & {"T_max", "total_iters"}:
+            if (restored := getattr(part, key)) != first[key]:
+                first[key] = restored
+            elif key == "T_max" and part.last_epoch > 0:
+                with contextlib.suppress(ValueError, ZeroDivisionError):
+                    share = (part._last_lr[0] - part.eta_min) / (part.base_lrs[0] - part.eta_min)
+                    first[key] = round(math.pi * part.last_epoch / math.acos(max(2 * share - 1, -1)))
+            elif 0 < part.last_epoch < first[key] and part is _family(scheduler)[-1]:
+                first[key] = part.last_epoch
+    return then
+
+
+def _marks_of_functions(scheduler: Any) -> list[int]:
+    return sorted(marks_below({"": _functions_in(scheduler)}).values())
+
+
+def _steps_since(scheduler: Any, first: State) -> int:
+    if (steps := getattr(scheduler, "last_epoch", None)) is None:  # A chain does not count.
+        return int(_family(scheduler)[-1].last_epoch - first[0][-1]["last_epoch"])
+    return int(steps - first[0][0]["last_epoch"])
 
 
 def _functions_in(scheduler: Any) -> list[Any]:
@@ -76,11 +118,7 @@ def _follow_function(scheduler: Any) -> None:
 
 
 def _follow(scheduler: Any, name: str, then: State, now: State) -> None:
-    restored, steps = _state_of(scheduler), getattr(scheduler, "last_epoch", None)
-    if steps is None:  # A chain does not count.
-        steps = _family(scheduler)[-1].last_epoch - now[0][-1]["last_epoch"]
-    else:
-        steps -= now[0][0]["last_epoch"]
+    restored, steps = _state_of(scheduler), _steps_since(scheduler, now)
     before, after = _stepped(scheduler, restored, then, steps), _stepped(scheduler, restored, now, steps)
     _load(scheduler, restored)
     if before and after and _rates(before) == _rates(after):

@@ -1,23 +1,36 @@
-"""Integers that set-up computes from `gang.step`, such as a warm-up's end. A restart must not move them."""
+"""Numbers that set-up computes from `gang.step`, such as a warm-up's end. A restart must not move them."""
 
 from collections.abc import Collection
 from typing import Any
 
-from drumline.training.member.carried.kinds import CONTAINERS, contents, kind_of, put_back
-from drumline.training.member.carried.marks import leaves_of
+from drumline.training.member.carried.marks import leaves_of, put_in_slot
 
-Integers = tuple[int, dict[str, int]]  # The step that set-up saw, and its integers by name.
+Numbers = tuple[int, dict[str, int | float]]  # The step that set-up saw, and its numbers by name.
 
 
-def pin(variables: dict[str, Any], step: int, first: Integers | None, exempt: Collection[int]) -> Integers:
-    """Take back each integer that has moved just as the step has. Returns `first`, for checkpoints."""
-    leaves = {name: leaf for name, leaf in leaves_of(variables, {}).items() if type(leaf.value) is int}
+def pin(
+    variables: dict[str, Any],
+    step: int,
+    first: Numbers | None,
+    exempt: Collection[int],
+    read: Collection[str],
+) -> Numbers:
+    """Take back each number that has moved with the step. Returns `first`, for checkpoints.
+
+    A mere copy or multiple may only say where this generation began, so it stays unless it is in one of the
+    variables that the loop can `read`.
+    """
+    leaves = {
+        name: leaf for name, leaf in leaves_of(variables, {}).items() if type(leaf.value) in (int, float)
+    }
     if not first:
         return step, {name: leaf.value for name, leaf in leaves.items()}
-    for name, (value, slot) in leaves.items():
-        has_moved = value - first[1].get(name, value) == step - first[0] != 0
-        if not (has_moved and slot) or value in exempt or (kind := kind_of(slot[0])) not in CONTAINERS:
+    for name, leaf in leaves.items():
+        now, then = leaf.value, first[1].get(name, leaf.value)
+        if now == then or step == first[0] or (type(now) is int and now in exempt):
             continue
-        if (held := contents(slot[0], kind)).get(slot[1]) is value:
-            put_back(slot[0], kind, held | {slot[1]: first[1][name]})
+        is_shifted = now - then == step - first[0]
+        is_scaled = now * first[0] == then * step and (type(now) is float or not now % step)
+        if ".".join(name.split(".")[:2]) in read if is_scaled else is_shifted:
+            put_in_slot(leaf, then)
     return first

@@ -138,6 +138,7 @@ class StepController:
             self.resizer = Resizer(resumption, spec, link, group, tracker, snapshots.tell)
             tracker.resize = self.resizer.restore
 
+        tracker.files.cuts_logs = spec.deterministic and not group.rank
         tracker.has_lost_steps = not (handed or self._had_finished)
         self.one_model.piece_inputs = self.pieces.inputs
         self._summariser.begin_at(start.step)
@@ -556,9 +557,9 @@ class StepController:
         self.guarded(self.one_model.at_loop_start)
         tracker, was_saved_here = self._tracker, self._start.batch is None or self._start.epoch >= count
         self.is_in_set_up = False
-        if self.has_shown_step:  # A copy of the step itself says where this generation began.
-            exempt = self.step, self._link.sender.generation, self._group.size
-            self.guarded(tracker.pin_integers, self.step, exempt)
+        if self.has_shown_step:
+            exempt = {self._link.sender.generation} | ({self._group.size} if self.resizer else set())
+            self.guarded(tracker.pin_numbers, self.step, exempt)
         self.guarded(tracker.arrive, "epochs", self._epochs_iterator())
         if finished := self._had_finished and not self._is_open and self._resumption:
             self.guarded(self._limits.compare, finished.state.limits)

@@ -8,7 +8,6 @@ from dataclasses import dataclass, field
 from functools import cache, lru_cache
 from itertools import pairwise, takewhile
 from types import CodeType
-from typing import Any
 
 from drumline.runtime.code_names import names_used
 
@@ -151,44 +150,6 @@ def deleted_in(code: CodeType, loops: frozenset[int]) -> frozenset[str]:
         if each.opname in ("DELETE_FAST", "DELETE_DEREF")
         and any(at < each.offset < end for at, end in ends.items())
     )
-
-
-@cache
-def totals_in(code: CodeType) -> frozenset[str]:
-    """Those that are set once and then added to, and that an `all_reduce` or `sum(all_gather())` adds up."""
-    instructions, summed, sums = instructions_of(code), set[str](), list[dis.Instruction]()
-    divisions = [each for each in instructions if each.opname == "BINARY_OP" and each.argrepr in ("/", "/=")]
-    sizes = [each for each in instructions if each.argval == "size"]
-    means = [division for division in divisions if any(_lies_in(size, division) for size in sizes)]
-    read = (reads_and_writes(each)[0] for each in instructions if any(_lies_in(each, one) for one in means))
-    averaged = set[str]().union(*read)
-    for call in (each for each in instructions if each.opname.startswith("CALL")):
-        inside = [each for each in instructions if _lies_in(each, call)]
-        words = {each.argval if isinstance(each.argval, str) else each.argrepr for each in inside}
-        is_sum = "all_reduce" in words or {"sum", "all_gather"} <= words
-        if is_sum and not any(_lies_in(each, call) for each in sums):
-            sums.append(call)
-            stores_after = (reads_and_writes(each)[1] for each in instructions if each.offset > call.offset)
-            is_mean = (
-                any(_lies_in(call, each) for each in means)
-                or next(filter(None, stores_after), set()) & averaged
-            )
-            if not is_mean and words.isdisjoint(("mean", "min", "max", "/")):
-                summed.update(*(reads_and_writes(each)[0] for each in inside))
-    stores = [
-        (name, before.opname == "BINARY_OP" and before.argrepr in ("+", "+="))
-        for before, each in pairwise(instructions)
-        for name in reads_and_writes(each)[1]
-    ]
-    return frozenset(name for name in summed if (name, True) in stores and stores.count((name, False)) == 1)
-
-
-def _lies_in(inner: dis.Instruction, outer: dis.Instruction) -> bool:
-    if not (inner.positions and outer.positions) or None in (*inner.positions, *outer.positions):
-        return False
-    ours: Any = inner.positions
-    theirs: Any = outer.positions
-    return bool(theirs[::2] <= ours[::2] and ours[1::2] <= theirs[1::2])
 
 
 def literals_of(code: CodeType) -> list[object]:

@@ -30,6 +30,7 @@ class Exits:
     tested: frozenset[str | int]  # The names, keys and integers on those.
     flags: frozenset[str]  # The variables, attributes and keys that are assigned only on the way out.
     assigned: frozenset[str]  # The variables that a round assigns.
+    read: frozenset[str]  # Those that it reads.
     uses: tuple[tuple[str, int], ...]  # Each variable that the item goes to, with a line that reads it.
 
     def lie_above_uses(self, counts: Collection[str]) -> bool:
@@ -74,6 +75,7 @@ def exits_at(code: CodeType, site: Site) -> Exits:
         ),
         _stored(instructions, way_out) - _stored(instructions, cycle),
         frozenset(name for at in cycle for name in reads_and_writes(instructions[at])[1]),
+        frozenset(name for at in cycle for name in reads_and_writes(instructions[at])[0]),
         tuple((name, line_of(instructions[at])) for at in cycle - is_empty for name in reads[at]),
     )
 

@@ -4,9 +4,12 @@ import sys
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
 from functools import cached_property
+from types import FunctionType
 
 from drumline.errors import ResumeError
+from drumline.runtime.ownership import is_users
 from drumline.training.member.carried.marks import Leaf, Marks, marks_of
+from drumline.training.member.carried.sums import divisors_of_steps
 from drumline.training.member.tracking import Tracker
 from drumline.training.messages import Resumption
 from drumline.training.repeats import some_of
@@ -45,6 +48,7 @@ class StepChange:
             return
         position, asked = self.resumption.position, self.resumption.state.batch_count
         names = stepped_schedulers(tracker.leaves(), position.epoch)
+        divisors = _divisors(tracker, made)
         for name, leaf in made.items():
             if type(leaf.value) is not int or leaf.value <= position.step:
                 continue
@@ -54,7 +58,7 @@ class StepChange:
                 ) or (
                     leaf.value >= LEAST_LENGTH
                     and _is_setting(name, leaf)
-                    and leaf.value in self._lengths_before
+                    and (leaf.value in self._lengths_before or self._is_outrun(name, leaf.value, divisors))
                 )
             else:
                 is_length = bool(saved) and self._follows_length(name, leaf.value, saved)
@@ -66,6 +70,14 @@ class StepChange:
                 "epoch.batches(total // gang.size), or compute the rate from epoch.index and the share of "
                 "len(batches) that is done. The checkpoint is kept"
             )
+
+    def _is_outrun(self, name: str, number: int, divisors: Collection[str]) -> bool:
+        """Say whether steps are divided by it, and the run would pass it only at the new size."""
+        if name.removesuffix(".cell_contents").rpartition(".")[2] not in divisors:
+            return False
+        position, (this_epoch, later) = self.resumption.position, self._counts
+        left = this_epoch - (position.batch or 0) + later * (self.epochs - position.epoch - 1)
+        return min(self._lengths_before) <= number < position.step + left
 
     def _follows_length(self, name: str, number: int, saved: Collection[int]) -> bool:
         """Say whether it is the run's length in steps, rounded either way, and was so at the old size."""
@@ -91,6 +103,13 @@ class StepChange:
     @cached_property
     def _counts(self) -> list[int]:
         return self.count()
+
+
+def _divisors(tracker: Tracker, leaves: Mapping[str, Leaf]) -> set[str]:
+    codes = [call.frame.f_code for call in (*tracker.carrier.epoch_calls, *tracker.carrier.batch_calls)]
+    functions = (leaf.value for leaf in leaves.values() if type(leaf.value) is FunctionType)
+    codes += [each.__code__ for each in functions if is_users(each.__module__)]
+    return {name for code in codes for name in divisors_of_steps(code)}
 
 
 def _is_setting(name: str, leaf: Leaf) -> bool:
