@@ -84,13 +84,13 @@ class Gang:
         """Yield this rank's share of the validation rows. Every rank gets the same number of batches."""
         if "validation" not in self._steps.loaders:
             raise RuntimeError("there are no validation rows, because dl.train was given no `validation`")
-        return self._steps.validation(whole_number(size, "the batch size", 1))
+        return self._steps.rows.validation(whole_number(size, "the batch size", 1))
 
     def share(self, dataset: Literal["data", "validation"] = "data") -> Batch:
         """Return all of this rank's rows in one batch, which is no step. Every generation gets the same."""
         if dataset not in self._steps.loaders:
             raise RuntimeError(f"there is no share of {dataset!r}, because dl.train was given none")
-        return self._steps.share(dataset)
+        return self._steps.rows.share(dataset)
 
     def all_reduce(self, array: np.ndarray, op: Op = "sum", out: np.ndarray | None = None) -> np.ndarray:
         """Combine float32, float64 or int64 arrays into a new one, or `out`: the same bits on every rank."""

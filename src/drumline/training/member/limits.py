@@ -4,6 +4,7 @@ from collections.abc import Collection, Mapping
 from typing import Any
 
 from drumline.errors import ResumeError
+from drumline.training.checkpoints.format import Position
 from drumline.training.member.carried.exits import exits_at
 from drumline.training.member.carried.frames import ActiveCall
 from drumline.training.member.carried.marks import Leaf, leaves_of, put_in_slot
@@ -20,16 +21,19 @@ class Limits:
     A flag is a plain value that is assigned only on the way out of the batches.
     """
 
-    def __init__(self, tracker: Tracker, step: int) -> None:
-        self._tracker, self._carrier, self._first_step = tracker, tracker.carrier, step
+    def __init__(self, tracker: Tracker, start: Position) -> None:
+        self._tracker, self._carrier, self._start = tracker, tracker.carrier, start
         self._unset: dict[str, Any] = {}  # The plain values before the run that is resumed could set a flag.
         self._set: dict[str, Any] = {}  # Those that it had changed, and that no way out explains.
         self.found: dict[str, int] = {}  # For the final checkpoint.
         self.raised: dict[str, int] = {}  # Those of the finished run that set-up now makes higher.
 
-    def on_stop(self, step: int) -> None:
-        """Call where the loop is left early."""
-        tested = self._tested()
+    def on_stop(self, position: Position, epoch: int) -> None:
+        """Call where the loop is left early, in that epoch."""
+        start, step, tested = self._start, position.step, self._tested()
+        has_finished_its_epoch = start.batch is not None and epoch == start.epoch == position.epoch - 1
+        if step <= start.step + 1 or has_finished_its_epoch:
+            self._check_stop(step)
         self.found = {
             name: value
             for name, value in self._integers(self._tracker.leaves()).items()
@@ -43,7 +47,7 @@ class Limits:
         self.raised = {
             name: value
             for name, value in self._integers(leaves).items()
-            if value > saved.get(name, value) and value != self._first_step  # A copy of the step is none.
+            if value > saved.get(name, value) and value != self._start.step  # A copy of the step is none.
         }
 
     def note_unset(self, leaves: Mapping[str, Leaf]) -> None:
@@ -66,8 +70,8 @@ class Limits:
                 self._set[name] = leaf.value
         self._carrier.assign(variables)
 
-    def check_stop(self, step: int) -> None:
-        """Call if the loop is left at the first test that a flag of the finished run could have decided."""
+    def _check_stop(self, step: int) -> None:
+        """The loop is left at the first test that a flag of the finished run could have decided."""
         if not (short := [name for name, value in self.raised.items() if step + 1 < value]):
             return
         tested, leaves = self._tested(), self._tracker.leaves()

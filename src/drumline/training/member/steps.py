@@ -1,6 +1,5 @@
 """A member's step controller: where its loop stands, and what happens between two steps."""
 
-import pickle
 import sys
 import weakref
 from collections.abc import Callable, Generator, Iterator
@@ -16,10 +15,6 @@ from drumline.errors import Error, ResumeError
 from drumline.runtime.arguments import whole_number
 from drumline.training.checkpoints.format import Position
 from drumline.training.collectives.group import CollectiveGroup
-from drumline.training.loader.arrays import join
-from drumline.training.loader.batches import Loader
-from drumline.training.loader.column_types import empty_batch
-from drumline.training.loader.resizing import Resize, Resizes
 from drumline.training.member.awaited_order import AwaitedOrder
 from drumline.training.member.carried.bytecode import iterator_place
 from drumline.training.member.copying import Copying
@@ -35,6 +30,7 @@ from drumline.training.member.reporter import Reporter
 from drumline.training.member.resizing import counts, schedules
 from drumline.training.member.resizing.resizer import Resizer
 from drumline.training.member.resizing.survey import Survey
+from drumline.training.member.rows import Rows
 from drumline.training.member.snapshots import Snapshots
 from drumline.training.member.summaries import Summariser
 from drumline.training.member.torch_seeds import end_set_up
@@ -47,7 +43,6 @@ T = TypeVar("T")
 
 SNAPSHOT_FLAG, RELAYS_FLAG = 1, 2
 SWITCH_START_FLAG = 4  # Begin or cease to keep each epoch's first state.
-SHARE_BATCH_ROWS = 2**16
 # Where the function is. A loop that was "left" by `break` may be taken up by another `for`.
 Stage = Literal["set-up", "in the loop", "left", "exhausted"]
 UNSEEN_END = (
@@ -57,7 +52,7 @@ UNSEEN_END = (
 
 
 class StepController:
-    """Owns a member's position in its epochs and batches, its loaders and its reports.
+    """Owns a member's position in its epochs and batches, and its reports.
 
     It keeps the ranks in lockstep: every step and epoch makes a collective call, and ends with none under
     way. A snapshot is taken only between two steps, and in the same place on all ranks. Drumline's own errors
@@ -79,8 +74,9 @@ class StepController:
         self._link, self._group, self._tracker, self._snapshots = link, group, tracker, snapshots
         self._copying, self._switch, self._save_order = copying, switch, save_order
         self.guarded, self.halt_for, self.one_model = link.guarded, link.halt_for, snapshots.one_model
-        self.reporter, self._schemas = Reporter(link, group), spec.schemas
-        self.loaders = {name: Loader(ticket, group.rank) for name, ticket in spec.tickets.items()}
+        self.reporter = Reporter(link, group)
+        self.rows = Rows(launch, link, group, self.reporter)
+        self.loaders, self._validating = self.rows.loaders, self.rows.validating
         purity = Purity(group, tracker, self.one_model.arithmetic)
         self.pieces = MapReduce(group, purity, spec.seed, keeps_draw=tracker.began_in >= 4)
         self._summariser = Summariser(link, group.rank, tracker, snapshots, spec)
@@ -94,7 +90,7 @@ class StepController:
         self.is_resumed = bool(resumption and resumption.saved.artifact.owner != link.sender.run)
         self._had_finished = bool(resumption and resumption.saved.artifact.final)
 
-        self._limits = Limits(tracker, start.step)
+        self._limits = Limits(tracker, start)
         snapshots.complete_final = lambda final, pieces: self._left.add_to(
             replace(final, limits=self._limits.found), pieces
         )
@@ -126,7 +122,6 @@ class StepController:
         self.weighed_rows: int | None = (
             None  # The same, but also after `break`, which leaves the batch bound.
         )
-        self._validating: dict[object, int] = {}  # The rows in hand of each pass, the innermost last.
         # While the code above the batch loop runs again, `gang.step` is this: the epoch's first step.
         self.shown_step: int | None = None
 
@@ -249,13 +244,6 @@ class StepController:
         self._epochs_iterator = weakref.ref(rounds)
         return rounds
 
-    def share(self, dataset: str) -> Batch:
-        resizes: Resizes = ()
-        if dataset == "data" and not self._start.epoch and self._start.resizes:  # It is dealt as it began.
-            resizes = (Resize(self._start.resizes[0].workers, 0, 0),)
-        batches = [batch for batch, _ in self._read(dataset, 0, None, SHARE_BATCH_ROWS, 0, resizes)]
-        return join(batches or [empty_batch(pickle.loads(self._schemas)[dataset])])
-
     def batches(self, epoch: Epoch, size: int, reading: Reading) -> Iterator[Batch]:
         group = self._group
         if reading.is_over:
@@ -303,19 +291,9 @@ class StepController:
 
     def count_batches(self, epoch: Epoch, size: int) -> int:
         count = self.loaders["data"].count_batches
-        index, resizes = (self._epoch or epoch).index, self._resizes_for(epoch, size)
+        index, resizes = (self._epoch or epoch).index, self.rows.resizes_for(epoch.index, size)
         self._snapshots.batch_count = found = self.guarded(count, index, size, resizes)
         return found
-
-    def validation(self, size: int) -> Iterator[Batch]:
-        key = object()
-        try:
-            for batch, rows in self._read("validation", 0, None, size, 0, ()):
-                self._validating.pop(key, None)
-                self._validating[key] = rows
-                yield batch
-        finally:
-            self._validating.pop(key, None)
 
     def finish(self, value: object) -> Position:
         """Wait until the function has returned on every rank."""
@@ -336,7 +314,7 @@ class StepController:
         return self._position()
 
     def _begin_batches(self, epoch: Epoch, size: int) -> Iterator[tuple[Batch, int]]:
-        resizes = self._resizes_for(epoch, size)
+        resizes = self.rows.resizes_for(epoch.index, size)
         if self._next_batch is None or resizes != self._resizes:
             self.epoch_rows = 0
         self._resizes, self._batch_size, self.reporter.batch_size = resizes, size, size
@@ -345,7 +323,7 @@ class StepController:
         self._join()
         self._copying.before_steps(self.step)
         self._group.batch = self._next_batch = first = self._next_batch or 0
-        return self._read("data", epoch.index, self.reporter.epochs, size, first, resizes)
+        return self.rows.read("data", epoch.index, self.reporter.epochs, size, first, resizes)
 
     def _end_batch(self, reading: Reading, rows: int, calls: int) -> None:
         group = self._group
@@ -433,19 +411,6 @@ class StepController:
         if (batch := self.loaders["data"].prepare()) and self._is_in_batch:
             self.pieces.on_next_batch(self._group.epoch, self._group.batch + 1, batch)
 
-    def _resizes_for(self, epoch: Epoch, size: int) -> Resizes:
-        """The epoch's changes of size. Only the one in which this generation began can have any."""
-        start, resumption = self._start, self._resumption
-        if not resumption or epoch.index != start.epoch:
-            return ()
-        if size == start.batch_size or not start.batch:
-            return start.resizes
-        if not (self.is_resumed or resumption.compared):
-            self._link.halt_for(
-                ResumeError(f"the batch size is {size}, but before the restart it was {start.batch_size}")
-            )
-        return start.resized(self._group.size, resumption.gang_rows).resizes
-
     def _hold(self, rows: int | None) -> None:
         """Training goes on or ends, so a pass over the validation rows that was left half read is over."""
         self._training_rows = self.weighed_rows = rows
@@ -458,7 +423,7 @@ class StepController:
         if self._epoch and self._next_batch is not None and not self._left.has_seen_break:
             self._on_break(is_closing=False)
         if stage == "left" and not (is_late or self._is_open):
-            self.guarded(self._note_stop)
+            self.guarded(self._limits.on_stop, self._position(), self._index)
         self._stage, carrier = stage, self._tracker.carrier
         self._training_rows = None
         self._validating.clear()
@@ -476,16 +441,6 @@ class StepController:
         obstacle = "it changed size with no step left to take" if is_poisoned else None
         self.guarded(self._tracker.leave_epochs, UNSEEN_END if is_late else obstacle)
         self._copying.leave_loop(self.step)
-
-    def _note_stop(self) -> None:
-        start = self._start
-        has_finished_its_epoch = start.batch is not None and (self._index, self._next_epoch) == (
-            start.epoch,
-            start.epoch + 1,
-        )
-        if self.step <= start.step + 1 or has_finished_its_epoch:
-            self._limits.check_stop(self.step)
-        self._limits.on_stop(self.step)
 
     def _is_summarised(self) -> bool:
         return self.step < self._summariser.until and self._training_rows is not None and not self._validating
@@ -678,23 +633,6 @@ class StepController:
                     "must decide alike each time, so test the clock or a file below that loop instead"
                 )
             )
-
-    def _read(
-        self, dataset: str, epoch: int, epochs: int | None, size: int, first: int, resizes: Resizes
-    ) -> Iterator[tuple[Batch, int]]:
-        reporter, loader = self.reporter, self.loaders[dataset]
-        try:
-            began = monotonic()
-            batches = loader.batches(epoch, epochs, size, first, resizes)
-            for index, batch in enumerate(batches):
-                if not index:
-                    self._group.expect_batches(sum(column.nbytes for column in batch.values()))
-                self._group.meanwhile = loader.prepare
-                reporter.data_s += monotonic() - began
-                yield batch, batches.rows
-                began = monotonic()
-        except Error as error:
-            self._link.halt_for(error)
 
     def _check_current(self, epoch: Epoch) -> None:
         if self._epoch is not epoch:

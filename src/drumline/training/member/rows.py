@@ -1,0 +1,77 @@
+"""A member's rows: its loaders, its share, and its passes over the validation rows."""
+
+import pickle
+from collections.abc import Iterator
+from time import monotonic
+
+from drumline.errors import Error, ResumeError
+from drumline.training.checkpoints.format import Position
+from drumline.training.collectives.group import CollectiveGroup
+from drumline.training.loader.arrays import join
+from drumline.training.loader.batches import Loader
+from drumline.training.loader.column_types import empty_batch
+from drumline.training.loader.resizing import Resize, Resizes
+from drumline.training.member.driver_link import DriverLink
+from drumline.training.member.epoch import Batch
+from drumline.training.member.reporter import Reporter
+from drumline.training.messages import Launch
+
+SHARE_BATCH_ROWS = 2**16
+
+
+class Rows:
+    """Knows nothing of steps. A loader's error halts the member."""
+
+    def __init__(self, launch: Launch, link: DriverLink, group: CollectiveGroup, reporter: Reporter) -> None:
+        self._link, self._group, self._reporter = link, group, reporter
+        self._schemas, self._resumption = launch.spec.schemas, launch.resumption
+        self._start = launch.resumption.position if launch.resumption else Position()
+        self.loaders = {name: Loader(ticket, group.rank) for name, ticket in launch.spec.tickets.items()}
+        self.validating: dict[object, int] = {}  # The rows in hand of each pass, the innermost last.
+
+    def read(
+        self, dataset: str, epoch: int, epochs: int | None, size: int, first: int, resizes: Resizes
+    ) -> Iterator[tuple[Batch, int]]:
+        reporter, loader = self._reporter, self.loaders[dataset]
+        try:
+            began = monotonic()
+            batches = loader.batches(epoch, epochs, size, first, resizes)
+            for index, batch in enumerate(batches):
+                if not index:
+                    self._group.expect_batches(sum(column.nbytes for column in batch.values()))
+                self._group.meanwhile = loader.prepare
+                reporter.data_s += monotonic() - began
+                yield batch, batches.rows
+                began = monotonic()
+        except Error as error:
+            self._link.halt_for(error)
+
+    def share(self, dataset: str) -> Batch:
+        resizes: Resizes = ()
+        if dataset == "data" and not self._start.epoch and self._start.resizes:  # It is dealt as it began.
+            resizes = (Resize(self._start.resizes[0].workers, 0, 0),)
+        batches = [batch for batch, _ in self.read(dataset, 0, None, SHARE_BATCH_ROWS, 0, resizes)]
+        return join(batches or [empty_batch(pickle.loads(self._schemas)[dataset])])
+
+    def validation(self, size: int) -> Iterator[Batch]:
+        key = object()
+        try:
+            for batch, rows in self.read("validation", 0, None, size, 0, ()):
+                self.validating.pop(key, None)
+                self.validating[key] = rows
+                yield batch
+        finally:
+            self.validating.pop(key, None)
+
+    def resizes_for(self, epoch: int, size: int) -> Resizes:
+        """The epoch's changes of size. Only the one in which this generation began can have any."""
+        start, resumption = self._start, self._resumption
+        if not resumption or epoch != start.epoch:
+            return ()
+        if size == start.batch_size or not start.batch:
+            return start.resizes
+        if resumption.saved.artifact.owner == self._link.sender.run and not resumption.compared:
+            self._link.halt_for(
+                ResumeError(f"the batch size is {size}, but before the restart it was {start.batch_size}")
+            )
+        return start.resized(self._group.size, resumption.gang_rows).resizes
