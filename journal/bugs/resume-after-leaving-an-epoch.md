@@ -11,6 +11,6 @@ The `enumerate` around the epochs had been freed before the loop's end was notic
 **Fix.** The loop has one exit, which moves the position to the next epoch, as the manual said. The count of such an `enumerate`
 follows from its first count. One that counts steps through a generator cannot be known, so that resume is refused. Lightning
 keeps its own counters, and still goes on within the epoch.
-That passed over the rest of the epoch, so it now serves only where [the epoch cannot be taken up](resume-skipped-the-rest-of-an-epoch.md).
+That passed over the rest of the epoch, so [the epoch is now taken up](resume-skipped-the-rest-of-an-epoch.md).
 
 **Test.** `tests/training/test_leaving_the_loop.py`.

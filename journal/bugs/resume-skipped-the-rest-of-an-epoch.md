@@ -16,7 +16,7 @@ batch loop with a `break` or `return` copies its state at the start of every epo
 tried: a limit that was passed to a helper then kept its old value. Going back to the epoch's start was rejected, since it trains
 saved steps again under an edited function.
 
-A generator around the batches is watched by a weak reference, since freeing it does not always close them. Still open: a `break` from an
-`enumerate` that a variable holds is not seen, and a flag in a container stays set.
+A generator around the batches is watched by a weak reference, since freeing it does not always close them. A `break` that is
+not seen has [its own way](unseen-break-passed-over-rows.md), and so have [flags](higher-limit-ended-early.md).
 
 **Test.** `tests/training/test_step_limits.py`.

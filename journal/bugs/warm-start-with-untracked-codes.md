@@ -7,7 +7,8 @@
 **Cause.** Only tracked vocabularies were compared.
 
 **Fix.** A checkpoint has a digest of the codes in its training rows' plan. Other codes are refused if a filled array has a place
-for each earlier one, so a backbone can still be tuned on other labels. Codes behind `materialize` or a written file are not in
-the plan, and a table with spare rows is not recognised.
+for each earlier one, so a backbone can still be tuned on other labels. The plans behind `materialize` count too. A written file does not
+say which codes it has. A table with spare rows is not recognised: any array that is large enough would have to count, and so
+would every backbone.
 
 **Test.** `tests/training/test_warm_start.py`.

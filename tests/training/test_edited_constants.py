@@ -370,5 +370,5 @@ def test_a_schedule_that_a_smaller_gang_would_run_past_is_refused():
         )
 
     assert resized("far off", 1000).values[0] > 0
-    with pytest.raises(dl.ResumeError, match=r"the schedule in \S*decay_steps\S* would not end"):
+    with pytest.raises(dl.ResumeError, match=r"the schedule in .*fit\.decay_steps.* would not end"):
         resized("past the end", 190)

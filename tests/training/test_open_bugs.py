@@ -93,3 +93,110 @@ def test_boosting_notices_codes_that_differ_by_rank():
         return np.abs(booster.inplace_predict(codes) - labels).mean()
 
     assert train(fit)[0] < 0.1
+
+
+@known("a float that each rank adds up for one epoch is taken for an estimate")
+def test_an_epochs_sum_of_floats_survives_shrinking():
+    def fit(gang, stops):
+        for epoch in gang.epochs(1):
+            total = 0.0
+            for batch in epoch.batches(12 // gang.size):
+                total += float(batch["id"].sum())
+                if stops and gang.step == 6:
+                    raise SystemError("interrupted")
+        return sum(gang.all_gather(total))
+
+    with pytest.raises(dl.TaskError):
+        train(lambda gang: fit(gang, True), "floats", 3)
+    or_refused(lambda: train(lambda gang: fit(gang, False), "floats", resume=True), 7140)
+
+
+@known("only a sum, a copy or a multiple of set-up's step is taken back")
+def test_any_number_from_set_ups_step_is_the_same_after_a_restart():
+    def fit(gang):
+        rate, total = 0.5**gang.step, 0
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(5):
+                crash_once_saved(gang, "constant", 4)
+                total += rate
+        return total
+
+    or_refused(lambda: train(fit, "constant"), 12)
+
+
+def resumed_with_a_higher_limit(fit):
+    train(lambda gang: fit(gang, 2, 3), fit.__name__)
+    resumed = lambda: train(lambda gang: fit(gang, 3, 99), fit.__name__, resume=True)  # noqa: E731
+    or_refused(resumed, train(lambda gang: fit(gang, 3, 99))[0])
+
+
+@known("after a `break` that is not seen, the rest of the epoch is an epoch of its own")
+def test_a_held_enumerate_counts_on_in_a_resume():
+    def held(gang, epochs, limit):
+        counts = []
+        for epoch in gang.epochs(epochs):
+            pairs = enumerate(epoch.batches(10))
+            for i, _ in pairs:
+                counts.append(i)
+                if len(counts) >= limit:
+                    break
+            if len(counts) >= limit:
+                break
+        return counts
+
+    resumed_with_a_higher_limit(held)
+
+
+@known("a cap on each epoch's batches that ends the run's first epoch looks like its limit")
+def test_a_capped_first_epoch_is_over_in_a_resume():
+    def capped(gang, epochs, limit):
+        seen = []
+        for epoch in gang.epochs(epochs):
+            for i, batch in enumerate(epoch.batches(10)):
+                seen.append(batch["id"].tolist())
+                if i >= 2:
+                    break
+            if len(seen) >= limit:
+                break
+        return seen
+
+    resumed_with_a_higher_limit(capped)
+
+
+@known("of what a step did before it tested its limit, only numbers in variables are taken back")
+def test_a_count_in_a_dict_above_the_test_of_a_limit_is_not_advanced_twice():
+    def counted(gang, epochs, limit):
+        state = {"steps": 0}
+        for epoch in gang.epochs(epochs):
+            for batch in epoch.batches(10):
+                state["steps"] += 1
+                if state["steps"] > limit:
+                    return None
+                gang.all_gather(len(batch["id"]))
+        return state
+
+    resumed_with_a_higher_limit(counted)
+
+
+@known("an epoch whose batches were left counts as finished once the next one begins, or the loop ends")
+def test_a_limit_that_leaves_only_the_batch_loop_loses_no_rows_in_a_resume():
+    def inner(gang, epochs, limit):
+        for epoch in gang.epochs(epochs):
+            for _ in epoch.batches(10):
+                if gang.step >= limit:
+                    break
+        return gang.step
+
+    resumed_with_a_higher_limit(inner)
+
+
+@known("only an array with exactly one place for each earlier code is taken for a table")
+def test_a_warm_start_notices_other_codes_for_a_table_with_spare_rows():
+    def night(cities, **options):
+        rows = dl.from_polars(pl.DataFrame({"city": list(cities)}))
+        coded = dl.Vocabulary.fit(rows, "city").transform(rows)
+        dl.train(lambda gang: gang.track(table=np.zeros(100)), coded, workers=1, **options)
+        return ["accepted"]
+
+    night("OOR", name="cities")
+    or_refused(lambda: night("RRO", init_from="cities"), "refused")

@@ -1,0 +1,18 @@
+# A resume with a higher limit of steps ended early
+
+**Found by** a tester of the fixes to the training loop (a model).
+
+**How it showed.** With the same number of epochs it trained nothing. With more, it stopped at that epoch's end if its flag was an attribute, a
+text or `running = False`. `step += 1` above the test counted one step twice.
+
+**Cause.** Only more epochs made a finished run go on. Only a variable set to `True` just before the `break` was reset.
+
+**Fix.** The final checkpoint holds the integers that the tests for leaving name, or that the step had reached. The run goes on if one
+is higher. Going on after any edit was rejected: a date in the function would then add a step at each resume, or pass a test
+with `==`. A flag is any plain value that the function's flow assigns only on the way out, and a resume gives it its earlier
+value. If another flag stops the run short of its new limit, that is refused by name. When the batch in hand comes again, the
+loop's numeric variables are saved as they were before it, which costs a loop with a `break` one look at them in each step.
+A count in an attribute is not taken back, and a limit that is a float, or that only another function tests in units other than
+steps, still needs more epochs.
+
+**Test.** `tests/training/test_higher_limits.py`, and what remains in `test_open_bugs.py`.
