@@ -3,6 +3,7 @@
 import sys
 
 import numpy as np
+import polars as pl
 import pytest
 
 import drumline as dl
@@ -102,7 +103,7 @@ def test_an_epochs_sum_of_floats_survives_shrinking():
             total = 0.0
             for batch in epoch.batches(12 // gang.size):
                 total += float(batch["id"].sum())
-                if stops and gang.step == 6:
+                if stops and gang.step == 9:  # The snapshot of step 8 has waited for that of step 4.
                     raise SystemError("interrupted")
         return sum(gang.all_gather(total))
 
