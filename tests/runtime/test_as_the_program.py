@@ -447,3 +447,25 @@ def test_a_gang_restarts_with_the_settings_that_it_began_with(shared_cluster):
     print(dl.train(fit, workers=1).values[0])
     """
     assert run(shared_cluster, program, rates="RATE = 0") == ["1"]
+
+
+def test_a_querys_later_stages_have_the_settings_of_its_first(shared_cluster):
+    program = """
+    import os, threading, time, drumline as dl, factors
+    def wait_for(path):
+        while not os.path.exists(path):
+            time.sleep(0.02)
+    def change():
+        wait_for("query begun")
+        factors.RATE = 2
+        open("rate changed", "w").close()
+    def first(rows):
+        open("query begun", "w").close(), wait_for("rate changed")
+        return rows.with_columns(first=factors.RATE)
+    factors.RATE = 1
+    threading.Thread(target=change, daemon=True).start()
+    rows = dl.range(4).map_batches(first)
+    rows = rows.sort("id").map_batches(lambda rows: rows.with_columns(second=factors.RATE))
+    print(*rows.collect().select("first", "second").unique().rows())
+    """
+    assert run(shared_cluster, program, factors="RATE = 0") == ["(1, 1)"]

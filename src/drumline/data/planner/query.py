@@ -32,6 +32,7 @@ from drumline.runtime.context import current_worker, in_worker, is_submitted
 from drumline.runtime.reruns.retries import last_end
 from drumline.runtime.serialization import dumps
 from drumline.runtime.session import Session
+from drumline.runtime.tasks.remote import SentSetting
 
 T = TypeVar("T")
 
@@ -77,6 +78,7 @@ class Query:
         self.watchers: list[Callable[[Stage, list[int]], None]] = []
         self._waiters: dict[asyncio.Future[None], Callable[[], bool]] = {}
         self._version_of = cache(version_of)
+        self._setting: SentSetting | None = None  # Its first stage's, which holds for all of them.
         self._closed = False
 
     def fail(self, error: BaseException) -> None:
@@ -116,7 +118,8 @@ class Query:
         stage = Stage(self._group(key, needs), name, needs, is_broadcast=sink is write_whole)
         progress = StageProgress(name, len(needs))
         pickled = dumps(program, f"the stage {name}")
-        self.engine.open(Work(stage, pickled, partitions, input_bytes, progress, self._on_change))
+        setting = self._setting = self._setting or SentSetting.present(self.engine.session.client)
+        self.engine.open(Work(stage, pickled, partitions, input_bytes, progress, self._on_change, setting))
         self.stages[key] = stage
         for task, output in self.saved.outputs.pop(key, {}).items():
             if task >= len(needs):

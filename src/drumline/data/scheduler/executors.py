@@ -53,8 +53,8 @@ class Work:
     input_bytes: Sequence[int]  # Of raw input, by task.
     progress: StageProgress
     on_change: Callable[[Stage, list[int]], None]
+    setting: SentSetting
     first_run_at: float | None = None
-    setting: SentSetting = field(init=False)  # The program's, when the stage was opened.
 
 
 @dataclass
@@ -107,7 +107,6 @@ class Engine:
         self._on_nodes([], [])
 
     def open(self, work: Work) -> None:
-        work.setting = SentSetting.present(self.session.client)
         self._work[work.stage.group], self._stages[work.stage.group] = work, work.stage
         self.scheduler.open(work.stage)
         shown = self.session.progress.stages
