@@ -237,7 +237,18 @@ def test_a_node_that_reboots_makes_no_deadlock_of_a_long_wait():
     assert not gang.done
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a drained node counts as room to come")
+def test_a_node_that_keeps_leaving_hides_no_deadlock_that_it_could_not_end():
+    bench = Bench(nodes=5)
+    holders = bench.program(), bench.program()
+    for holder in holders:
+        holder.want(2, kind="actor")
+    _, later = (ask_with_nothing_else_running(holder, 7) for holder in holders)
+    bench.wait(DEADLOCK_S - 20)
+    bench.kill(next(node.id for node in bench.status().nodes if not node.slots_used))
+    bench.wait(30)
+    assert later.done
+
+
 def test_a_drained_node_does_not_hide_a_deadlock():
     bench = Bench(nodes=5)
     bench.send(Drain("n4", "asked"))

@@ -21,10 +21,7 @@ def test_a_rank_that_waits_for_its_own_gangs_slots_times_out_with_the_cause(shar
     assert "step_timeout passed" in error and "that only its own job can free" in error
 
 
-@pytest.mark.parametrize(
-    "has_seen_it",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="the largest seen never falls"))],
-)
+@pytest.mark.parametrize("has_seen_it", [False, True])
 def test_a_task_waits_for_the_only_node_that_is_large_enough_until_it_is_removed(cluster, has_seen_it):
     join = (
         "node",
@@ -81,7 +78,6 @@ def test_a_waiting_gang_says_whether_anything_else_in_its_job_runs(shared_cluste
     assert shared_cluster.run(program).stdout.split() == ["True", "False", "False", "False"]
 
 
-@pytest.mark.xfail(strict=True, reason="a group's slots, and a task's own waits, are not looked at")
 @pytest.mark.parametrize("grouped", [0, 1])
 def test_a_rank_times_out_too_behind_a_group_or_a_task_that_waits(cluster, grouped):
     program = f"""
@@ -98,3 +94,24 @@ def test_a_rank_times_out_too_behind_a_group_or_a_task_that_waits(cluster, group
     dl.train(fit, dl.range(slots), workers=slots, step_timeout=2, max_restarts=0)
     """
     assert "step_timeout passed" in cluster.run(program, check=False, timeout=20).stderr
+
+
+@pytest.mark.xfail(strict=True, reason="a job does not know that another's gang is waiting too")
+def test_two_gangs_whose_ranks_wait_for_each_others_slots_time_out(make_cluster):
+    c = make_cluster(nodes=2, slots=1)
+    program = """
+    import glob, os, time, drumline as dl
+    Scorer = dl.remote(type("Scorer", (), {"score": lambda self: 1})).options(slots=1)
+    def fit(gang):
+        open(f"began{os.getpid()}", "w").close()
+        while len(glob.glob("began*")) < 2:
+            time.sleep(0.05)
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(1):
+                print("waiting", flush=True)
+                dl.get(Scorer.remote().score.remote())
+    dl.train(fit, dl.range(1), workers=1, step_timeout=2, max_restarts=0)
+    """
+    jobs = [c.start(program) for _ in range(2)]
+    jobs[0].wait_for_output("waiting")
+    assert any("step_timeout passed" in job.wait(15, check=False).stderr for job in jobs)

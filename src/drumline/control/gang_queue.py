@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from drumline.control.effects import RequestId
@@ -77,7 +78,9 @@ class GangQueue:
         self._batch_turn_ends, self._batch_turn_priority = 0.0, 0
         self._ahead = "other work"  # What last held back the rest of the queue.
         self._nodes_changed = False
-        self._nodes_changed_at = -math.inf
+        self._left: dict[
+            str, tuple[NodeInfo, float]
+        ] = {}  # Nodes that died or were drained lately, and when.
         self._examined_firm: int | None = None  # The queue is examined again only when this has changed.
 
     def add(self, ticket: Ticket) -> None:
@@ -107,7 +110,9 @@ class GangQueue:
         self._places_kept[run] = self._outbox.now + PLACE_KEPT_S, priority
 
     def note_nodes_changed(self, dying: Machine | None = None) -> None:
-        self._nodes_changed, self._nodes_changed_at = True, self._outbox.now
+        self._nodes_changed = True
+        if dying:
+            self._left[dying.info.id] = dying.info, self._outbox.now
         if dying and self.is_reserving(dying):
             self._release()
 
@@ -167,8 +172,12 @@ class GangQueue:
     def _deadlocked(self) -> list[tuple[Ticket, str]]:
         """The last ticket of jobs that cannot go on unless one of them releases a group or an actor."""
         old = [each for each in self.in_order() if self._outbox.now - each.since > DEADLOCK_S]
-        if not old or self._may_get_more_room():
+        self._left = {
+            id: left for id, left in self._left.items() if self._outbox.now - left[1] <= NODE_RETURN_S
+        }
+        if not old:
             return []
+        away = self._away()
         old = [ticket for ticket in old if not (ticket.lacking or ticket.machines)]
         jobs = {ticket.request.caller.job for ticket in old}
         blocked = {ticket.request.caller.job for ticket in old if ticket.request.blocks_job}
@@ -182,7 +191,7 @@ class GangQueue:
                 elif held.lease.kind != "batch":
                     freed[held.machine] += held.slots
             for ticket in self.tickets.values():
-                if self.would_fit(ticket, freed + self._pools.held_above(ticket.priority)):
+                if self.would_fit(ticket, freed + self._pools.held_above(ticket.priority), away):
                     holders.discard(ticket.request.caller.job)
             if holders == jobs:
                 last = [ticket for ticket in old if ticket.request.caller.job in jobs][-1]
@@ -190,9 +199,12 @@ class GangQueue:
             jobs = holders
         return []
 
-    def _may_get_more_room(self) -> bool:
-        is_settled = self._outbox.now - self._nodes_changed_at > NODE_RETURN_S
-        return not is_settled or len(self.room(0)) < len(self._table.machines)
+    def _away(self) -> list[NodeInfo]:
+        """The nodes that a gang cannot use now, and may still wait for."""
+        away = {id: node for id, (node, _) in self._left.items()}
+        away |= {id: each.info for id, each in self._table.machines.items() if self._is_unresponsive(each)}
+        kept = {node.id for node in self._membership.could_return()} - {node.id for node, _ in self.room(0)}
+        return [node for id, node in away.items() if id in kept]
 
     def next_ready(self) -> tuple[Ticket, list[Machine]] | None:
         """A gang whose slots are all free now, and its machines by rank. It must take them at once."""
@@ -236,8 +248,8 @@ class GangQueue:
             key=lambda each: (-each.priority, not each.restarting, not each.request.has_yielded),
         )
 
-    def would_fit(self, ticket: Ticket, freed: Counter[Machine]) -> bool:
-        room = self._room_for(ticket, freed)
+    def would_fit(self, ticket: Ticket, freed: Counter[Machine], away: Iterable[NodeInfo] = ()) -> bool:
+        room = self._room_for(ticket, freed) + [(node, node.slots) for node in away]
         return sum(slots // ticket.slots_per_worker for _, slots in room) >= ticket.awaited_workers
 
     def _room_for(self, ticket: Ticket, freed: Counter[Machine]) -> list[tuple[NodeInfo, int]]:

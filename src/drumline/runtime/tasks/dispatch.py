@@ -79,6 +79,9 @@ class Dispatcher:
     def has_idle_workers(self) -> bool:
         return bool(self._idle_since)
 
+    def worker_of(self, task: TaskRecord) -> str | None:
+        return next((lease for lease, each in self._workers.items() if task.call.id in each.running), None)
+
     def add(self, task: TaskRecord) -> None:
         self._queues[task.call.depth].append(task)
         self._queued += 1

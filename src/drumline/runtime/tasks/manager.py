@@ -63,9 +63,10 @@ class TaskManager:
         self._collector, self._loans, self._local_store = collector, loans, local_store
         self.references, self.keeper = self._job.references, ValueKeeper(self._job, drains, local_store)
         self._callable: dict[int, m.Definition] = {}  # By the ref that a process holds while it may call it.
-        self._largest_seen = 0
+        self._largest_alive = 0
         self._notes = JobNotes()
         self.absent = AbsentNodes(self._cluster, self._refuse_what_cannot_fit)
+        self.groups: dict[str, list[Lease]] = {}  # From `reserve`, by run.
         self._worker_pools: dict[int, WorkerPool] = {}
         self._actors: dict[int, ActorSupervisor] = {}
         self._names: dict[str, ActorSupervisor] = {}
@@ -174,15 +175,14 @@ class TaskManager:
         return True
 
     def unmet_need(self, member: str, gang: list[Lease]) -> str | None:
-        """What a member waits for, if no node has room for that beside its gang and its job's actors."""
+        """What a member waits for, if no node has room for that beside what its job holds for good."""
         room = Counter({node.id: node.slots for node in (*self._cluster.nodes.values(), *self.absent.nodes)})
         lent = Counter[str]()
-        for lease in *gang, *(each for pool in self._job.pools.open.values() for each in pool.held_for_good):
+        held = *self.groups.values(), *(pool.held_for_good for pool in self._job.pools.open.values())
+        for lease in itertools.chain(gang, *held):
             room[lease.node] -= lease.slots
             lent[lease.node] += lease.slots * self._loans.is_lent(lease.id)
-        askers = (each for each in self._requesters.values() if each.lease and each.lease.id == member)
-        refs = (ref for asker in askers for question in asker.questions for ref in question.ids)
-        tasks, seen = list(map(self.references.producer, refs)), set()
+        tasks, seen = self._awaited_by(member), set()
         for task in tasks:
             if task is None or not task.pending or task in seen:
                 continue
@@ -191,20 +191,27 @@ class TaskManager:
             tasks += map(self.references.pending.get, task.children or ())
             if actor := self._actors.get(task.call.actor):
                 name, slots, lacks, free = actor.name, actor.order.constructor.slots, actor.lacks_slots, room
+                tasks += self._awaited_by(actor.lease.id if actor.lease else None)
             else:
                 pool = self._worker_pools.get(task.call.slots)
                 name, slots, free = task.name, task.call.slots, room + lent
                 lacks = bool(pool and pool.lacks_slots)
+                tasks += self._awaited_by(pool.dispatcher.worker_of(task) if pool else None)
             if lacks and slots > max(free.values(), default=0):
                 return f"{name} needs {slots} slots on one node that only its own job can free"
         return None
 
+    def _awaited_by(self, lease: str | None) -> list[TaskRecord | None]:
+        askers = (each for each in self._requesters.values() if each.lease and each.lease.id == lease)
+        refs = (ref for asker in askers for question in asker.questions for ref in question.ids)
+        return list(map(self.references.producer, refs))
+
     @property
     def _largest_node(self) -> int:
-        return max([self._largest_seen, *(node.slots for node in self.absent.nodes)])
+        return max([self._largest_alive, *(node.slots for node in self.absent.nodes)])
 
     def _is_too_large(self, slots: int) -> bool:
-        return slots > self._largest_seen and slots > self._largest_node > 0
+        return slots > self._largest_alive and slots > self._largest_node > 0
 
     def _refuse_what_cannot_fit(self) -> None:
         for actor in list(self._actors.values()):
@@ -219,7 +226,7 @@ class TaskManager:
 
     def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
         self._job.cluster_slots = sum(node.slots for node in self._cluster.nodes.values())
-        self._largest_seen = max([self._largest_seen, *(node.slots for node in joined)])
+        self._largest_alive = max((node.slots for node in self._cluster.nodes.values()), default=0)
         self.absent.add(died)
         for node in died:
             self.references.node_died(node.id)

@@ -209,6 +209,10 @@ class ActorSupervisor:
             self._pool = job.pools.add(self._on_grant, lambda _: None, slots, "actor")
 
     @property
+    def lease(self) -> Lease | None:
+        return self._lease
+
+    @property
     def lacks_slots(self) -> bool:
         return bool(self._pool and self._pool.lacks_slots)
 
