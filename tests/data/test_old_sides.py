@@ -165,6 +165,33 @@ def test_a_model_of_0_4_is_not_scored_on_sides_that_have_changed(tmp_path, monke
         assert all(step() for step in steps)
 
 
+@pytest.mark.xfail(strict=True, reason="new")
+@pytest.mark.parametrize(
+    "stored",
+    [
+        lambda rows: rows.unique(),
+        lambda rows: rows.group_by("id").agg(c("tip").max()),
+        lambda rows: rows.filter(c("id") >= 0).materialize(),
+    ],
+)
+def test_a_model_of_0_4_is_not_scored_on_sides_that_a_null_frame_may_have_moved(stored, monkeypatch):
+    def with_tips(frame):
+        return frame.with_columns(
+            tip=pl.Series([n if 600 <= n < 1200 or n < 10 else None for n in frame["id"]])
+        )
+
+    rows = dl.range(3000, 5).map_batches(with_tips)
+    with monkeypatch.context() as patch:
+        patch.setenv(VERSION, "4")
+        training = stored(rows).random_split([0.8, 0.2])[0].select("id")
+        dl.train(order_sensitive(1, 500), training, workers=1, name="null frames")
+    dl.load_checkpoint("null frames")
+    for same in (rows.filter(c("id") > 0), rows.materialize()):
+        assert same.random_split([0.8, 0.2])[1].count()
+    with pytest.raises(dl.PlanError, match=f"set {VERSION} to 4"):
+        stored(rows).random_split([0.8, 0.2])[1].count()
+
+
 def open_bug(before, reason):
     return pytest.param(before, marks=pytest.mark.xfail(strict=True, reason=reason))
 

@@ -335,6 +335,19 @@ def test_two_programs_get_the_same_sides_though_a_file_arrives_between_them(tmp_
     assert sides[0].join(sides[1], on="trip").is_empty()
 
 
+@pytest.mark.xfail(strict=True, reason="new")
+@pytest.mark.parametrize("blocks", [None, 10])
+def test_a_functions_frames_may_differ_beside_a_null_column_until_they_are_stored(blocks):
+    def unpack(frame):
+        last = frame["id"][-1]
+        fare = None if last < 2000 else 1 if last < 3000 else 1.0
+        return frame.with_columns(note=None, fare=fare, **({"coupon": 1} if last > 2500 else {}))
+
+    rows = dl.range(5000, blocks).map_batches(unpack).select("id", c("fare").cast(pl.Float64))
+    assert rows.schema["fare"] == pl.Float64
+    assert rows.collect()["id"].to_list() == list(range(5000))
+
+
 def test_the_batches_of_a_function_have_one_schema():
     assert {each.schema["note"] for each in dl.range(20_000, 4).map_batches(annotate).iter_batches()} == {
         pl.String()
