@@ -335,7 +335,6 @@ def test_two_programs_get_the_same_sides_though_a_file_arrives_between_them(tmp_
     assert sides[0].join(sides[1], on="trip").is_empty()
 
 
-@pytest.mark.xfail(strict=True, reason="new")
 @pytest.mark.parametrize("blocks", [None, 10])
 def test_a_functions_frames_may_differ_beside_a_null_column_until_they_are_stored(blocks):
     def unpack(frame):

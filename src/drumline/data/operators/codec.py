@@ -205,6 +205,15 @@ def common_schema(schemas: Iterable[pl.Schema], operator: str) -> pl.Schema:
     return pl.Schema(common)
 
 
+def first_types(schemas: Iterable[pl.Schema]) -> pl.Schema:
+    """The first type that each column shows. Other differences are left to whatever stores the frames."""
+    first: dict[str, DataType] = {}
+    for name, dtype in (each for schema in schemas for each in schema.items()):
+        if name not in first or can_stand_for(first[name], dtype):
+            first[name] = dtype
+    return pl.Schema(first)
+
+
 def leaves_of(dtype: DataType) -> list[DataType]:
     leaves: list[DataType] = []
 

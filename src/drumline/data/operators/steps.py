@@ -153,10 +153,9 @@ def rows_that_show_types(context: Context, frames: Frames) -> Frames:
     known = None
     for frame in frames:
         row = frame.head(1).select(~pl.selectors.object())
-        if row.height and row.schema != known:
+        if row.height and (more := codec.first_types([known or row.schema, row.schema])) != known:
             yield row
-            known = codec.common_schema([known or row.schema, row.schema], "map_batches")
-            if codec.is_exact(known):
+            if codec.is_exact(known := more):
                 return
 
 

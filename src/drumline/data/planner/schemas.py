@@ -8,7 +8,7 @@ import polars as pl
 from drumline.data.logical.plan import Plan, walk
 from drumline.data.operators import codec, steps
 from drumline.data.operators.blocks import WriteBlocks
-from drumline.data.planner.flow import Flow, schema_of
+from drumline.data.planner.flow import Flow
 from drumline.data.planner.query import Query
 from drumline.data.planner.subsets import GROWTH, first_partitions
 from drumline.errors import PlanError
@@ -21,7 +21,8 @@ async def learn_schema(query: Query, key: str, flow: Flow) -> pl.Schema | None:
     while True:
         sink = WriteBlocks(Keep.INTERMEDIATE, keep_frames=True)
         stage = await query.run(f"{key}.types {count}", first_partitions(flow, count), sink, "find types")
-        schema = schema_of(stage) if stage.rows else None
+        shown = dict.fromkeys(part.schema for part in stage.parts if part.rows and part.schema)
+        schema = codec.first_types(codec.codec_of(id).schema for id in shown) if shown else None
         if count >= flow.partitions or (schema is not None and codec.is_exact(schema)):
             return schema
         count *= GROWTH
