@@ -137,6 +137,25 @@ SETTINGS = {
         "m.read('2')",
         "m.get()",
     ),
+    "path_that_stands_for_a_librarys_object": (
+        "import io\nTEXT, source = io.StringIO(), None\ndef read(text):\n    global source\n"
+        "    TEXT.write(text)\n    source = text\ndef get():\n    if source is None:\n        read('2')\n"
+        "    return TEXT.getvalue()",
+        "m.read('2')",
+        "m.get()",
+    ),
+    "objects_that_share_a_part": (
+        "import collections\nA = B = None\ndef build(n):\n    global A, B\n    part = [n]\n"
+        "    A, B = collections.deque([part]), collections.deque([part])",
+        "m.build(1)",
+        "m.A[0].append(0) or len(m.B[0])",
+    ),
+    "object_that_a_worker_can_build_itself": (
+        "import collections\nPART, WHOLE = [], None\ndef build(n):\n    global WHOLE\n"
+        "    WHOLE = collections.deque([PART], n)",
+        "m.build(1)",
+        "(m.WHOLE or m.build(1), m.PART.extend('ab'), len(m.WHOLE[0]))[2]",
+    ),
     "flag_beside_a_connection": (
         "import sqlite3\ndb, is_open = None, False\ndef connect(path):\n    global db, is_open\n"
         "    db = sqlite3.connect(path)\n    is_open = True",
@@ -438,3 +457,15 @@ def test_a_setting_is_a_value_of_the_functions_that_read_it_or_its_copy(shared_c
     config = "ALL = {}\ndef note(key, value): ALL[key] = value"
     trainer = f"import config\n{top}\ndef fit(): return {body}"
     assert run(shared_cluster, program, config=config, trainer=trainer) == [str(counted)]
+
+
+def test_a_cache_that_the_program_has_replaced_and_filled_stays_behind(shared_cluster):
+    module = "PIDS = {}\ndef reset():\n    global PIDS\n    PIDS = {}\n"
+    module += "def ask(key): return PIDS.setdefault(key, os.getpid()) == os.getpid()"
+    assert answer(shared_cluster, module, "m.reset(), ask()", "m.ask(0)") == "True\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only what has changed is pickled")
+def test_a_new_object_still_shares_its_part_with_one_that_the_import_made(shared_cluster):
+    module, program = "PART, WHOLE = [], None", "import collections\nm.WHOLE = collections.deque([m.PART])"
+    assert answer(shared_cluster, module, program, "m.PART.extend('ab') or len(m.WHOLE[0])") == "2\n"

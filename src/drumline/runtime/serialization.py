@@ -115,15 +115,19 @@ def dumps(
     what: str,
     on_buffer: Callable[[pickle.PickleBuffer], object] | None = None,
     most_bytes: int | None = None,
+    met: dict[int, Any] | None = None,
 ) -> bytes:
+    """`met` gets the objects that were pickled, by id."""
     file = io.BytesIO() if most_bytes is None else _LimitedFile(most_bytes)
     try:
-        _CodePickler(file, protocol=5, buffer_callback=on_buffer).dump(obj)
+        (pickler := _CodePickler(file, protocol=5, buffer_callback=on_buffer)).dump(obj)
     except Exception as error:
         raise PicklingError(
             f"{what} cannot be pickled, so it cannot be sent to another process: {error}{_culprit(obj)}. "
             "Create such objects inside the code that runs remotely"
         ) from None
+    if met is not None:
+        met |= {key: each for key, (_, each) in pickler.memo.copy().items()}
     return file.getvalue()
 
 

@@ -60,7 +60,8 @@ class _Layer:
         for name, edits in self.edits.items():
             if name in record.modules and name not in self.made:
                 self.made[name] = []
-                values = [(edit, value_of(name, edit)) for edit in edits]  # This may import modules.
+                lists: dict[bytes, list[Any]] = {}
+                values = [(edit, value_of(name, edit, lists)) for edit in edits]  # This may import modules.
                 del self.made[name]  # So that the modules are in the order in which they were edited.
                 self.made[name] = _swap_all(name, [each for each in values if self._claim(name, *each)])
 

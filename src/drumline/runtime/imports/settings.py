@@ -19,7 +19,8 @@ from drumline.runtime.imports.variables import Change, is_generator, part_of
 class Kind(enum.Enum):
     STATE = enum.auto()
     SETTING = enum.auto()
-    HANDED = enum.auto()  # To a function that workers may run too.
+    ASSIGNED = enum.auto()  # By the program, though workers may change it too.
+    HANDED = enum.auto()  # To a setter, though workers may change it too.
     UNREAD = enum.auto()  # Only the program changes it, and no worker's code names it.
 
 
@@ -35,13 +36,16 @@ def kind_of(program: Program, reach: Reach, module: ModuleType, change: Change) 
     if search.is_cached_property():
         return Kind.STATE
     shown = list(search.writes())
-    if not is_generator(change.value) and any(map(search.is_outright, shown)):
-        writers = {each.code for each in shown}
-        return Kind.HANDED if writers & reach.of_workers and not writers & reach.top else Kind.SETTING
-    writes = [each for each in shown if change.is_refill or not each.is_within]
-    if any(each.code in reach.of_workers for each in writes):
+    writes = [each for each in shown if not each.is_within or search.replaces_contents(each, change)]
+    outright = [] if is_generator(change.value) else list(filter(search.is_outright, shown))
+    if shared := [each for each in writes if each.code in reach.of_workers]:
+        if any(each.code in reach.top for each in outright):
+            return Kind.STATE if type(change.value) is bool and search.skips_work(shared) else Kind.ASSIGNED
         setters = list(filter(search.is_handed_a_value, writes))
-        return Kind.HANDED if setters and not any(map(search.is_called_by_workers, setters)) else Kind.STATE
+        is_handed = outright or (setters and not any(map(search.is_called_by_workers, setters)))
+        return Kind.HANDED if is_handed and not search.skips_work(shared) else Kind.STATE
+    if outright:
+        return Kind.SETTING
     if any(each.code in reach.of_program and each.use not in each.code.body.resets for each in writes):
         return Kind.SETTING if change.path[0] in reach.named_by_workers else Kind.UNREAD
     return Kind.SETTING if search.is_the_programs_doing(change, writes) else Kind.STATE
@@ -100,6 +104,16 @@ class _Search:
     def is_cached_property(self) -> bool:
         classes = type(self._holders[-2]).__mro__
         return any(isinstance(vars(each).get(self._key), functools.cached_property) for each in classes)
+
+    def replaces_contents(self, write: _Write, change: Change) -> bool:
+        """A new container's entries may come from the function that fills the old one, as a cache's do."""
+        is_filling = type(write.use.chain[-1]) is Step and type(change.before) is type(change.value)
+        return change.is_refill or (is_filling and self._guards(write.code, write.use.line, write))
+
+    def skips_work(self, writes: list[_Write]) -> bool:
+        """Whether the program's value could keep a worker from a set-up that does more than store."""
+        own = (each for each in writes if each.code.file.namespace is self._namespace)
+        return any(each.code.body.acts and self._reach.of_workers & set(self.guards(each)) for each in own)
 
     def is_handed_a_value(self, write: _Write) -> bool:
         """Whether its function is a setter that looks first, and the program calls that."""

@@ -16,6 +16,7 @@ Chain = tuple[Any, ...]  # A global's name, a `Parameter` or an `Import`, and th
 
 _BUILDS = "__init__", "__post_init__", "__setstate__"
 _CASTS = "bool", "dict", "float", "int", "list", "Path", "set", "str", "tuple"
+_REPORTS = "print", "debug", "info", "warn", "warning"
 _OVERWRITES = {"update", "clear"}
 _CHANGES = _OVERWRITES | {"add", "append", "appendleft", "discard", "extend", "insert", "move_to_end"}
 _CHANGES |= {"pop", "popitem", "popleft", "remove", "reverse", "setdefault", "sort"}
@@ -62,6 +63,7 @@ class Body:
     has_arguments: bool = False
     only_stores: bool = True  # It stores what it is handed, and returns nothing.
     stores_own: bool = False  # Something that comes from its own variables, such as its arguments.
+    acts: bool = False  # It makes a call for its effect, or stores what a call found out by itself.
     has_imports: bool = False
     returns: bool = False
     computes: bool = False  # It stores something that does not come from its own variables.
@@ -186,6 +188,7 @@ class _Reader(ast.NodeVisitor):
             calls = (each.func for each in parts if isinstance(each, ast.Call))
             self._body.computes |= not is_handed
             self._body.stores_own |= is_handed
+            self._body.acts |= not is_handed and any(isinstance(each, ast.Call) for each in parts)
             is_default = isinstance(value, ast.BoolOp | ast.IfExp)
             self._body.only_stores &= is_default or all(map(self._is_given, parts))
             self._body.only_stores &= is_handed and all(getattr(each, "id", "") in _CASTS for each in calls)
@@ -272,7 +275,8 @@ class _Reader(ast.NodeVisitor):
     def visit_Expr(self, node: ast.Expr) -> None:
         self.visit(node.value)
         last = node.value.values[-1] if isinstance(node.value, ast.BoolOp) else node.value
-        if isinstance(last, ast.Call) and getattr(last.func, "id", "") != "print":
+        if isinstance(last, ast.Call) and (name := _last_name(last.func)) not in _REPORTS:
+            self._body.acts |= name not in _CHANGES and name != "setattr"
             given = *last.args[:1], *(each.value for each in last.keywords), getattr(last.func, "value", None)
             chains = (chain for each in given for chain in self._chains(each))
             self._body.lent += (Use((*chain, Step.ANY), node.lineno) for chain in chains)
@@ -379,6 +383,10 @@ class _Reader(ast.NodeVisitor):
             reader.visit(statement)
 
     visit_AsyncFunctionDef = visit_Lambda = visit_FunctionDef
+
+
+def _last_name(node: ast.AST) -> str:
+    return getattr(node, "id", None) or getattr(node, "attr", "")
 
 
 def _key(node: ast.AST) -> Any:

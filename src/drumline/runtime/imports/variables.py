@@ -1,6 +1,7 @@
 """Finds what has been changed in a module's variables, and makes the same changes in another process."""
 
 import contextlib
+import datetime as dt
 import enum
 import functools
 import operator
@@ -8,6 +9,7 @@ import pathlib
 import types
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from itertools import chain
+from numbers import Number
 from typing import Any, NamedTuple
 
 from drumline.runtime.imports.arrays import is_array, mark_of
@@ -21,6 +23,7 @@ Path = tuple[Any, ...]  # A variable's name, and then keys, indexes or attribute
 ABSENT = object()
 _GENERATORS = "Random", "RandomState", "Generator"
 _SCALARS = (type(None), bool, int, float, complex, str, bytes)
+_VALUES = enum.Enum, pathlib.PurePath, type, types.FunctionType, dt.date, dt.time, dt.timedelta, Number
 
 
 class Change(NamedTuple):
@@ -192,6 +195,17 @@ def is_plain(value: object) -> bool:
         each.parts is not None and not isinstance(each.value, type)
         if each.contents is not None
         else type(each.value) in _SCALARS or issubclass(type(each.value), enum.Enum | pathlib.PurePath)
+        for each in Snapshot(value).walk()
+    )
+
+
+def is_data(value: object) -> bool:
+    """It has no library's object in it, whose copy could lack what the original is tied to."""
+    return value is ABSENT or all(
+        each.contents is not None
+        or type(each.value) in (*_SCALARS, object, frozenset, range)
+        or issubclass(type(each.value), _VALUES)
+        or is_array(each.value)
         for each in Snapshot(value).walk()
     )
 
