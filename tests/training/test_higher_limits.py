@@ -128,6 +128,19 @@ def notes_why(gang, epochs, limit):
     return seen
 
 
+def never_reads_its_batch(gang, epochs, limit):
+    total, why, is_done = 0, None, False
+    for epoch in gang.epochs(epochs):
+        for _ in epoch.batches(10):
+            total += sum(gang.all_gather(1))
+            if gang.step + 1 >= limit:
+                why, is_done = "limit", True
+                break
+        if why or is_done:
+            break
+    return total
+
+
 def counts_first(gang, epochs, limit):
     steps, seen = 0, []
     for epoch in gang.epochs(epochs):
@@ -170,7 +183,13 @@ FORMS = {
 } | {
     each.__name__: each
     for each in (
-        *(takes_next_and_tests, checks_and_takes_next, zips_the_steps_that_remain, maps),
+        *(
+            takes_next_and_tests,
+            checks_and_takes_next,
+            zips_the_steps_that_remain,
+            maps,
+            never_reads_its_batch,
+        ),
         *(returns_from_a_held_enumerate, notes_why, counts_first, limits_its_rows, stops_between_epochs),
     )
 }

@@ -109,13 +109,6 @@ def has_exit(code: CodeType, loop: int) -> bool:
     )
 
 
-def statements_between(code: CodeType, loop: int, offset: int) -> int:
-    """Roughly: the assignments and bare calls below the head of that `for` loop, and before the offset."""
-    head, *body, last = instructions_of(code)[index_at(code, loop) : index_at(code, offset) + 1]
-    below = (each for each in body if line_of(head) < line_of(each) < line_of(last))
-    return sum(each.opname.startswith(("STORE_", "POP_TOP")) for each in below)
-
-
 def line_of(instruction: dis.Instruction) -> int:
     return (instruction.positions and instruction.positions.lineno) or 0
 

@@ -17,6 +17,7 @@ from drumline.training.member.carried.bytecode import (
     words_of,
 )
 
+_STATEMENTS = ("STORE_", "POP_TOP")
 _TESTS_TRUTH = ("POP_JUMP", "TO_BOOL", "JUMP_IF")
 
 
@@ -28,6 +29,7 @@ class Exits:
     head: frozenset[str | int]  # The names and integers on that line.
     tests: frozenset[int]  # The lines that decide whether to leave, apart from `if batch is None`.
     tested: frozenset[str | int]  # The names, keys and integers on those.
+    statements: frozenset[int]  # Roughly, the lines of a round's assignments and bare calls.
     flags: frozenset[str]  # The variables, attributes and keys that are assigned only on the way out.
     assigned: frozenset[str]  # The variables that a round assigns.
     read: frozenset[str]  # Those that it reads.
@@ -72,6 +74,9 @@ def exits_at(code: CodeType, site: Site) -> Exits:
         tests,
         frozenset(
             word for at in cycle if line_of(instructions[at]) in tests for word in words_of(instructions[at])
+        ),
+        frozenset(
+            line_of(instructions[at]) for at in cycle if instructions[at].opname.startswith(_STATEMENTS)
         ),
         _stored(instructions, way_out) - _stored(instructions, cycle),
         frozenset(name for at in cycle for name in reads_and_writes(instructions[at])[1]),

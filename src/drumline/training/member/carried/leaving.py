@@ -7,7 +7,7 @@ from types import FrameType, GeneratorType
 from typing import NamedTuple
 
 from drumline.training.member.carried import bytecode, operands
-from drumline.training.member.carried.exits import exits_at
+from drumline.training.member.carried.exits import Exits, exits_at
 from drumline.training.member.carried.frames import ActiveCall, read_variables
 
 
@@ -16,22 +16,23 @@ class Exit(NamedTuple):
 
     frame: FrameType
     loop: int  # The offset of its `for`.
-    flags: int  # How many values are assigned on its way, as in `done = True`.
+    exits: Exits
 
     def is_above_uses(self) -> bool:
         """Say whether the batch is read only further down or, if it is never read, nothing has been done."""
-        frame = self.frame
-        names = bytecode.targets_of(frame.f_code, self.loop) - _counts_in(frame)
-        if lines := bytecode.lines_that_read(frame.f_code, self.loop, names):
-            return min(lines) > bytecode.exit_line(frame.f_code, frame.f_lasti)
-        return bytecode.statements_between(frame.f_code, self.loop, frame.f_lasti) <= self.flags
+        frame, loop, exits = self
+        line, counts = bytecode.exit_line(frame.f_code, frame.f_lasti), _counts_in(frame)
+        names = bytecode.targets_of(frame.f_code, loop) - counts
+        if lines := bytecode.lines_that_read(frame.f_code, loop, names):
+            return min(lines) > line
+        return not any(exits.line < each < line for each in exits.statements)
 
 
 def exit_among(calls: list[ActiveCall]) -> Exit | None:
     """`calls` read the batches. None if an exception closes those, or an iterator around them has ended."""
     for frame, site in reversed(calls):
         if site.own_loop is not None and bytecode.leaves_loop(frame.f_code, site.own_loop, frame.f_lasti):
-            return Exit(frame, site.own_loop, len(exits_at(frame.f_code, site).flags))
+            return Exit(frame, site.own_loop, exits_at(frame.f_code, site))
     return None
 
 
