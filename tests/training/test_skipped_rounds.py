@@ -115,3 +115,18 @@ def test_a_stage_that_a_file_has_switched_off_does_not_keep_the_name(cluster, ni
     program = f"{STAGES}stage(1)\n(top / 'off').exists() or stage(2)\nanswer(weight())"
     first, _ = night(program), (cluster.work / "off").touch()
     assert first + night(program) == [2, 1]
+
+
+def test_a_stage_that_is_trained_anew_in_doubt_does_not_take_the_name_from_a_skipped_one(cluster, night):
+    program = """from drumline.runtime.reruns.retries import doubts_at_end
+def stage(weight):
+    def fit(gang):
+        gang.track(w=np.array([weight]))
+    dl.train(fit, workers=1, name="night")
+
+stage(1)
+(top / "done").exists() or (stage(2), (top / "done").touch())
+answer(dl.load_checkpoint("night").state["w"].item(), any(doubt() for doubt in doubts_at_end.values()))
+"""
+    found = [night(program, options=[f"--env=PASSWORD={each}"]) for each in "abb"]
+    assert found[0] == [2, False] and all(weight == 2 or fails for weight, fails in found)
