@@ -95,7 +95,6 @@ answer(*train_and_lose_machine(dl.range(100), fit, before_loss=replace_teacher))
     assert answer_of(cluster, program) == [4, 4950]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a call on another line may be the next round")
 def test_a_retry_that_edits_the_call_itself_is_not_trained_on_top_of_its_own_result(night):
     night(f"{teach(1)}answer()", key="sunday")
     night(TEACHER + ON_TOP)

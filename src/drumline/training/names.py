@@ -20,6 +20,7 @@ from drumline.runtime.session_calls import answering_session, call_in_session
 from drumline.training.checkpoints.reader import CheckpointReader, read_with_retries
 from drumline.training.member import used_files
 from drumline.training.reruns.loads import Asker, loads_of
+from drumline.training.reruns.task_runs import TaskRuns, running_task
 
 T = TypeVar("T")
 Read = Callable[[CheckpointReader], Awaitable[T]]
@@ -41,8 +42,24 @@ def read_named(name: str, read: Read[T], is_warm_start: bool = False) -> tuple[T
     session, question = current_session(), FindCheckpoint(name, [], is_warm_start)
     if not in_worker():
         return _read(session, _place_of(session, question), read)
-    asker = Asker(opened_files.is_executor, used_files.member_of, (name, is_warm_start) not in _asked)
-    _asked.add((name, is_warm_start))
+    if not (call := running_task()):
+        return _read_in_worker(session, question, read)
+    task = TaskRuns(call, name)
+    try:
+        if (first := task.first_answer(is_warm_start)) == "":
+            raise _no_checkpoint(name)
+        value, run = _read_in_worker(session, structs.replace(question, name=first or name), read)
+    except ResumeError:
+        task.note_answer(is_warm_start, "")
+        raise
+    task.note_answer(is_warm_start, run.id)
+    return value, run
+
+
+def _read_in_worker(session: Session, question: FindCheckpoint, read: Read[T]) -> tuple[T, Run]:
+    asked = question.name, question.prefers_finished
+    asker = Asker(opened_files.is_executor, used_files.member_of, asked not in _asked)
+    _asked.add(asked)
     place = call_in_session(None, _place_for_worker, question, asker)
     # Only the program starts the cluster of another folder, or each worker would try to.
     return (
@@ -101,11 +118,15 @@ async def _read_here(session: Session, place: _Place, read: Read[T]) -> tuple[T,
         nonlocal owner
         question = place.question if place.run is None else FindCheckpoint(place.run, is_id=True)
         if not (question.name and (saved := await session.leader.call(question))):
-            raise ResumeError(f"there is no saved checkpoint named {place.question.name!r}")
+            raise _no_checkpoint(place.question.name)
         owner = saved.artifact.owner
         return saved
 
     return await read_with_retries(session, find, read), await session.leader.call(GetRun(owner))
+
+
+def _no_checkpoint(name: str) -> ResumeError:
+    return ResumeError(f"there is no saved checkpoint named {name!r}")
 
 
 # In the program, for a worker.

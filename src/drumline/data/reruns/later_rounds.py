@@ -28,6 +28,11 @@ class Site(Struct, frozen=True):
     code: Code | None = None  # The modules that the program had imported, which may hold its settings.
     variables: dict[str, str] = {}
 
+    @property
+    def is_gone(self) -> bool:
+        """Whether the script no longer has the call as it was written."""
+        return not self.calls.issubset(_calls().values())
+
     def is_edited(self, session: Session) -> bool:
         """Whether anything that led the program to the call is not as it was."""
         is_same = (self.above, self.variables) == (digest_of(_script()[: self.lines]), variable_digests())
@@ -54,10 +59,10 @@ def current_site(session: Session) -> Site:
     return Site(calls, lines, digest_of(_script()[:lines]), Code.imported_so_far(session), variable_digests())
 
 
-def later_rounds(log: JobLog, name: str) -> list[LaterRound]:
+def later_rounds(log: JobLog, name: str, on_top_of: int | None = None) -> list[LaterRound]:
     """In order. One whose call has been taken out of the script is none, nor is any that was built on it."""
     notes = {call.index: note for call, note in log.notes(_RunNote)}
-    own = log.last_ended(name)
+    own = log.last_ended(name) if on_top_of is None else on_top_of
     own_site, chain, found = notes.get(own, _RunNote()).site, {own}, []
     for call in log.unclaimed:
         note = notes.get(call.index, _RunNote())

@@ -63,8 +63,8 @@ class TaskWrite:
             folder.url, tag, set(map(tag_in, paths)), frames, is_compaction, sources - own, generation, turn
         )
         self._recalled: Recalled = _ask(NoteForReruns(0, call.id, pickle.dumps(self._note), tag))
-        self._earlier: list[_Note] = list(map(pickle.loads, self._recalled.earlier))
-        self._present: list[_Note] = list(map(pickle.loads, self._recalled.present))
+        self._earlier = _of_writes(self._recalled.earlier)
+        self._present = _of_writes(self._recalled.present)
         self._here = [
             each
             for each in self._earlier
@@ -121,6 +121,10 @@ def _sources_of(paths: list[str], is_changing: bool) -> set[_Source]:
     notes: list[_Note] = list(map(pickle.loads, _ask(FindNotes(0, list(set(map(tag_in, paths)))))))
     further = (each for note in notes for each in note.sources)
     return sources | {each._replace(is_changed=each.is_changed or is_changing) for each in further}
+
+
+def _of_writes(notes: list[bytes]) -> list[_Note]:
+    return [note for note in map(pickle.loads, notes) if isinstance(note, _Note)]
 
 
 def _ask(question: Question) -> Any:

@@ -358,9 +358,10 @@ class TaskManager:
     def _note(self, requester: Requester, order: m.NoteForReruns) -> None:
         recalled = Recalled([], [])
         if task := self.references.pending.get(order.call):
-            recalled = (run := task.present_run()).recall()
-            run.notes.append((run, order.note))
-        self._notes.by_key[order.key] = order.note
+            recalled = (run := task.present_run()).recall(even_if_first=not order.note)
+            run.notes.extend([(run, order.note)] if order.note else [])
+        if order.key:
+            self._notes.by_key[order.key] = order.note
         requester.answer(m.Answer(order.ticket, [m.Value(pickle.dumps(recalled))]))
 
     def _find_notes(self, requester: Requester, order: m.FindNotes) -> None:

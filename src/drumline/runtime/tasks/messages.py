@@ -160,7 +160,7 @@ class ModulesReloaded(_Compact, tag=13):
 
 
 class NoteForReruns(_Compact, tag=14):
-    """Answered with the pickled `Recalled`."""
+    """Answered with the pickled `Recalled`. An empty note only asks for that."""
 
     ticket: int
     call: int

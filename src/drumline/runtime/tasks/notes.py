@@ -28,7 +28,7 @@ def scope_of(keys: tuple[str | None, ...]) -> str:
 
 
 class Recalled(NamedTuple):
-    """Notes are oldest first. A first run gets none."""
+    """Notes are oldest first. A first run gets none, unless it asks for them alone."""
 
     earlier: list[bytes]
     present: list[bytes]
@@ -52,13 +52,13 @@ class Run(NamedTuple):
             yield run
             run = run.parent
 
-    def recall(self) -> Recalled:
+    def recall(self, even_if_first: bool = False) -> Recalled:
         runs = list(self.with_ancestors())
         found = Recalled(
             [], [], any(run.is_rebuild for run in runs), all(run.follows_only_errors for run in runs)
         )
         repeated = {run.call: run.number for run in runs if run.number > 1}
-        for author, note in self.notes if repeated else ():
+        for author, note in self.notes if repeated or even_if_first else ():
             is_earlier = any(run.number < repeated.get(run.call, 0) for run in author.with_ancestors())
             (found.earlier if is_earlier else found.present).append(note)
         return found

@@ -37,6 +37,7 @@ from drumline.training.repeats import (
 from drumline.training.reruns.loads import loads_of
 from drumline.training.reruns.matches import Doubt, Match, Matcher
 from drumline.training.reruns.notes import TrainNote
+from drumline.training.reruns.task_runs import TaskRuns, running_task
 from drumline.training.reruns.trials import FirstStepsNote, repeat_end, repeat_first_steps
 from drumline.training.reruns.uses import UsesWatch, uses_of
 
@@ -47,7 +48,11 @@ def run_call(session: Session, fn: Callable[..., object], spec: TrainSpec) -> Fi
     if log.is_kept:
         return _Call(log, fn, spec).run()
     _check_name(spec)
-    return session.run(_coordinate(session, TrainCall(log.new_index()), spec))
+
+    def train(ended_run: str | None) -> FinishedRun:
+        return session.run(_coordinate(session, TrainCall(log.new_index(), ended_run), spec))
+
+    return TaskRuns(call, spec.name).train(train) if spec.name and (call := running_task()) else train(None)
 
 
 def _check_name(spec: TrainSpec) -> None:
@@ -86,8 +91,15 @@ class _Call:
         finished = self._run()
         if name := self._name:
             log.trained_by_workers.discard(name)
-            doubts_at_end[name] = lambda: doubt_about(name, later_rounds(log, name))
+            doubts_at_end[name] = lambda: self._doubt_at_end(name)
         return finished
+
+    def _doubt_at_end(self, name: str) -> str:
+        """An equal run that was replaced for a doubt may have had later rounds, which the program skips."""
+        log, now = self._log, self._matcher.present.note
+        equal = {call.index for call, old in log.notes(TrainNote) if now.has_values_of(old)}
+        replaced = later_rounds(log, name, self._replaces) if self._replaces in equal else []
+        return doubt_about(name, later_rounds(log, name) or replaced)
 
     def _run(self) -> FinishedRun:
         log = self._log
@@ -153,6 +165,7 @@ class _Call:
             session.run(self._confirm(match))
         if call.state == "finished":
             self._confirm_end(match, old)
+        self._replaces = old.replaces
         if not old.ended_at:
             self._note_end(call.index, old, None, time.time())
         elif old.precedes_retry:
@@ -224,6 +237,8 @@ class _Call:
     def _train(self, index: int, note: TrainNote, spec: TrainSpec, match: Match | None = None) -> FinishedRun:
         """Its end is noted on the way out, before the program can act on it."""
         session, began = self._log.session, time.time()
+        if self._name and self._evidence.edited_call_loaded(self._name):
+            loads_of(self._log).edited_calls.add(index)
         used = UsesWatch(self._log, index, have_functions(spec.plans.values()))
         steps_at, steps = self._log.new_index(), list[StepRecord]()
 

@@ -100,6 +100,12 @@ class Evidence:
                 found.starts.extend(uses.starts)
         return found
 
+    def edited_call_loaded(self, name: str) -> bool:
+        """Whether a forerunner's workers loaded its own name, in a call that is now written otherwise."""
+        edited = (call for call, old in self._forerunners(name) if old.site and old.site.is_gone)
+        uses = filter(None, (uses_of(self._log, call.index)[1] for call in edited))
+        return any(load.name == name for each in uses for load in each.loads)
+
     def _as_left(self, name: str | None, old: TrainNote, files: dict[str, str]) -> set[str]:
         kept = files.keys() - side_files.changes(files).keys()
         if not name and old.code != self._now.code:  # Then only the file ties the two calls together.

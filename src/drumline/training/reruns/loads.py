@@ -63,6 +63,7 @@ class Loads:
         self._noted = {
             note.question: (call.index, note) for call, note in log.notes(LoadNote) if note.answers
         }
+        self.edited_calls: set[int] = set()  # New runs, in place of finished ones that loaded their own name.
         self._asked: Counter[_Question] = Counter()
         self._given_to_queries: dict[tuple[str, bool, str], dict[int, str]] = {}  # By each one's number.
         self._renewed: set[_Question] = set()
@@ -194,16 +195,17 @@ class Loads:
             return newest.owner
         if own := log.own_run(name):
             return self._find(own_question(log, own))
-        if first is None or not ahead:
-            without = [call.run or "" for call in ahead if call.state == "open" or is_gone]
-            return self._find(replace(question, without=without))
         is_its_input = is_going and (asker.is_for_query or asker.member_of == last)
-        if is_its_input and last >= log.first_index and any(call.state == "finished" for call in ahead):
+        is_new = last in self.edited_calls or (first is not None and last >= log.first_index)
+        if is_its_input and is_new and any(call.state == "finished" for call in ahead):
             raise Error(  # A function may take a `ResumeError` to mean that there is no checkpoint yet.
                 f"the program was started again, and a run of {name!r} that loaded that name has finished. "
                 "This call to train is another, so it may follow that run or replace it. To replace it, "
                 "delete its checkpoint. To follow it, put each round in a call of dl.once"
             )
+        if first is None or not ahead:
+            without = [call.run or "" for call in ahead if call.state == "open" or is_gone]
+            return self._find(replace(question, without=without))
         return first
 
     def _find(self, question: FindCheckpoint) -> str:
