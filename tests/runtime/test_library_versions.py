@@ -28,7 +28,6 @@ def test_each_part_of_a_namespace_package_has_its_own_version(install, tmp_path)
     assert (installed_version("units"), found) == (None, ["1.2", "3.4"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the node imports it before it knows the job")
 def test_two_versions_of_a_preloaded_library_are_refused(make_cluster):
     c = make_cluster(up=False)
     for version in 1, 2:

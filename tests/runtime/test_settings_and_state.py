@@ -116,6 +116,7 @@ SETTINGS = {
         "def choose(): m.RATE = 2\nchoose()\ndl.get(dl.remote(choose).remote())",
         "m.RATE",
     ),
+    "order_of_a_dict": ("ALL = {1: 0, 2: 0}", "m.ALL.clear()\nm.ALL.update({2: 0, 1: 0})", "list(m.ALL)[0]"),
     "object_with_slots": (
         "class Config:\n    __slots__ = ('rate',)\nconfig = Config()\nconfig.rate = 1",
         "m.config.rate = 2",

@@ -20,6 +20,7 @@ class Setup(Request[None], id=701):
     """The first request to a worker."""
 
     environment: Environment
+    preloaded: tuple[str, ...] = ()
 
 
 class Module(Struct, frozen=True):

@@ -225,6 +225,13 @@ def _compare_library(name: str, folders: Sequence[str] | None = None) -> None:
             raise Error(module.refusal)
 
 
+def compare_preloaded(modules: Sequence[str]) -> None:
+    """The node imported them before it knew the job."""
+    for name in dict.fromkeys(each.partition(".")[0] for each in modules):
+        if name != "drumline":
+            _compare_library(name)
+
+
 def adopt_environment(environment: Environment) -> None:
     """The worker's side."""
     sys.argv = [os.fsdecode(word) for word in environment.argv] or [""]

@@ -42,10 +42,10 @@ def main(site: WorkerSite, key: bytes, gate: Gate) -> None:
     signal.signal(signal.SIGINT, signal.default_int_handler)  # How a running task is cancelled.
     sys.unraisablehook = _keep_interrupt
     with contextlib.suppress(frames.ConnectionLostError, KeyboardInterrupt):
-        environment = channel.receive(Setup).environment
+        environment, preloaded = astuple(channel.receive(Setup))
         enter_worker(WorkerContext(*astuple(site), key, environment))  # type: ignore[call-arg]
         adopt_environment(environment)
-        runner = Runner(channel, site.lease.id)
+        runner = Runner(channel, site.lease.id, preloaded)
         while True:
             request = channel.receive(RunCalls, Define)
             if isinstance(request, RunCalls):

@@ -142,7 +142,7 @@ class WorkerLinks:
         except ConnectionLostError:
             return self.on_hang_up(lease)
         connection.on_close(lambda: self.on_hang_up(lease))
-        connection.notify(Setup(self.environment))
+        connection.notify(Setup(self.environment, preload.libraries))
         link.connection = connection
 
     async def _stop(self, lease: Lease) -> None:

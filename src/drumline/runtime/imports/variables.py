@@ -122,6 +122,8 @@ class Snapshot:
             is_other = any(type(key) not in _SCALARS for key in entries.keys() | self.parts.keys())
             if is_other and not any(differences(self.parts, entries, path)):
                 return
+            kept = [key for key in self.parts if key in entries]
+            is_other |= contents is self.value and list(entries)[: len(kept)] != kept  # Its order is another.
         else:
             olds = (part.value for part in self.parts.values())
             is_other = len(entries) != len(self.parts) or any(map(operator.is_not, entries.values(), olds))

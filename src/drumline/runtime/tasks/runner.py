@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 from drumline.rpc.channel import Channel
 from drumline.rpc.frames import ConnectionLostError
 from drumline.runtime.imports.following import Setting, follower
+from drumline.runtime.modules import compare_preloaded
 from drumline.runtime.serialization import unpack
 from drumline.runtime.tasks import values
 from drumline.runtime.tasks.client import joined_client, worker_client
@@ -44,8 +45,8 @@ class Runner:
     thread exists only in workers that have been sent more than one call at once.
     """
 
-    def __init__(self, channel: Channel, lease: str) -> None:
-        self._channel, self._lease = channel, lease
+    def __init__(self, channel: Channel, lease: str, preloaded: tuple[str, ...] = ()) -> None:
+        self._channel, self._lease, self._preloaded = channel, lease, preloaded
         self._definitions: dict[str, Definition] = {}
         self._functions: dict[str, Callable[..., Any]] = {}
         self._actor: Any = None
@@ -84,6 +85,8 @@ class Runner:
 
     def _perform(self, call: TaskSpec) -> tuple[Outcome, list[ObjectRef[Any]]]:
         try:
+            if call.role == "constructor":
+                compare_preloaded(self._preloaded)
             if call.setting:
                 self._follow_caller(call)
             if call.watch:
