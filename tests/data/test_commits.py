@@ -16,6 +16,8 @@ from drumline.data.io import staging
 from drumline.data.io.destination import Destination
 from drumline.data.io.listing import Listing
 from drumline.data.io.local import LocalStorage
+from drumline.data.io.s3_client import S3Client
+from drumline.data.io.s3_errors import BadKeysError, NotFoundError
 from drumline.data.io.written_names import WriteId, tag_in
 from drumline.data.output_folder import Folder
 from tests.support.fake_s3 import CUT_SHORT
@@ -471,3 +473,28 @@ def test_a_writer_that_wakes_after_a_later_write_knows_that_its_own_was_made(tmp
 def test_a_reader_completes_a_tables_first_write(new_table, monkeypatch, below):
     killed_after(0, table := Table((other := new_table()).name + "-new", other.options), monkeypatch)
     assert set(table.read(below)) == {"b0"}
+
+
+def test_a_reader_may_help_a_writer_whose_grant_hides_missing_keys(s3_store, monkeypatch):
+    table, copy = Table("s3://bucket/t", s3_store.options()), S3Client.copy
+    assert table.write("a0")
+    monkeypatch.setattr(staging, "for_each", lambda step, *arguments: list(map(step, *arguments)))
+
+    def forbidding(request):
+        def send(*arguments):
+            try:
+                return request(*arguments)
+            except NotFoundError:
+                raise BadKeysError("AccessDenied") from None
+
+        return send
+
+    def copy_late(*arguments):
+        monkeypatch.setattr(S3Client, "copy", forbidding(copy))
+        assert table.read() == ["b0"] * 2
+        S3Client.copy(*arguments)
+
+    monkeypatch.setattr(S3Client, "copy", copy_late)
+    monkeypatch.setattr(S3Client, "read", forbidding(S3Client.read))
+    assert table.write("b0")
+    assert table.folder.destination.read(f"{table.folder.path}/missing") is None

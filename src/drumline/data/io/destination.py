@@ -55,7 +55,7 @@ class Destination:
 
     def read(self, path: str, size: int | None = None) -> bytes | None:
         """The file, or its first bytes."""
-        with contextlib.suppress(FileNotFoundError):
+        with self._unless_missing(path):
             if not self.s3:
                 with open(path, "rb") as file:
                     return file.read(size)
@@ -102,7 +102,7 @@ class Destination:
 
     def move(self, source: str, target: str) -> None:
         """Does nothing if the source is gone: another process may be making the same moves."""
-        with contextlib.suppress(FileNotFoundError):
+        with self._unless_missing(source):
             if self.s3:
                 self.s3.copy(source, target)
                 return self.delete(source)
@@ -134,6 +134,16 @@ class Destination:
         if not self.s3:
             with contextlib.suppress(FileNotFoundError):
                 sync(folder)
+
+    @contextlib.contextmanager
+    def _unless_missing(self, path: str) -> Iterator[None]:
+        try:
+            yield
+        except FileNotFoundError:
+            pass
+        except BadKeysError:  # To a user who may list only a prefix, S3 does not admit that a key is missing.
+            if any(entry.path == path for entry in self.entries(os.path.dirname(path))):
+                raise
 
 
 def _local_entries(folder: str, recursive: bool) -> Iterator[Entry]:

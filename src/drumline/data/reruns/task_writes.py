@@ -15,8 +15,10 @@ from drumline.data.output_folder import Folder
 from drumline.data.reruns import marks
 from drumline.data.reruns.description import describe, frame_sources, request_form
 from drumline.data.reruns.rewrites import only_compacts, pinned_listings
+from drumline.data.reruns.write_history import note_workers_write
 from drumline.errors import ResumeError
 from drumline.runtime.context import current_worker
+from drumline.runtime.session_calls import call_in_session
 from drumline.runtime.tasks.client import Question, worker_client
 from drumline.runtime.tasks.messages import FindNotes, NoteForReruns, TaskSpec
 from drumline.runtime.tasks.notes import Recalled, place_of
@@ -96,6 +98,13 @@ class TaskWrite:
                 f"the task or step is being run again, and its earlier write to {self._folder.name} has "
                 "already replaced what may be its input. Nothing was written. Write to a folder that it does "
                 "not read, and empty it first if the rows differ in each run. Or write in the program"
+            )
+
+    def tell_the_program(self) -> None:
+        """Once it is made. A later attempt must not undo it, or undo another write by it."""
+        if scope := self._mark.scope:
+            call_in_session(
+                None, note_workers_write, self._note.folder, self._note.tag, self._note.read, scope
             )
 
     def _reads_an_earlier_runs_change(self) -> bool:

@@ -2,6 +2,7 @@
 
 import functools
 import hmac
+import threading
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -14,7 +15,10 @@ from drumline.data.reruns.description import fixed_sources
 from drumline.data.reruns.loaded_models import Load
 from drumline.data.reruns.program_code import Code
 from drumline.errors import ResumeError
-from drumline.runtime.reruns.job_log import JobLog
+from drumline.runtime.reruns.job_log import JobLog, job_log_of
+from drumline.runtime.reruns.once import recorded_results
+from drumline.runtime.session_calls import answering_session
+from drumline.runtime.tasks.notes import keys_of_scope
 
 
 class FolderVersion(NamedTuple):
@@ -44,6 +48,7 @@ class WriteNote(Struct, frozen=True, tag="write 1"):
     replaces: str = ""  # A digest of the newest file that it reads and deletes, unless it only compacts.
     code: Code | None = None  # Once it has finished, if it has functions.
     loads: list[Load] = []  # Likewise.
+    workers_tag: str = ""  # If a worker made it, under keys of `once`.
 
 
 class WriteHistory:
@@ -54,14 +59,29 @@ class WriteHistory:
         self.read_early: set[int] = set()  # Writes whose files a query read before the program came to them.
         self.misread_folder: str | None = None  # Such a query was meant to see the rows that it replaced.
         self.written: set[str] = set()  # The tags of this process's writes.
-        self._log = log
+        self._log, self._adding = log, threading.Lock()
         self._by_tag: dict[str, int] = {}
         for call, note in log.notes(WriteNote):
-            self.add(call.index, note)
+            # An unfinished `once` calls its tasks again, so their writes are not to be kept.
+            if not note.workers_tag or recorded_results(log).keys() & note.keys:
+                self.add(call.index, note)
 
     def add(self, index: int, note: WriteNote) -> None:
-        self.notes = self.notes | {index: note}  # Other threads may be going through it.
-        self._by_tag[tag_of(self._log, index)] = index
+        with self._adding:
+            self.notes = self.notes | {index: note}  # Other threads may be going through it.
+        self._by_tag[note.workers_tag or tag_of(self._log, index)] = index
+
+    def add_workers_write(self, folder: str, tag: str, read: set[str], keys: tuple[str, ...]) -> None:
+        log = self._log
+        log.add_written(folder)
+        if keys and tag not in self._by_tag:
+            inputs = self.inputs(self._by_tag[each] for each in read if each in self._by_tag)
+            note = WriteNote(folder, "", True, inputs=inputs, keys=keys, workers_tag=tag)
+            log.note(index := log.new_index(), note)
+            self.add(index, note)
+
+    def inputs(self, writers: Iterable[int]) -> dict[str, FolderVersion]:
+        return {self.notes[at].folder: FolderVersion(at, self.notes[at].since_attempt) for at in writers}
 
     def writer_of(self, path: str) -> int | None:
         return self._by_tag.get(tag_in(path))
@@ -79,7 +99,7 @@ class WriteHistory:
         """Whether a write's rows were made from another's, through any number of folders."""
         pending, seen = [index], set()
         while pending:
-            if (found := pending.pop()) not in seen and found > ancestor:
+            if (found := pending.pop()) not in seen and found > ancestor and found in self.notes:
                 pending += [each.call for each in self.notes[found].inputs.values()]
             seen.add(found)
         return ancestor in seen
@@ -100,6 +120,12 @@ class WriteHistory:
 @functools.cache
 def write_history_of(log: JobLog) -> WriteHistory:
     return WriteHistory(log)
+
+
+def note_workers_write(folder: str, tag: str, read: set[str], scope: str) -> None:
+    """A worker calls it in a submitted program."""
+    history = write_history_of(job_log_of(answering_session.get()))
+    history.add_workers_write(folder, tag, read, keys_of_scope.get(scope, ()))
 
 
 def tag_of(log: JobLog, index: int) -> str:

@@ -32,13 +32,15 @@ from drumline.data.reruns.loaded_models import loaded_models_of
 from drumline.data.reruns.program_code import Code
 from drumline.data.reruns.queries import queries_of, with_fixed_files
 from drumline.data.reruns.task_writes import TaskWrite
-from drumline.data.reruns.write_history import FolderVersion, WriteNote, tag_of, write_history_of
+from drumline.data.reruns.write_history import WriteNote, tag_of, write_history_of
 from drumline.errors import Error, ResumeError
 from drumline.runtime.reruns.job_log import JobLog, job_log_of
 from drumline.runtime.reruns.retries import last_end, variable_digests
 from drumline.runtime.session import Session
 from drumline.runtime.tasks import runner
 from drumline.runtime.tasks.notes import current_keys, scope_of
+
+_PROGRAM = "\0"  # As the last key of a scope.
 
 
 def write_once(
@@ -75,6 +77,7 @@ def _write_unlogged(log: JobLog, plan: Plan, folder: Folder, overwrite: bool) ->
     if not write.is_made():
         write.check_repeatable()
         _write(log, pinned, folder, write.tag, overwrite, write.own_tags)
+        write.tell_the_program()
 
 
 def _marks_for(pinned: Pinned, folder: Folder, own: marks.Mark | None) -> str:
@@ -104,14 +107,14 @@ class _WriteCall:
         variables = variable_digests(log.session.key)
         self._replaced = [] if rewrites.only_compacts(plan) else rewrites.replaced_input(plan, folder)
         # Its scope is not that of the program's tasks, whose writes the job's log does not have.
-        self._mark = marks.Mark(scope_of((None, *current_keys.get())), log.session.caller.attempt)
+        self._mark = marks.Mark(scope_of((*current_keys.get(), _PROGRAM)), log.session.caller.attempt)
         newest = max(self._replaced, key=lambda file: file.modified_ns, default=None)
         self._note = WriteNote(
             folder.url,
             digest_of([described.digest, described.unstable]),
             readings=described.readings,
             interval=described.interval,
-            inputs={notes[at].folder: FolderVersion(at, notes[at].since_attempt) for at in self._writers},
+            inputs=self._history.inputs(self._writers),
             since_attempt=log.session.caller.attempt,
             keys=current_keys.get(),
             listed=listed,
@@ -124,7 +127,7 @@ class _WriteCall:
         self._earlier = [
             _Earlier(index, note)
             for index, note in notes.items()
-            if (note.folder, note.keys) == (folder.url, self._note.keys)
+            if (note.folder, note.keys, note.workers_tag) == (folder.url, self._note.keys, "")
             and log.is_unclaimed(index)
             and index > log.last_write.get(folder.url, -1)
         ]
@@ -182,6 +185,7 @@ class _WriteCall:
             )
             _write(log, pinned, self._folder, tag, overwrite, own_tags)
         log.last_write[note.folder] = index
+        log.add_written(note.folder)
         opened = set(opened_files.read_by_queries) if self._has_functions else set()
         read = side_files.digests_of(side_files.named_by(self._texts) | opened, began)
         if side_files.have_changed(opened, began):

@@ -1,9 +1,11 @@
 """The log by which a submitted program's later attempts recognise the calls of earlier ones."""
 
 import contextlib
+import itertools
 import os
 import secrets
 import threading
+from collections.abc import Iterator
 from typing import Any, TypeVar
 
 import msgspec
@@ -47,6 +49,8 @@ class JobLog:
         self.has_begun_run = False  # This attempt has made a `train` call that no earlier one had.
         self.last_run: dict[str, int] = {}  # By name, the index of the last that this attempt came to.
         self.last_write: dict[str, int] = {}  # Likewise, by folder.
+        self._written: set[str] = set()  # The folders that this attempt or its workers have written.
+        self._above_written: set[str] = set()
         self.earlier: list[LoggedCall] = []
         if self.is_kept and session.caller.attempt:
             logged: list[LoggedCall] = []
@@ -74,6 +78,14 @@ class JobLog:
 
     def is_unclaimed(self, index: int) -> bool:
         return index in self._unclaimed
+
+    def add_written(self, folder: str) -> None:
+        self._written.add(folder)
+        self._above_written.update(_with_parents(folder))
+
+    def has_written_in(self, folder: str) -> bool:
+        """A write replaces all that is below its folder, so one to a partition or to its table counts too."""
+        return folder in self._above_written or not self._written.isdisjoint(_with_parents(folder))
 
     def own_run(self, name: str) -> str | None:
         """The id of the run that this attempt's last `train` of that name returned."""
@@ -148,6 +160,10 @@ class JobLog:
 
     def _request(self, index: int, note: Struct) -> NoteCall:
         return NoteCall(self.session.caller, index, msgspec.msgpack.encode(note))
+
+
+def _with_parents(folder: str) -> Iterator[str]:
+    return itertools.accumulate(folder.split("/"), "{}/{}".format)
 
 
 def is_main_thread() -> bool:

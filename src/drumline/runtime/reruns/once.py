@@ -44,9 +44,9 @@ def once(key: str, fn: Callable[[], T]) -> T:
     log = job_log_of(current_session()) if is_submitted() else None
     with _locks.setdefault(key, threading.RLock()):
         if key not in _results:
-            if log and key in _recorded(log):
+            if log and key in recorded_results(log):
                 _pass_over_calls(log, key)
-                _results[key] = _recorded(log)[key]
+                _results[key] = recorded_results(log)[key]
             else:
                 if log and log.is_kept:
                     log.confirm_complete()
@@ -59,7 +59,7 @@ def once(key: str, fn: Callable[[], T]) -> T:
 
 
 @functools.cache
-def _recorded(log: JobLog) -> dict[str, bytes]:
+def recorded_results(log: JobLog) -> dict[str, bytes]:
     return {note.key: note.result for _, note in log.notes(OnceNote)}
 
 
@@ -74,7 +74,7 @@ def _calls_by_key(log: JobLog) -> dict[str, list[tuple[int, str]]]:
 
 def _pass_over_calls(log: JobLog, key: str) -> None:
     for index, folder in _calls_by_key(log).get(key, ()):
-        if log.last_write.get(folder, -1) >= log.first_index:
+        if folder and log.has_written_in(folder):
             raise ResumeError(
                 f"the program was started again, and has written {folder} anew, which undid what "
                 f"once({key!r}) had written there. Put all the writes to that folder in calls of once"

@@ -12,6 +12,7 @@ from drumline.runtime.tasks.messages import TaskSpec
 
 # Of the `once` calls that are under way, outermost first. Only calls under equal keys can be the same.
 current_keys: ContextVar[tuple[str, ...]] = ContextVar("keys", default=())
+keys_of_scope: dict[str, tuple[str, ...]] = {}
 member_place: Callable[[], tuple[int, ...]] | None = None  # Set in a gang's member.
 
 
@@ -20,11 +21,14 @@ def place_of(call: TaskSpec) -> tuple[int, ...]:
     return member_place() if member_place else call.place
 
 
-@functools.lru_cache(maxsize=64)
-def scope_of(keys: tuple[str | None, ...]) -> str:
+@functools.cache
+def scope_of(keys: tuple[str, ...]) -> str:
     """The same in each attempt of a submitted program, and in no other job."""
     nonce = os.environ.get(NONCE_VARIABLE)
-    return hashlib.sha256(repr([nonce, *keys]).encode()).hexdigest()[:12] if nonce else ""
+    if not nonce:
+        return ""
+    keys_of_scope[scope := hashlib.sha256(repr([nonce, *keys]).encode()).hexdigest()[:12]] = keys
+    return scope
 
 
 class Recalled(NamedTuple):

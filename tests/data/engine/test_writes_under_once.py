@@ -1,0 +1,57 @@
+"""A restarted program does not undo what a finished `dl.once` wrote, whoever made either write."""
+
+import pytest
+
+from tests.data.engine.test_repeated_task_writes import STEPS
+from tests.data.engine.test_replaced_writers import column, submit
+
+MORE = """
+def make(target="fares"):
+    dl.range(1).select(fare=pl.col("id") + 1).write_parquet(HERE / target, overwrite=True)
+
+def correct(target):
+    dl.range(1).select(fare=pl.col("id") + 5).write_parquet(HERE / target, overwrite=True)
+"""
+CLEAN = "dl.once('clean', lambda: in_a_task(double))"
+
+
+def run(cluster, folder, steps, check):
+    return submit(cluster, f"HERE = pathlib.Path('{folder}')" + STEPS + MORE + steps, check=check)
+
+
+@pytest.mark.parametrize(
+    "steps, fare",
+    [
+        (f"make(); {CLEAN}; die_once()", 2),
+        (f"make(); {CLEAN}; dl.once('more', double); die_once()", 4),
+        ("make(); dl.once('clean', lambda: in_a_gang(double)); die_once()", 2),
+        ("make(); dl.once('clean', lambda: (in_a_task(double), die_once()))", 2),
+        ("make(); in_a_task(double); die_once()", 2),
+        (
+            f"dl.once('make', make); in_a_task(lambda: make('fares2')); {CLEAN}; die_once()",
+            2,
+        ),
+    ],
+)
+def test_a_tasks_rewrite_is_kept_or_made_again(shared_cluster, tmp_path, steps, fare):
+    run(shared_cluster, tmp_path, steps, check=True)
+    assert column(tmp_path / "fares", "fare") == [fare]
+
+
+@pytest.mark.parametrize(
+    "steps, refusal",
+    [
+        ("in_a_task(make); dl.once('clean', double)", "undid"),
+        (f"in_a_task(make); {CLEAN}", "undid"),
+        ("make(); dl.once('a', lambda: in_a_task(lambda: correct('fares')))", "undid"),
+        ("make('fares/day=1'); dl.once('a', lambda: correct('fares'))", "undid"),
+        (
+            "dl.range(2).with_columns(day='id').write_parquet(HERE / 'fares', partition_by='day', "
+            "overwrite=True); dl.once('a', lambda: correct('fares/day=1'))",
+            "undid",
+        ),
+        (f"make(); dl.read_parquet(HERE / 'fares').collect(); {CLEAN}", "between two writes"),
+    ],
+)
+def test_the_job_is_refused_if_it_cannot_have_the_right_rows(shared_cluster, tmp_path, steps, refusal):
+    assert refusal in run(shared_cluster, tmp_path, f"{steps}; die_once()", check=False).output
