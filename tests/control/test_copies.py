@@ -214,13 +214,7 @@ def test_a_node_that_takes_its_address_to_the_other_host_does_not_make_the_two_o
 
 @pytest.mark.xfail(strict=True, reason="the record moves on before the holders have noted the commit")
 def test_the_last_saved_checkpoint_counts_if_both_holders_of_an_unconfirmed_one_are_lost():
-    bench = Bench()
-    program, run = start(bench)
-    program.commit(run, 1, holders=["n2", "n3"]).result()
-    bench.wait(0.2)
-    bench.nodes["n0"].is_slow = bench.nodes["n1"].is_slow = True
-    answer = program.commit(run, 2, holders=["n0", "n1"])
-    assert not answer.done
+    bench = with_an_unconfirmed_commit()
     bench.kill("n0"), bench.kill("n1")
     bench.wait(130)
     assert saved_step(bench) == 1
@@ -280,3 +274,31 @@ def test_two_hosts_stay_two_if_one_returns_with_new_nodes():
         move_to_new_node(bench, id, "after the boot")
     bench.register("new-n0"), bench.register("new-n2")
     assert not admits_a_gang(bench)
+
+
+def with_an_unconfirmed_commit():
+    bench = Bench()
+    program, run = start(bench)
+    program.commit(run, 1, holders=["n2", "n3"]).result()
+    bench.wait(0.2)
+    bench.nodes["n0"].is_slow = bench.nodes["n1"].is_slow = True
+    assert not program.commit(run, 2, holders=["n0", "n1"]).done
+    return bench
+
+
+def test_a_step_that_a_reader_was_given_before_its_confirmation_is_not_gone_back_on():
+    bench = with_an_unconfirmed_commit()
+    given = saved_step(bench)
+    bench.kill("n0"), bench.kill("n1")
+    bench.wait(130)
+    assert saved_step(bench) >= given
+
+
+def test_a_holder_whose_answer_was_lost_brings_the_commit_back_and_condemns_nothing():
+    bench = with_an_unconfirmed_commit()
+    node = bench.nodes["n0"]
+    node.copies |= {order.artifact: order.revision for order in node.orders}
+    bench.kill("n0"), bench.kill("n1")
+    bench.wait(130)
+    bench.register("n0").result()
+    assert saved_step(bench) == 2
