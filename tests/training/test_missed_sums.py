@@ -1,13 +1,20 @@
 """A copy or a hub that misses sums never leaves the gang waiting for them."""
 
 import os
+import tracemalloc
 from types import SimpleNamespace
 from unittest.mock import Mock
+
+import numpy as np
+import pytest
 
 from drumline.training.collectives.connect import Listener
 from drumline.training.collectives.relay.frames import NO_BYTES, Header, Kind
 from drumline.training.collectives.relay.layout import Layout, RelayPeer
 from drumline.training.collectives.relay.reports import LinkLost, RelayProgress
+from drumline.training.collectives.relay.spill import Spill
+from drumline.training.collectives.relay.team_end import TeamEnd
+from drumline.training.collectives.relay.trees import Trees
 from drumline.training.collectives.relay.wires import Poller, Wires
 from drumline.training.driver.copies import messages as m
 from drumline.training.driver.copies.state import CopiesState
@@ -90,3 +97,41 @@ def test_a_hub_that_reports_a_lost_link_is_dropped():
     assert hubs.add_to(LAYOUT).spares == (5,)
     hubs.on_relay(Mock(), SimpleNamespace(relay=5, report=LinkLost(0, False)))
     assert hubs.add_to(LAYOUT).spares == ()
+
+
+def test_a_new_copys_relay_keeps_its_backlog_on_disk_and_gives_up_at_a_bound(tmp_path):
+    layout = Layout(((0,),), {0: RelayPeer("a", 0), 1: RelayPeer("b", 0, "follows")}, [[0]])
+    end = TeamEnd(1, layout, Trees(layout.teams), None, None, Spill(lambda: tmp_path))
+    tracemalloc.start()
+    try:
+        with pytest.raises(MemoryError):
+            for call in range(1200):
+                payload = np.full(2**20, call % 251, np.uint8)
+                end.on_sum(0, Header(Kind.SUM, call, 0, slices=1, length=len(payload)), payload)
+        assert tracemalloc.get_traced_memory()[1] < 100 * 2**20
+        for call in 0, 100, 1100:
+            assert bytes(end._results[call][0][1].data) == bytes([call % 251]) * 2**20
+    finally:
+        tracemalloc.stop()
+        end._results.clear()
+        end.board.close()
+        os.close(end.pieces_fd)
+
+
+@pytest.mark.parametrize(("pace", "is_dropped"), [(1, False), (0.5, True)])
+def test_a_new_replica_is_judged_by_the_same_calls_of_its_twin(pace, is_dropped):
+    """It is 4 s behind, among steps of 30 ms. Its twin is in a later stretch of quick calls."""
+    state, dropped = with_replica(), []
+    copy = state.teams[0].second
+    copy.stage = Stage.COMPARING
+    for tick in range(1, 33):
+        late = max(tick - 16, 0)
+        if tick == 17:
+            copy.stage = Stage.CATCHING_UP
+            state._measure(state.teams[0])
+        ahead, calls, own_calls = 8 * (tick - late) + 25 * late, 25 if late else 8, int(8 * pace)
+        reports = (0, ahead, calls, 0.2), (1, ahead, calls, 0.2), (2, own_calls * late, own_calls, 0.24)
+        for id, delivered, count, own_s in reports:
+            state.handle(m.Reported(id, RelayProgress(9, ahead, delivered, 0, count, own_s, {})))
+        dropped += kinds(state.handle(m.Ticked(None, False, True, None)), m.Drop)
+    assert bool(dropped) == is_dropped

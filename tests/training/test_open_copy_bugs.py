@@ -6,52 +6,14 @@ import sys
 import time
 from pathlib import Path
 
-import numpy as np
 import pytest
 
-from drumline.training.collectives.relay.frames import Header, Kind
-from drumline.training.collectives.relay.layout import Layout, RelayPeer
-from drumline.training.collectives.relay.reports import RelayProgress
-from drumline.training.collectives.relay.team_end import TeamEnd
-from drumline.training.collectives.relay.trees import Trees
-from drumline.training.driver.copies import messages as m
-from drumline.training.driver.copies.teams import Stage
 from tests.support.processes import is_running
 from tests.support.waiting import wait_for
-from tests.training.test_missed_sums import kinds, with_replica
 
 
 def events(cluster):
     return "\n".join(f"{each['kind']}: {each['text']}" for each in cluster.json("events"))
-
-
-PAST_A_NODES_BOUND = pytest.mark.xfail(strict=True, reason="a relay keeps up to 1.125 GiB of sums")
-
-
-@pytest.mark.parametrize("most_mib", [1200, pytest.param(150, marks=PAST_A_NODES_BOUND)])
-def test_a_new_copys_relay_gives_up_by_itself_when_sums_pile_up(most_mib):
-    layout = Layout(((0,),), {0: RelayPeer("a", 0), 1: RelayPeer("b", 0, "follows")}, [[0]])
-    end, payload = TeamEnd(1, layout, Trees(layout.teams), None, None), np.empty(2**20, np.uint8)
-    try:
-        with pytest.raises(MemoryError):
-            for call in range(most_mib):
-                end.on_sum(0, Header(Kind.SUM, call, 0, slices=1, length=len(payload)), payload)
-    finally:
-        end.board.close()
-        os.close(end.pieces_fd)
-
-
-@pytest.mark.xfail(strict=True, reason="a new copy's calls are compared with other calls of its twin")
-def test_a_replica_is_not_dropped_for_the_time_of_calls_that_took_its_twin_as_long():
-    """Its first calls each follow a step of 30 ms. Its twin is in a later stretch of quick calls."""
-    state, dropped = with_replica(), []
-    state.teams[0].second.stage = Stage.CATCHING_UP
-    for tick in range(1, 7):
-        ahead = 100 + 25 * tick
-        for id, delivered, calls, own_s in (0, ahead, 25, 0.2), (1, ahead, 25, 0.2), (2, 8 * tick, 8, 0.24):
-            state.handle(m.Reported(id, RelayProgress(9, ahead, delivered, 0, calls, own_s, {})))
-        dropped += kinds(state.handle(m.Ticked(None, False, True, None)), m.Drop)
-    assert not dropped
 
 
 @pytest.mark.xfail(strict=False, reason="a branch on the clock makes a new copy's variables differ")

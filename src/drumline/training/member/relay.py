@@ -11,6 +11,7 @@ from drumline.runtime.context import current_worker
 from drumline.training.collectives.connect import Listener
 from drumline.training.collectives.relay.loop import Relay
 from drumline.training.collectives.relay.reports import Report
+from drumline.training.collectives.relay.spill import Spill
 from drumline.training.member.lease import FileLease
 from drumline.training.relay_messages import (
     FILE_LEASE_S,
@@ -53,7 +54,8 @@ class RelayActor:
 
         try:
             channel = Channel.open(launch.driver, self._worker.key)
-            relay = Relay(launch.relay, launch.layout, self._listener, launch.sender.generation, tell)
+            spill = Spill(lambda: current_worker().scratch)
+            relay = Relay(launch.relay, launch.layout, self._listener, launch.sender.generation, tell, spill)
             if relay.team and launch.sender.copy:
                 relay.team.replayable = {}
             relay.poller.add(channel.fileno(), obey)

@@ -12,6 +12,7 @@ import numpy as np
 from drumline import linux
 from drumline.training.collectives import _atomics
 from drumline.training.collectives.relay.frames import STAMP_BYTES, Bytes
+from drumline.training.collectives.relay.spill import Spilled
 
 SEGMENT_BYTES = 8 * 2**20  # The longest vector for one call. Only what is used takes memory.
 RESULTS_KEPT = 4  # A member whose work others have done may be this far behind.
@@ -91,7 +92,7 @@ class Board:
     def has_room_for(self, call: int) -> bool:
         return min(self._taken) > call - RESULTS_KEPT
 
-    def fill(self, call: int, start: int, payload: Bytes) -> None:
+    def fill(self, call: int, start: int, payload: Bytes | Spilled) -> None:
         """One slice of a result that there is room for."""
         at = self._results_at + call % RESULTS_KEPT * SEGMENT_BYTES + start
         self._memory[at : at + len(payload)] = payload.data

@@ -12,6 +12,7 @@ from drumline.training.collectives.relay.frames import Bytes, Header, Kind
 from drumline.training.collectives.relay.hub import Hub
 from drumline.training.collectives.relay.layout import Layout
 from drumline.training.collectives.relay.reports import CopyHeld, LongSums, RelayProgress, Report
+from drumline.training.collectives.relay.spill import Spill
 from drumline.training.collectives.relay.team_end import TeamEnd
 from drumline.training.collectives.relay.trees import Trees
 from drumline.training.collectives.relay.wires import Poller, Wires
@@ -25,7 +26,13 @@ class Relay:
     """It decides nothing: it reports what goes wrong, and goes on with whatever layout it is given."""
 
     def __init__(
-        self, id: int, layout: Layout, listener: Listener, generation: int, tell: Callable[[Report], None]
+        self,
+        id: int,
+        layout: Layout,
+        listener: Listener,
+        generation: int,
+        tell: Callable[[Report], None],
+        spill: Spill | None = None,
     ) -> None:
         self.poller = Poller()
         self._id, self._tell = id, tell
@@ -34,7 +41,7 @@ class Relay:
         self._hub = Hub(layout, trees := Trees(layout.teams), self._send, tell)
         self.team: TeamEnd | None = None
         if layout.relays[id].team is not None:
-            self.team = TeamEnd(id, layout, trees, self._send, tell)
+            self.team = TeamEnd(id, layout, trees, self._send, tell, spill)
             self.poller.add(self.team.board.bell, self.team.on_offers)
         self._members: list[socket.socket] = []
         self._report_at, self._linked_version = 0.0, -1

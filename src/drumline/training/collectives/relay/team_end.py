@@ -19,12 +19,16 @@ from drumline.training.collectives.relay.frames import NO_BYTES, Bytes, Header, 
 from drumline.training.collectives.relay.hub import ANSWERS_TIMED
 from drumline.training.collectives.relay.layout import LONG_BYTES, Layout, Route, route_for
 from drumline.training.collectives.relay.reports import CallsUnmatched, CopyDiffers, LongSums, Report
+from drumline.training.collectives.relay.spill import Spill, Spilled
 from drumline.training.collectives.relay.trees import Trees
 from drumline.training.collectives.stamp import describe, mismatch
 
 CALLS_KEPT = 2  # No team is further behind the newest call, so a new hub can finish any that is open.
 MOST_BACKLOG_BYTES = 2**30
+MOST_IN_MEMORY_BYTES = 2**26
 WIDTHS = 4, 8, 8  # By type, as `_loop` numbers them.
+
+_Slices = dict[int, tuple[Header, Bytes | Spilled]]  # Of one result, by post.
 
 
 @dataclass(slots=True)
@@ -43,8 +47,15 @@ class TeamEnd:
     """
 
     def __init__(
-        self, id: int, layout: Layout, trees: Trees, send: Send, tell: Callable[[Report], None]
+        self,
+        id: int,
+        layout: Layout,
+        trees: Trees,
+        send: Send,
+        tell: Callable[[Report], None],
+        spill: Spill | None = None,
     ) -> None:
+        self._spill = spill
         self._id, self._send, self._tell = id, send, tell
         team = layout.relays[id].team
         assert team is not None
@@ -60,11 +71,11 @@ class TeamEnd:
         self._offer: Note | None = None
         self._open: _Contribution | None = None
         self._kept: deque[_Contribution] = deque(maxlen=CALLS_KEPT)
-        self._results: dict[int, dict[int, tuple[Header, Bytes]]] = {}  # By call and post.
+        self._results: dict[int, _Slices] = {}  # By call and post.
         self._answered: dict[tuple[int, int], int] = {}  # By post and relay, the newest call.
         self._previous = self._replayable_bytes = 0
         # Until a new copy is accepted, its delivered results are kept for a second set of members.
-        self.replayable: dict[int, dict[int, tuple[Header, Bytes]]] | None = None
+        self.replayable: dict[int, _Slices] | None = None
         self.use(layout)
 
     def use(self, layout: Layout) -> None:
@@ -130,6 +141,8 @@ class TeamEnd:
             replayable = self._replayable_bytes if self.replayable else 0
             if self.backlog_bytes + replayable > MOST_BACKLOG_BYTES + MOST_BACKLOG_BYTES // 8:
                 raise MemoryError(f"this copy has fallen over {MOST_BACKLOG_BYTES >> 20} MiB of sums behind")
+            if self._spill and self.backlog_bytes + replayable > MOST_IN_MEMORY_BYTES:
+                slices[header.post] = header, self._spill.keep(payload)
             if len(slices) == header.slices:
                 self.received = max(self.received, call + 1)
             self.advance()
@@ -192,7 +205,7 @@ class TeamEnd:
                 contribution.sent_to.add((post, hub))
                 self._send(hub, header, payload)
 
-    def _fill(self, own: _Contribution, slices: dict[int, tuple[Header, Bytes]]) -> None:
+    def _fill(self, own: _Contribution, slices: _Slices) -> None:
         """Each slice goes on the board as it comes, so that little is left when the last one does."""
         note = own.note
         for header, payload in list(slices.values())[own.filled :]:

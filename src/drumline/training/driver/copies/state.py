@@ -412,6 +412,9 @@ class CopiesState:
         elif gained_per_s > 0 or ((lacks_rows or gains_alone) and lag_s < longest_s):
             copy.is_waited_for = False
             self._measure(team)
+        elif self._keeps_replicas and lag_s < longest_s and copy.keeps_pace(self._now_s, choosing.NEAR_PACE):
+            copy.is_waited_for = False  # Its twin may be in a stretch of quicker calls.
+            self._measure(team)
         else:
             self._lose_race(team, copy, old.own, new.own)
 

@@ -7,6 +7,7 @@ from enum import IntEnum, auto
 from drumline.training.collectives.relay import reports
 from drumline.training.collectives.relay.layout import Standing
 from drumline.training.driver.copies.choosing import Backoff, Times
+from drumline.training.driver.copies.messages import TICK_S
 from drumline.training.repeats import Digests
 
 
@@ -43,6 +44,7 @@ class Copy:
     times: Times = field(default_factory=Times)
     marked: Times = field(default_factory=Times)  # Its times when the team's measurement began.
     marked_wait_s: float = 0  # How long the gang had waited for copies by then.
+    first_lag: tuple[float, float] | None = None  # When it was first found not to gain, and its lag then.
     is_waited_for: bool = False  # By the gang, in every other tick, until it is level.
     lacked_rows_at_s: float = 0  # When it was last seen to, as a new copy.
     is_warm: bool = False  # In a race, once the hub's reports have none of its late arrivals.
@@ -62,6 +64,11 @@ class Copy:
 
     def lag_s(self, now_s: float) -> float:
         return now_s - self.behind[0][0] if self.behind else 0
+
+    def keeps_pace(self, now_s: float, pace: float) -> bool:
+        """By its lag in seconds, which compares each call with the same call of its twin."""
+        since_s, lag_s = self.first_lag = self.first_lag or (now_s, self.lag_s(now_s))
+        return self.lag_s(now_s) - lag_s <= (pace - 1) * (now_s - since_s) + TICK_S
 
     def is_stranded(self, for_s: float) -> bool:
         """No relay keeps old results, so a copy that has missed one can never go on."""
