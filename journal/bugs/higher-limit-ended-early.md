@@ -7,9 +7,9 @@ text or `running = False`. `step += 1` above the test counted one step twice.
 
 **Cause.** Only more epochs made a finished run go on. Only a variable set to `True` just before the `break` was reset.
 
-**Fix.** The final checkpoint holds the integers that the tests for leaving name, or that the step had reached. The run goes on if one
+**Fix.** The final checkpoint holds the constant integers that the tests for leaving name, or that the step had reached. The run goes on if one
 is higher. Going on after any edit was rejected: a date in the function would then add a step at each resume, or pass a test
-with `==`. A flag is any plain value that the function's flow assigns only on the way out, and a resume gives it its earlier
+with `==`. A flag is a literal that the function assigns only on the way out, and a resume gives it its earlier
 value. If another flag stops the run short of its new limit, that is refused by name. When the batch in hand comes again, the
 loop's numeric variables are saved as they were before it, which costs a loop with a `break` one look at them in each step.
 A count in an attribute is not taken back, and a limit that is a float, or that only another function tests in units other than

@@ -9,7 +9,8 @@
 
 **Fix.** Such a resume starts at the same batch from the final state, as 0.4.0 did, but no longer trains the batch in hand twice. A
 `return` past a held `enumerate` gets the exact snapshot. The rest of the epoch is otherwise an epoch of its own, whose counts
-begin again, so a rate that comes from such a count is not that of one longer run. The resume says so. Restoring the epoch's
+begin again, so a rate that comes from such a count is not that of one longer run. The resume says so. If no batch is left, the epoch is over.
+ Restoring the epoch's
 variables as well was rejected: the code below the batch loop has already used them, as in `total /= count`, and
 `zip(range(step, limit), batches)` needs the final `step`. Training the epoch again from its start would take the step count
 below a saved one. A cap such as `islice(batches, n)` that ends the run's first epoch looks like a limit, unless `n` is a literal.

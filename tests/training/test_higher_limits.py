@@ -141,6 +141,38 @@ def never_reads_its_batch(gang, epochs, limit):
     return total
 
 
+def changes_phase_below_a_while(gang, epochs, limit):
+    seen, phase = [], "frozen"
+    for epoch in gang.epochs(epochs):
+        batches = epoch.batches(10)
+        while batch := next(batches, None):
+            if gang.step >= limit:
+                return seen
+            seen.append((phase, ids_of(gang, batch)))
+        phase = "whole"
+    return seen
+
+
+def notes_its_step(gang, epochs, limit):
+    def advance(state):
+        state["step"] += 1
+        state["is_done"] = state["step"] > 6  # Its warm-up.
+
+    state, summary, seen = {"step": 0, "is_done": False}, {"step": 0}, []
+    for epoch in gang.epochs(epochs):
+        is_done = False
+        for batch in epoch.batches(10):
+            seen.append((*state.values(), ids_of(gang, batch)))
+            advance(state)
+            if state["step"] >= limit:
+                summary["step"] = state["step"]
+                is_done = True
+                break
+        if is_done:
+            break
+    return seen
+
+
 def counts_first(gang, epochs, limit):
     steps, seen = 0, []
     for epoch in gang.epochs(epochs):
@@ -190,6 +222,7 @@ FORMS = {
             maps,
             never_reads_its_batch,
         ),
+        *(changes_phase_below_a_while, notes_its_step),
         *(returns_from_a_held_enumerate, notes_why, counts_first, limits_its_rows, stops_between_epochs),
     )
 }
@@ -227,6 +260,39 @@ def test_the_same_limit_returns_the_saved_result_after_another_edit():
 
     train(fit, 20270106, name="same")
     assert train(fit, 20270107, name="same", resume=True).values[0] == (8, 20270106)
+
+
+def test_a_countdown_that_stopped_the_run_is_no_limit():
+    def fit(gang):
+        patience = 2
+        for epoch in gang.epochs(9):
+            for _ in epoch.batches(10):
+                pass
+            patience -= 1
+            if patience == 0:
+                break
+
+    train(fit, name="countdown")
+    assert train(fit, name="countdown", resume=True).steps == 12
+
+
+def test_an_epoch_that_was_left_after_its_last_batch_is_over():
+    def fit(gang, limit):
+        means, is_done = [], False
+        for epoch in gang.epochs(9):
+            pairs, sums = enumerate(epoch.batches(10)), []
+            for _, batch in pairs:
+                sums.append(sum(ids_of(gang, batch)))
+                if gang.step + 1 >= limit:
+                    is_done = True
+                    break
+            means.append(sum(sums) / len(sums))
+            if is_done:
+                break
+        return means
+
+    train(fit, 6, name="last")
+    assert train(fit, 18, name="last", resume=True).values[0] == [1190] * 3
 
 
 def test_the_rest_of_an_epoch_survives_a_resize_and_a_restart():

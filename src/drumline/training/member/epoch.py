@@ -22,6 +22,15 @@ class Reading:
     batches: Iterator[tuple[Batch, int]] | None = None
     in_hand: tuple[int, int] | None = None  # The batch's rows, and the collective calls before it.
     is_over: bool = False
+    ahead: tuple[Batch, int] | None = None
+
+    def take(self) -> tuple[Batch, int] | None:
+        taken, self.ahead = self.peek(), None
+        return taken
+
+    def peek(self) -> tuple[Batch, int] | None:
+        self.ahead = self.ahead or next(self.batches or iter(()), None)
+        return self.ahead
 
 
 class Steps(Protocol):

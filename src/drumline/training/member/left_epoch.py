@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from drumline.training.checkpoints.format import LeftEpoch, Position, RankState
 from drumline.training.member.carried.arrays import arrays_in
 from drumline.training.member.carried.leaving import is_cut_at, stops_above_uses
+from drumline.training.member.epoch import Reading
 from drumline.training.member.snapshots import Pieces, Snapshots
 from drumline.training.member.tracking import Tracker
 
@@ -17,6 +18,7 @@ class LeftEpochs:
     def __init__(self, tracker: Tracker, snapshots: Snapshots) -> None:
         self._tracker, self._snapshots, self._habits = tracker, snapshots, tracker.habits
         self._left: LeftEpoch | None = None
+        self._is_trained = False  # The batch that was in hand then.
         self._pieces: Pieces = {}
         self._layouts: dict[str, object] = {}
         self._marks: dict[str, object] = {}  # Of the tracked objects that the rest of the epoch left alone.
@@ -34,7 +36,7 @@ class LeftEpochs:
         carrier = self._tracker.carrier
         way_out = carrier.way_out()
         is_unread = way_out.is_above_uses() if way_out else stops_above_uses(carrier.batch_calls)
-        is_trained = not is_unread and (has_called or not self._habits.steps_call)
+        self._is_trained = is_trained = not is_unread and (has_called or not self._habits.steps_call)
         position = replace(
             position, batch=(position.batch or 0) + is_trained, step=position.step + is_trained
         )
@@ -72,11 +74,14 @@ class LeftEpochs:
         self.forget()
         self._habits.cut_at = batch
 
-    def on_loop_end(self, is_late: bool) -> None:
+    def on_loop_end(self, reading: Reading, is_late: bool) -> None:
         """Call if an epoch's batches are unfinished. If `is_late`, the code below the loop has run."""
         if self._left and self._left.state:
             now = {} if is_late else self._tracker.marks_by_name()
             self._marks = {name: marks for name, marks in self._marks.items() if marks == now.get(name)}
+        # The code below the batch loop must not run for an epoch with no batches. A thread may still read.
+        elif self._left and self._is_trained and self._tracker.carrier.batch_calls and not reading.peek():
+            self._left = LeftEpoch(self._left.position, None)
 
     def add_to(self, final: RankState, pieces: Pieces) -> tuple[RankState, Pieces]:
         """What the code below the loop did to a tracked object stays, as in any resume.

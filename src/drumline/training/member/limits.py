@@ -5,7 +5,7 @@ from typing import Any
 
 from drumline.errors import ResumeError
 from drumline.training.checkpoints.format import Position
-from drumline.training.member.carried.exits import exits_at
+from drumline.training.member.carried.exits import Flag, exits_at
 from drumline.training.member.carried.frames import ActiveCall
 from drumline.training.member.carried.marks import Leaf, leaves_of, put_in_slot
 from drumline.training.member.tracking import Tracker
@@ -16,9 +16,9 @@ _FLAG_TYPES = bool, int, str, type(None)
 
 
 class Limits:
-    """A limit is an integer that a test for leaving the loop names, or that the step had reached there.
+    """A limit is a constant integer that a test for leaving names, or that the step had reached there.
 
-    A flag is a plain value that is assigned only on the way out of the batches.
+    A flag is a literal that is assigned only on the way out of the batches.
     """
 
     def __init__(self, tracker: Tracker, start: Position) -> None:
@@ -31,12 +31,14 @@ class Limits:
     def on_stop(self, position: Position, epoch: int) -> None:
         """Call where the loop is left early, in that epoch."""
         start, step, tested = self._start, position.step, self._tested()
-        has_finished_its_epoch = start.batch is not None and epoch == start.epoch == position.epoch - 1
+        has_finished_its_epoch = epoch == start.epoch == position.epoch - 1
         if step <= start.step + 1 or has_finished_its_epoch:
             self._check_stop(step)
+        leaves, baseline = self._tracker.leaves(), self._carrier.baseline
+        constants = {name: leaf for name, leaf in leaves.items() if baseline.is_constant(name, *leaf)}
         self.found = {
             name: value
-            for name, value in self._integers(self._tracker.leaves()).items()
+            for name, value in self._integers(constants).items()
             if abs(value - step) <= 1 or _last_word(name) in tested or name.startswith(_LITERAL)
             if value.bit_length() < 63 and name.isprintable()
         }
@@ -63,9 +65,8 @@ class Limits:
                 or (unset := self._unset.get(name, leaf.value)) == leaf.value
             ):
                 continue
-            # Below a `while` loop, a count of the epochs looks like one of the way out.
-            is_count = type(unset) is int and not all(call.site.own_loop is not None for call in calls)
-            is_cleared = _last_word(name) in flags and not is_count and put_in_slot(leaf, unset)
+            is_flag = Flag(_last_word(name), name.count(".") == 1, repr(leaf.value)) in flags
+            is_cleared = is_flag and put_in_slot(leaf, unset)
             if not is_cleared and type(leaf.value) is not int:
                 self._set[name] = leaf.value
         self._carrier.assign(variables)

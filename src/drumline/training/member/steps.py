@@ -270,7 +270,8 @@ class StepController:
             self._watched = self._tracker.carrier.watch_generator(on_break)
         elif reading.in_hand:
             self._end_batch(reading, *reading.in_hand)
-        for batch, rows in reading.batches:
+        while taken := reading.take():
+            batch, rows = taken
             reading.in_hand = rows, (calls := group.calls)
             self._summariser.before_step(self.step)
             self._hold(rows)
@@ -365,12 +366,11 @@ class StepController:
         if self.resizer:
             self.resizer.note_batches(marks, values.remade.keys())
         if is_here:
-            has_flags = self._had_finished and not self._is_open
-            if has_flags and resumption.state.epoch_start:
+            if self._had_finished and resumption.state.epoch_start:
                 self._limits.note_unset(leaves)
             values.restore(resumption, leaves, marks, is_resized, self.is_resumed)
-            if has_flags:
-                self._limits.clear_flags(tracker.carrier.batch_calls)
+        if self._had_finished and not self._is_open and (is_here or resumption.state.left_epoch):
+            self._limits.clear_flags(tracker.carrier.batch_calls)
         self.shown_step = None
         if is_resized:
 
@@ -433,7 +433,7 @@ class StepController:
             has_begun = self._group.calls != self._calls_before
         if self._epoch and not self._is_open and has_begun:
             if "data" in self.loaders:
-                self.guarded(self._left.on_loop_end, is_late)
+                self.guarded(self._left.on_loop_end, self._reading, is_late)
             self._next_epoch, self._next_batch = self._index + 1, None
         carrier.epochs_done, carrier.was_left_early = self._next_epoch - self._start.epoch, stage == "left"
         self.one_model.at_loop_end(is_late)

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from functools import cache
 from itertools import dropwhile, takewhile
 from types import CodeType
+from typing import NamedTuple
 
 from drumline.training.member.carried.bytecode import (
     Site,
@@ -21,6 +22,14 @@ _STATEMENTS = ("STORE_", "POP_TOP")
 _TESTS_TRUTH = ("POP_JUMP", "TO_BOOL", "JUMP_IF")
 
 
+class Flag(NamedTuple):
+    """A literal that is assigned on the way out of a loop, to something that its rounds do not assign."""
+
+    name: str
+    is_variable: bool  # Or else an attribute, a key or a global.
+    value: str  # Its `repr`.
+
+
 @dataclass(frozen=True)
 class Exits:
     """Of the loop that comes back to a site, within one round of the `for` loops around it."""
@@ -30,7 +39,7 @@ class Exits:
     tests: frozenset[int]  # The lines that decide whether to leave, apart from `if batch is None`.
     tested: frozenset[str | int]  # The names, keys and integers on those.
     statements: frozenset[int]  # Roughly, the lines of a round's assignments and bare calls.
-    flags: frozenset[str]  # The variables, attributes and keys that are assigned only on the way out.
+    flags: frozenset[Flag]
     assigned: frozenset[str]  # The variables that a round assigns.
     read: frozenset[str]  # Those that it reads.
     uses: tuple[tuple[str, int], ...]  # Each variable that the item goes to, with a line that reads it.
@@ -66,8 +75,12 @@ def exits_at(code: CodeType, site: Site) -> Exits:
         if "JUMP" in instructions[at].opname and not leaving.isdisjoint(after[at])
         if at - 1 - (instructions[at - 1].opname == "TO_BOOL") not in is_empty
     )
-    end = len(instructions) if site.own_loop is None else index_at(code, instructions[start].argval)
-    way_out = [at for at in ahead - cycle if cycle and (site.own_loop is None or start < at < end)]
+    if site.own_loop is not None:
+        way_out = [at for at in ahead - cycle if start < at < index_at(code, instructions[start].argval)]
+    else:
+        branches = (_branch(code, at, cycle) for at in cycle if line_of(instructions[at - 1]) in tests)
+        way_out = sorted(set[int]().union(*branches))
+    in_rounds = {place for at in cycle for place in _stored(instructions, at)}
     return Exits(
         line := line_of(instructions[start]),
         frozenset(word for each in instructions if line_of(each) == line for word in words_of(each)),
@@ -78,7 +91,12 @@ def exits_at(code: CodeType, site: Site) -> Exits:
         frozenset(
             line_of(instructions[at]) for at in cycle if instructions[at].opname.startswith(_STATEMENTS)
         ),
-        _stored(instructions, way_out) - _stored(instructions, cycle),
+        frozenset(
+            Flag(*place, value)
+            for at in way_out
+            for place in _stored(instructions, at) - in_rounds
+            for value in _literals_on(instructions, line_of(instructions[at]))
+        ),
         frozenset(name for at in cycle for name in reads_and_writes(instructions[at])[1]),
         frozenset(name for at in cycle for name in reads_and_writes(instructions[at])[0]),
         tuple((name, line_of(instructions[at])) for at in cycle - is_empty for name in reads[at]),
@@ -101,13 +119,35 @@ def _targets(below: list[dis.Instruction]) -> set[str]:
     return {name for each in stores for name in reads_and_writes(each)[1]}
 
 
-def _stored(instructions: list[dis.Instruction], indexes: Iterable[int]) -> frozenset[str]:
-    found: set[object] = set()
-    for at in indexes:
-        if (each := instructions[at]).opname == "STORE_SUBSCR":
-            found.update(words_of(instructions[at - 1]) if "CONST" in instructions[at - 1].opname else ())
-        elif "_FAST" in each.opname:
-            found |= reads_and_writes(each)[1]
-        elif each.opname.startswith("STORE_"):
-            found.add(each.argval)
-    return frozenset(each for each in found if isinstance(each, str))
+def _branch(code: CodeType, test: int, cycle: set[int]) -> set[int]:
+    """The block under that test, if it leaves the loop. Only indentation shows where a `while` ends."""
+    instructions, after, indents = instructions_of(code), successors_in(code), dict[int, int]()
+    for each in instructions:
+        if each.positions and (column := each.positions.col_offset) is not None:
+            indents[line_of(each)] = min(column, indents.get(line_of(each), column))
+    indent = indents.get(line := line_of(instructions[test - 1]), 0)
+    outside = {
+        at
+        for at, each in enumerate(instructions)
+        if line_of(each) != line and indents.get(line_of(each), indent + 1) <= indent
+    }
+    return _reached(after[test], after.__getitem__, cycle | outside)
+
+
+def _stored(instructions: list[dis.Instruction], at: int) -> set[tuple[str, bool]]:
+    """The first two fields of a `Flag`."""
+    if (each := instructions[at]).opname == "STORE_SUBSCR":
+        key = instructions[at - 1]
+        return {(key.argval, False)} if key.opname == "LOAD_CONST" and type(key.argval) is str else set()
+    if "_FAST" in each.opname:
+        return {(name, True) for name in reads_and_writes(each)[1]}
+    is_named = each.opname.startswith("STORE_") and type(each.argval) is str
+    return {(each.argval, each.opname == "STORE_DEREF")} if is_named else set()
+
+
+def _literals_on(instructions: list[dis.Instruction], line: int) -> set[str]:
+    found = set()
+    for each in instructions:
+        if line_of(each) == line and each.opname in ("LOAD_CONST", "LOAD_SMALL_INT", "LOAD_COMMON_CONSTANT"):
+            found |= {each.argrepr, *map(repr, each.argval if type(each.argval) is tuple else [each.argval])}
+    return found

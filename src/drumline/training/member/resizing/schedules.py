@@ -49,12 +49,13 @@ class StepChange:
         position, asked = self.resumption.position, self.resumption.state.batch_count
         names = stepped_schedulers(tracker.leaves(), position.epoch)
         divisors = _divisors(tracker, made)
+        is_constant = tracker.carrier.baseline.is_constant  # Set-up cannot ask for the number of batches.
         for name, leaf in made.items():
             if type(leaf.value) is not int or leaf.value <= position.step:
                 continue
             if marks[name] in saved:
                 is_length = (
-                    asked and leaf.value == self.epochs * asked and not _is_constant(tracker, name, leaf)
+                    asked and leaf.value == self.epochs * asked and not is_constant(name, *leaf)
                 ) or (
                     leaf.value >= LEAST_LENGTH
                     and _is_setting(name, leaf)
@@ -117,9 +118,3 @@ def _is_setting(name: str, leaf: Leaf) -> bool:
     holder, key = leaf.slot or (None, name)
     is_table = isinstance(holder, dict) and key != name and len(holder) >= LEAST_LENGTH
     return not (is_table or isinstance(holder, list))
-
-
-def _is_constant(tracker: Tracker, name: str, leaf: Leaf) -> bool:
-    """Set-up cannot ask for the number of batches, so its constant does not come from that answer."""
-    holder, key = leaf.slot or (None, name)
-    return tracker.carrier.baseline.held(None if key == name else holder, key) is leaf.value
