@@ -81,7 +81,8 @@ class LeftEpochs:
             self._marks = {name: marks for name, marks in self._marks.items() if marks == now.get(name)}
         # The code below the batch loop must not run for an epoch with no batches. A thread may still read.
         elif self._left and self._is_trained and self._tracker.carrier.batch_calls and not reading.peek():
-            self._left = LeftEpoch(self._left.position, None)
+            left = self._left.position
+            self._left = LeftEpoch(replace(left, epoch=left.epoch + 1, batch=None, resizes=()), None, rows=0)
 
     def add_to(self, final: RankState, pieces: Pieces) -> tuple[RankState, Pieces]:
         """What the code below the loop did to a tracked object stays, as in any resume.
