@@ -1,0 +1,62 @@
+"""A program with several stages that starts again leaves the name, and a shared file, with its last stage."""
+
+import pytest
+
+from tests.training.restarting import answer_of
+
+STAGES = """
+def stage(weight, began=0.0, save=False):
+    def fit(gang):
+        gang.track(w=np.array([weight + 0 * began]))
+        save and np.save(top / "w.npy", [weight])
+    dl.train(fit, workers=1, name="m")
+
+in_task = lambda weight: dl.get(dl.remote(stage).remote(weight))
+"""
+NIGHTS = {
+    "a task under a key": "stage(1), dl.once('2', lambda: in_task(2))",
+    "a task first": "in_task(1), stage(2)",
+    "a task before a key": "in_task(1), dl.once('2', lambda: stage(2))",
+    "a new first stage": "stage(1, time.time()), dl.once('2', lambda: stage(2))",
+    "and a third": "stage(0, time.time()), dl.once('1', lambda: in_task(1)), stage(2)",
+}
+WEIGHT = "dl.load_checkpoint('m').state['w'].item()"
+
+
+@pytest.mark.parametrize("night", NIGHTS.values(), ids=NIGHTS)
+def test_the_name_gives_the_last_stage_in_the_job_and_after_it(cluster, night):
+    assert answer_of(cluster, f"{STAGES}{night}\nlose_machine(), answer({WEIGHT})") == [2]
+    assert float(cluster.run(f"import drumline as dl\nprint({WEIGHT})").stdout) == 2
+
+
+LATER_STAGES = {
+    "under a key": "dl.once('2', lambda: stage(2, save=True)), lose_machine()",
+    "unfinished": """
+from drumline.protocol.call_messages import ListCalls
+
+def fit(gang):
+    gang.track(total=(total := np.zeros(1)))
+    for epoch in gang.epochs(3):
+        for batch in epoch.batches(25):
+            while gang.step == 5 and (top / "hold").exists():
+                time.sleep(0.02)
+            total += 1
+        epoch.index or np.save(top / "w.npy", [2])
+
+def until_it_is_noted():
+    session, notes = dl.connect(), [b""]
+    while b"w.npy" not in notes[-1]:
+        calls = session.run(session.leader.call(ListCalls(session.caller)))
+        notes = [call.note for call in calls if b"uses 1" in (call.note or b"")]
+        time.sleep(0.02)
+
+train_and_lose_machine(dl.range(75), fit, before_loss=until_it_is_noted)
+""",
+}
+
+
+@pytest.mark.parametrize("later", LATER_STAGES.values(), ids=LATER_STAGES)
+def test_a_file_has_what_each_stage_left_in_it(cluster, later):
+    load = "np.load(top / 'w.npy').item()"
+    program = f"{STAGES}stage(1, save=True)\nfirst = {load}\n{later}\nanswer(first, {load})"
+    assert answer_of(cluster, program) == [1, 2]
