@@ -19,6 +19,7 @@ from drumline.training.checkpoints.format import Position
 from drumline.training.repeats import StepRecord
 from drumline.training.reruns.loads import LoadNote
 from drumline.training.reruns.notes import OldPlanNote, TrainNote
+from drumline.training.reruns.task_runs import TaskStartNote
 from drumline.training.reruns.trials import FirstStepsNote
 from drumline.training.reruns.uses import UsesNote
 
@@ -117,6 +118,17 @@ RETURNED_RUNS = [replace(RUN, ranked_at=150.0, was_returned=True, opener="lease"
 def test_the_notes_of_results_and_starts_open_whole():
     notes = FIXTURE.with_name("call-notes-6.bin").read_bytes()
     assert msgspec.msgpack.decode(notes, type=list[UsesNote | TrainNote]) == RESULTS_AND_STARTS
+
+
+RUNS_OF_TASKS = [
+    OnceNote("tune", b"pickle", {"nightly": "r2"}),
+    TaskStartNote("nightly", "scope", "", {True: "r1"}),
+]
+
+
+def test_the_notes_of_tasks_runs_open_whole():
+    notes = FIXTURE.with_name("call-notes-7.bin").read_bytes()
+    assert msgspec.msgpack.decode(notes, type=list[OnceNote | TaskStartNote]) == RUNS_OF_TASKS
 
 
 def test_a_stored_run_keeps_its_opener_and_that_it_was_returned():

@@ -11,6 +11,7 @@ from drumline.errors import Error, PicklingError, ResumeError
 from drumline.runtime.connecting import current_session
 from drumline.runtime.context import in_worker, is_submitted
 from drumline.runtime.reruns.job_log import MAX_CONTENT_BYTES, AnyNote, JobLog, job_log_of
+from drumline.runtime.reruns.stages import stages_of
 from drumline.runtime.serialization import unpack
 from drumline.runtime.tasks.notes import current_keys
 from drumline.runtime.tasks.refs import pack_with_refs
@@ -26,6 +27,7 @@ _locks: dict[str, threading.RLock] = {}
 class OnceNote(Struct, frozen=True, tag="once 1"):
     key: str
     result: bytes
+    worker_runs: dict[str, str] = {}  # By name, the last run that its tasks and actors trained.
 
 
 def once(key: str, fn: Callable[[], T]) -> T:
@@ -45,14 +47,18 @@ def once(key: str, fn: Callable[[], T]) -> T:
     with _locks.setdefault(key, threading.RLock()):
         if key not in _results:
             if log and key in recorded_results(log):
+                index, note = _notes_by_key(log)[key]
+                calls = (each[0] for each in _calls_by_key(log).get(key, ()))
+                stages_of(log).pass_over(calls, note.worker_runs, index)
                 _pass_over_calls(log, key)
-                _results[key] = recorded_results(log)[key]
+                _results[key] = note.result
             else:
                 if log and log.is_kept:
                     log.confirm_complete()
+                first = len(stages_of(log).worker_runs) if log else 0
                 result = _pickled(key, _call_under(key, fn))
                 if log and log.is_kept:
-                    log.note(log.new_index(), OnceNote(key, result))
+                    log.note(log.new_index(), OnceNote(key, result, stages_of(log).last_by_workers(first)))
                 _results[key] = result
     copy: T = unpack(memoryview(bytearray(_results[key])))  # Its arrays are then writable.
     return copy
@@ -60,7 +66,12 @@ def once(key: str, fn: Callable[[], T]) -> T:
 
 @functools.cache
 def recorded_results(log: JobLog) -> dict[str, bytes]:
-    return {note.key: note.result for _, note in log.notes(OnceNote)}
+    return {key: note.result for key, (_, note) in _notes_by_key(log).items()}
+
+
+@functools.cache
+def _notes_by_key(log: JobLog) -> dict[str, tuple[int, OnceNote]]:
+    return {note.key: (call.index, note) for call, note in log.notes(OnceNote)}
 
 
 @functools.cache

@@ -15,11 +15,14 @@ from drumline.data.reruns.queries import QueriesNote, queries_of
 from drumline.data.reruns.write_history import write_history_of
 from drumline.errors import Error, GangFailedError, ResumeError, TaskError
 from drumline.protocol.backup_messages import AwaitBackup
-from drumline.protocol.call_messages import RUN_ID, ReturnRun
+from drumline.protocol.call_messages import RUN_ID
 from drumline.protocol.control_messages import GetRun
+from drumline.runtime.context import in_worker
 from drumline.runtime.reruns.job_log import JobLog, is_main_thread, job_log_of
 from drumline.runtime.reruns.retries import doubts_at_end
+from drumline.runtime.reruns.stages import note_worker_run, stages_of
 from drumline.runtime.session import Session
+from drumline.runtime.session_calls import call_in_session
 from drumline.training.driver.coordinator import Coordinator, FinishedRun, OtherRunError
 from drumline.training.driver.inputs import Inputs
 from drumline.training.driver.old_runs import naming_misread_file
@@ -50,7 +53,10 @@ def run_call(session: Session, fn: Callable[..., object], spec: TrainSpec) -> Fi
     _check_name(spec)
 
     def train(ended_run: str | None) -> FinishedRun:
-        return session.run(_coordinate(session, TrainCall(log.new_index(), ended_run), spec))
+        finished = session.run(_coordinate(session, TrainCall(log.new_index(), ended_run), spec))
+        if spec.name and in_worker() and not ended_run:
+            call_in_session(None, note_worker_run, spec.name, finished.artifact.owner)
+        return finished
 
     return TaskRuns(call, spec.name).train(train) if spec.name and (call := running_task()) else train(None)
 
@@ -130,6 +136,8 @@ class _Call:
         """The code below a finished run's loop also writes again any files of its own that are gone."""
         session, began = self._log.session, time.time() - side_files.CLOCK_LAG_S
         if match.call.run and (match.doubt not in (None, Doubt.ROUND) or side_files.changes(old.outputs)):
+            for path, index in self._evidence.written_later(match.call, old).items():
+                stages_of(self._log).set_aside(path, index)
             verdict = session.run(repeat_end(session, match.spec, match.call.run))
             if lost := side_files.missing_outputs(old.outputs, began):
                 raise _NotShownError(NotCompared("the code below the loop does not write it again"), lost[0])
@@ -163,19 +171,18 @@ class _Call:
             return self._train(call.index, old, match.spec, match)
         if match.differs:
             session.run(self._confirm(match))
+        (stages := stages_of(self._log)).put_back(call.index)
         if call.state == "finished":
             self._confirm_end(match, old)
         self._replaces = old.replaces
+        if self._name and call.run and call.state == "finished":
+            stages.come_to(self._name, call.index, self._matcher.present.note.after or 0)
+            is_gone_back_to = old.precedes_retry and not later_rounds(self._log, self._name)
+            if is_gone_back_to or self._name in stages.overtaken:
+                stages.give_name(self._name, call.run)
         if not old.ended_at:
             self._note_end(call.index, old, None, time.time())
         elif old.precedes_retry:
-            if (
-                self._name
-                and call.run
-                and call.state == "finished"
-                and not later_rounds(self._log, self._name)
-            ):
-                session.run(session.leader.call(ReturnRun(session.caller, call.run)))
             self._log.note(call.index, self._taken_over(old))
         return session.run(_coordinate(session, TrainCall(call.index, ended_run=call.run), match.spec))
 
@@ -252,6 +259,7 @@ class _Call:
             nonlocal note
             if match and match.differs:
                 await self._confirm(match, inputs)
+            stages_of(self._log).put_back(index)
             used.start()
             if note.precedes_retry:
                 self._log.note_soon(index, note := structs.replace(self._taken_over(note), ended_at=0))

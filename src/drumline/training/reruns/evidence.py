@@ -106,6 +106,20 @@ class Evidence:
         uses = filter(None, (uses_of(self._log, call.index)[1] for call in edited))
         return any(load.name == name for each in uses for load in each.loads)
 
+    def written_later(self, call: LoggedCall, old: TrainNote) -> dict[str, int]:
+        """Those of a run's files that later runs have written over, each with the last one's index."""
+        changes = side_files.changes(old.outputs)
+        paths = {
+            path for path, at in changes.items() if 0 < at < self._now.interval.start and os.path.isfile(path)
+        }
+        found: dict[str, int] = {}
+        for later, note in self._log.notes(TrainNote):
+            if later.index > call.index and self._log.is_unclaimed(later.index):
+                uses = uses_of(self._log, later.index)[1]
+                written = {*note.outputs, *note.results, *(uses.outputs if uses else ())}
+                found |= dict.fromkeys(paths & written, later.index)
+        return found
+
     def _as_left(self, name: str | None, old: TrainNote, files: dict[str, str]) -> set[str]:
         kept = files.keys() - side_files.changes(files).keys()
         if not name and old.code != self._now.code:  # Then only the file ties the two calls together.

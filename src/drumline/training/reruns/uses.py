@@ -118,7 +118,7 @@ class UsesWatch:
         written = side_files.names_of(self.written | set(self._by_tasks.written))
         kept = dict([each for each in files.items() if each[0] not in written][: side_files.MOST_FILES])
         modules = (old.code.modules if old else {}) | code.modules
-        before, self._present = self._present, set(filter(os.path.isfile, self.written))
+        before, self._present = self._present, set(filter(os.path.isfile, self.written | self.results))
         earlier = (
             path for path in (old.outputs if old else ()) if path in self.cleared or os.path.isfile(path)
         )
