@@ -28,6 +28,37 @@ UNREACHABLE = """
         reader.NODE_RETURN_S = 1
     print(dl.load_checkpoint("run").state["weights"].sum())
 """
+# The first node on which a member reads a checkpoint never reaches its holders.
+CUT_OFF = """
+import pathlib
+from drumline.runtime import context
+from drumline.storage import artifact_client
+
+def read_unless_cut_off(*arguments, read=artifact_client.read_part_blocking):
+    node, noted = context._current.lease.node, pathlib.Path(__file__).with_name("cut off")
+    if not noted.exists():
+        noted.write_text(node)
+    if noted.read_text() == node:
+        raise artifact_client.OutOfReachError("connection refused")
+    return read(*arguments)
+
+artifact_client.read_part_blocking = read_unless_cut_off
+"""
+RESUMED = """
+    import numpy as np
+    import drumline as dl
+
+    def fit(gang, epochs):
+        gang.track(weights=(weights := np.arange(300_000.0)))
+        for epoch in gang.epochs(epochs):
+            for batch in epoch.batches(5):
+                weights += 1
+        return weights[0]
+
+    for epochs in 1, 2:
+        options = dict(workers=1, name="run", resume=epochs > 1, max_restarts=4)
+        print(dl.train(lambda gang: fit(gang, epochs), dl.range(10), **options).values[0])
+"""
 FINAL = """
     import os, sys, time
     import drumline as dl
@@ -72,3 +103,13 @@ def test_the_final_checkpoint_waits_five_minutes_for_a_second_machine(make_clust
     else:
         assert program.wait(check=False).returncode != 0
         assert "the final checkpoint could not be saved" in program.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="the gang goes back to the same node until its restarts are used up")
+def test_a_gang_leaves_a_node_that_cannot_reach_the_holders(make_cluster, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(CUT_OFF)
+    cluster = make_cluster(up=False)
+    cluster.env["PYTHONPATH"] = str(tmp_path)
+    cluster.up(nodes=4, slots=2, memory="64MB")
+    program = cluster.run(RESUMED)
+    assert program.stdout.split() == ["2.0", "4.0"] and "connection refused" in program.stderr
