@@ -105,7 +105,6 @@ def test_the_final_checkpoint_waits_five_minutes_for_a_second_machine(make_clust
         assert "the final checkpoint could not be saved" in program.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="the gang goes back to the same node until its restarts are used up")
 def test_a_gang_leaves_a_node_that_cannot_reach_the_holders(make_cluster, tmp_path):
     (tmp_path / "sitecustomize.py").write_text(CUT_OFF)
     cluster = make_cluster(up=False)

@@ -164,7 +164,8 @@ class GenerationState:
             case messages.NoEpochsLeft():
                 return self._end(AlreadyFinishedError())
             case messages.CheckpointUnreadable():
-                return self._end(GenerationLostError(event.detail, checkpoint_unreadable=True))
+                node = self._nodes[event.sender.rank]
+                return self._end(GenerationLostError(event.detail, checkpoint_unreadable=True, reader=node))
             case MemberExited():
                 return self._on_exit(event.exit)
             case MemberCutOff():
