@@ -41,3 +41,15 @@ def test_two_versions_of_a_preloaded_library_are_refused(make_cluster):
     dl.get([each.read.remote() for each in readers])
     """
     assert "the library units is version" in c.run(program, check=False).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only workers are compared with each other")
+def test_a_program_with_another_version_than_its_workers_is_refused(make_cluster):
+    c, sites = make_cluster(up=False), []
+    for version in 1, 2:
+        c.write("units.py,,", f"site{version}/units-{version}.0.dist-info/RECORD")
+        sites.append({"PYTHONPATH": str(c.write(f"FACTOR = {version}", f"site{version}/units.py").parent)})
+    c.cli("up", "--nodes=1", "--slots=1", "--memory=64MB", env=sites[0])
+    program = "import drumline as dl, units\n"
+    program += "print(units.FACTOR, dl.get(dl.remote(lambda: units.FACTOR).remote()))"
+    assert c.run(program, check=False, env=sites[1]).stdout != "2 1\n"

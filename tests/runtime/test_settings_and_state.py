@@ -94,6 +94,16 @@ SETTINGS = {
         "def main():\n    def prepare(): m.load()\n    prepare()\nmain()",
         "len(m.WORDS)",
     ),
+    "loader_behind_a_class_that_is_sent": (
+        "WORDS = []\ndef load(): WORDS or WORDS.extend('ab')",
+        "def prepare(): m.load()\nclass Job:\n    def run(self): prepare()\nJob().run()",
+        "Job and len(m.WORDS)",
+    ),
+    "loader_that_is_a_class_method": (
+        "class Config:\n    rate = 1\n    @classmethod\n    def load(cls): cls.rate = 2",
+        "m.Config.load()",
+        "m.Config.rate",
+    ),
     "large_table": (
         "WORDS = []\ndef load(): WORDS or WORDS.extend(range(200_000))",
         "m.load()",
@@ -460,6 +470,24 @@ def test_a_setting_is_a_value_of_the_functions_that_read_it_or_its_copy(shared_c
     assert run(shared_cluster, program, config=config, trainer=trainer) == [str(counted)]
 
 
+SET_UP = "pid = None\ndef set_up():\n    global pid\n    pid = os.getpid()\n"
+
+
+@pytest.mark.parametrize(
+    ("more", "question"),
+    [
+        ("class Own:\n    def check(self): return pid or set_up() or pid", "attrgetter('check')(m.Own())()"),
+        ("ALL = []\n@ALL.append\ndef check(): return pid or set_up() or pid", "m.ALL[0]()"),
+        ("def check():\n    import late\n    return late.check()", "m.check()"),
+    ],
+    ids=["a library's call", "a registry", "a module that only workers import"],
+)
+def test_a_set_up_that_workers_reach_by_a_hidden_way_is_their_own(shared_cluster, more, question):
+    shared_cluster.write("import m\ndef check(): return m.pid or m.set_up() or m.pid", "late.py")
+    program = "from operator import attrgetter\nm.set_up()"
+    assert answer(shared_cluster, SET_UP + more, program, f"{question} == os.getpid()") == "True\n"
+
+
 def test_a_cache_that_the_program_has_replaced_and_filled_stays_behind(shared_cluster):
     module = "PIDS = {}\ndef reset():\n    global PIDS\n    PIDS = {}\n"
     module += "def ask(key): return PIDS.setdefault(key, os.getpid()) == os.getpid()"
@@ -470,3 +498,15 @@ def test_a_cache_that_the_program_has_replaced_and_filled_stays_behind(shared_cl
 def test_a_new_object_still_shares_its_part_with_one_that_the_import_made(shared_cluster):
     module, program = "PART, WHOLE = [], None", "import collections\nm.WHOLE = collections.deque([m.PART])"
     assert answer(shared_cluster, module, program, "m.PART.extend('ab') or len(m.WHOLE[0])") == "2\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a library's object is not looked into")
+@pytest.mark.parametrize(
+    ("module", "program", "question"),
+    [
+        ("import io\nTEXT = io.StringIO()", "m.TEXT.write('2')", "m.TEXT.getvalue()"),
+        ("import functools\n@functools.cache\ndef get(): return [1]", "m.get()[0] = 2", "m.get()[0]"),
+    ],
+)
+def test_a_change_inside_a_librarys_object_reaches_workers(shared_cluster, module, program, question):
+    assert answer(shared_cluster, module, program, question) == "2\n"

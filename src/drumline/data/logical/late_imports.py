@@ -1,19 +1,15 @@
 """What a function can reach in the user's modules that it imports in its body. Only a worker may run them."""
 
 import ast
-import contextlib
 import functools
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from importlib.machinery import PathFinder
-from importlib.util import resolve_name
-from pathlib import Path
 from types import CodeType
 from typing import NamedTuple
 
 from drumline.runtime.code_names import imports_in, nested_code
+from drumline.runtime.imports.unloaded import sources_behind
 from drumline.runtime.imports.uses import parsed
-from drumline.runtime.ownership import is_installed
 
 _ALWAYS = ""
 _PICKS_BY_NAME = "getattr", "globals", "vars", "eval"
@@ -28,7 +24,7 @@ class _Part(NamedTuple):
 
 def reach_of_imports(code: CodeType, package: str | None, others: Iterable[CodeType]) -> set[str]:
     """The names that are mentioned there, as far as names alone tell. `others` may be handed the modules."""
-    pending = [part for source in _sources(imports_in(code), package) for part in _parts(source)]
+    pending = [part for source in sources_behind(imports_in(code), package) for part in _parts(source)]
     codes = (each for outer in (code, *(others if pending else ())) for each in nested_code(outer))
     known = {_ALWAYS, *(name for each in codes for name in each.co_names)}
     names = set[str]()
@@ -41,34 +37,6 @@ def reach_of_imports(code: CodeType, package: str | None, others: Iterable[CodeT
         names = names.union(*(part.mentions for part in ready))
         known |= names
     return names
-
-
-def _sources(imports: Iterable[str], package: str | None) -> Iterator[bytes]:
-    pending, seen = [(each, package) for each in imports], set()
-    for name, package in pending:
-        with contextlib.suppress(ImportError, OSError):
-            folders, parts = None, resolve_name(name, package).split(".")
-            for count, part in enumerate(parts, 1):
-                if not (spec := PathFinder.find_spec(part, folders)) or is_installed(spec.origin or "/-"):
-                    break
-                if spec.origin and spec.origin not in seen and spec.origin.endswith(".py"):
-                    seen.add(spec.origin)
-                    yield (source := Path(spec.origin).read_bytes())
-                    parent = ".".join(parts[: count - (spec.submodule_search_locations is None)])
-                    pending += ((each, parent) for each in _imports(source))
-                folders = list(spec.submodule_search_locations or ())
-
-
-@functools.cache
-def _imports(source: bytes) -> list[str]:
-    imports: list[str] = []
-    for node in ast.walk(parsed(source)):
-        match node:
-            case ast.Import(aliases):
-                imports += (each.name for each in aliases)
-            case ast.ImportFrom(module, aliases, level):
-                imports += ("." * level + ".".join(filter(None, [module, each.name])) for each in aliases)
-    return imports
 
 
 @functools.cache

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator
 from types import FunctionType, ModuleType
 
 from drumline.runtime.imports.places import Code, Program, key_of, keys_of
+from drumline.runtime.imports.unloaded import sources_behind, words_in
 from drumline.runtime.imports.uses import Chain, Import, Step, Use
 from drumline.runtime.imports.variables import ABSENT, functions_in
 
@@ -15,7 +16,7 @@ class Reach:
     """`running` has the functions that were seen on this process's stacks."""
 
     def __init__(self, program: Program, running: set[tuple[str, int]]) -> None:
-        self._program = program
+        self._program, self.named_by_workers = program, set[str]()
         self._callees = {code: {each for each, _ in program.callees[code]} for code in program.codes}
         self._named: dict[str, list[Code]] = defaultdict(list)
         for code in program.codes:
@@ -26,25 +27,43 @@ class Reach:
         called = set[Code]().union(*self._callees.values())
         values = {(code.file, name) for code in program.codes for name in code.body.values}
 
+        # A class travels whole, and takes along the script's functions that its methods call.
+        taken_along = {each for code in program.codes if code.key in sent for each in self._callees[code]}
+
         def is_entry(code: Code) -> bool:
             body = code.body
-            if code.key in sent and not (body.owner and code in called):  # A class travels whole.
-                return True
             is_kept = body.is_decorated or (code.file, body.name) in values
             is_local = body.outer and body.outer.line and is_kept
-            is_overriding = body.owner and body.has_bases and code not in called
-            is_open = code in handed or body.is_implicit or is_local or is_overriding
-            return bool(is_open) and code.key not in running
+            is_librarys = (body.owner or body.is_decorated) and code not in called
+            is_open = bool(code in handed or body.is_implicit or is_local or is_librarys)
+            if code.key in sent:
+                is_explained = code.file.is_script and (code in called if body.owner else code in taken_along)
+                return is_open or not is_explained
+            return is_open and code.key not in running
 
         # The functions of which the source does not show every caller.
         self.entries = {code for code in program.codes if code.body.line and is_entry(code)}
         imports = (code for code in program.codes if not (code.body.line or code.file.is_script))
         at_import = {each for code in imports for each in self._callees[code] if each.file is not code.file}
         self.of_workers = self._closure(self.entries | at_import)
+        self.entries |= set(self._named_by_unloaded())
+        self.of_workers = self._closure(self.of_workers | self.entries)
         # The script, and a `main` that it has called.
         self.top = {code for code in program.codes if code.file.is_script or code.key in running}
         self.of_program = self._closure(self.top)
-        self.named_by_workers = {key for code in self.of_workers for key in code.body.keys}
+        self.named_by_workers |= {key for code in self.of_workers for key in code.body.keys}
+
+    def _named_by_unloaded(self) -> Iterator[Code]:
+        """By a module that only workers import, if that names their module too."""
+        loaded = {code.file.source for code in self._program.codes}
+        wanted = {(tuple(body.imports), file.namespace.get("__package__")) for file, body in self.of_workers}
+        sources = {source for imports, package in wanted for source in sources_behind(imports, package)}
+        for words in map(words_in, sources - loaded):
+            self.named_by_workers |= words
+            named = (code for word in words for code in self._named.get(word, ()) if word)
+            for code in named:
+                if not words.isdisjoint(code.file.namespace.get("__name__", "").split(".")):
+                    yield code
 
     def _closure(self, codes: Iterable[Code]) -> set[Code]:
         found = set(pending := list(codes))

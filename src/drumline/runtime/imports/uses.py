@@ -57,16 +57,15 @@ class Body:
     outer: "Body | None" = None
     owner: tuple[str, ...] = ()  # The class that its first parameter stands for.
     name: str = ""
-    has_bases: bool = False  # That class.
     is_decorated: bool = False
     is_implicit: bool = False  # It is called without being named: a lambda, or a special method.
     has_arguments: bool = False
     only_stores: bool = True  # It stores what it is handed, and returns nothing.
     stores_own: bool = False  # Something that comes from its own variables, such as its arguments.
     acts: bool = False  # It makes a call for its effect, or stores what a call found out by itself.
-    has_imports: bool = False
     returns: bool = False
     computes: bool = False  # It stores something that does not come from its own variables.
+    imports: list[str] = field(default_factory=list)  # Of a function.
     reads: list[Use] = field(default_factory=list)
     tests: list[Use] = field(default_factory=list)  # The reads that decide whether, or what, it writes.
     writes: list[Use] = field(default_factory=list)
@@ -89,6 +88,15 @@ def parsed(source: bytes | str) -> ast.Module:
             return ast.parse(source)
     except (SyntaxError, ValueError):
         return ast.Module([], [])
+
+
+def imported_by(node: ast.AST) -> list[str]:
+    match node:
+        case ast.Import(aliases):
+            return [each.name for each in aliases]
+        case ast.ImportFrom(module, aliases, level):
+            return ["." * level + ".".join(filter(None, [module, each.name])) for each in aliases]
+    return []
 
 
 def first_line(node: Function) -> int:
@@ -115,7 +123,7 @@ class _Reader(ast.NodeVisitor):
         self._origins: dict[str, list[Use]] = {}  # What was read to make each local variable.
         self._drawn_on: list[Use] = []  # All reads so far, with those behind the local variables.
         self._classes: tuple[str, ...] = ()
-        self._is_builder = self._is_testing = self._has_bases = False
+        self._is_builder = self._is_testing = False
         self._callees: set[ast.AST] = set()
         bodies.append(body)
 
@@ -338,7 +346,7 @@ class _Reader(ast.NodeVisitor):
             self._meanings.pop(name, None)
 
     def visit_Import(self, node: ast.Import | ast.ImportFrom) -> None:
-        self._body.has_imports |= bool(self._body.line)
+        self._body.imports += imported_by(node) if self._body.line else ()
         for each in node.names:
             if isinstance(node, ast.ImportFrom):
                 chain: Chain = Import("." * node.level + (node.module or "")), each.name
@@ -351,9 +359,8 @@ class _Reader(ast.NodeVisitor):
 
     def visit_ClassDef(self, node: ast.ClassDef) -> None:
         meanings, self._classes = dict(self._meanings), (*self._classes, node.name)
-        had_bases, self._has_bases = self._has_bases, bool(node.bases)
         self.generic_visit(node)
-        self._meanings, self._classes, self._has_bases = meanings, self._classes[:-1], had_bases
+        self._meanings, self._classes = meanings, self._classes[:-1]
 
     def visit_FunctionDef(self, node: Function) -> None:
         decorators, given = getattr(node, "decorator_list", []), node.args
@@ -361,7 +368,7 @@ class _Reader(ast.NodeVisitor):
             self.visit(ast.copy_location(ast.Call(each, [], []), each))
         is_static = any(isinstance(each, ast.Name) and each.id == "staticmethod" for each in decorators)
         name = getattr(node, "name", "")
-        body = Body(first_line(node), self._body, () if is_static else self._classes, name, self._has_bases)
+        body = Body(first_line(node), self._body, () if is_static else self._classes, name)
         body.is_decorated = bool(decorators)
         body.is_implicit = not name or (name.endswith("__") and name != "__init__")
         placed = given.posonlyargs + given.args
