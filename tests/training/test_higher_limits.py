@@ -262,6 +262,19 @@ def test_the_same_limit_returns_the_saved_result_after_another_edit():
     assert train(fit, 20270107, name="same", resume=True).values[0] == (8, 20270106)
 
 
+def test_a_higher_limit_may_equal_the_saved_step():
+    def fit(gang, limit):
+        updates = 0
+        for epoch in gang.epochs(9):
+            for i, _ in enumerate(epoch.batches(10)):
+                updates += i % 2
+                if updates >= limit:
+                    return updates
+
+    train(fit, 4, name="doubled")
+    assert train(fit, 8, name="doubled", resume=True).values == [8, 8]
+
+
 def test_a_countdown_that_stopped_the_run_is_no_limit():
     def fit(gang):
         patience = 2

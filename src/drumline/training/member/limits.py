@@ -43,13 +43,14 @@ class Limits:
             if value.bit_length() < 63 and name.isprintable()
         }
 
-    def compare(self, saved: Mapping[str, int]) -> None:
+    def compare(self, saved: Mapping[str, int], has_shown_step: bool) -> None:
         """Call as a finished run's loop begins again, before anything is restored."""
         self.note_unset(leaves := self._tracker.leaves())
         self.raised = {
             name: value
             for name, value in self._integers(leaves).items()
-            if value > saved.get(name, value) and value != self._start.step  # A copy of the step is none.
+            if value > saved.get(name, value)
+            if not (has_shown_step and value == self._start.step)  # A copy of the step is no limit.
         }
 
     def note_unset(self, leaves: Mapping[str, Leaf]) -> None:

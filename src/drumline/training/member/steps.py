@@ -517,7 +517,7 @@ class StepController:
             self.guarded(tracker.pin_numbers, self.step, exempt)
         self.guarded(tracker.arrive, "epochs", self._epochs_iterator())
         if finished := self._had_finished and not self._is_open and self._resumption:
-            self.guarded(self._limits.compare, finished.state.limits)
+            self.guarded(self._limits.compare, finished.state.limits, self.has_shown_step)
             if not (self._has_more_epochs or (self._limits.raised and self._start.epoch < count)):
                 self.end_if_unchanged()
             tracker.carrier.repeats_epoch = not (was_saved_here or finished.state.epoch_start)
