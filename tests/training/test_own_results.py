@@ -74,3 +74,29 @@ def test_a_mended_retry_does_not_start_from_its_own_result(cluster, night, parts
 
 def test_nor_does_it_on_the_first_night(night):
     assert [night(rate, above=LOAD, below=SAVE) for rate in (1, 2)] == [2, "refused"]
+
+
+TORCH = """import torch
+def fit(gang):
+    past = json.loads((top / "history").read_text()) if (top / "history").exists() else []
+    model = {model}
+    gang.track(model=model, optimizer=(optimizer := torch.optim.Adam(model.parameters(), lr={rate})))
+    for epoch in gang.epochs(2):
+        model(torch.ones(1, 2)).sum().backward(), optimizer.step()
+        torch.save(model.state_dict(), top / "best.pt")
+    model.load_state_dict(torch.load(top / "best.pt"))
+    {save}
+
+dl.train(fit, workers=1, name="night")
+answer(dl.load_checkpoint("night").run)
+"""
+TORCH_MODELS = {
+    "with a history": ("torch.nn.Linear(2, 1)", "(top / 'history').write_text(json.dumps([*past, 1]))"),
+    "lazy": ("torch.nn.LazyLinear(1)", ""),
+}
+
+
+@pytest.mark.parametrize(("model", "save"), TORCH_MODELS.values(), ids=TORCH_MODELS)
+def test_a_pytorch_run_that_keeps_its_best_model_is_trained_with_a_mended_rate(submit, model, save):  # noqa: F811
+    pytest.importorskip("torch")
+    assert [submit(TORCH.format(model=model, save=save, rate=rate)) for rate in (1, 2)] == [["r1"], ["r2"]]

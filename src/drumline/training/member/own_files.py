@@ -18,7 +18,7 @@ from drumline.runtime.on_import import on_import
 from drumline.runtime.ownership import is_users
 
 WRITTEN_EARLIER = "drumline.written_earlier"  # An audit event for each file that a checkpoint knew.
-SET_UP_ENDS = "drumline.set_up_ends"
+SET_UP_ENDS = "drumline.set_up_ends"  # Another, once the tracked state can be looked at.
 MOST_SETTINGS_BYTES = 2**20  # Of a larger file that set-up reads, only the size is compared.
 MOST_REPEATED_BYTES = 2**26
 _EVENTS = frozenset({"open", "os.rename", "os.remove"})
@@ -63,7 +63,6 @@ class OwnFiles:
             size = (_version_of(path) or (0, 0))[1]
             digest.update(f"{_digest_of(path) if size <= MOST_SETTINGS_BYTES else size} ".encode())
         self.of_set_up = digest.hexdigest()
-        sys.audit(SET_UP_ENDS)
 
     def _on_set_up_open(self, path: str, flags: int, caller: FrameType | None) -> None:
         is_input = flags & os.O_ACCMODE == os.O_RDONLY and not path.startswith(("/proc/", "/sys/", "/dev/"))

@@ -1,5 +1,6 @@
 """One rank's state, tracked and carried: what goes into a snapshot, and what comes back from a checkpoint."""
 
+import sys
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 from types import FrameType
@@ -18,7 +19,7 @@ from drumline.training.member.carried.marks import Leaf, leaves_of, marks_below
 from drumline.training.member.first_rates import FirstRates
 from drumline.training.member.generators import generator_states, restore_generators
 from drumline.training.member.gradient_weights import GradientWeights
-from drumline.training.member.own_files import OwnFiles
+from drumline.training.member.own_files import SET_UP_ENDS, OwnFiles
 from drumline.training.member.rebinding import Holders
 from drumline.training.member.schedulers import Schedulers
 from drumline.training.member.settings import Settings
@@ -218,6 +219,7 @@ class Tracker:
                 name: tracked_constants.constants_in(each) for name, each in self.states().items()
             }
             self._schedulers = Schedulers(self.carrier.baseline)
+        sys.audit(SET_UP_ENDS)
 
     def restore(self, point: Point, is_here: bool) -> None:
         """The second half of `enter`."""
