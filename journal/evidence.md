@@ -16,6 +16,6 @@ Three cases are left, since nothing that can be read tells them from a sound clu
 
 - A disk is rolled back while the nodes of the lost history and the backup are away. Every process that answers then has the state that it had at the snapshot.
 - A copy vanishes with its receipt. The backup then has the bytes of an earlier one, and a further list of copies could vanish the same way.
-- Both holders of a commit are lost after its record and before their notes. A later leader cannot tell that from their loss just after the acknowledgement, so going back to the checkpoint before could go back on a saved step. The run fails by name.
+- Both holders of a commit are lost after its record and before their notes. A later leader cannot tell that from their loss just after the acknowledgement, so going back to the checkpoint before could go back on a saved step. The run fails by name. [A trial](bugs/both-holders-lost-before-the-confirmation.md) of going back did harm.
 
 0.4.0 knows none of the numbers that a leader skips after a lost history. Going back to it after such a confirmation can make it condemn the records.

@@ -6,7 +6,7 @@
 
 **Cause.** Only the manifest said whose it was, and a copy goes only on the controller's word.
 
-**Fix.** The commit note now holds the artifact too, whose digest is the bundle's name. Such a copy is reported as doubted, and goes like any other. One that also lacks its note still stays.
+**Fix.** A small label beside each bundle now holds the artifact too, whose digest is the bundle's name. It costs one unsynced file for each copy. Such a copy is reported as doubted, and goes like any other. At first the commit note held it, which left out copies that were never committed.
 Deleting whatever no record names was rejected, since the records may be the ones that are wrong.
 
-**Test.** `test_a_bundle_whose_manifest_is_damaged_goes_with_its_run` in `tests/node/test_checkpoint_store.py`.
+**Test.** `test_a_bundle_whose_manifest_is_damaged_goes_with_its_run` and the next, in `tests/node/test_checkpoint_store.py`.

@@ -7,7 +7,7 @@
 **Cause.** A node deleted a copy at its first failed check, whether or not another existed.
 
 **Fix.** Such a copy is doubted: it is not offered, its files stay, and it is checked again. It goes once the controller sees two
-sound ones. A bundle whose manifest stays unreadable cannot be attributed, so it keeps its room until an operator removes it.
+sound ones. A bundle whose manifest stays unreadable [goes by its label](damaged-manifest-is-never-deleted.md).
 Copies of a run that the records lack now go only if a record says that the run was forgotten.
 
 **Test.** `tests/node/test_checkpoint_store.py`: `test_a_copy_that_was_unreadable_for_a_while_is_offered_again`.

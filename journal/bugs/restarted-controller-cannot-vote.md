@@ -10,4 +10,5 @@
 It must also have followed every start without a quorum, since only those can begin another history. If it then fails to start, or does not serve for 30 s, it is replaced.
 A replacement begins with a write, which proves that the removal can be committed. The second without a vote remains for a member that has lost or copied files, or that comes last after all three have stopped.
 
-**Test.** `tests/control/test_records_return.py`.
+**Test.** `tests/control/test_records_return.py`. The script that first showed the bug can no longer set it up. It timed the loss by the folder `etcd-replaced`, which appears when a member gives up its seat, and a member with its own files no longer does.
+Timed by the line "rejoining" in the member's log instead, it passes.

@@ -302,3 +302,14 @@ def test_a_holder_whose_answer_was_lost_brings_the_commit_back_and_condemns_noth
     bench.wait(130)
     bench.register("n0").result()
     assert saved_step(bench) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="of two hosts, either may have booted again")
+def test_a_host_that_returned_with_new_nodes_is_one_host_once_the_other_is_removed():
+    bench = Bench(nodes=4, hosts=2)
+    for id in "n0", "n2":
+        move_to_new_node(bench, id, "after the boot")
+    bench.register("new-n0"), bench.register("new-n2")
+    for id in "n1", "n3":
+        bench.kill(id), bench.send(messages.RemoveNode(id)).result()
+    assert admits_a_gang(bench)

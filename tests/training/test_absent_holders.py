@@ -29,7 +29,7 @@ UNREACHABLE = """
     print(dl.load_checkpoint("run").state["weights"].sum())
 """
 # The first node on which a member reads a checkpoint never reaches its holders.
-CUT_OFF = """
+ONE_NODE_CUT_OFF = """
 import pathlib
 from drumline.runtime import context
 from drumline.storage import artifact_client
@@ -44,6 +44,10 @@ def read_unless_cut_off(*arguments, read=artifact_client.read_part_blocking):
 
 artifact_client.read_part_blocking = read_unless_cut_off
 """
+# No node does, for the first six tries.
+ALL_CUT_OFF = ONE_NODE_CUT_OFF.replace(
+    "noted.read_text() == node", "noted.write_text(noted.read_text() + '.') <= len(node) + 6"
+)
 RESUMED = """
     import numpy as np
     import drumline as dl
@@ -105,8 +109,14 @@ def test_the_final_checkpoint_waits_five_minutes_for_a_second_machine(make_clust
         assert "the final checkpoint could not be saved" in program.stderr
 
 
-def test_a_gang_leaves_a_node_that_cannot_reach_the_holders(make_cluster, tmp_path):
-    (tmp_path / "sitecustomize.py").write_text(CUT_OFF)
+USED_UP = pytest.mark.xfail(strict=True, reason="each member's failed read counts as a restart")
+
+
+@pytest.mark.parametrize(
+    "links", [ONE_NODE_CUT_OFF, pytest.param(ALL_CUT_OFF, marks=USED_UP)], ids=["one", "all"]
+)
+def test_a_gang_outlasts_failed_links_from_its_nodes_to_the_holders(make_cluster, tmp_path, links):
+    (tmp_path / "sitecustomize.py").write_text(links)
     cluster = make_cluster(up=False)
     cluster.env["PYTHONPATH"] = str(tmp_path)
     cluster.up(nodes=4, slots=2, memory="64MB")
