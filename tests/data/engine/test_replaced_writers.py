@@ -164,3 +164,28 @@ os.chdir(os.path.dirname(__file__))  # Where it runs if its node lacks the submi
 dl.range(3).write_parquet("features")
 """
     assert "is deleted when the job ends" in submit(shared_cluster, program, check=False).output
+
+
+SCORES_EACH_DAY = """
+import numpy as np
+
+def fit(gang):
+    gang.track(w=(w := np.zeros(1)))
+    for epoch in gang.epochs(1):
+        w += 1
+
+def score(rows):
+    return rows.with_columns(score=dl.load_checkpoint("daily").state["w"][0])
+
+metrics = []
+for day in range(2):
+    dl.train(fit, dl.range(day + 1), workers=1, name="daily", init_from="daily" if day else None)
+    dl.range(1).map_batches(score).write_parquet(HERE / "scores", overwrite=True)
+    metrics.append(dl.read_parquet(HERE / "scores").collect()["score"].item())
+die_once()
+print(metrics)
+"""
+
+
+def test_a_restarted_round_does_not_read_a_later_rounds_scores(cluster):
+    assert "[1.0, 2.0]" in submit(cluster, SCORES_EACH_DAY).output

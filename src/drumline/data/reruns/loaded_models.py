@@ -92,6 +92,10 @@ class LoadedModels:
                 return f"the checkpoint {load.name!r}"
         return ""
 
+    def are_present(self, loads: Iterable[Load]) -> bool:
+        """Whether the job's own runs among them are those that this attempt has last come to."""
+        return all(self._log.own_run(load.name) in (None, load.own) for load in loads)
+
     def _has_changed(self, load: Load, index: int, attempt: int, is_retry: bool) -> bool:
         log, own = self._log, self._log.own_run(load.name)
         if own and own != load.own:  # The program may have skipped that round.

@@ -164,7 +164,10 @@ class _WriteCall:
     def same(self) -> _Earlier | None:
         """An equal write whose files are there, or were replaced by rows that were made from them."""
         writers = [index for index in self._present if index is not None]
-        for each in filter(self._has_same_inputs, filter(self._has_same_plan, self._earlier)):
+        alike = list(filter(self._has_same_inputs, filter(self._has_same_plan, self._earlier)))
+        # A later round's write counts only if the program has skipped to it, so not beside this round's own.
+        present = [each for each in alike if loaded_models_of(self._log).are_present(each.note.loads)]
+        for each in present or alike:
             if self._holds(each):
                 return each
             if any(index > each.index and self._history.stems_from(index, each.index) for index in writers):
