@@ -30,6 +30,10 @@ def produce():
     [each.unlink() for each in (HERE / "fares").iterdir()]
     pl.select(fare=1).write_parquet(HERE / "fares/new.parquet")
 
+def append(is_kept):
+    old = dl.read_parquet(HERE / "fares").filter(is_kept)
+    dl.concat([old, dl.from_polars(pl.select(fare=99))]).write_parquet(HERE / "fares", overwrite=True)
+
 def trim():
     rows = dl.read_parquet(HERE / "fares")
     rows.filter(pl.col("fare") < 9).write_parquet(HERE / "fares", overwrite=True)  # It may be a quantile.
@@ -219,6 +223,17 @@ def test_a_restarted_programs_task_does_not_repeat_its_rewrite(
         ("pass", "epoch.index == 1 and double()", True, 2),
         ("compact()", "epoch.index == 1 and in_a_task(double)", True, 2),
         ("compact()", "epoch.index == 1 + (HERE / 'died').exists() and double()", False, 4),
+        ("pass", "epoch.index == 1 and append(pl.col('fare') < 2)", False, 1),
+        ("pass", "double('fares', f'all/e={epoch.index}'); double('all', 'out')", False, 1),
+        pytest.param(
+            "pass",
+            "epoch.index == 1 and append(pl.col('fare') > 0)",
+            False,
+            1,
+            marks=pytest.mark.xfail(
+                strict=True, reason="it looks like a write that replaces its epoch's row"
+            ),
+        ),
         ("produce(); double()", "pass", False, 2),
         ("pass", "export(time.time()); double('fares', 'next')", False, 1),
     ],
@@ -231,5 +246,5 @@ def test_a_restarted_gang_does_not_repeat_its_rewrite(
     program = shared_cluster.run(
         HEAD + STEPS + GANG.format(set_up, each_epoch), tmp_path, check=not is_refused
     )
-    assert column(tmp_path / "fares", "fare") == [fare]
+    assert column(tmp_path / "fares", "fare") == [fare] + [99] * ("append" in each_epoch)
     assert ("has already replaced" in program.output) == is_refused

@@ -109,6 +109,33 @@ print("trained")
 wait("never")
 """
 
+SENDS_A_SERIES = """
+@dl.remote
+class Log(list):
+    def add(self, number):
+        self.append(number)
+    def hold(self):
+        (HERE / "held").touch()
+        wait("go")
+    def all(self):
+        return list(self)
+
+(log := Log.remote()).hold.remote()
+wait("held")
+
+def fit(gang):
+    if not gang.generation:
+        (HERE / "member").write_text(str(os.getpid()))
+        refs = [log.add.remote(number) for number in range(3)]
+        dl.get([refs[0], dl.remote(lambda: print("waiting")).remote()])
+
+dl.train(fit, workers=1)
+(HERE / "go").touch()
+while 2 not in (added := dl.get(log.all.remote())):
+    time.sleep(0.02)
+print(added)
+"""
+
 
 def first(cluster, program):
     program.wait_for_output("first")
@@ -150,3 +177,9 @@ def test_so_is_its_actor_unless_another_holds_that(cluster, is_shared):
     os.kill(int((cluster.work / "member").read_text()), signal.SIGKILL)
     program.wait_for_output("trained")
     assert is_running(orphan) == is_shared
+
+
+def test_a_shared_actor_gets_all_of_a_lost_members_calls(cluster):
+    program = cluster.start(HEAD + SENDS_A_SERIES, cluster.work).wait_for_output("waiting")
+    os.kill(int((cluster.work / "member").read_text()), signal.SIGKILL)
+    assert "[0, 1, 2]" in program.wait().output

@@ -59,7 +59,7 @@ class TaskWrite:
 
         frames = [source.unordered_digest() for source in frame_sources(pinned.plan)]
         generation, *place = place_of(call) or (0,)
-        turn = (place, frames, describe(request_form(plan)).digest) if place else None
+        turn = (place, describe(request_form(plan)).digest) if place else None
         is_compaction = not is_changing and any(map(folder.replaces, paths))
         self._note = _Note(
             folder.url, tag, set(map(tag_in, paths)), frames, is_compaction, sources - own, generation, turn
@@ -109,12 +109,15 @@ class TaskWrite:
 
     def _reads_an_earlier_runs_change(self) -> bool:
         """From the first write that this one may repeat, or from any that came after it."""
-        if not self._here or all(each.is_compaction for each in [self._note, *self._here]):
+        # A gang repeats lost steps, whose summaries of other folders and new rows from memory are wanted.
+        is_plain_rewrite = self._is_rewrite and not self._note.frames
+        here = [each for each in self._here if is_plain_rewrite or each.generation == self._note.generation]
+        if not here or all(each.is_compaction for each in [self._note, *here]):
             return False
         read = set(self._note.read)
         for each in reversed(self._present):
             read |= each.read if each.tag in read else set()
-        return bool(_tags_of(self._earlier[self._earlier.index(self._here[0]) :]) & read)
+        return bool(_tags_of(self._earlier[self._earlier.index(here[0]) :]) & read)
 
     def _has_doubtful_frames(self) -> bool:
         """Any library can have read them from the folder. But a retry after an error wants new rows."""

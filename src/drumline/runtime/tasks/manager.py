@@ -144,8 +144,8 @@ class TaskManager:
     def _join(self, connection: Connection, request: m.RegisterWorker) -> int:
         if request.lease.id not in self._job.owners:
             raise FencedError("the program has given this worker up")
-        self._job.joined[request.lease.id] = connection
         self._requesters[connection] = requester = Requester(connection.notify, request.lease)
+        self._job.joined[request.lease.id] = lambda: connection.abort() if requester.questions else None
 
         def leave() -> None:
             del self._requesters[connection]
@@ -159,7 +159,7 @@ class TaskManager:
             for task in awaited:
                 if task and task.call.role in ("task", "method") and not self.references.is_wanted(task):
                     inputs = list(map(self.references.producer, task.call.needs + task.call.refs))
-                    if self._stop(task, force=True) or self._end_unshared_actor(task):
+                    if self._end_unshared_actor(task) if task.call.actor else self._stop(task, force=True):
                         awaited += inputs
             self.act()
 
@@ -167,7 +167,7 @@ class TaskManager:
         return next(self._first_ids)
 
     def _end_unshared_actor(self, task: TaskRecord) -> bool:
-        """A running method cannot be stopped alone. But its actor can, if nothing else will ever call it."""
+        """A method keeps its place among its caller's. But an actor that nobody else can call is ended."""
         actor = self._actors.get(task.call.actor)
         if not (actor and task.pending and self.references.holds(task.call.actor) == 1):
             return False

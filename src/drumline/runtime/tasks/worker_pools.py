@@ -11,7 +11,6 @@ from msgspec.structs import replace
 
 from drumline.errors import ActorDiedError, TaskError, WorkerCrashedError
 from drumline.protocol.types import PLAIN, Lease, Preload
-from drumline.rpc.connection import Connection
 from drumline.runtime.leases import LeasePool, LeasePools
 from drumline.runtime.tasks import dispatch
 from drumline.runtime.tasks.actor_calls import ActorCalls
@@ -39,7 +38,8 @@ class JobState:
         # Each lasts while a process may call it, or a task or an actor may run again.
         self.definitions = weakref.WeakValueDictionary[str, Definition]()
         self.owners: dict[str, WorkerOwner] = {}  # By lease.
-        self.joined: dict[str, Connection] = {}  # Of those leases, the ones whose workers give orders.
+        # Of those leases, the ones whose workers give orders, each with what ends its waits.
+        self.joined: dict[str, Callable[[], None]] = {}
         self.readers: defaultdict[str, set[str]] = defaultdict(set)  # The nodes with a copy of each object.
         self.cluster_slots = self.waiting_workers = 0
 
@@ -95,8 +95,8 @@ async def _run_worker(
     job.act(owner)
     end = await asyncio.shield(link.end)
     del job.owners[lease.id]
-    if (orders := job.joined.pop(lease.id, None)) and not link.is_end_confirmed:
-        orders.abort()  # A lost machine closes nothing, and the calls that it waited for must end.
+    if (end_waits := job.joined.pop(lease.id, None)) and not link.is_end_confirmed:
+        end_waits()  # A lost machine closes nothing, and the calls that it waited for must end.
         if lease.kind != "gang" and lease.node in job.pools.cluster.nodes:
             await job.workers.give_up(lease)  # Before its calls run again.
     return ActorExit(end.cause, link.death(), end.detail, link.is_end_confirmed)
