@@ -10,7 +10,7 @@ by its path.
 
 **Fix.** Any draw from the system is a fresh name, and such a run goes on unless a trial shows a difference. An
 unfinished run keeps the folder that it first read, within one try. A name passes over the run that a restarted job
-trains in place of a finished one. A finished run on rows in a temporary folder is still trained again. The first
+trains in place of a finished one. The first
 version took the old folder unchecked, and a second check (a model) got another round's rows that way. The bytes of both
 folders are now compared, for local files up to 4 GiB.
 

@@ -9,6 +9,6 @@ under another rate. A start time that the program had stored in a module trained
 
 **Fix.** An import inside a function counts the variables that it can reach by name in the imported sources. Counting all that they mention failed restarts for timings that `fn` never read. A run's origin includes the variables of its plan's functions, so a resume
 checks the rows that it has read. A module's reading of this process's clocks counts as a fresh name does: the run is kept if its first steps and its end repeat.
-A duration that the script stores in a module, and that `fn` reads, still stops a restart by name. Nothing tells it from a computed mean, with which going on would mix two models.
+A duration that the script stores in a module, and that `fn` reads, still stops a restart by name. Nothing tells it from a computed mean, with which going on would mix two models. 0.4.0 went on, but only since it sent workers no settings, and training on a module's defaults in silence was worse. Giving the run its first values would leave the program reporting a new draw beside the old one's model. Telling durations by their bits, or by wrapping the clocks, misses rounded and summed ones, and the first is a guess.
 
 **Test.** `tests/training/test_retry_gaps.py`, and `test_a_resume_under_another_setting_is_refused_but_not_for_a_start_time` in `tests/runtime/test_as_the_program.py`.

@@ -231,7 +231,9 @@ class _WriteCall:
         if not old.listed:  # Release 0.3.0 made it. Equal writes may be rounds on other rows.
             return is_needed and sum(map(self._has_same_plan, self._earlier)) == 1
         is_alike = old.listed == new.listed and is_same_version(old.versions, new.versions, is_needed)
-        if not is_alike or old.variables != new.variables or side_files.changes(old.side_files):
+        sent = variable_digests(self._log.session.key)  # Release 0.4.0 noted more of them.
+        is_edited = any(sent.get(name) != old.variables.get(name) for name in old.variables | new.variables)
+        if not is_alike or is_edited or side_files.changes(old.side_files):
             return False
         if old.code and old.code.edit(self._log.session):
             return False
