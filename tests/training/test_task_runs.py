@@ -7,7 +7,7 @@ import pytest
 
 import drumline as dl
 from tests.support.waiting import wait_for
-from tests.training.restarting import answer_of
+from tests.training.restarting import PRELUDE, answer_of
 
 
 def adding(amount):
@@ -93,3 +93,51 @@ open(sys.argv[1] + "/answer", "w").write(f"{dl.get(first)[0]} {weight()}")
     (tmp_path / "lost").touch()
     found = wait_for(lambda: (tmp_path / "answer").exists() and (tmp_path / "answer").read_text(), "the end")
     assert found == "1 2"
+
+
+RESUMING = """
+def exists():
+    try:
+        return bool(dl.load_checkpoint("m"))
+    except dl.ResumeError:
+        return False
+
+def tune():
+    def once_saved():
+        while not exists():
+            time.sleep(0.02)
+        (top / "saved").touch(), LOSS
+
+    resume = exists()
+    if (top / "saved").exists():
+        (top / "hold").unlink()
+    else:
+        (top / "hold").touch(), threading.Thread(target=once_saved).start()
+    rows = dl.range(100)
+    return dl.train(summing(), rows, workers=1, name="m", resume=resume, checkpoint_every=4).values[0]
+"""
+
+
+def test_a_lost_task_that_looks_for_its_checkpoint_resumes_it(cluster):
+    program = RESUMING.replace("LOSS", "os._exit(1)") + "print(dl.get(dl.remote(tune).remote(), timeout=40))"
+    assert (
+        "(4, 4950.0)"
+        in cluster.run(
+            PRELUDE.replace('os.environ["DRUMLINE_ATTEMPT"]', '"0"') + program, cluster.work
+        ).stdout
+    )
+
+
+@pytest.mark.parametrize("call", ["dl.get(ref())", "dl.once('tune', lambda: dl.get(ref()))"])
+def test_so_does_the_task_of_a_restarted_program(cluster, call):
+    program = f"""{RESUMING.replace("LOSS", "None")}
+def lose_once_saved():
+    while not (top / "saved").exists():
+        time.sleep(0.02)
+    lose_machine()
+
+threading.Thread(target=lose_once_saved).start()
+ref = dl.remote(tune).remote
+answer_refusals(), answer(*{call})
+"""
+    assert answer_of(cluster, program) == [4, 4950]

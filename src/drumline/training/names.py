@@ -46,13 +46,15 @@ def read_named(name: str, read: Read[T], is_warm_start: bool = False) -> tuple[T
         return _read_in_worker(session, question, read)
     task = TaskRuns(call, name)
     try:
-        if (first := task.first_answer(is_warm_start)) == "":
-            raise _no_checkpoint(name)
+        first = task.first_answer(is_warm_start)
         value, run = _read_in_worker(session, structs.replace(question, name=first or name), read)
+        is_settled = is_warm_start or run.state == "finished"  # Else the task may follow it, or resume it.
+        if first == "" and is_settled:
+            raise _no_checkpoint(name)
     except ResumeError:
         task.note_answer(is_warm_start, "")
         raise
-    task.note_answer(is_warm_start, run.id)
+    task.note_answer(is_warm_start, run.id if is_settled else None)
     return value, run
 
 

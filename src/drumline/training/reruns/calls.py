@@ -58,7 +58,9 @@ def run_call(session: Session, fn: Callable[..., object], spec: TrainSpec) -> Fi
             call_in_session(None, note_worker_run, spec.name, finished.artifact.owner)
         return finished
 
-    return TaskRuns(call, spec.name).train(train) if spec.name and (call := running_task()) else train(None)
+    if spec.name and (call := running_task()):
+        return TaskRuns(call, spec.name).train(train, spec.resume)
+    return train(None)
 
 
 def _check_name(spec: TrainSpec) -> None:

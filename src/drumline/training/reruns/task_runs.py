@@ -29,7 +29,7 @@ class _Loaded(NamedTuple):
     name: str
     after: int  # How often the task had called `train` with that name.
     is_warm_start: bool
-    run: str  # Empty if there was none.
+    run: str | None  # Empty if there was none, and None if it had not finished.
 
 
 class _Began(NamedTuple):
@@ -76,13 +76,14 @@ class TaskRuns:
             return answers[is_warm_start]
         return call_in_session(None, _first_start, self._name, self._call.scope, is_warm_start)
 
-    def note_answer(self, is_warm_start: bool, run: str) -> None:
+    def note_answer(self, is_warm_start: bool, run: str | None) -> None:
         if self._answers(self._present).get(is_warm_start) != run:
             self._ask(pickle.dumps(_Loaded(self._name, self._after, is_warm_start, run)))
 
-    def train(self, train: Callable[[str | None], FinishedRun]) -> FinishedRun:
+    def train(self, train: Callable[[str | None], FinishedRun], resumes: bool) -> FinishedRun:
         """`train` gets the run to return, if the task runs only for its lost result."""
-        call_in_session(None, _note_start, self._name, self._call.scope, self._answers(self._present))
+        starts = {} if resumes else self._answers(self._present)  # A resume adds nothing to its own result.
+        call_in_session(None, _note_start, self._name, self._call.scope, starts)
         self._ask(pickle.dumps(_Began(self._name)))
         ended = [each.run for each in self._earlier if type(each) is _Finished and each.after == self._after]
         finished = train(ended[-1] if ended and self._is_rebuild else None)
@@ -91,7 +92,8 @@ class TaskRuns:
 
     def _answers(self, notes: list[object]) -> dict[bool, str]:
         loads = (each for each in notes if type(each) is _Loaded and each.after == self._after)
-        return {each.is_warm_start: each.run for each in loads}
+        last = {each.is_warm_start: each.run for each in loads}
+        return {kind: run for kind, run in last.items() if run is not None}
 
     def _ask(self, note: bytes) -> Recalled:
         [answer] = worker_client().ask(NoteForReruns(0, self._call.id, note, ""))
