@@ -255,7 +255,7 @@ class _Checker:
         return {kind: body | {"expr": outer, "evaluation": made}}
 
     def _of_other_types(self, node: Tree) -> Tree | None:
-        """Arithmetic on times, on whole lists, arrays or structs, or on integers that cannot be widened."""
+        """Arithmetic on times, on whole lists or arrays of integers, or on integers that cannot be widened."""
         text = json.dumps(node, ensure_ascii=False)
         types = [self.schema.get(name) for name in re.findall(r'"Column": "([^"]*)', text)]
         is_plain = all(each is not None and each.is_numeric() and each not in _WIDEST for each in types)
@@ -267,9 +267,8 @@ class _Checker:
             error = from_tree(floats) - _as_floats(result, dtype, _unit(dtype))
             wraps = error.abs() > (2.0**120 if dtype in _WIDEST else 2.0**62)
             return to_tree(_unless(self._guarded(wraps), from_tree(result)))
-        if not dtype.is_nested() or map_leaves(dtype, _wide_type) == dtype:
-            return None
-        if "Struct" in repr(dtype) and not self._has_declared_type(node):
+        # For structs Polars declares the left one's type, and computes each field's supertype.
+        if not dtype.is_nested() or "Struct" in repr(dtype) or map_leaves(dtype, _wide_type) == dtype:
             return None
 
         def widened(operand: Tree) -> Tree:
@@ -283,22 +282,6 @@ class _Checker:
         if not (self.checks_times and (unit := _unit(dtype)) and tagged(node)[0] == "BinaryExpr"):
             return False
         return unit == "ns" or node["BinaryExpr"]["op"] == "Multiply"
-
-    def _has_declared_type(self, node: Tree) -> bool:
-        """For structs Polars declares the left one's type, and computes each field's supertype."""
-        columns: dict[str, pl.DataType] = {}
-
-        def as_column(operand: Tree) -> Tree:
-            if tagged(operand)[0] == "Literal":
-                return operand
-            columns[name := str(len(columns))] = self._type(operand)
-            return {"Column": name}
-
-        result = from_tree(with_children(node, as_column))
-        try:
-            return pl.DataFrame(schema=columns).clear(1).select(result).dtypes == [self._type(node)]
-        except pl.exceptions.PolarsError:
-            return False
 
     def _with_floats(self, node: Tree, unit: str | None) -> tuple[Tree, Tree]:
         """A run of arithmetic with its operands checked, and the same run in floats.
