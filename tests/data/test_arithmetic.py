@@ -253,3 +253,26 @@ def test_arithmetic_on_chosen_literals_takes_the_other_operands_type(expression)
 def test_arithmetic_on_chosen_literals_must_fit(rows):
     with pytest.raises(dl.PlanError, match="does not fit"):
         rows.select(FLAG * 2_000_000_000 * 2).collect()
+
+
+@pytest.mark.xfail(strict=True, reason="new")
+@pytest.mark.parametrize("is_after_a_function", [False, True])
+def test_the_fields_of_such_a_struct_keep_their_fractions(is_after_a_function):
+    frame = pl.DataFrame({"counts": [{"bus": 1, "tram": 3}], "weights": [{"bus": 0.5, "tram": 0.25}]})
+    rows, weighted = dl.from_polars(frame), c("counts") * c("weights")
+    rows = rows.map_batches(lambda frame: frame) if is_after_a_function else rows
+    assert rows.select(weighted).unnest("counts").select(c("bus") + c("tram")).collect().item() == 1.25
+    assert rows.select((weighted * 3).struct.field("bus") - 1).collect().item() == 0.5
+    assert rows.select(weighted).schema == frame.select(weighted).schema
+
+
+@pytest.mark.xfail(strict=True, reason="new")
+def test_a_checked_field_keeps_its_name(rows):
+    expression = pl.struct((2 * sold).name.keep(), "key", (1 + unsold).name.suffix("2"), 3 * big)
+    assert_frame_equal(rows.select(x=expression).collect(), ROWS.select(x=expression))
+
+
+@pytest.mark.xfail(strict=True, reason="new")
+def test_a_python_function_gets_the_rows_that_a_condition_leaves_out(rows):
+    expression = (unsold > 300) & pl.struct(z=unsold + 1).map_elements(lambda row: row["z"] > 0, pl.Boolean)
+    assert_frame_equal(rows.select(expression).collect(), ROWS.select(expression))

@@ -189,6 +189,45 @@ def test_a_model_of_0_4_is_not_scored_on_sides_that_a_null_frame_may_have_moved(
         stored(rows).random_split([0.8, 0.2])[1].count()
 
 
+@pytest.mark.xfail(strict=True, reason="new")
+def test_a_model_of_0_4_is_not_scored_on_sides_that_a_functions_whole_block_may_have_moved(monkeypatch):
+    rows = dl.range(100).repartition(1).map_batches(lambda frame: frame, schema={"id": pl.Int64}).sort("id")
+    with monkeypatch.context() as patch:
+        patch.setenv(VERSION, "4")
+        dl.train(order_sensitive(1, 50), rows.random_split([0.8, 0.2])[0], workers=1, name="whole block")
+    dl.load_checkpoint("whole block")
+    with pytest.raises(dl.PlanError, match=f"set {VERSION} to 4"):
+        rows.random_split([0.8, 0.2])[1].count()
+
+
+@pytest.mark.parametrize(
+    ("time", "then"),
+    [
+        pytest.param(
+            "2027-01-{:02}T10:00:00.000001001",
+            "2027-01-{:02}T10:00:00.000001",
+            marks=pytest.mark.xfail(strict=True, reason="new"),
+        ),
+        pytest.param(
+            "27-01-{:02}",
+            "0027-01-{:02}",
+            marks=pytest.mark.xfail(
+                strict=True, reason="0.4.0 misread the key as a date, and now it is text"
+            ),
+        ),
+    ],
+)
+def test_version_4_gives_a_guessed_time_its_side_of_then(tmp_path, monkeypatch, time, then):
+    monkeypatch.setenv(VERSION, "4")
+    days = pl.DataFrame({"id": range(1, 29)})
+    days.with_columns(at=pl.Series(map(time.format, days["id"]))).write_csv(tmp_path / "a.csv")
+    old = pl.Series(map(then.format, days["id"]))
+    old = days.with_columns(at=old.str.to_datetime(time_unit="us") if "T" in then else old.str.to_date())
+    both = dl.read_csv(tmp_path, try_parse_dates=True), dl.from_polars(old)
+    one, other = (rows.random_split([0.5, 0.5], by="at")[0].collect()["id"] for rows in both)
+    assert one.equals(other)
+
+
 def open_bug(before, reason):
     return pytest.param(before, marks=pytest.mark.xfail(strict=True, reason=reason))
 

@@ -255,7 +255,7 @@ class _Checker:
         return {kind: body | {"expr": outer, "evaluation": made}}
 
     def _of_other_types(self, node: Tree) -> Tree | None:
-        """Arithmetic on times, on whole lists or arrays of integers, or on integers that cannot be widened."""
+        """Arithmetic on times, on whole lists or arrays, or on integers that cannot be widened."""
         text = json.dumps(node, ensure_ascii=False)
         types = [self.schema.get(name) for name in re.findall(r'"Column": "([^"]*)', text)]
         is_plain = all(each is not None and each.is_numeric() and each not in _WIDEST for each in types)
