@@ -9,6 +9,7 @@ them. A zip gave only its first file if the other was in `_more/`.
 for markers.
 
 **Fix.** `io/streams.py` drives the decompressors itself, and accepts only a whole stream or xz's padding after a stream. In a
-zip, only dot names, `__MACOSX` and marker files are passed over.
+zip, only dot names, `__MACOSX` and marker files are passed over. A bzip2 file that ends in NULs, which 0.4.0 read, is
+now refused: a later stream that a crash left as zeros looks the same, and losing its rows in silence was worse.
 
 **Test.** `tests/data/test_silent_changes.py`: its first three tests.

@@ -195,6 +195,7 @@ TIME, SPAN = ticks(big, pl.Datetime("ns")), ticks(sold * 1000)
         pl.concat_list(sold / 3).list.eval(pl.element().sum()),
         pl.when(sold > 200).then(pl.struct(sold, x=(sold / 3).cast(pl.Float32))) * 2,
         pl.struct(sold) * 0.5,
+        pl.struct(sold) * pl.when(sold > 400).then(1).otherwise(2),
         pl.struct(x=sold.cast(pl.Int16)) + pl.struct(x=big),
         TIME + SPAN - SPAN * 3,
         TIME - TIME.dt.date(),
@@ -255,7 +256,6 @@ def test_arithmetic_on_chosen_literals_must_fit(rows):
         rows.select(FLAG * 2_000_000_000 * 2).collect()
 
 
-@pytest.mark.xfail(strict=True, reason="new")
 @pytest.mark.parametrize("is_after_a_function", [False, True])
 def test_the_fields_of_such_a_struct_keep_their_fractions(is_after_a_function):
     frame = pl.DataFrame({"counts": [{"bus": 1, "tram": 3}], "weights": [{"bus": 0.5, "tram": 0.25}]})
@@ -266,13 +266,11 @@ def test_the_fields_of_such_a_struct_keep_their_fractions(is_after_a_function):
     assert rows.select(weighted).schema == frame.select(weighted).schema
 
 
-@pytest.mark.xfail(strict=True, reason="new")
 def test_a_checked_field_keeps_its_name(rows):
     expression = pl.struct((2 * sold).name.keep(), "key", (1 + unsold).name.suffix("2"), 3 * big)
-    assert_frame_equal(rows.select(x=expression).collect(), ROWS.select(x=expression))
+    assert_frame_equal(rows.select(expression).collect(), ROWS.select(expression))
 
 
-@pytest.mark.xfail(strict=True, reason="new")
 def test_a_python_function_gets_the_rows_that_a_condition_leaves_out(rows):
     expression = (unsold > 300) & pl.struct(z=unsold + 1).map_elements(lambda row: row["z"] > 0, pl.Boolean)
     assert_frame_equal(rows.select(expression).collect(), ROWS.select(expression))

@@ -189,7 +189,6 @@ def test_a_model_of_0_4_is_not_scored_on_sides_that_a_null_frame_may_have_moved(
         stored(rows).random_split([0.8, 0.2])[1].count()
 
 
-@pytest.mark.xfail(strict=True, reason="new")
 def test_a_model_of_0_4_is_not_scored_on_sides_that_a_functions_whole_block_may_have_moved(monkeypatch):
     rows = dl.range(100).repartition(1).map_batches(lambda frame: frame, schema={"id": pl.Int64}).sort("id")
     with monkeypatch.context() as patch:
@@ -206,7 +205,6 @@ def test_a_model_of_0_4_is_not_scored_on_sides_that_a_functions_whole_block_may_
         pytest.param(
             "2027-01-{:02}T10:00:00.000001001",
             "2027-01-{:02}T10:00:00.000001",
-            marks=pytest.mark.xfail(strict=True, reason="new"),
         ),
         pytest.param(
             "27-01-{:02}",

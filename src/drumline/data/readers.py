@@ -23,7 +23,9 @@ from drumline.data.io.numbers import is_text
 from drumline.data.io.parquet import ParquetFormat
 from drumline.data.io.text import Decoder, SampledRows
 from drumline.data.logical.plan import Scan
+from drumline.data.planner.record import version_of_new_queries
 from drumline.data.planner.sizes import MAX_SPLIT_BYTES
+from drumline.data.versions import Version
 from drumline.errors import PlanError
 
 _INSTEAD = {
@@ -140,6 +142,8 @@ def read_csv(
         schema, schema_overrides, infer_schema_files, hive_partitioning, hive_schema, include_file_paths
     )
     files = FileSource(listing, format, options)
+    if try_parse_dates and version_of_new_queries() < Version.V0_5:  # For the sides that keys had then.
+        files = files.without_guessed_nanoseconds()
     if isinstance(null_values, Mapping) and extra_columns == "raise":  # Else the files may have more.
         stored = [name for name in files.schema if name not in files.hive]
         if unknown := [name for name in format.nulls_by_column(stored) if name not in stored]:

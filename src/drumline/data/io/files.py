@@ -13,7 +13,7 @@ import msgspec
 import polars as pl
 import polars.selectors as cs
 
-from drumline.data.io.drift import ColumnRules, OnlyNulls, says_nothing, spelled_as
+from drumline.data.io.drift import ColumnRules, OnlyNulls, in_microseconds, says_nothing, spelled_as
 from drumline.data.io.hive import check_dates, folder_of, partition_of, partition_schema, partition_values
 from drumline.data.io.listing import Listing, Piece, cut
 from drumline.data.io.ranges import WHOLE_BYTES
@@ -261,6 +261,15 @@ class FileSource:
         """The same files, read with these types."""
         other = copy.copy(self)
         other._stored, other.schema = self._stored | dict(types), pl.Schema({**self.schema, **types})
+        return other
+
+    def without_guessed_nanoseconds(self) -> Self:
+        """As release 0.4.0 read the files. The finer digits are dropped, as for a type that was chosen."""
+        changed = {name: in_microseconds(self._stored[name]) for name in self.guessed}
+        changed = {name: dtype for name, dtype in changed.items() if dtype != self._stored[name]}
+        other = self.retyped(changed)
+        other.sampled_schema = pl.Schema(self.sampled_schema | changed)
+        other.guessed = [name for name in self.guessed if name not in changed]
         return other
 
     def for_executors(self) -> Self:

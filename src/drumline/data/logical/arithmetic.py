@@ -20,6 +20,7 @@ from drumline.data.logical.expressions import is_constant, narrowed, with_operan
 from drumline.data.logical.overflow import with_children
 from drumline.data.logical.plan import Plan, without_rows
 from drumline.data.logical.selectors import columns_of, has_several, with_kept_name
+from drumline.data.logical.struct_types import with_true_types
 from drumline.data.logical.trees import (
     Tree,
     deep_recursion,
@@ -91,7 +92,8 @@ def checked(
     with deep_recursion():
         for expression in expressions:
             outputs = columns_of(expression, schema, keys) if may_wrap(expression) else []
-            changed = [_checked(each, _Checker(schema, None, checks_times)) for each in outputs]
+            checker = _Checker(schema, None, checks_times)
+            changed = [_checked(with_true_types(each, schema), checker) for each in outputs]
             results += [expression] if all(a is b for a, b in zip(changed, outputs, strict=True)) else changed
     return tuple(results)
 
@@ -103,7 +105,7 @@ def _checked(expression: pl.Expr, checker: "_Checker", is_window: bool = False) 
     tree = with_operands(given, checker.window_call) if is_window else checker.exact(given)
     if tree == given:
         return expression
-    return from_tree(tree) if tagged(tree)[0] == "Alias" else from_tree(tree).alias(name_of(expression))
+    return from_tree(tree) if tagged(tree)[0] == "Alias" else from_tree(tree).alias(name_of(from_tree(given)))
 
 
 def with_checks(node: Node, schema: pl.Schema) -> Node:
@@ -168,6 +170,7 @@ class _Checker:
     # The rows whose values are used. Polars computes both branches of a `when` for every row.
     guard: pl.Expr | None = None
     checks_times: bool = True
+    is_seen: bool = False  # A Python function gets the values, also those of the other rows.
 
     @property
     def _unguarded(self) -> "_Checker":
@@ -179,6 +182,8 @@ class _Checker:
             return node
         if (wide := self._wide(node)) is not None:
             fitted = self._guarded(from_tree(wide)).cast(self._type(node))
+            if self.is_seen and self.guard is not None:
+                fitted = fitted.fill_null(from_tree(node))
             return to_tree(
                 pl.when(fitted.is_not_null()).then(from_tree(node)) if self._is_untyped(node) else fitted
             )
@@ -213,6 +218,8 @@ class _Checker:
                 return self._product(node)
             case {"Eval": {"variant": variant}} if tagged(variant)[0] != "Cumulative":
                 return self._within_rows(node)
+            case {"AnonymousFunction": _} if not self.is_seen:
+                return replace(self, is_seen=True).exact(node)
             case {"StructEval": _}:
                 return self._within_rows(node)
             case {"BinaryExpr": {"op": op}} if op in _WRAPPING and '{"Hash":' not in json.dumps(node):

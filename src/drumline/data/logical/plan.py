@@ -9,12 +9,14 @@ import copy
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from operator import is_not
 from typing import Any, Literal, Self, dataclass_transform
 
 import polars as pl
 
 from drumline.data.io.source import Source
 from drumline.data.logical.expressions import check_aggregates, check_row_wise, depends_on_types, plan_errors
+from drumline.data.logical.struct_types import with_true_types
 from drumline.errors import PlanError
 
 JoinKind = Literal["inner", "left", "right", "full", "semi", "anti"]
@@ -145,6 +147,13 @@ class ComputedColumns(Computation):
     @property
     def computed(self) -> Sequence[pl.Expr]:
         return self.expressions
+
+    def output_schema(self, *schemas: pl.Schema) -> pl.Schema | None:
+        output = super().output_schema(*schemas)
+        exact = [with_true_types(each, schemas[0]) for each in self.expressions]
+        if any(map(is_not, exact, self.expressions)):
+            output = getattr(without_rows(schemas[0]), self.operator)(exact).collect_schema()
+        return output
 
 
 class Select(ComputedColumns):

@@ -44,7 +44,7 @@ class _Versioned(Struct):
     version: int
 
 
-def _version_of_new_queries() -> int:
+def version_of_new_queries() -> int:
     text = os.environ.get(DATASET_VERSION_VARIABLE) or str(VERSION)
     if text not in map(str, range(1, VERSION + 1)):
         raise PlanError(f"{DATASET_VERSION_VARIABLE} must be a number from 1 to {VERSION}, not {text!r}")
@@ -55,7 +55,7 @@ def _version_of_new_queries() -> int:
 class QueryRecord:
     """A query's inputs, its physical plan, and what its tasks have made."""
 
-    version: int = field(default_factory=_version_of_new_queries)
+    version: int = field(default_factory=version_of_new_queries)
     choices: dict[str, Any] = field(default_factory=dict)  # Split sizes, bucket counts, join strategies.
     pins: list[bytes] = field(default_factory=list)
     bucket_sizes: dict[str, list[int]] = field(default_factory=dict)

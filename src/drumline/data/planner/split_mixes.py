@@ -144,8 +144,8 @@ def _sizing_expressions(node: Plan) -> Sequence[pl.Expr]:
     return node.computed if isinstance(node, nodes.Filter) else ()
 
 
-def _stores_typed_nulls(plan: Plan, is_materialized: bool) -> bool:
-    """Whether a function's frames are stored after a Null column may have got its type, and so a size."""
+def _stores_a_functions_frames(plan: Plan, is_materialized: bool) -> bool:
+    """Whether a function's frames are stored after a step. Typed nulls or whole blocks change sizes."""
     functions, typed = set[Plan](), set[Plan]()
     for node in walk(plan):
         is_step = not isinstance(node, nodes.Repartition)  # Types are learned only for a step.
@@ -153,7 +153,7 @@ def _stores_typed_nulls(plan: Plan, is_materialized: bool) -> bool:
             if not isinstance(node, nodes.ByRow | nodes.MapBatches | nodes.Concat | nodes.RandomSplit):
                 return True
             typed.add(node)
-        if isinstance(node, nodes.MapBatches) and node.declared is None:
+        if isinstance(node, nodes.MapBatches):
             functions.add(node)
     return is_materialized and plan in typed
 
@@ -162,7 +162,7 @@ def _may_be_cut_otherwise(plan: Plan) -> bool:
     """Whether version 5 may give the rows other places than version 4 did, also through `materialize`."""
     plans, has_blocks, is_stored = [plan], False, False
     for each in plans:
-        if _stores_typed_nulls(each, is_materialized=each is not plan):
+        if _stores_a_functions_frames(each, is_materialized=each is not plan):
             return True
         shares = max(consumers(each).values(), default=0) > 1
         # These three were planned alone before too, apart from what they shared.

@@ -20,7 +20,8 @@ _ADVICE_FOR_0_3 = (
 )
 _ADVICE_FOR_0_4 = (
     "The release that began it read a date or time otherwise: it dropped nanoseconds, and took a year of two "
-    "digits for the first century. Start a new run, with init_from if its model is worth keeping"
+    "digits for the first century. For nanoseconds, set DRUMLINE_DATASET_VERSION to 4 and resume. Otherwise "
+    "start a new run, with init_from if its model is worth keeping"
 )
 
 

@@ -1,0 +1,48 @@
+"""For arithmetic on structs, Polars declares the left one's type and computes each field's supertype."""
+
+import json
+from contextlib import suppress
+
+import polars as pl
+
+from drumline.data.logical.expressions import narrowed
+from drumline.data.logical.trees import (
+    Tree,
+    deep_recursion,
+    from_tree,
+    readable_tree,
+    rewrite,
+    to_tree,
+)
+
+
+def with_true_types(expression: pl.Expr, schema: pl.Schema) -> pl.Expr:
+    """With a cast that declares the computed type, wherever they differ. Checks go by declared types."""
+    if '"BinaryExpr"' not in (text := expression.meta.serialize(format="json")):
+        return expression
+    schema = narrowed(schema, expression) or pl.Schema()
+    if '"AsStruct"' not in text and pl.Struct not in schema.dtypes():
+        return expression
+    rows, plain = pl.LazyFrame(schema=schema), set[int]()
+
+    def types(node: Tree) -> list[pl.DataType]:
+        return rows.select(from_tree(node)).collect_schema().dtypes()
+
+    def declared(node: Tree) -> Tree:
+        if node.keys() != {"BinaryExpr"}:
+            return node
+        operands = node["BinaryExpr"]["left"], node["BinaryExpr"]["right"]
+        # Polars cannot tell within a list, and a selector gives several types.
+        with suppress(pl.exceptions.PolarsError, pl.exceptions.PanicException, ValueError):
+            if all(id(each) in plain or pl.Struct not in types(each) for each in operands):
+                plain.add(id(node))  # So a long sum is not looked at again at each level.
+                return node
+            if '"AnonymousFunction"' in json.dumps(node):  # The user's function must not see made-up rows.
+                return node
+            [said], [computed] = types(node), rows.collect().clear(1).select(from_tree(node)).dtypes
+            return node if said == computed else to_tree(from_tree(node).cast(computed))
+        return node
+
+    with deep_recursion():
+        given = readable_tree(expression)
+        return expression if given is None or (tree := rewrite(given, declared)) == given else from_tree(tree)
