@@ -2,6 +2,7 @@
 
 import os
 
+import numpy as np
 import polars as pl
 import pytest
 
@@ -10,6 +11,10 @@ from drumline.data.logical.pinning import pin
 from drumline.data.planner import record
 from drumline.data.resuming import has_other_origin
 from tests.training.restarting import answer_of
+from tests.training.test_own_results import ADD, SAVE, night  # noqa: F401
+from tests.training.test_retry_edits import submit  # noqa: F401
+from tests.training.test_stages import STAGES
+from tests.training.test_task_runs import ANSWER, FIRST_NIGHT, TUNING
 
 
 def open_bug(reason):
@@ -85,3 +90,48 @@ def test_once_is_not_repeated_by_an_unfinished_key_on_a_new_cluster(make_cluster
         cluster = make_cluster(backup=backup)
         cluster.cli("submit", "--key=night", script, check=False), cluster.close()
     assert (tmp_path / "bills").read_text() == "x"
+
+
+UNNOTICED_STARTS = {
+    "blended below the loop": {"below": f"w += np.load(newest()); {SAVE}"},
+    "not tracked": {"above": "bias = np.load(newest())", "below": f"w += bias; {SAVE}"},
+    "read by a task": {
+        "above": "w[:] = dl.get(dl.remote(lambda: np.load(newest())).remote())",
+        "below": SAVE,
+    },
+}
+
+
+@open_bug("only a member's reads before it trains, into tracked arrays, are taken for its start")
+@pytest.mark.parametrize("parts", UNNOTICED_STARTS.values(), ids=UNNOTICED_STARTS)
+def test_a_mended_retry_does_not_use_its_own_result_in_other_ways(cluster, night, parts):  # noqa: F811
+    np.save(cluster.work / "w.npy", [100.0])
+    assert [night(rate, **parts) for rate in (1, 2)][1] in (104, "refused")
+
+
+@open_bug("with other initial arrays, a history that set-up reads looks like a model")
+def test_a_retry_with_other_initial_arrays_may_add_to_its_history(night):  # noqa: F811
+    parts = {"above": "past, w[:] = history(), RATE", "below": ADD.format("past")}
+    assert [night(rate, **parts) for rate in (1, 2)] == [3, 6]
+
+
+ROUNDS_OF_WORKERS = {
+    "an actor": (
+        "class Tuner:\n    def tune(self): tune()\ndl.get(dl.remote(Tuner).remote().tune.remote())",
+        101,
+    ),
+    "marks with no loop": ("dl.get(dl.remote(tune).remote()), (top / f'day {again}').touch()", 102),
+}
+
+
+@open_bug("an actor's start is not noted, and a task's next round looks like its second try")
+@pytest.mark.parametrize(("round", "expected"), ROUNDS_OF_WORKERS.values(), ids=ROUNDS_OF_WORKERS)
+def test_a_restarted_programs_worker_starts_from_the_right_run(cluster, round, expected):
+    cluster.run(FIRST_NIGHT)
+    assert answer_of(cluster, f"{TUNING}{round}\nlose_machine(){ANSWER}") == [expected]
+
+
+@open_bug("a later stage's file is put back only when the program comes to that stage")
+def test_a_stage_that_the_program_skips_keeps_its_file(cluster):
+    program = "stage(1, save=True), again or stage(2, save=True), lose_machine()\n"
+    assert answer_of(cluster, f"{STAGES}{program}answer(np.load(top / 'w.npy').item())") == [2]

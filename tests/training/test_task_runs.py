@@ -38,6 +38,9 @@ def test_a_task_that_was_lost_starts_where_it_first_did(connected, tmp_path, is_
     assert weight() == 104
 
 
+FIRST_NIGHT = """import drumline as dl, numpy as np
+dl.train(lambda gang: gang.track(w=np.array([100.0])), workers=1, name="m")
+"""
 TUNING = """
 def fit(gang):
     gang.track(w=(w := np.zeros(1)))
@@ -61,10 +64,7 @@ NIGHTS = {
 
 @pytest.mark.parametrize(("night", "expected"), NIGHTS.values(), ids=NIGHTS)
 def test_a_restarted_programs_task_is_not_trained_on_its_own_result(cluster, night, expected):
-    cluster.run(
-        "import drumline as dl, numpy as np\n"
-        "dl.train(lambda gang: gang.track(w=np.array([100.0])), workers=1, name='m')"
-    )
+    cluster.run(FIRST_NIGHT)
     [found] = answer_of(cluster, TUNING + night + ANSWER)
     assert found == expected or str(expected) in str(found)
 
