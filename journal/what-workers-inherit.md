@@ -25,16 +25,16 @@ Both are a module's function changing the module's variable. They differ in whet
 | Go by private names, empty defaults and the order of reads in the bytecode | It [failed](bugs/process-state-was-cloned.md) [twice](bugs/a-modules-cache-reaches-workers.md). Setters that check their input were dropped, and counters that start at 1 were cloned |
 | Send only what code outside the module changes, and refuse a worker that reads the rest | A cache's first read is such a read. Seeing who changes a dict also needs a hook on every call in the program |
 | Repeat the program's calls on each worker | They write files, and call `train` |
-| Work out what the function that is sent can reach | Registries, callbacks and later calls of an actor hide most of it |
-| **Send the value, and take it back when the worker calls a function that keeps it** | Chosen |
+| Send the value, and take it back when the worker calls a function that tests and changes it | It [failed three times](bugs/taking-a-variable-back-undid-too-much.md). Each test that the source hid left a worker with a cloned value, and a value could change in mid-run |
+| Send only what the script assigns | `config.load()` and `configure(rate=2)` would be dropped in silence, and they are the usual forms |
+| **Leave a variable behind if a worker may run code that changes it** | Chosen |
 
-So the call is observed. On a worker, each keeper has one more line at its top until its first call, and the program's own code is never touched.
-Keepers are found in the source: the functions that change the variable, and those that look at it before they call one. A variable has none if
-nothing looks before it writes, or if the script assigns it or hands a value to a setter. That lets `DEVICE = "cpu"` outlast a getter with a lazy default.
-A keeper in the script travels whole and cannot be watched, so its variable stays behind once it has been sent.
+The program decides this before a call leaves, and a worker's code is never touched. It is still a reading of source, but it asks for less: only who can call a writer, and not who tests first.
+That can be overestimated. A function counts as a worker's unless the source shows all of its callers, and the program's value needs a shown way from the script. So doubt leaves a worker with the module's own value, as in 0.4.0.
+The price is that a loader which workers could call, but do not, is dropped. A refusal there would fail every cache.
 
-Finding keepers is still a reading of code. One that is missed leaves a worker with the program's value, as a forked child would be. One too many leaves it with
-the module's own, but only if it calls that function. Reruns and resumes count a variable if a function names it and no keeper is reached.
+What the program assigns, or hands to a setter, travels although workers may change it too. That lets `DEVICE = "cpu"` outlast a getter with a lazy default. This exception is the part that remains a guess, so it is narrow.
+The value must be plain data, all that the module's setters stored must travel, and the setter must not do other work that a worker would then skip.
 
 ## Cost
 

@@ -7,7 +7,6 @@ flag and was filled twice, and all workers got one generator. No release had thi
 
 **Cause.** A container that was changed in place never counted as a process's own state, and nor did a flag that starts as `True`.
 
-**Fix.** A wider guess from the bytecode mended these cases and dropped setters that fill a dict. A worker now
-[gets its own value back](../what-workers-inherit.md#settings-and-state) when it calls the cache's function. Up to 256 KiB of a module's caches travel in vain.
+**Fix.** A wider guess from the bytecode mended these cases and dropped setters that fill a dict. Under [the present rule](../what-workers-inherit.md#settings-and-state), a cache stays behind if workers can call its function. One that only the program fills travels, so a worker may read it.
 
 **Test.** `tests/runtime/test_modules_caches.py`.

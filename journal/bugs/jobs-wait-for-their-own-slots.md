@@ -6,6 +6,6 @@
 
 **Cause.** The search for deadlocks took actors' slots to be coming free, and needed two jobs.
 
-**Fix.** A waiting program tells the controller whether any of its calls or other threads is running. If none is, nothing can release what it holds, and its gang is refused after 300 s with the cause. No gang is refused while a node drains, or within 300 s of one's death. Refusing without the program's word would have failed programs that release a group from another thread.
+**Fix.** A waiting program tells the controller whether any of its calls or other threads is running. If none is, nothing can release what it holds, and its gang is refused after 300 s with the cause. A node that [has just left](drained-node-hid-a-deadlock.md) still counts as room. Refusing without the program's word would have failed programs that release a group from another thread.
 
 **Test.** `tests/control/test_liveness.py`, from `test_a_gang_that_fits_only_without_its_own_jobs_group_is_refused` on.

@@ -7,7 +7,7 @@
 **Cause.** Only a fixed list of libraries was compared.
 
 **Fix.** A worker names the version of each library that it imports, and the driver refuses a second one. Harmless
-differences are refused too, unless `DRUMLINE_MIXED_LIBRARIES` names them. Each part of a namespace package counts by the distribution that lists its file. The program's own copy is not compared, since
+differences are refused too, unless `DRUMLINE_MIXED_LIBRARIES` names them. Each part of a namespace package counts by the distribution that lists its file. An actor's preloaded libraries are compared before it is built. The program's own copy is not compared, since
 a laptop often differs in libraries that decide nothing.
 
-**Test.** `tests/runtime/test_resets.py`: `test_two_versions_of_a_library_on_nodes_are_refused_by_name`.
+**Test.** `tests/runtime/test_resets.py`: `test_two_versions_of_a_library_on_nodes_are_refused_by_name`. Also `test_library_versions.py`, whose test of the program's copy is expected to fail.

@@ -9,7 +9,7 @@ An actor that had been in a module's variable was never freed, and a large value
 **Cause.** Only private names and flags stayed behind. Edits were undone in the order in which they were made, keys were
 not watched, and each setting held its own copy of every value, with its refs.
 
-**Fix.** A worker [gets its own value back](../what-workers-inherit.md#settings-and-state) when it calls a function that keeps the variable.
+**Fix.** A variable [stays behind](../what-workers-inherit.md#settings-and-state) if a worker may run code that changes it.
 A first fix went by private names and empty defaults, and both cloned state and dropped settings. Edits are undone in reverse, keys are watched, any reload retires pooled
 workers, and markers travel by name. Refs do not travel, and a large value is kept and sent once. A module above
 `import drumline` sent what its own import had computed, so only names that it binds once, to an immutable literal, are doubted.

@@ -24,6 +24,14 @@ class Trail(NamedTuple):
     value: Any  # `ABSENT` if it is not known.
 
 
+class Mentions(NamedTuple):
+    """Of functions, in one that does not simply call them."""
+
+    handed: set[tuple[str, int]]
+    picked: set[tuple[str, int]]  # It may call them by a name that it computes.
+    unknown: set[tuple[str, bool]]  # The attributes of unknown objects, with whether it calls each.
+
+
 @dataclass(eq=False)
 class File:
     path: str
@@ -31,6 +39,7 @@ class File:
     namespace: dict[str, Any]
     is_script: bool = False
     callees: dict[Body, list[tuple[Call | Use, tuple[str, int]]]] = field(default_factory=dict)
+    mentions: dict[Body, Mentions] = field(default_factory=dict)
 
 
 class Code(NamedTuple):

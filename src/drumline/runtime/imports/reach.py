@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from types import FunctionType, ModuleType
 
-from drumline.runtime.imports.places import Code, Program, key_of, keys_of
+from drumline.runtime.imports.places import Code, Mentions, Program, key_of, keys_of
 from drumline.runtime.imports.unloaded import sources_behind, words_in
 from drumline.runtime.imports.uses import Chain, Import, Step, Use
 from drumline.runtime.imports.variables import ABSENT, functions_in
@@ -72,29 +72,43 @@ class Reach:
             found |= new
         return found
 
-    def _link(self, code: Code) -> Iterator[Code]:
-        """Adds the calls that can be matched only by name, and yields the functions that it hands on."""
-        program, body = self._program, code.body
+    def _link(self, code: Code) -> list[Code]:
+        """Adds the calls that can be matched only by name, and returns the functions that it hands on."""
+        file, body = code
+        if body not in file.mentions or body.imports or file.is_script:
+            file.mentions[body] = self._mentions(code)
+        handed, picked, unknown = file.mentions[body]
+        self._callees[code].update(self._program.codes_at(picked))
+        found, imports_by_name = self._program.codes_at(handed), _imports_by_name(code)
+        for name, is_called in unknown:
+            alike = [each for each in self._named.get(name, ()) if each.body.owner or imports_by_name]
+            self._callees[code].update(alike)
+            found += () if is_called else alike
+        return found
+
+    def _mentions(self, code: Code) -> Mentions:
+        program, body, found = self._program, code.body, Mentions(set(), set(), set())
         calls = Counter(Use(call.chain, call.line) for call in body.calls)
-        for use in Counter(body.reads) - calls:
-            for _, value in program.trails(code, use.chain):
-                if type(value) is not property:
-                    yield from program.codes_at(keys_of(value))
-        for use in calls:
-            is_picked = use.chain[-1] is Step.ANY
-            for _, value in program.trails(code, use.chain[:-1] if is_picked else use.chain):
-                if is_picked:
-                    parts = getattr(value, "__dict__", {}) if isinstance(value, type | ModuleType) else {}
-                    self._callees[code].update(program.codes_at(map(key_of, functions_in(parts.values()))))
+        for chain in {use.chain for use in Counter(body.reads) - calls}:
+            for _, value in program.trails(code, chain):
+                found.handed.update(keys_of(value) if type(value) is not property else ())
+        for chain in {use.chain for use in calls}:
+            is_picked = chain[-1] is Step.ANY
+            for _, value in program.trails(code, chain[:-1] if is_picked else chain):
+                if is_picked and issubclass(type(value), type | ModuleType):
+                    found.picked.update(map(key_of, functions_in(vars(value).values())))
                 elif type(value) is FunctionType:  # A decorator that left it as it was may have kept it.
-                    yield from (each for each in program.codes_at([key_of(value)]) if each.body.is_decorated)
-        imports_by_name = not body.keys.isdisjoint(("import_module", "modules"))
+                    codes = program.codes_at([key_of(value)])
+                    found.handed.update(each.key for each in codes if each.body.is_decorated)
         for name, is_called, chains in body.attributes:
-            if name in self._named and (imports_by_name or not self._is_known(code, chains)):
-                alike = [each for each in self._named[name] if each.body.owner or imports_by_name]
-                self._callees[code].update(alike)
-                yield from () if is_called else alike
+            if _imports_by_name(code) or not self._is_known(code, chains):
+                found.unknown.add((name, is_called))
+        return found
 
     def _is_known(self, code: Code, chains: list[Chain]) -> bool:
         values = (value for chain in chains for _, value in self._program.trails(code, chain))
         return any(type(chain[0]) is Import for chain in chains) or any(each is not ABSENT for each in values)
+
+
+def _imports_by_name(code: Code) -> bool:
+    return not code.body.keys.isdisjoint(("import_module", "modules"))
