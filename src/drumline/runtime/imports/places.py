@@ -110,7 +110,7 @@ class Program:
 
     def _link(self, code: Code) -> None:
         file, body = code
-        if body not in file.callees or body.imports or file.is_script:
+        if body not in file.callees or file.is_script:
             uses: list[Call | Use] = [*body.calls, *body.reads]  # To read a property is to call it.
             file.callees[body] = [
                 (use, key)

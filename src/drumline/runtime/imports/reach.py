@@ -75,7 +75,7 @@ class Reach:
     def _link(self, code: Code) -> list[Code]:
         """Adds the calls that can be matched only by name, and returns the functions that it hands on."""
         file, body = code
-        if body not in file.mentions or body.imports or file.is_script:
+        if body not in file.mentions or file.is_script:
             file.mentions[body] = self._mentions(code)
         handed, picked, unknown = file.mentions[body]
         self._callees[code].update(self._program.codes_at(picked))

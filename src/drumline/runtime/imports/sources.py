@@ -28,6 +28,7 @@ class Sources:
         self.version: object = None
         self._modules: Sequence[tuple[str, _Module]] = ()
         self._files: dict[str, File] = {}
+        self._loaded = 0  # How many modules there were when the files' own imports were followed.
         self._program: Program | None = None
         self._found: dict[tuple[str, Path, bool, type], Kind] = {}
         self._inherited: set[tuple[str, Path]] = set()
@@ -60,10 +61,14 @@ class Sources:
 
     def _of_modules(self) -> list[File]:
         known, self._files = self._files, {}
+        has_imported, self._loaded = self._loaded != len(sys.modules), len(sys.modules)
         for name, each in self._modules:
             file = known.get(name)
             if not (file and file.source is each.source and file.namespace is vars(each.module)):
                 file = File(each.module.__file__ or "", each.source, vars(each.module))
+            for body in (each for each in list(file.callees) if each.imports and has_imported):
+                del file.callees[body]
+                file.mentions.pop(body, None)
             self._files[name] = file
         return list(self._files.values())
 
