@@ -1,6 +1,7 @@
 """A resume with a higher limit of steps trains on every row once, however the loop reads and stops."""
 
 import itertools
+import time
 import types
 
 import pytest
@@ -273,6 +274,18 @@ def test_a_higher_limit_may_equal_the_saved_step():
 
     train(fit, 4, name="doubled")
     assert train(fit, 8, name="doubled", resume=True).values == [8, 8]
+
+
+def test_a_limit_that_was_not_reached_does_not_undo_an_early_stop():
+    def fit(gang, deadline, max_steps):
+        for epoch in gang.epochs(9):
+            for _ in epoch.batches(10):
+                loss = 1 / (1 + gang.step)
+            if loss == 1 / 12 or gang.step >= max_steps or time.time() > deadline:
+                break
+
+    train(fit, 2**40, 100, name="converged")
+    assert train(fit, 2**41, 200, name="converged", resume=True).steps == 12
 
 
 def test_a_countdown_that_stopped_the_run_is_no_limit():

@@ -16,7 +16,7 @@ _FLAG_TYPES = bool, int, str, type(None)
 
 
 class Limits:
-    """A limit is a constant integer that a test for leaving names, or that the step had reached there.
+    """A limit is a constant integer that the step stopped at, or that a test names and a count had reached.
 
     A flag is a literal that is assigned only on the way out of the batches.
     """
@@ -36,11 +36,17 @@ class Limits:
             self._check_stop(step)
         leaves, baseline = self._tracker.leaves(), self._carrier.baseline
         constants = {name: leaf for name, leaf in leaves.items() if baseline.is_constant(name, *leaf)}
+        named = (
+            leaf.value
+            for name, leaf in leaves.items()
+            if name not in constants and _last_word(name) in tested
+        )
+        reached = max(step, epoch, *map(_count_of, named))
         self.found = {
             name: value
             for name, value in self._integers(constants).items()
             if abs(value - step) <= 1 or _last_word(name) in tested or name.startswith(_LITERAL)
-            if value.bit_length() < 63 and name.isprintable()
+            if value <= reached + 1 and value.bit_length() < 63 and name.isprintable()
         }
 
     def compare(self, saved: Mapping[str, int], has_shown_step: bool) -> None:
@@ -99,6 +105,10 @@ class Limits:
             if numbers := [each for each in exits_at(frame.f_code, site).tested if type(each) is int]:
                 found[_LITERAL + frame.f_code.co_name] = max(numbers)
         return found
+
+
+def _count_of(value: Any) -> int:
+    return value if type(value) is int else len(value) if type(value) in (list, dict, set) else 0
 
 
 def _last_word(name: str) -> str:
