@@ -488,6 +488,22 @@ def test_a_set_up_that_workers_reach_by_a_hidden_way_is_their_own(shared_cluster
     assert answer(shared_cluster, SET_UP + more, program, f"{question} == os.getpid()") == "True\n"
 
 
+@pytest.mark.parametrize(
+    ("body", "program", "expected"),
+    [
+        ("ALL.setdefault(x, N)\n    N += 1", "m.ALL = {}\nm.add(7)", "({0: 0}, 1)"),
+        ("N += 1", "m.N = 0\nm.add(7)", "({}, 1)"),
+        ("N = N + 1", "m.N = 0\nm.add(7)", "({}, 1)"),
+        ("N += 1", "m.N = 5", "({}, 6)"),
+    ],
+)
+def test_what_the_program_has_added_to_since_it_assigned_stays_behind(
+    shared_cluster, body, program, expected
+):
+    module = f"ALL, N = {{}}, 0\ndef add(x):\n    global N\n    {body}\n    return ALL, N"
+    assert answer(shared_cluster, module, program, "m.add(0)") == f"{expected}\n"
+
+
 def test_a_cache_that_the_program_has_replaced_and_filled_stays_behind(shared_cluster):
     module = "PIDS = {}\ndef reset():\n    global PIDS\n    PIDS = {}\n"
     module += "def ask(key): return PIDS.setdefault(key, os.getpid()) == os.getpid()"

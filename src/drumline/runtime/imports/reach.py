@@ -1,7 +1,7 @@
 """Which of the user's functions a worker may run, and which the program may. Doubt counts as a worker."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Set
 from types import FunctionType, ModuleType
 
 from drumline.runtime.imports.places import Code, Mentions, Program, key_of, keys_of
@@ -51,6 +51,8 @@ class Reach:
         # The script, and a `main` that it has called.
         self.top = {code for code in program.codes if code.file.is_script or code.key in running}
         self.of_program = self._closure(self.top)
+        unrun = {code for code in self.entries if code.body.outer and code.body.outer.line}
+        self.called_by_program = self._closure(self.top - self.of_workers - unrun, without=unrun)
         self.named_by_workers |= {key for code in self.of_workers for key in code.body.keys}
 
     def _named_by_unloaded(self) -> Iterator[Code]:
@@ -65,10 +67,10 @@ class Reach:
                 if not words.isdisjoint(code.file.namespace.get("__name__", "").split(".")):
                     yield code
 
-    def _closure(self, codes: Iterable[Code]) -> set[Code]:
+    def _closure(self, codes: Iterable[Code], without: Set[Code] = frozenset()) -> set[Code]:
         found = set(pending := list(codes))
         for code in pending:
-            pending += (new := self._callees[code] - found)
+            pending += (new := self._callees[code] - found - without)
             found |= new
         return found
 

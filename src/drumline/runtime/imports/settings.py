@@ -39,6 +39,8 @@ def kind_of(program: Program, reach: Reach, module: ModuleType, change: Change) 
     writes = [each for each in shown if not each.is_within or search.replaces_contents(each, change)]
     outright = [] if is_generator(change.value) else list(filter(search.is_outright, shown))
     if shared := [each for each in writes if each.code in reach.of_workers]:
+        if any(map(search.adds_in_the_program, shared)):
+            return Kind.STATE
         if any(each.code in reach.top for each in outright):
             return Kind.STATE if type(change.value) is bool and search.skips_work(shared) else Kind.ASSIGNED
         setters = list(filter(search.is_handed_a_value, writes))
@@ -109,6 +111,14 @@ class _Search:
         """A new container's entries may come from the function that fills the old one, as a cache's do."""
         is_filling = type(write.use.chain[-1]) is Step and type(change.before) is type(change.value)
         return change.is_refill or (is_filling and self._guards(write.code, write.use.line, write))
+
+    def adds_in_the_program(self, write: _Write) -> bool:
+        """Whatever the program set, the variable then holds that process's own count or entries too."""
+        is_filling = write.is_within and type(write.use.chain[-1]) is Step
+        is_adding = write.use in write.code.body.updates or (
+            is_filling and self._guards(write.code, write.use.line, write)
+        )
+        return is_adding and write.code in self._reach.called_by_program
 
     def skips_work(self, writes: list[_Write]) -> bool:
         """Whether the program's value could keep a worker from a set-up that does more than store."""

@@ -70,6 +70,7 @@ class Body:
     tests: list[Use] = field(default_factory=list)  # The reads that decide whether, or what, it writes.
     writes: list[Use] = field(default_factory=list)
     resets: set[Use] = field(default_factory=set)  # The writes that leave no value.
+    updates: set[Use] = field(default_factory=set)  # Those that build on the old value, as `+=` does.
     calls: list[Call] = field(default_factory=list)
     results: list[Chain] = field(default_factory=list)
     lent: list[Use] = field(default_factory=list)  # What a call may change, if its result is not used.
@@ -188,6 +189,8 @@ class _Reader(ast.NodeVisitor):
     def _write(self, chains: list[Chain], node: Any, value: ast.AST | None) -> None:
         uses = [Use(chain, node.end_lineno) for chain in chains]
         self._body.writes += uses
+        if isinstance(node, ast.AugAssign) or self._draws_on(value, chains):
+            self._body.updates.update(uses)
         if value is None or (isinstance(value, ast.Constant) and value.value is None):
             self._body.resets.update(uses)
         elif any(not isinstance(chain[0], Parameter) or self._body.owner for chain in chains):
@@ -200,6 +203,15 @@ class _Reader(ast.NodeVisitor):
             is_default = isinstance(value, ast.BoolOp | ast.IfExp)
             self._body.only_stores &= is_default or all(map(self._is_given, parts))
             self._body.only_stores &= is_handed and all(getattr(each, "id", "") in _CASTS for each in calls)
+
+    def _draws_on(self, value: ast.AST | None, chains: list[Chain]) -> bool:
+        """Other than as a default."""
+        if value is None or isinstance(value, ast.BoolOp | ast.IfExp):
+            return False
+        parts = list(ast.walk(value))
+        drawn = {chain for part in parts for chain in self._chains(part)}
+        drawn |= {use.chain for part in parts for use in self._origins.get(getattr(part, "id", ""), ())}
+        return any((chain[1:] if chain[0] == Import("") else chain) in drawn for chain in chains)
 
     def _is_given(self, node: ast.AST) -> bool:
         """Not if it draws on a global, as `RATE * factor` does."""
