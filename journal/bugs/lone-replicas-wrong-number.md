@@ -1,0 +1,11 @@
+# A lone replica's wrong number can go unnoticed
+
+**Found by** [an independent check of copies](../independent-check-of-copies.md) (a model).
+
+**How it showed.** A replica was made to send one wrong number while its twin was lost. The next copy began from its state, and agreed with it.
+
+**Cause.** Only one process computed that step.
+
+**Fix.** None is possible without computing the step again, from a checkpoint before the loss. That is the restart which replicas are promised to avoid. Until its next copy is ready, a rank is as exposed to a faulty machine as in a run without replicas.
+
+**Test.** `tests/training/test_lone_replica.py`, which is expected to fail.
