@@ -36,6 +36,11 @@ EVERY_WAY = """
             dl.train(lambda gang: read(), workers=1).values[0],
         ]
 """
+WAITING = """
+    def wait_for(path):
+        while not os.path.exists(path):
+            time.sleep(0.02)
+"""
 
 
 def run(cluster, program, **modules):
@@ -429,11 +434,10 @@ def test_what_a_workers_own_import_added_to_a_list_outlasts_another_setting(shar
 
 
 def test_a_gang_restarts_with_the_settings_that_it_began_with(shared_cluster):
-    program = """
+    program = (
+        WAITING
+        + """
     import os, threading, time, drumline as dl, rates
-    def wait_for(path):
-        while not os.path.exists(path):
-            time.sleep(0.02)
     def change():
         wait_for("begun")
         rates.RATE = 2
@@ -446,15 +450,15 @@ def test_a_gang_restarts_with_the_settings_that_it_began_with(shared_cluster):
     threading.Thread(target=change, daemon=True).start()
     print(dl.train(fit, workers=1).values[0])
     """
+    )
     assert run(shared_cluster, program, rates="RATE = 0") == ["1"]
 
 
 def test_a_querys_later_stages_have_the_settings_of_its_first(shared_cluster):
-    program = """
+    program = (
+        WAITING
+        + """
     import os, threading, time, drumline as dl, factors
-    def wait_for(path):
-        while not os.path.exists(path):
-            time.sleep(0.02)
     def change():
         wait_for("query begun")
         factors.RATE = 2
@@ -468,4 +472,5 @@ def test_a_querys_later_stages_have_the_settings_of_its_first(shared_cluster):
     rows = rows.sort("id").map_batches(lambda rows: rows.with_columns(second=factors.RATE))
     print(*rows.collect().select("first", "second").unique().rows())
     """
+    )
     assert run(shared_cluster, program, factors="RATE = 0") == ["(1, 1)"]

@@ -28,16 +28,21 @@ def test_each_part_of_a_namespace_package_has_its_own_version(install, tmp_path)
     assert (installed_version("units"), found) == (None, ["1.2", "3.4"])
 
 
-def test_two_versions_of_a_preloaded_library_are_refused(make_cluster):
+INDIRECT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the named modules are compared")
+
+
+@pytest.mark.parametrize("preloaded", ["units", pytest.param("wrapper", marks=INDIRECT)])
+def test_two_versions_of_a_preloaded_library_are_refused(make_cluster, preloaded):
     c = make_cluster(up=False)
     for version in 1, 2:
         c.write("units.py,,", f"site{version}/units-{version}.0.dist-info/RECORD")
+        c.write("import units", f"site{version}/wrapper.py")
         site = c.write(f"FACTOR = {version}", f"site{version}/units.py").parent
         c.cli("up", f"--nodes={version}", "--slots=1", "--memory=64MB", env={"PYTHONPATH": str(site)})
-    program = """
+    program = f"""
     import drumline as dl
-    Reader = dl.remote(type("Reader", (), {"read": lambda _: __import__("units").FACTOR}))
-    readers = [Reader.options(slots=1, preload=["units"]).remote() for _ in range(2)]
+    Reader = dl.remote(type("Reader", (), dict(read=lambda _: __import__("units").FACTOR)))
+    readers = [Reader.options(slots=1, preload=["{preloaded}"]).remote() for _ in range(2)]
     dl.get([each.read.remote() for each in readers])
     """
     assert "the library units is version" in c.run(program, check=False).stderr
