@@ -278,3 +278,16 @@ def test_a_split_of_first_rows_after_a_join_has_the_sides_of_0_4(monkeypatch):
     now = side.collect()["id"].sort()
     monkeypatch.setenv(VERSION, "4")
     assert now.equals(side.collect()["id"].sort())
+
+
+@pytest.mark.xfail(strict=True, reason="the second function's frames are cut by the first one's order")
+def test_two_programs_get_disjoint_sides_after_an_unordered_function_and_another():
+    def side(at):
+        rows = (
+            dl.range(9000)
+            .map_batches(lambda frame: stamped(shuffled(frame)))
+            .map_batches(lambda frame: frame)
+        )
+        return rows.random_split([0.5, 0.5])[at].collect()
+
+    assert side(0).join(side(1), on="id").is_empty()
