@@ -10,6 +10,7 @@ import pytest
 
 import drumline as dl
 from drumline.data.planner import split_mixes
+from drumline.protocol.types import NONCE_VARIABLE
 from tests.training.programs import order_sensitive
 
 pytestmark = pytest.mark.usefixtures("connected")
@@ -114,6 +115,31 @@ def test_a_key_is_on_the_side_that_it_had_in_0_4(kind, monkeypatch):
 def test_equal_keys_get_one_side_whatever_their_types(kind):
     one, other = (held_out(key).collect()["id"] for key in EQUAL[kind])
     assert one.equals(other)
+
+
+@pytest.mark.xfail(strict=True, reason="new")
+def test_a_job_that_0_4_began_keeps_the_sides_of_then(connected):
+    """One side may be in a write that has finished."""
+    program = f"""
+        import os, polars as pl, drumline as dl
+        del os.environ["{NONCE_VARIABLE}"]  # That release gave none.
+        dl.connect()
+        day = (pl.col("id") * 86_400 * 10**9).cast(pl.Datetime("ns"))
+        print(dl.range(20).random_split([0.5, 0.5], by=day)[0].collect()["id"].to_list())
+    """
+    assert "[1, 8, 10, 12, 13, 15, 18]" in connected.cli("submit", connected.write(program)).stdout
+
+
+@pytest.mark.xfail(strict=True, reason="new")
+def test_a_model_of_0_4_may_stand_beside_keys_whose_type_shows_only_in_their_rows(monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setenv(VERSION, "4")
+        dl.train(order_sensitive(1, 50), dl.range(100), workers=1, name="unknown keys")
+    dl.load_checkpoint("unknown keys")
+    rows = dl.range(100).with_columns(x=c("id") / 2).map_batches(lambda frame: frame).repartition(3)
+    assert sum(side.count() for side in rows.random_split([0.5, 0.5], by="id")) == 100
+    with pytest.raises(dl.PlanError, match=f"set {VERSION} to 4"):
+        rows.random_split([0.5, 0.5], by="x")[0].count()
 
 
 def test_version_4_gives_nanoseconds_their_sides_of_then(monkeypatch):
