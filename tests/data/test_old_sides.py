@@ -117,7 +117,6 @@ def test_equal_keys_get_one_side_whatever_their_types(kind):
     assert one.equals(other)
 
 
-@pytest.mark.xfail(strict=True, reason="new")
 def test_a_job_that_0_4_began_keeps_the_sides_of_then(connected):
     """One side may be in a write that has finished."""
     program = f"""
@@ -130,7 +129,6 @@ def test_a_job_that_0_4_began_keeps_the_sides_of_then(connected):
     assert "[1, 8, 10, 12, 13, 15, 18]" in connected.cli("submit", connected.write(program)).stdout
 
 
-@pytest.mark.xfail(strict=True, reason="new")
 def test_a_model_of_0_4_may_stand_beside_keys_whose_type_shows_only_in_their_rows(monkeypatch):
     with monkeypatch.context() as patch:
         patch.setenv(VERSION, "4")

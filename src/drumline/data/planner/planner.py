@@ -93,7 +93,10 @@ async def plan_last_stage(
         inputs = [await flows[child] for child in node.inputs]
         schema = node.schema or planner.check(*(flow.schema for flow in inputs))
         if isinstance(node, KeySplit):
-            split_mixes.check_key_split(query, node, likely_schema(node.inputs[0], shown))
+            types = likely_schema(node.inputs[0], shown)
+            if types is None and query.version.learns_schemas:
+                types = await learn_schema(query, f"{keys[node]}.keys", inputs[0]) or pl.Schema()
+            split_mixes.check_key_split(query, node, types)
         if isinstance(node, Draw):
             by_values = not unordered.isdisjoint(walk(node))
             if by_values:

@@ -15,6 +15,8 @@ from drumline.data.scheduler.stage import Stage
 from drumline.data.versions import CURRENT, Version
 from drumline.errors import PlanError, ResumeError
 from drumline.protocol.control_messages import DATASET_VERSION_VARIABLE
+from drumline.protocol.types import NONCE_VARIABLE
+from drumline.runtime.context import is_submitted
 
 VERSION = CURRENT.value
 KEYS_BY_VALUE = "keys by value"  # A choice. Without it, a split draws by the stored form of its keys.
@@ -45,7 +47,9 @@ class _Versioned(Struct):
 
 
 def version_of_new_queries() -> int:
-    text = os.environ.get(DATASET_VERSION_VARIABLE) or str(VERSION)
+    """A job that an earlier release began has no nonce. It may have written one side of a split already."""
+    is_old_job = is_submitted() and not os.environ.get(NONCE_VARIABLE)
+    text = os.environ.get(DATASET_VERSION_VARIABLE) or str(Version.V0_4.value if is_old_job else VERSION)
     if text not in map(str, range(1, VERSION + 1)):
         raise PlanError(f"{DATASET_VERSION_VARIABLE} must be a number from 1 to {VERSION}, not {text!r}")
     return int(text)

@@ -1,0 +1,14 @@
+# A job that was retried after the upgrade got overlapping sides
+
+**Found by** an independent check of the new draw for keys (a model).
+
+**How it showed.** A job wrote one side of a split by nanoseconds on 0.4.0, and the other after the upgrade. 339 of its 420 test
+rows were training rows.
+
+**Cause.** The finished write was rightly kept, and the second was a new query with the [new draw](split-by-time-unit.md).
+
+**Fix.** The program of a job that an earlier release began runs all its queries at version 4, which covers every other split that
+has changed too. That one job thus lacks the planner's later fixes. Writing the first side again would part it from a run that had
+begun on it. Queries within its tasks cannot tell how old the job is, and use the present version.
+
+**Test.** `tests/data/test_old_sides.py`: `test_a_job_that_0_4_began_keeps_the_sides_of_then`.
