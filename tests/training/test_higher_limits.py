@@ -288,6 +288,37 @@ def test_a_limit_that_was_not_reached_does_not_undo_an_early_stop():
     assert train(fit, 2**41, 200, name="converged", resume=True).steps == 12
 
 
+def test_more_epochs_clear_the_flag_of_a_time_budget_but_not_that_of_a_converged_run():
+    def converges(gang, epochs):
+        has_converged = False
+        for epoch in gang.epochs(epochs):
+            for _ in epoch.batches(10):
+                loss = abs(gang.step - 7.25)
+                if loss < 0.5:
+                    has_converged = True
+                    break
+            if has_converged:
+                break
+        return has_converged, epoch.index
+
+    def runs_out_of_time(gang, epochs, deadline):
+        is_late = False
+        for epoch in gang.epochs(epochs):
+            for _ in epoch.batches(10):
+                gang.barrier()
+                if time.time() > deadline:
+                    is_late = True
+                    break
+            if is_late:
+                break
+        return is_late, epoch.index
+
+    train(converges, 4, name="flagged")
+    assert train(converges, 9, name="flagged", resume=True).values[0] == (True, 1)
+    train(runs_out_of_time, 4, 0.0, name="late")
+    assert train(runs_out_of_time, 9, 1e12, name="late", resume=True).values[0] == (False, 8)
+
+
 def test_a_countdown_that_stopped_the_run_is_no_limit():
     def fit(gang):
         patience = 2

@@ -201,3 +201,20 @@ def test_a_warm_start_notices_other_codes_for_a_table_with_spare_rows():
 
     night("OOR", name="cities")
     or_refused(lambda: night("RRO", init_from="cities"), "refused")
+
+
+@known("a run that stopped by its loss in mid-epoch is taken up like one that met a limit")
+def test_a_converged_run_takes_no_further_step_when_it_is_given_more_epochs():
+    def converges(gang, epochs, _):
+        steps, has_converged = 0, False
+        for epoch in gang.epochs(epochs):
+            for _ in epoch.batches(10):
+                steps += 1
+                if abs(steps - 7.25) < 0.5:
+                    has_converged = True
+                    break
+            if has_converged:
+                break
+        return steps
+
+    resumed_with_a_higher_limit(converges)

@@ -12,6 +12,7 @@ from drumline.training.member.tracking import Tracker
 from drumline.training.repeats import some_of
 
 _LITERAL = "a test of "
+_CLOCKS = frozenset({"time", "monotonic", "perf_counter", "now"})
 _FLAG_TYPES = bool, int, str, type(None)
 
 
@@ -25,6 +26,7 @@ class Limits:
         self._tracker, self._carrier, self._start = tracker, tracker.carrier, start
         self._unset: dict[str, Any] = {}  # The plain values before the run that is resumed could set a flag.
         self._set: dict[str, Any] = {}  # Those that it had changed, and that no way out explains.
+        self._had_limit = False  # Whether that run had reached one.
         self.found: dict[str, int] = {}  # For the final checkpoint.
         self.raised: dict[str, int] = {}  # Those of the finished run that set-up now makes higher.
 
@@ -52,6 +54,7 @@ class Limits:
     def compare(self, saved: Mapping[str, int], has_shown_step: bool) -> None:
         """Call as a finished run's loop begins again, before anything is restored."""
         self.note_unset(leaves := self._tracker.leaves())
+        self._had_limit = bool(saved)
         self.raised = {
             name: value
             for name, value in self._integers(leaves).items()
@@ -65,6 +68,8 @@ class Limits:
     def clear_flags(self, calls: Collection[ActiveCall]) -> None:
         """Call once the finished run's state is back. `calls` read the batches, if it goes on in them."""
         flags = {each for frame, site in calls for each in exits_at(frame.f_code, site).flags}
+        if not self._had_limit and _CLOCKS.isdisjoint(self._tested()):
+            flags = set()  # It stopped for a reason that may still hold, such as its loss.
         variables, self._set = self._carrier.live_variables(), {}
         for name, leaf in leaves_of(variables, self._tracker.objects).items():
             if (
