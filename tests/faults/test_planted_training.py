@@ -50,7 +50,7 @@ def test_2_a_restart_that_is_off_by_one_batch(planted, short_job, shift, complai
 def test_6_rows_that_go_to_other_ranks_after_a_restart(planted, short_job):
     # Every epoch is still exact, so only the bits can tell.
     edit = (
-        "training/member/steps.py",
+        "training/member/rows.py",
         "Loader(ticket, group.rank",
         "Loader(ticket, (group.rank + group.generation) % group.size",
     )

@@ -9,6 +9,11 @@ MORE = """
 def make(target="fares"):
     dl.range(1).select(fare=pl.col("id") + 1).write_parquet(HERE / target, overwrite=True)
 
+def renew():
+    old = dl.read_parquet(HERE / "fares").filter(pl.col("fare") > 9)
+    new = dl.from_polars(pl.DataFrame({"fare": [5]}))
+    dl.concat([old, new]).write_parquet(HERE / "fares", overwrite=True)
+
 def correct(target):
     dl.range(1).select(fare=pl.col("id") + 5).write_parquet(HERE / target, overwrite=True)
 """
@@ -27,6 +32,12 @@ def run(cluster, folder, steps, check):
         ("make(); dl.once('clean', lambda: in_a_gang(double)); die_once()", 2),
         ("make(); dl.once('clean', lambda: (in_a_task(double), die_once()))", 2),
         ("make(); in_a_task(double); die_once()", 2),
+        ("dl.once('make', make); in_a_gang(renew); die_once(); in_a_gang(renew)", 5),
+        pytest.param(
+            "in_a_task(make); dl.once('compact', compact); die_once()",
+            1,
+            marks=pytest.mark.xfail(strict=True, reason="a compaction may have dropped or moved rows"),
+        ),
         (
             f"dl.once('make', make); in_a_task(lambda: make('fares2')); {CLEAN}; die_once()",
             2,

@@ -60,6 +60,8 @@ class TaskWrite:
         frames = [source.unordered_digest() for source in frame_sources(pinned.plan)]
         generation, *place = place_of(call) or (0,)
         turn = (place, describe(request_form(plan)).digest) if place else None
+        # A gang repeats its lost steps, so a write that brings their rows from memory is made again.
+        self._changes_old_rows = self._is_rewrite and not (place and frames)
         is_compaction = not is_changing and any(map(folder.replaces, paths))
         self._note = _Note(
             folder.url, tag, set(map(tag_in, paths)), frames, is_compaction, sources - own, generation, turn
@@ -87,7 +89,7 @@ class TaskWrite:
         return self._recalled.had_finished and bool(self._here and self._in_folder - _tags_of(self._present))
 
     def check_repeatable(self) -> None:
-        if self._is_rewrite and self._mark.follows_any(self._inherited):
+        if self._changes_old_rows and self._mark.follows_any(self._inherited):
             raise ResumeError(
                 f"the program was started again, and a task's write to {self._folder.name} may be one that "
                 "has already replaced its own input. Nothing was written. Give each such task a key, as in "
@@ -109,9 +111,8 @@ class TaskWrite:
 
     def _reads_an_earlier_runs_change(self) -> bool:
         """From the first write that this one may repeat, or from any that came after it."""
-        # A gang repeats lost steps, whose summaries of other folders and new rows from memory are wanted.
-        is_plain_rewrite = self._is_rewrite and not self._note.frames
-        here = [each for each in self._here if is_plain_rewrite or each.generation == self._note.generation]
+        generation = self._note.generation  # Lost steps' summaries of other folders are to be made again.
+        here = [each for each in self._here if self._changes_old_rows or each.generation == generation]
         if not here or all(each.is_compaction for each in [self._note, *here]):
             return False
         read = set(self._note.read)
