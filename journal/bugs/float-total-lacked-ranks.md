@@ -11,4 +11,6 @@ an integer is. Refusing all floats would keep every loop with a running loss fro
 others would spoil a mean over steps. So a total of one epoch, or one that another function adds to or sums, is still an estimate
 that the program names. The first is how most loops report their loss, and refusing it would keep them from shrinking in mid-epoch.
 
+An attribute or key counts only if it is summed below the loop: at first a meter that `clear()` reset in each epoch was refused too.
+
 **Test.** `tests/training/test_own_counts.py`, and the open half in `test_open_bugs.py`.

@@ -162,19 +162,35 @@ def test_a_call_that_began_above_the_batch_loop_does_not_write_into_restored_sta
     assert train(fit, "under way")[0] == 14
 
 
-def test_what_the_loop_reads_of_set_ups_step_is_the_same_after_a_restart():
+def test_a_copy_of_set_ups_step_that_the_loop_reads_is_the_same_after_a_restart():
     def fit(gang):
-        first, rows, share, early = gang.step, 10 * gang.step, gang.step / 12, []
-        options = {"from": float(gang.step) + 0.5}
-
-        def rate():
-            return gang.step - start
-
-        start = gang.step
+        first, early = gang.step, 0
         for epoch in gang.epochs(1):
             for _ in epoch.batches(5):
                 crash_once_saved(gang, "copied", 4)
-                early.append((first, rows, share, options["from"], rate() - gang.step))
-        return set(early), gang.generation
+                early += gang.step - first < 8
+        return early, gang.generation
 
-    assert train(fit, "copied")[0] == ({(0, 0, 0.0, 0.5, 0)}, 1)
+    assert train(fit, "copied")[0] == (8, 1)
+
+
+def test_a_copy_stays_with_whatever_else_set_up_made_of_the_step():
+    def from_the_copy(gang):
+        start, seen = gang.step, []
+        rest = list(range(12))[start:]
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(5):
+                crash_once_saved(gang, "from_the_copy", 4)
+                seen.append(rest[gang.step - start])
+        return seen
+
+    def from_the_step(gang):
+        start, left, seen = gang.step, 12 - gang.step, []
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(5):
+                crash_once_saved(gang, "from_the_step", 4)
+                seen.append(12 - left + gang.step - start)
+        return seen
+
+    for fit in (from_the_copy, from_the_step):
+        assert train(fit, fit.__name__)[0] == list(range(12))

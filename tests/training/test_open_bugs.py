@@ -112,7 +112,7 @@ def test_an_epochs_sum_of_floats_survives_shrinking():
     or_refused(lambda: train(lambda gang: fit(gang, False), "floats", resume=True), 7140)
 
 
-@known("only a sum, a copy or a multiple of set-up's step is taken back")
+@known("only a sum or a lone copy of set-up's step is taken back")
 def test_any_number_from_set_ups_step_is_the_same_after_a_restart():
     def fit(gang):
         rate, total = 0.5**gang.step, 0

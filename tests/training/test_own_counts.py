@@ -1,5 +1,6 @@
 """What each rank adds up for itself is never lost or counted twice in a resize."""
 
+import collections
 import time
 import types
 
@@ -122,3 +123,24 @@ def test_a_total_of_floats_in_a_dict_or_an_attribute_is_refused(name):
 
     with pytest.raises(dl.ResumeError, match=f"their own fit.{name}, so"):
         resized(fit, name, 3, 2)
+
+
+def test_an_epochs_loss_in_a_dict_that_is_cleared_stays_an_estimate():
+    def fit(gang, stops):
+        sums, means = collections.defaultdict(float), []
+        for epoch in gang.epochs(1):
+            sums.clear()
+            for batch in epoch.batches(12 // gang.size):
+                sums["loss"] += float(batch["id"].mean())
+                sums["steps"] += 1.0
+                if stops and gang.step == 9:
+                    raise SystemError("interrupted")
+            loss, steps = gang.all_reduce(np.array([sums["loss"], sums["steps"]]))
+            means.append(loss / steps)
+        return len(means)
+
+    options = {"name": "cleared", "checkpoint_every": 4}
+    with pytest.raises(dl.TaskError, match="interrupted"):
+        dl.train(lambda gang: fit(gang, True), dl.range(120), workers=3, **options)
+    resumed = dl.train(lambda gang: fit(gang, False), dl.range(120), workers=2, resume=True, **options)
+    assert resumed.values == [1, 1]

@@ -1,36 +1,30 @@
-"""Numbers that set-up computes from `gang.step`, such as a warm-up's end. A restart must not move them."""
+"""Integers that set-up computes from `gang.step`, such as a warm-up's end. A restart must not move them."""
 
 from collections.abc import Collection
 from typing import Any
 
 from drumline.training.member.carried.marks import leaves_of, put_in_slot
 
-Numbers = tuple[int, dict[str, int | float]]  # The step that set-up saw, and its numbers by name.
+Integers = tuple[int, dict[str, int]]  # The step that set-up saw, and its integers by name.
 
 
 def pin(
     variables: dict[str, Any],
     step: int,
-    first: Numbers | None,
+    first: Integers | None,
     exempt: Collection[int],
-    read: Collection[str],
-) -> Numbers:
-    """Take back each number that has moved with the step. Returns `first`, for checkpoints.
+    lone: Collection[str],
+) -> Integers:
+    """Take back each integer that has moved just as the step has. Returns `first`, for checkpoints.
 
-    A mere copy or multiple may only say where this generation began, so it stays unless it is in one of the
-    variables that the loop can `read`.
+    A mere copy may say where this generation began, or go with other values that were made of the step. So it
+    stays, unless it is one of the `lone` variables.
     """
-    leaves = {
-        name: leaf for name, leaf in leaves_of(variables, {}).items() if type(leaf.value) in (int, float)
-    }
+    leaves = {name: leaf for name, leaf in leaves_of(variables, {}).items() if type(leaf.value) is int}
     if not first:
         return step, {name: leaf.value for name, leaf in leaves.items()}
     for name, leaf in leaves.items():
-        now, then = leaf.value, first[1].get(name, leaf.value)
-        if now == then or step == first[0] or (type(now) is int and now in exempt):
-            continue
-        is_shifted = now - then == step - first[0]
-        is_scaled = now * first[0] == then * step and (type(now) is float or not now % step)
-        if ".".join(name.split(".")[:2]) in read if is_scaled else is_shifted:
-            put_in_slot(leaf, then)
+        has_moved = leaf.value - first[1].get(name, leaf.value) == step - first[0] != 0
+        if has_moved and (name in lone if leaf.value == step else leaf.value not in exempt):
+            put_in_slot(leaf, first[1][name])
     return first

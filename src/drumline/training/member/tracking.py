@@ -79,7 +79,7 @@ class Tracker:
         # What set-up made, as the loop began: by tracked name, and of the schedulers.
         self._constants: dict[str, tracked_constants.Constants] = {}
         self._schedulers: Schedulers | None = None
-        self._numbers: step_constants.Numbers | None = None
+        self._integers: step_constants.Integers | None = None
         self._figures: dict[str, warm_start.Digests] = {}  # Of arrays, before `init_from` fills any.
         self._rates = FirstRates()
         self.renewed: set[str] = set()  # Those that a resume took from set-up, though they were saved.
@@ -182,12 +182,12 @@ class Tracker:
         module.load_state_dict(saved, strict=False)
         (self._filled.discard if misfits or shapes.keys() - saved.keys() else self._filled.add)(name)
 
-    def pin_numbers(self, step: int, exempt: Collection[int]) -> None:
-        """Call before the loop begins, if set-up has read `gang.step`. A resume counts from its own step."""
+    def pin_integers(self, step: int, exempt: Collection[int], reads: int) -> None:
+        """Call before the loop begins, if set-up made `reads` of `gang.step`. A resume counts from its own."""
         saved, carrier = None if self._tracked_wins else self._saved, self.carrier
         first = unpack(saved.set_up, self._pieces).get("integers") if saved and saved.set_up else None
-        variables = carrier.variables_here()
-        self._numbers = step_constants.pin(variables, step, first, exempt, carrier.read_in_loops())
+        variables, lone = carrier.variables_here(), carrier.copies_of_step() if reads == 1 else ()
+        self._integers = step_constants.pin(variables, step, first, exempt, lone)
         carrier.assign(variables)
 
     def enter(self, point: Point, restore: bool, source: object = None) -> None:
@@ -383,7 +383,7 @@ class Tracker:
                 "schedulers": self._schedulers.first,
             }
             set_up |= {
-                "integers": self._numbers,
+                "integers": self._integers,
                 "figures": self._figures,
                 "lambdas": self._schedulers.lambdas,
             }

@@ -15,7 +15,7 @@ from drumline.training.checkpoints.packing import pack, unpack
 from drumline.training.member.carried import arrays, frames, leaving, operands
 from drumline.training.member.carried.arrays import Path
 from drumline.training.member.carried.baseline import Baseline
-from drumline.training.member.carried.bytecode import deleted_in, literals_of
+from drumline.training.member.carried.bytecode import deleted_in, literals_of, unread_copies
 from drumline.training.member.carried.exits import exits_at
 from drumline.training.member.carried.frames import ActiveCall
 from drumline.training.member.carried.kinds import Globals, contents, count_as_users, kind_of, put_back
@@ -313,14 +313,14 @@ class Carrier:
         """Likewise, the keys and attributes, of whatever holds them."""
         return {name for call in self._waiting_calls() for name in held_totals_in(call.frame.f_code)}
 
-    def read_in_loops(self) -> set[str]:
-        """The variables that the loops which wait here read, and those that a closure can read."""
+    def copies_of_step(self) -> set[str]:
+        """The variables that were assigned `gang.step`, and that only the loops which wait here have read."""
         calls = frames.calls_below(self.top)
         labels = {frame: label for label, frame in self._frames(calls).items()}
         return {
             f"{labels[frame]}.{name}"
             for frame, site in calls
-            for name in (*exits_at(frame.f_code, site).read, *frame.f_code.co_cellvars)
+            for name in exits_at(frame.f_code, site).read & unread_copies(frame.f_code, site.offset, "step")
         }
 
     def variables_here(self) -> dict[str, Any]:

@@ -26,7 +26,9 @@ def totals_in(code: CodeType) -> frozenset[str]:
 
 @cache
 def held_totals_in(code: CodeType) -> frozenset[str]:
-    """Keys and attributes that the function's loops only add to, and that are summed over the ranks."""
+    """Keys and attributes that its loops only add to, and that it sums over the ranks below them."""
+    if {"clear", "reset"}.intersection(code.co_names):
+        return frozenset()
     instructions = [each for each in instructions_of(code) if each.opname != "SWAP"]
     loops = [range(each.offset, each.argval) for each in instructions if each.opname == "FOR_ITER"]
     stores = {
@@ -35,7 +37,8 @@ def held_totals_in(code: CodeType) -> frozenset[str]:
         if any(each.offset in loop for loop in loops)
         for name in _stored_by(each, instructions)
     }
-    summed = {word for each in _summed_in(code) for word in words_of(each) if isinstance(word, str)}
+    below = (each for each in _summed_in(code) if not any(each.offset in loop for loop in loops))
+    summed = {word for each in below for word in words_of(each) if isinstance(word, str)}
     return frozenset(name for name in summed if (name, True) in stores and (name, False) not in stores)
 
 
