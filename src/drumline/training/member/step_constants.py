@@ -23,7 +23,10 @@ def pin(
     leaves = {name: leaf for name, leaf in leaves_of(variables, {}).items() if type(leaf.value) is int}
     if not first:
         return step, {name: leaf.value for name, leaf in leaves.items()}
+    sliced = {name.rpartition(".")[0] for name in first[1].keys() - leaves.keys() if name.count(".") > 1}
     for name, leaf in leaves.items():
+        if name.rpartition(".")[0] in sliced:  # As in `ids[gang.step :]`, whose entries seem to have moved.
+            continue
         has_moved = leaf.value - first[1].get(name, leaf.value) == step - first[0] != 0
         if has_moved and (name in lone if leaf.value == step else leaf.value not in exempt):
             put_in_slot(leaf, first[1][name])
