@@ -1,5 +1,7 @@
 """A retry that goes back to an earlier run of its job changes which one the name means."""
 
+import pytest
+
 from drumline.protocol.call_messages import NoteCall, ReturnRun
 from drumline.protocol.control_messages import CancelJob, OpenRun
 from tests.backup.test_decisions import Backup, Cluster, _distinct_cluster_ids  # noqa: F401
@@ -44,3 +46,47 @@ def test_the_id_of_a_passed_run_is_not_given_again():
     first, second = saved(cluster, program, 0), saved(cluster, program, 1)
     go_back(cluster, program, first)
     assert Cluster(cluster.backup).train(1, "other").id != second
+
+
+def retry_of_two_stages():
+    """It has come past the first stage, and the second is unfinished."""
+    program = (cluster := Cluster(Backup())).submitted(key="night")
+    first, second = saved(cluster, program, 0), saved(cluster, program, 1, final=False)
+    program.call(CancelJob(program.caller.job)), cluster.work()
+    go_back(cluster, program := cluster.submitted(key="night"), first)
+    return cluster, program, second
+
+
+def resumed(cluster):
+    return cluster.meaning("model")[2].owner
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first stage stays above the second")
+@pytest.mark.parametrize("is_reopened", [False, True])
+def test_a_retry_that_ends_with_nothing_saved_leaves_the_second_stage_to_resume(is_reopened):
+    cluster, program, second = retry_of_two_stages()
+    if is_reopened:
+        cluster.answer(program.send(OpenRun(program.caller, 1, "model", 1, 1, {}, False)))
+    program.call(CancelJob(program.caller.job)), cluster.work()
+    assert resumed(cluster) == second and resumed(Cluster(cluster.backup)) == second
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first stage's rank is written")
+def test_a_stage_that_a_retry_goes_on_with_comes_first_in_the_backup_before_its_next_copy():
+    cluster, program, second = retry_of_two_stages()
+    run = cluster.answer(program.send(OpenRun(program.caller, 1, "model", 1, 1, {}, False)))
+    program.admit(run, after=0).result(), program.commit(run, 2, generation=1).result(), cluster.work()
+    program.commit(run, 3, generation=1).result()
+    assert cluster.next_order() is None
+    assert resumed(Cluster(cluster.backup)) == second
+
+
+def test_an_abandoned_run_does_not_pass_the_one_that_a_retry_went_on_with():
+    program = (cluster := Cluster(Backup())).submitted(key="night")
+    first, _ = saved(cluster, program, 0, final=False), saved(cluster, program, 1, final=False)
+    program.call(CancelJob(program.caller.job)), cluster.work()
+    program = cluster.submitted(key="night")
+    run = cluster.answer(program.send(OpenRun(program.caller, 0, "model", 1, 1, {}, False)))
+    program.admit(run, after=0).result(), program.commit(run, 2, generation=1, final=True).result()
+    program.call(CancelJob(program.caller.job)), cluster.work()
+    assert resumed(cluster) == first
