@@ -61,7 +61,6 @@ def resumed(cluster):
     return cluster.meaning("model")[2].owner
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first stage stays above the second")
 @pytest.mark.parametrize("is_reopened", [False, True])
 def test_a_retry_that_ends_with_nothing_saved_leaves_the_second_stage_to_resume(is_reopened):
     cluster, program, second = retry_of_two_stages()
@@ -71,7 +70,6 @@ def test_a_retry_that_ends_with_nothing_saved_leaves_the_second_stage_to_resume(
     assert resumed(cluster) == second and resumed(Cluster(cluster.backup)) == second
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first stage's rank is written")
 def test_a_stage_that_a_retry_goes_on_with_comes_first_in_the_backup_before_its_next_copy():
     cluster, program, second = retry_of_two_stages()
     run = cluster.answer(program.send(OpenRun(program.caller, 1, "model", 1, 1, {}, False)))
@@ -90,3 +88,9 @@ def test_an_abandoned_run_does_not_pass_the_one_that_a_retry_went_on_with():
     program.admit(run, after=0).result(), program.commit(run, 2, generation=1, final=True).result()
     program.call(CancelJob(program.caller.job)), cluster.work()
     assert resumed(cluster) == first
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the retry may or may not come to the second")
+def test_a_cluster_that_is_lost_between_a_retrys_stages_leaves_the_second_to_resume():
+    cluster, _, second = retry_of_two_stages()
+    assert resumed(Cluster(cluster.backup)) == second

@@ -28,7 +28,7 @@ RECORDS = [
     ),
     schema.RunRecord(
         "r3", "-", 3, "nightly", 2, 1, {}, ARTIFACT,
-        ranked_at=12.5, was_returned=True, restored=schema.Restored("folder", 11.0, was_running=True),
+        ranked_at=12.5, returned_rank=12.5, restored=schema.Restored("folder", 11.0, was_running=True),
     ),
     schema.BackupRecord(
         "place", "/backup", 5,

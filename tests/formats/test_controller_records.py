@@ -112,7 +112,7 @@ RESULTS_AND_STARTS = [
     replace(TRAIN, results={"model.bin": "digest"}, staged="rows", staged_call="call"),
     UsesNote(5, Code({}, "included"), {}, starts=["", "arrays"]),
 ]
-RETURNED_RUNS = [replace(RUN, ranked_at=150.0, was_returned=True, opener="lease", parent="j0")]
+RETURNED_RUNS = [replace(RUN, ranked_at=150.0, returned_rank=150.0, opener="lease", parent="j0")]
 
 
 def test_the_notes_of_results_and_starts_open_whole():

@@ -65,7 +65,7 @@ class Contents:
     def unranked(self, record: RunRecord) -> str | None:
         """The folder of its copy, if that lacks the rank that a retry has given the run."""
         copy = self.whole.get(record.id)
-        return copy.folder if copy and record.was_returned and copy.ranked_at < record.ranked_at else None
+        return copy.folder if copy and copy.ranked_at < record.returned_rank else None
 
     def folder_to_restore(self, record: RunRecord) -> str | None:
         """A run may have been adopted from a copy that lacks only its receipt. A whole one is then older."""

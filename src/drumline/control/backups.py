@@ -318,7 +318,7 @@ class Backups:
         records = [record for records in wanted.values() for record in records]
         for record in records:
             if (folder := contents.unranked(record)) and self.failures.may_try(record.id):
-                yield record.id, messages.RankCopy(folder, record.ranked_at)
+                yield record.id, messages.RankCopy(folder, record.returned_rank)
         folders, marks = contents.surplus(wanted), contents.marks()
         if (folders or marks) and self.failures.may_try(OLD_COPIES):
             yield OLD_COPIES, messages.DeleteCopies(folders, marks)

@@ -141,8 +141,7 @@ class Runs:
             each for each in self.of_job(record.job) if each.record.name == record.name
         )
         if named[-1] is not gang:
-            record.ranked_at = named[-1].record.ranked_at + 1e-5
-            record.was_returned = True
+            record.ranked_at = record.returned_rank = named[-1].record.ranked_at + 1e-5
             self._outbox.save(record)
 
     def follow_rank(self, record: RunRecord, ranked_at: float) -> None:
@@ -238,6 +237,19 @@ class Runs:
             elif gang.record.state == "open":
                 self._generations.leave_queue(gang.record.id, FencedError(reason))
                 self._generations.abort(gang, gang.record.current, reason)
+        if job.state in ("failed", "cancelled"):
+            self._restore_last_stages(job.id)
+
+    def _restore_last_stages(self, job: str) -> None:
+        """A retry that has only returned earlier stages has not given up the unfinished one after them."""
+        runs = sorted(self.of_job(job), key=lambda gang: number_of(gang.record.id))
+        for last in {gang.record.name: gang for gang in runs}.values():
+            named = (gang.record for gang in runs if gang.record.name == last.record.name)
+            above = (each for each in named if each.ranked_at > last.record.ranked_at)
+            if last.record.may_reopen and all(
+                each.state == "finished" and each.ranked_at == each.returned_rank for each in above
+            ):
+                self.note_returned(last)
 
     def prepare_retry(self, job: str, calls: Collection[int]) -> None:
         """The failed runs of these calls may go on. Until one does, it stays failed for all who ask."""
@@ -274,6 +286,7 @@ class Runs:
         record.may_reopen = False
         if record.ended_by == "loss":
             record.ended_by = "retry"
+        self.note_returned(gang)  # The retry has returned the stages before it.
         self._outbox.save(record)
         self._outbox.when_durable(partial(self._copies.reopen, record.id))
 

@@ -128,7 +128,9 @@ class RunRecord(Record):
     live: bool = False  # Whether the current generation may still commit.
     error: str | None = None
     ranked_at: float = 0  # When it was last opened, saved or returned. No two are equal, unless they are 0.
-    was_returned: bool = False  # A retry has gone back to it, so its copy in the backup has an older rank.
+    returned_rank: float = (
+        0  # What it got when a retry came back to it. Its copy in the backup may lack that.
+    )
     may_reopen: bool = False  # It has failed, and goes on if a call of its job's retry comes back to it.
     opener: str | None = None  # The lease of the worker that drives it, unless the program does.
     parent: str | None = None  # The submitted job whose child process began it.
