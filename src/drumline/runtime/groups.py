@@ -92,8 +92,6 @@ class Group:
         except BaseException:
             self.release()
             raise
-        if session.manager:
-            session.manager.groups[self._run] = self.leases
 
     def __enter__(self) -> Self:
         return self
@@ -104,7 +102,5 @@ class Group:
     def release(self) -> None:
         """End the leases and their actors."""
         session = self._session
-        if session.manager:
-            session.manager.groups.pop(self._run, None)
         with contextlib.suppress(Error):  # The job has ended, and the group with it.
             session.run(session.leader.call(FinishUnchanged(session.caller, self._run)))

@@ -66,7 +66,6 @@ class TaskManager:
         self._largest_alive = 0
         self._notes = JobNotes()
         self.absent = AbsentNodes(self._cluster, self._refuse_what_cannot_fit)
-        self.groups: dict[str, list[Lease]] = {}  # From `reserve`, by run.
         self._worker_pools: dict[int, WorkerPool] = {}
         self._actors: dict[int, ActorSupervisor] = {}
         self._names: dict[str, ActorSupervisor] = {}
@@ -178,7 +177,8 @@ class TaskManager:
         """What a member waits for, if no node has room for that beside what its job holds for good."""
         room = Counter({node.id: node.slots for node in (*self._cluster.nodes.values(), *self.absent.nodes)})
         lent = Counter[str]()
-        held = *self.groups.values(), *(pool.held_for_good for pool in self._job.pools.open.values())
+        grouped = [each.lease for each in self._actors.values() if each.lease and each.lease.in_group]
+        held = grouped, *(pool.held_for_good for pool in self._job.pools.open.values())
         for lease in itertools.chain(gang, *held):
             room[lease.node] -= lease.slots
             lent[lease.node] += lease.slots * self._loans.is_lent(lease.id)
