@@ -106,7 +106,7 @@ def test_a_group_that_has_ended_with_its_actor_makes_no_stall_of_a_wait(make_clu
             for _ in epoch.batches(1):
                 open("waiting", "w").close()
                 dl.get(Scorer.remote().score.remote())
-    helper = Scorer.options(lease=(group := dl.reserve(1)).leases[0]).remote()
+    helper = Scorer.options(lease=(group := dl.reserve(2)).leases[0]).remote()
     dl.get(helper.score.remote()), dl.kill(helper), print("ended", flush=True)
     while not os.path.exists("taken"):
         time.sleep(0.05)
