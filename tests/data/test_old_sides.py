@@ -117,14 +117,26 @@ def test_equal_keys_get_one_side_whatever_their_types(kind):
     assert one.equals(other)
 
 
-def test_a_job_that_0_4_began_keeps_the_sides_of_then(connected):
+@pytest.mark.parametrize(
+    "call",
+    [
+        "side()",
+        pytest.param(
+            "dl.get(dl.remote(side).remote())",
+            marks=pytest.mark.xfail(strict=True, reason="a task cannot tell which release began its job"),
+        ),
+    ],
+)
+def test_a_job_that_0_4_began_keeps_the_sides_of_then(connected, call):
     """One side may be in a write that has finished."""
     program = f"""
         import os, polars as pl, drumline as dl
         del os.environ["{NONCE_VARIABLE}"]  # That release gave none.
         dl.connect()
-        day = (pl.col("id") * 86_400 * 10**9).cast(pl.Datetime("ns"))
-        print(dl.range(20).random_split([0.5, 0.5], by=day)[0].collect()["id"].to_list())
+        def side():
+            day = (pl.col("id") * 86_400 * 10**9).cast(pl.Datetime("ns"))
+            return dl.range(20).random_split([0.5, 0.5], by=day)[0].collect()["id"].to_list()
+        print({call})
     """
     assert "[1, 8, 10, 12, 13, 15, 18]" in connected.cli("submit", connected.write(program)).stdout
 
