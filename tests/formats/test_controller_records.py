@@ -19,7 +19,6 @@ from drumline.training.checkpoints.format import Position
 from drumline.training.repeats import StepRecord
 from drumline.training.reruns.loads import LoadNote
 from drumline.training.reruns.notes import OldPlanNote, TrainNote
-from drumline.training.reruns.task_runs import TaskStartNote
 from drumline.training.reruns.trials import FirstStepsNote
 from drumline.training.reruns.uses import UsesNote
 
@@ -120,21 +119,9 @@ def test_the_notes_of_results_and_starts_open_whole():
     assert msgspec.msgpack.decode(notes, type=list[UsesNote | TrainNote]) == RESULTS_AND_STARTS
 
 
-RUNS_OF_TASKS = [
-    OnceNote("tune", b"pickle", {"nightly": "r2"}),
-    TaskStartNote("nightly", "scope", "", {True: "r1"}),
-]
-
-
-def test_the_notes_of_tasks_runs_open_whole():
-    notes = FIXTURE.with_name("call-notes-7.bin").read_bytes()
-    assert msgspec.msgpack.decode(notes, type=list[OnceNote | TaskStartNote]) == RUNS_OF_TASKS
-
-
-def test_the_note_of_a_workers_write_opens_whole():
-    note = msgspec.msgpack.decode(FIXTURE.with_name("workers-write-1.bin").read_bytes(), type=WriteNote)
-    assert (note.folder, note.keys, note.workers_tag) == ("/data/fares", ("clean",), "0123456789abcdef")
-    assert note.finished and note.inputs == {"/data/fares": (0, 0)}
+def test_a_record_of_once_keeps_its_workers_runs():
+    notes = msgspec.msgpack.decode(FIXTURE.with_name("call-notes-7.bin").read_bytes(), type=list[msgspec.Raw])
+    assert msgspec.msgpack.decode(notes[0], type=OnceNote) == OnceNote("tune", b"pickle", {"nightly": "r2"})
 
 
 def test_a_stored_run_keeps_its_opener_and_that_it_was_returned():

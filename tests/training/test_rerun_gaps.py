@@ -14,7 +14,6 @@ from tests.training.restarting import answer_of
 from tests.training.test_own_results import ADD, SAVE, night  # noqa: F401
 from tests.training.test_retry_edits import submit  # noqa: F401
 from tests.training.test_stages import STAGES
-from tests.training.test_task_runs import ANSWER, FIRST_NIGHT, TUNING
 
 
 def open_bug(reason):
@@ -113,22 +112,6 @@ def test_a_mended_retry_does_not_use_its_own_result_in_other_ways(cluster, night
 def test_a_retry_with_other_initial_arrays_may_add_to_its_history(night):  # noqa: F811
     parts = {"above": "past, w[:] = history(), RATE", "below": ADD.format("past")}
     assert [night(rate, **parts) for rate in (1, 2)] == [3, 6]
-
-
-ROUNDS_OF_WORKERS = {
-    "an actor": (
-        "class Tuner:\n    def tune(self): tune()\ndl.get(dl.remote(Tuner).remote().tune.remote())",
-        101,
-    ),
-    "marks with no loop": ("dl.get(dl.remote(tune).remote()), (top / f'day {again}').touch()", 102),
-}
-
-
-@open_bug("an actor's start is not noted, and a task's next round looks like its second try")
-@pytest.mark.parametrize(("round", "expected"), ROUNDS_OF_WORKERS.values(), ids=ROUNDS_OF_WORKERS)
-def test_a_restarted_programs_worker_starts_from_the_right_run(cluster, round, expected):
-    cluster.run(FIRST_NIGHT)
-    assert answer_of(cluster, f"{TUNING}{round}\nlose_machine(){ANSWER}") == [expected]
 
 
 @open_bug("a later stage's file is put back only when the program comes to that stage")

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.training.restarting import answer_of
+from tests.training.test_retry_edits import submit  # noqa: F401
 
 STAGES = """
 def stage(weight, began=0.0, save=False):
@@ -60,3 +61,14 @@ def test_a_file_has_what_each_stage_left_in_it(cluster, later):
     load = "np.load(top / 'w.npy').item()"
     program = f"{STAGES}stage(1, save=True)\nfirst = {load}\n{later}\nanswer(first, {load})"
     assert answer_of(cluster, program) == [1, 2]
+
+
+def test_a_retry_that_fails_again_leaves_its_second_stage_the_newest(cluster, submit):  # noqa: F811
+    program = f"""{STAGES}stage(1), answer()
+try:
+    dl.train(lambda gang: 1 / 0, workers=1, name="m")
+except dl.TaskError:
+    pass
+"""
+    submit(program), submit(program)
+    assert max(cluster.status()["gangs"], key=lambda run: run["ranked_at"])["run"] == "r2"

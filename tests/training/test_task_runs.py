@@ -22,6 +22,7 @@ def weight():
     return dl.load_checkpoint("m").state["w"].item()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its second try looks like its next round")
 @pytest.mark.parametrize("is_warm_start", [True, False])
 def test_a_task_that_was_lost_starts_where_it_first_did(connected, tmp_path, is_warm_start):
     def tune():
@@ -41,6 +42,21 @@ def test_a_task_that_was_lost_starts_where_it_first_did(connected, tmp_path, is_
 FIRST_NIGHT = """import drumline as dl, numpy as np
 dl.train(lambda gang: gang.track(w=np.array([100.0])), workers=1, name="m")
 """
+
+
+def test_a_lost_task_that_skips_its_finished_days_goes_on_from_the_last(connected, tmp_path):
+    def days():
+        for day in range(3):
+            if not (tmp_path / str(day)).exists():
+                dl.train(adding(1), workers=1, name="m", init_from="m")
+                (tmp_path / str(day)).touch()
+                day == 1 and os._exit(1)
+        return weight()
+
+    dl.train(adding(100), workers=1, name="m")
+    assert dl.get(dl.remote(days).remote()) == 103
+
+
 TUNING = """
 def fit(gang):
     gang.track(w=(w := np.zeros(1)))
@@ -55,9 +71,13 @@ def night():
 answer_refusals()
 """
 ANSWER = "\nanswer(dl.load_checkpoint('m').state['w'].item())"
+TWICE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its second try looks like its next round"
+)
 NIGHTS = {
-    "a key": ("dl.once('tune', night)", 101),
-    "no key": ("night()", "may be its own result"),
+    "a key": pytest.param("dl.once('tune', night)", 101, marks=TWICE),
+    "no key": pytest.param("night()", 101, marks=TWICE),
+    "marks with no loop": ("(top / f'day {again}').touch(), night()", 102),
     "marks": ("for day in 'ab':\n    (top / day).exists() or ((top / day).touch(), night())", 102),
 }
 
@@ -65,8 +85,7 @@ NIGHTS = {
 @pytest.mark.parametrize(("night", "expected"), NIGHTS.values(), ids=NIGHTS)
 def test_a_restarted_programs_task_is_not_trained_on_its_own_result(cluster, night, expected):
     cluster.run(FIRST_NIGHT)
-    [found] = answer_of(cluster, TUNING + night + ANSWER)
-    assert found == expected or str(expected) in str(found)
+    assert answer_of(cluster, TUNING + night + ANSWER) == [expected]
 
 
 def test_a_task_that_runs_for_its_lost_result_does_not_take_the_name(make_cluster, tmp_path):

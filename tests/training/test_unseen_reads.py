@@ -273,3 +273,24 @@ def test_a_restart_with_a_new_start_time_does_not_start_from_its_own_result(clus
     np.save(cluster.work / "w.npy", [100])
     program = ADDING.replace("STEP", "5 + 0 * BEGAN").replace("ROWS", "10").replace("NAME", "'night'")
     assert answer_of(cluster, f"BEGAN = time.time(){program}lose_machine()") == [105]
+
+
+def test_a_file_that_the_loop_saves_natively_and_a_task_reads_is_no_input(cluster, night):
+    program = """
+score = dl.remote(lambda: pl.read_parquet(top / "latest").item())
+
+def fit(gang):
+    gang.track(w=(w := np.zeros(1)))
+    for epoch in gang.epochs(2):
+        w += gang.all_reduce(np.ones(1))
+        pl.DataFrame([w]).write_parquet(top / "latest")
+        dl.get(score.remote()), time.sleep(0.3)  # The program digests it meanwhile.
+    1 / 0
+
+try:
+    dl.train(fit, workers=1, name="night")
+except dl.TaskError:
+    answer()
+"""
+    night(program), night(program)
+    assert [run["run"] for run in cluster.status()["gangs"]] == ["r1"]

@@ -20,7 +20,7 @@ from drumline.runtime.session_calls import answering_session, call_in_session
 from drumline.training.checkpoints.reader import CheckpointReader, read_with_retries
 from drumline.training.member import used_files
 from drumline.training.reruns.loads import Asker, loads_of
-from drumline.training.reruns.task_runs import TaskRuns, running_task
+from drumline.training.reruns.task_runs import returned_run
 
 T = TypeVar("T")
 Read = Callable[[CheckpointReader], Awaitable[T]]
@@ -42,26 +42,9 @@ def read_named(name: str, read: Read[T], is_warm_start: bool = False) -> tuple[T
     session, question = current_session(), FindCheckpoint(name, [], is_warm_start)
     if not in_worker():
         return _read(session, _place_of(session, question), read)
-    if not (call := running_task()):
-        return _read_in_worker(session, question, read)
-    task = TaskRuns(call, name)
-    try:
-        first = task.first_answer(is_warm_start)
-        value, run = _read_in_worker(session, structs.replace(question, name=first or name), read)
-        is_settled = is_warm_start or run.state == "finished"  # Else the task may follow it, or resume it.
-        if first == "" and is_settled:
-            raise _no_checkpoint(name)
-    except ResumeError:
-        task.note_answer(is_warm_start, "")
-        raise
-    task.note_answer(is_warm_start, run.id if is_settled else None)
-    return value, run
-
-
-def _read_in_worker(session: Session, question: FindCheckpoint, read: Read[T]) -> tuple[T, Run]:
-    asked = question.name, question.prefers_finished
-    asker = Asker(opened_files.is_executor, used_files.member_of, asked not in _asked)
-    _asked.add(asked)
+    question = structs.replace(question, name=returned_run(name) or name)
+    asker = Asker(opened_files.is_executor, used_files.member_of, (name, is_warm_start) not in _asked)
+    _asked.add((name, is_warm_start))
     place = call_in_session(None, _place_for_worker, question, asker)
     # Only the program starts the cluster of another folder, or each worker would try to.
     return (
@@ -120,15 +103,11 @@ async def _read_here(session: Session, place: _Place, read: Read[T]) -> tuple[T,
         nonlocal owner
         question = place.question if place.run is None else FindCheckpoint(place.run, is_id=True)
         if not (question.name and (saved := await session.leader.call(question))):
-            raise _no_checkpoint(place.question.name)
+            raise ResumeError(f"there is no saved checkpoint named {place.question.name!r}")
         owner = saved.artifact.owner
         return saved
 
     return await read_with_retries(session, find, read), await session.leader.call(GetRun(owner))
-
-
-def _no_checkpoint(name: str) -> ResumeError:
-    return ResumeError(f"there is no saved checkpoint named {name!r}")
 
 
 # In the program, for a worker.

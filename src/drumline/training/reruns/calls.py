@@ -23,6 +23,7 @@ from drumline.runtime.reruns.retries import doubts_at_end
 from drumline.runtime.reruns.stages import note_worker_run, stages_of
 from drumline.runtime.session import Session
 from drumline.runtime.session_calls import call_in_session
+from drumline.runtime.tasks import runner
 from drumline.training.driver.coordinator import Coordinator, FinishedRun, OtherRunError
 from drumline.training.driver.inputs import Inputs
 from drumline.training.driver.old_runs import naming_misread_file
@@ -40,7 +41,7 @@ from drumline.training.repeats import (
 from drumline.training.reruns.loads import loads_of
 from drumline.training.reruns.matches import Doubt, Match, Matcher
 from drumline.training.reruns.notes import TrainNote
-from drumline.training.reruns.task_runs import TaskRuns, running_task
+from drumline.training.reruns.task_runs import train_in_task
 from drumline.training.reruns.trials import FirstStepsNote, repeat_end, repeat_first_steps
 from drumline.training.reruns.uses import UsesWatch, uses_of
 
@@ -58,8 +59,8 @@ def run_call(session: Session, fn: Callable[..., object], spec: TrainSpec) -> Fi
             call_in_session(None, note_worker_run, spec.name, finished.artifact.owner)
         return finished
 
-    if spec.name and (call := running_task()):
-        return TaskRuns(call, spec.name).train(train, spec.resume)
+    if spec.name and (call := runner.running) and call.role == "task":
+        return train_in_task(call, spec.name, train)
     return train(None)
 
 
@@ -179,7 +180,7 @@ class _Call:
         self._replaces = old.replaces
         if self._name and call.run and call.state == "finished":
             stages.come_to(self._name, call.index, self._matcher.present.note.after or 0)
-            is_gone_back_to = old.precedes_retry and not later_rounds(self._log, self._name)
+            is_gone_back_to = old.precedes_retry and not self._has_later_stage(self._name, call.index)
             if is_gone_back_to or self._name in stages.overtaken:
                 stages.give_name(self._name, call.run)
         if not old.ended_at:
@@ -187,6 +188,16 @@ class _Call:
         elif old.precedes_retry:
             self._log.note(call.index, self._taken_over(old))
         return session.run(_coordinate(session, TrainCall(call.index, ended_run=call.run), match.spec))
+
+    def _has_later_stage(self, name: str, index: int) -> bool:
+        """An unfinished one stays the newest too, since `resume=True` and the backup go by that."""
+        log = self._log
+        unfinished = (
+            note.after in (index, None) and call.index > index and log.is_unclaimed(call.index)
+            for call, note in log.notes(TrainNote)
+            if call.name == name and call.state != "finished"
+        )
+        return any(unfinished) or bool(later_rounds(log, name))
 
     def _taken_over(self, old: TrainNote) -> TrainNote:
         """From here on, a change is this retry's own and no edit."""

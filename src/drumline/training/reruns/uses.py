@@ -115,7 +115,7 @@ class UsesWatch:
         files = (old.files if old else {}) | side_files.digests_of(new, math.inf)
         if len(self._seen) > side_files.MOST_FILES:
             files = side_files.digests_of([side_files.UNSEEN], math.inf) | files
-        written = side_files.names_of(self.written | set(self._by_tasks.written))
+        written = side_files.names_of(self.written | self.results | set(self._by_tasks.written))
         kept = dict([each for each in files.items() if each[0] not in written][: side_files.MOST_FILES])
         modules = (old.code.modules if old else {}) | code.modules
         before, self._present = self._present, set(filter(os.path.isfile, self.written | self.results))
