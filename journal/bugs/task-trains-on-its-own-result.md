@@ -6,6 +6,8 @@
 
 **Cause.** Nothing was noted of a worker's loads and runs.
 
-**Fix.** A task notes what each name gave it, and the runs that it trained. If it runs again after training a name, it gets its first answers. An unfinished run is still given, since the first version sent a task that looks for its checkpoint back to step 0. If only its result was lost, `train` returns its first run. Each load in a task costs up to three more messages. The job's log keeps the starts across a restart of the program. Only a key of `once` says that a task is the same there, so without one a start from another run is refused. That also stops a program that picks its next round by its own marks outside any `for` loop, which 0.4.0 ran rightly. The old bug was worse, since it was silent and took only the documented form. Actors, and tasks in a `while` loop with no item or date, are not covered across a restart.
+**Fix.** Only the second half is fixed. A task notes the runs that it has finished. If it runs for its lost result, `train` returns those, and the name gives them within that task.
 
-**Test.** `tests/training/test_task_runs.py`.
+The first half resisted. A version that gave a repeated task its first answers, and refused other starts after a restart of the program, passed both cases. Another check (a model) then found that a task which skips its finished days got the first day's start, that a second try loaded its abandoned run, and that a task which only read the last model was refused. 0.4.0 ran all three rightly, so it is undone. A repeated task cannot be told from its next round by counting its calls. Its loops' variables might do it, as they do for the program.
+
+**Test.** `tests/training/test_task_runs.py`, where the open half is expected to fail.

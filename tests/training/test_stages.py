@@ -9,7 +9,7 @@ STAGES = """
 def stage(weight, began=0.0, save=False):
     def fit(gang):
         gang.track(w=np.array([weight + 0 * began]))
-        save and np.save(top / "w.npy", [weight])
+        save and np.save("w.npy", [weight])
     dl.train(fit, workers=1, name="m")
 
 in_task = lambda weight: dl.get(dl.remote(stage).remote(weight))
@@ -42,7 +42,7 @@ def fit(gang):
             while gang.step == 5 and (top / "hold").exists():
                 time.sleep(0.02)
             total += 1
-        epoch.index or np.save(top / "w.npy", [2])
+        epoch.index or np.save("w.npy", [2])
 
 def until_it_is_noted():
     session, notes = dl.connect(), [b""]
@@ -72,3 +72,16 @@ except dl.TaskError:
 """
     submit(program), submit(program)
     assert max(cluster.status()["gangs"], key=lambda run: run["ranked_at"])["run"] == "r2"
+
+
+CHANGED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing records what once changed")
+
+
+@pytest.mark.parametrize("path", ["f'{top}/w.npy'", pytest.param("'w.npy'", marks=CHANGED)])
+def test_a_file_keeps_what_a_recorded_call_made_of_it(cluster, path):
+    program = f"""path = {path}
+dl.train(lambda gang: np.save(path, [1]), workers=1)
+dl.once("calibrate", lambda: np.save(path, np.load(path) + 1))
+lose_machine(), answer(np.load(path).item())
+"""
+    assert answer_of(cluster, program) == [2]

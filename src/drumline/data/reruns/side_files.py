@@ -82,10 +82,14 @@ def outputs_of(texts: Set[str], written: Set[str], named: Set[str], since: float
     """Digests of the written files at or below a named place. Those elsewhere are libraries' caches.
 
     A named file that has changed unseen may be a model from native code, or a log. It need only be there.
+    So need one in the working folder that is named by its absolute path, as in release 0.4.0.
     """
-    below = at_named_places(texts, written)
+    below, places = list(filter(os.path.isfile, at_named_places(texts, written))), set(map(Path, texts))
+    places -= {Path("."), Path("/")}
+    exact = [path for path in below if places.intersection(Path(path, "below").parents)]
     unseen = sorted(path for path in named if _changed_at(path) >= since)[:MOST_FILES]
-    return dict.fromkeys(unseen, ANY_CONTENT) | digests_of(filter(os.path.isfile, below), math.inf)
+    present = [*unseen, *sorted(names_of(below))[:MOST_FILES]]
+    return dict.fromkeys(present, ANY_CONTENT) | digests_of(exact, math.inf)
 
 
 def at_named_places(texts: Set[str], paths: Iterable[str]) -> list[str]:
