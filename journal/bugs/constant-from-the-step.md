@@ -7,10 +7,9 @@
 **Cause.** Set-up runs again, and sees the step that the generation goes on from.
 
 **Fix.** If set-up has read the step, checkpoints keep its integers, and a restart takes back each that has moved just as the step
-has. A plain copy is taken back only if the loop reads it and set-up has made no other use of it or of the step. Taking back every
-copy, multiple and float was tried and undone: it parted `start` from `left = total - start` and from `table[start:]`, and took any
-float that had been 0 for a multiple. A copy that is only used below the loop is left, since programs use it to report where
-they began. Showing set-up step 0 in a restart was rejected: the manual
+has. A plain copy is left, and so is a list that set-up sliced by the step. Taking back the copies, multiples and floats that the loop
+reads was tried and undone: it parted `start` from `left = total - start` and from `table[start:]`, and took any float that had
+been 0 for a multiple. Showing set-up step 0 in a restart was rejected: the manual
 says otherwise, and `if gang.step == 0:` there may clear a log. A number that is any other function of the step still moves.
 
 **Test.** `tests/training/test_loop_variables.py`, and what remains in `test_open_bugs.py`.

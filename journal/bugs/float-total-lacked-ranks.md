@@ -6,11 +6,12 @@
 
 **Cause.** Every float that differs by rank was taken for an estimate.
 
-**Fix.** A variable, attribute or key that set-up makes, that is only added to, and that its function passes to a summing `all_reduce` is refused as
+**Fix.** A variable that set-up makes, that is only added to, and that its function passes to a summing `all_reduce` is refused as
 an integer is. Refusing all floats would keep every loop with a running loss from shrinking. Adding the leavers' parts to the
-others would spoil a mean over steps. So a total of one epoch, or one that another function adds to or sums, is still an estimate
-that the program names. The first is how most loops report their loss, and refusing it would keep them from shrinking in mid-epoch.
+others would spoil a mean over steps. So a total in a container or of one epoch, or one that another function adds to or sums, is still an estimate
+that the program names. One of an epoch is how most loops report their loss, and refusing it would keep them from shrinking in mid-epoch.
 
-An attribute or key counts only if it is summed below the loop: at first a meter that `clear()` reset in each epoch was refused too.
+Refusing attributes and keys too was tried and undone: a meter that `clear()` or a method resets in each epoch looks the same, and
+its gang no longer shrank.
 
 **Test.** `tests/training/test_own_counts.py`, and the open half in `test_open_bugs.py`.

@@ -162,18 +162,6 @@ def test_a_call_that_began_above_the_batch_loop_does_not_write_into_restored_sta
     assert train(fit, "under way")[0] == 14
 
 
-def test_a_copy_of_set_ups_step_that_the_loop_reads_is_the_same_after_a_restart():
-    def fit(gang):
-        first, early = gang.step, 0
-        for epoch in gang.epochs(1):
-            for _ in epoch.batches(5):
-                crash_once_saved(gang, "copied", 4)
-                early += gang.step - first < 8
-        return early, gang.generation
-
-    assert train(fit, "copied")[0] == (8, 1)
-
-
 def test_a_copy_stays_with_whatever_else_set_up_made_of_the_step():
     def from_the_copy(gang):
         start, seen = gang.step, []
@@ -194,3 +182,15 @@ def test_a_copy_stays_with_whatever_else_set_up_made_of_the_step():
 
     for fit in (from_the_copy, from_the_step):
         assert train(fit, fit.__name__)[0] == list(range(12))
+
+
+def test_a_float_that_was_zero_takes_its_new_value_though_set_up_read_the_step():
+    def fit(gang):
+        began_at, boost = gang.step, gang.generation / 2
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(5):
+                used = boost
+                crash_once_saved(gang, "zero", 4)
+        return began_at, used
+
+    assert train(fit, "zero")[0] == (4, 0.5)

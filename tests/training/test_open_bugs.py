@@ -112,7 +112,7 @@ def test_an_epochs_sum_of_floats_survives_shrinking():
     or_refused(lambda: train(lambda gang: fit(gang, False), "floats", resume=True), 7140)
 
 
-@known("only a sum or a lone copy of set-up's step is taken back")
+@known("only an integer that has moved just as the step has is taken back")
 def test_any_number_from_set_ups_step_is_the_same_after_a_restart():
     def fit(gang):
         rate, total = 0.5**gang.step, 0
@@ -218,3 +218,29 @@ def test_a_converged_run_takes_no_further_step_when_it_is_given_more_epochs():
         return steps
 
     resumed_with_a_higher_limit(converges)
+
+
+@known("a float of one epoch, or one that is not a plain variable, is taken for an estimate")
+def test_a_sum_of_floats_in_a_dict_survives_shrinking():
+    def fit(gang, epochs):
+        totals = {"ids": 0.0}
+        for epoch in gang.epochs(epochs):
+            for batch in epoch.batches(12 // gang.size):
+                totals["ids"] += float(batch["id"].sum())
+        return sum(gang.all_gather(totals["ids"]))
+
+    train(lambda gang: fit(gang, 1), "held floats", 3)
+    or_refused(lambda: train(lambda gang: fit(gang, 2), "held floats", resume=True), 2 * 7140)
+
+
+@known("a copy of gang.step itself says where this generation began")
+def test_a_warm_up_that_counts_from_set_ups_step_is_the_same_after_a_restart():
+    def fit(gang):
+        first, early = gang.step, 0
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(5):
+                crash_once_saved(gang, "copy", 4)
+                early += gang.step - first < 8
+        return early
+
+    or_refused(lambda: train(fit, "copy"), 8)

@@ -2,7 +2,6 @@
 
 import collections
 import time
-import types
 
 import numpy as np
 import pytest
@@ -107,22 +106,6 @@ def test_a_code_that_equals_the_runs_length_is_no_schedule():
         return found
 
     assert resized(fit, "codes", 2, 3) == [201] * 3
-
-
-@pytest.mark.parametrize("name", ["totals.ids", "state.paid"])
-def test_a_total_of_floats_in_a_dict_or_an_attribute_is_refused(name):
-    def fit(gang, epochs):
-        totals, state = {"ids": 0.0, "loss": 0.0}, types.SimpleNamespace(paid=0.0)
-        for epoch in gang.epochs(epochs):
-            for batch in epoch.batches(12 // gang.size):
-                totals["loss"] += float(batch["id"].mean())
-                totals["ids"] += float(batch["id"].sum()) * (name == "totals.ids")
-                state.paid += float(batch["id"].sum()) * (name == "state.paid")
-        mean = gang.all_reduce(np.array([totals["loss"]]), "mean")
-        return sum(gang.all_gather(totals["ids"])), gang.all_reduce(np.array([state.paid])), mean
-
-    with pytest.raises(dl.ResumeError, match=f"their own fit.{name}, so"):
-        resized(fit, name, 3, 2)
 
 
 def test_an_epochs_loss_in_a_dict_that_is_cleared_stays_an_estimate():

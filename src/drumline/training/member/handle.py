@@ -53,7 +53,7 @@ class Gang:
         """The batches finished, over all epochs. In set-up, those that this generation goes on from."""
         steps = self._steps
         if steps.is_in_set_up:
-            steps.step_reads += 1
+            steps.has_shown_step = True
         return steps.step if steps.shown_step is None else steps.shown_step
 
     @property

@@ -8,18 +8,8 @@ from drumline.training.member.carried.marks import leaves_of, put_in_slot
 Integers = tuple[int, dict[str, int]]  # The step that set-up saw, and its integers by name.
 
 
-def pin(
-    variables: dict[str, Any],
-    step: int,
-    first: Integers | None,
-    exempt: Collection[int],
-    lone: Collection[str],
-) -> Integers:
-    """Take back each integer that has moved just as the step has. Returns `first`, for checkpoints.
-
-    A mere copy may say where this generation began, or go with other values that were made of the step. So it
-    stays, unless it is one of the `lone` variables.
-    """
+def pin(variables: dict[str, Any], step: int, first: Integers | None, exempt: Collection[int]) -> Integers:
+    """Take back each integer that has moved just as the step has. Returns `first`, for checkpoints."""
     leaves = {name: leaf for name, leaf in leaves_of(variables, {}).items() if type(leaf.value) is int}
     if not first:
         return step, {name: leaf.value for name, leaf in leaves.items()}
@@ -28,6 +18,6 @@ def pin(
         if name.rpartition(".")[0] in sliced:  # As in `ids[gang.step :]`, whose entries seem to have moved.
             continue
         has_moved = leaf.value - first[1].get(name, leaf.value) == step - first[0] != 0
-        if has_moved and (name in lone if leaf.value == step else leaf.value not in exempt):
+        if has_moved and leaf.value not in exempt:
             put_in_slot(leaf, first[1][name])
     return first

@@ -109,7 +109,7 @@ class StepController:
         self._epochs_called = False
         self._has_more_epochs = True  # Than the checkpoint's function asked for.
         self._stage: Stage = "set-up"
-        self.is_in_set_up, self.step_reads = True, 0  # The second is of set-up alone.
+        self.is_in_set_up, self.has_shown_step = True, False  # The second is of set-up alone.
         self._is_open = False  # Whether the loop is a trainer's.
         self._index, self._began = start.epoch, (0.0, 0)  # Of the epoch, with its first time and step.
         self._calls_before = 0  # The collective calls before that epoch.
@@ -512,12 +512,12 @@ class StepController:
         self.guarded(self.one_model.at_loop_start)
         tracker, was_saved_here = self._tracker, self._start.batch is None or self._start.epoch >= count
         self.is_in_set_up = False
-        if self.step_reads:
-            exempt = self._link.sender.generation, self._group.size
-            self.guarded(tracker.pin_integers, self.step, exempt, self.step_reads)
+        if self.has_shown_step:  # A copy of the step itself says where this generation began.
+            exempt = self.step, self._link.sender.generation, self._group.size
+            self.guarded(tracker.pin_integers, self.step, exempt)
         self.guarded(tracker.arrive, "epochs", self._epochs_iterator())
         if finished := self._had_finished and not self._is_open and self._resumption:
-            self.guarded(self._limits.compare, finished.state.limits, bool(self.step_reads))
+            self.guarded(self._limits.compare, finished.state.limits, self.has_shown_step)
             if not (self._has_more_epochs or (self._limits.raised and self._start.epoch < count)):
                 self.end_if_unchanged()
             tracker.carrier.repeats_epoch = not (was_saved_here or finished.state.epoch_start)

@@ -182,12 +182,11 @@ class Tracker:
         module.load_state_dict(saved, strict=False)
         (self._filled.discard if misfits or shapes.keys() - saved.keys() else self._filled.add)(name)
 
-    def pin_integers(self, step: int, exempt: Collection[int], reads: int) -> None:
-        """Call before the loop, if set-up made `reads` of `gang.step`. A resume counts from its own step."""
+    def pin_integers(self, step: int, exempt: Collection[int]) -> None:
+        """Call before the loop begins, if set-up has read `gang.step`. A resume counts from its own step."""
         saved, carrier = None if self._tracked_wins else self._saved, self.carrier
         first = unpack(saved.set_up, self._pieces).get("integers") if saved and saved.set_up else None
-        variables, lone = carrier.variables_here(), carrier.copies_of_step() if reads == 1 else ()
-        self._integers = step_constants.pin(variables, step, first, exempt, lone)
+        self._integers = step_constants.pin(variables := carrier.variables_here(), step, first, exempt)
         carrier.assign(variables)
 
     def enter(self, point: Point, restore: bool, source: object = None) -> None:

@@ -145,14 +145,6 @@ def deleted_in(code: CodeType, loops: frozenset[int]) -> frozenset[str]:
     )
 
 
-def unread_copies(code: CodeType, offset: int, attribute: str) -> set[str]:
-    """The variables that a line with that attribute assigns, and that nothing reads above the offset."""
-    above = instructions_of(code)[: index_at(code, offset)]
-    lines = {line_of(each) for each in above if each.opname == "LOAD_ATTR" and each.argval == attribute}
-    stored = {name for each in above if line_of(each) in lines for name in reads_and_writes(each)[1]}
-    return stored.difference(*(reads_and_writes(each)[0] for each in above))
-
-
 def literals_of(code: CodeType) -> list[object]:
     """From Python 3.14, small integers are not among the constants."""
     return [

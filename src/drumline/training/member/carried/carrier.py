@@ -15,12 +15,11 @@ from drumline.training.checkpoints.packing import pack, unpack
 from drumline.training.member.carried import arrays, frames, leaving, operands
 from drumline.training.member.carried.arrays import Path
 from drumline.training.member.carried.baseline import Baseline
-from drumline.training.member.carried.bytecode import deleted_in, literals_of, unread_copies
-from drumline.training.member.carried.exits import exits_at
+from drumline.training.member.carried.bytecode import deleted_in, literals_of
 from drumline.training.member.carried.frames import ActiveCall
 from drumline.training.member.carried.kinds import Globals, contents, count_as_users, kind_of, put_back
 from drumline.training.member.carried.reader import ChangeReader
-from drumline.training.member.carried.sums import held_totals_in, totals_in
+from drumline.training.member.carried.sums import totals_in
 from drumline.training.member.carried.walk import walk
 from drumline.training.member.carried.writer import ChangeWriter
 
@@ -308,20 +307,6 @@ class Carrier:
         found = self._frames(self._waiting_calls()).items()
         names = {f"{label}.{name}" for label, frame in found for name in totals_in(frame.f_code)}
         return names & self.baseline.roots.keys()
-
-    def held_totals(self) -> set[str]:
-        """Likewise, the keys and attributes, of whatever holds them."""
-        return {name for call in self._waiting_calls() for name in held_totals_in(call.frame.f_code)}
-
-    def copies_of_step(self) -> set[str]:
-        """The variables that were assigned `gang.step`, and that only the loops which wait here have read."""
-        calls = frames.calls_below(self.top)
-        labels = {frame: label for label, frame in self._frames(calls).items()}
-        return {
-            f"{labels[frame]}.{name}"
-            for frame, site in calls
-            for name in exits_at(frame.f_code, site).read & unread_copies(frame.f_code, site.offset, "step")
-        }
 
     def variables_here(self) -> dict[str, Any]:
         """Only those that may be read from where each frame waits now."""

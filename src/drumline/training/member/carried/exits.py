@@ -41,7 +41,6 @@ class Exits:
     statements: frozenset[int]  # Roughly, the lines of a round's assignments and bare calls.
     flags: frozenset[Flag]
     assigned: frozenset[str]  # The variables that a round assigns.
-    read: frozenset[str]  # Those that it reads.
     uses: tuple[tuple[str, int], ...]  # Each variable that the item goes to, with a line that reads it.
 
     def lie_above_uses(self, counts: Collection[str]) -> bool:
@@ -98,7 +97,6 @@ def exits_at(code: CodeType, site: Site) -> Exits:
             for value in _literals_on(instructions, line_of(instructions[at]))
         ),
         frozenset(name for at in cycle for name in reads_and_writes(instructions[at])[1]),
-        frozenset(name for at in cycle for name in reads_and_writes(instructions[at])[0]),
         tuple((name, line_of(instructions[at])) for at in cycle - is_empty for name in reads[at]),
     )
 

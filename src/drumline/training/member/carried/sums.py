@@ -25,24 +25,6 @@ def totals_in(code: CodeType) -> frozenset[str]:
 
 
 @cache
-def held_totals_in(code: CodeType) -> frozenset[str]:
-    """Keys and attributes that its loops only add to, and that it sums over the ranks below them."""
-    if {"clear", "reset"}.intersection(code.co_names):
-        return frozenset()
-    instructions = [each for each in instructions_of(code) if each.opname != "SWAP"]
-    loops = [range(each.offset, each.argval) for each in instructions if each.opname == "FOR_ITER"]
-    stores = {
-        (name, _is_addition(before))
-        for before, each in pairwise(instructions)
-        if any(each.offset in loop for loop in loops)
-        for name in _stored_by(each, instructions)
-    }
-    below = (each for each in _summed_in(code) if not any(each.offset in loop for loop in loops))
-    summed = {word for each in below for word in words_of(each) if isinstance(word, str)}
-    return frozenset(name for name in summed if (name, True) in stores and (name, False) not in stores)
-
-
-@cache
 def divisors_of_steps(code: CodeType) -> frozenset[str]:
     """The names in each division of plain numbers that also names a count of steps."""
     found = set()
@@ -86,13 +68,6 @@ def _divisions_in(code: CodeType) -> list[dis.Instruction]:
 
 def _is_addition(instruction: dis.Instruction) -> bool:
     return instruction.opname == "BINARY_OP" and instruction.argrepr in ("+", "+=")
-
-
-def _stored_by(store: dis.Instruction, instructions: list[dis.Instruction]) -> list[str]:
-    if store.opname != "STORE_SUBSCR":
-        return [store.argval] if store.opname == "STORE_ATTR" else []
-    keys = [each.argval for each in instructions if each.opname == "LOAD_CONST" and _lies_in(each, store)]
-    return [key for key in keys[-1:] if isinstance(key, str)]
 
 
 def _lies_in(inner: dis.Instruction, outer: dis.Instruction) -> bool:

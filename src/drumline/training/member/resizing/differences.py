@@ -55,17 +55,11 @@ def measurements(leaves: Mapping[str, Leaf], tracker: Tracker) -> set[str]:
     """
     metric = getattr(sys.modules.get("torchmetrics"), "Metric", ())
     in_metrics = tuple(f"{name}." for name, leaf in leaves.items() if isinstance(leaf.value, metric))
-    carrier, keys = tracker.carrier, tracker.carrier.held_totals()
-
-    def is_held_total(value: Any, slot: tuple[Any, Any]) -> bool:
-        return slot[1] in keys and id(slot[0]) in carrier.baseline.nodes and _is_float(value)
-
     return {
         name
         for name, (value, slot) in leaves.items()
-        # A gradient has no slot.
-        if name.startswith(in_metrics) or (slot and _is_measurement(value) and not is_held_total(value, slot))
-    } - carrier.totals()
+        if name.startswith(in_metrics) or (slot and _is_measurement(value))  # A gradient has no slot.
+    } - tracker.carrier.totals()
 
 
 def statistics(leaves: Mapping[str, Leaf]) -> set[str]:
