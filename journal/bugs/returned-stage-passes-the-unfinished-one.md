@@ -6,7 +6,7 @@
 
 **Cause.** A retry that returns a finished run makes it the name's newest, since the later ones may have been abandoned. Only a commit ranked the second stage again, and the backup learnt of that only with its next copy.
 
-**Fix.** A run that a retry goes on with passes its job's others at once. So does the job's last unfinished run when a retry fails or is cancelled, if that has only returned earlier ones. The record keeps the rank that was given so, and the backup gets it once, not at each commit.
-Still open: while the retry is between the two stages, another program's `resume=True`, or a cluster that is rebuilt from that moment, takes the first. Nothing then says whether the retry will come to the second. That is kept because the old bug was worse: after a reverted edit, the name gave the abandoned run for good.
+**Fix.** The program does not give the name back to a stage while a later one is unfinished. And a run that a retry goes on with passes its job's others at once. The record keeps the rank that was given so, and the backup gets it once, not at each commit.
+Ranking the job's last unfinished run again whenever a retry fails was tried too. The controller cannot tell that run from an abandoned edit's, and the program can.
 
-**Test.** `tests/backup/test_returned_runs.py`, where the open case is an expected failure.
+**Test.** `tests/backup/test_returned_runs.py` has the controller's side.

@@ -1,7 +1,5 @@
 """A retry that goes back to an earlier run of its job changes which one the name means."""
 
-import pytest
-
 from drumline.protocol.call_messages import NoteCall, ReturnRun
 from drumline.protocol.control_messages import CancelJob, OpenRun
 from tests.backup.test_decisions import Backup, Cluster, _distinct_cluster_ids  # noqa: F401
@@ -61,11 +59,9 @@ def resumed(cluster):
     return cluster.meaning("model")[2].owner
 
 
-@pytest.mark.parametrize("is_reopened", [False, True])
-def test_a_retry_that_ends_with_nothing_saved_leaves_the_second_stage_to_resume(is_reopened):
+def test_a_retry_that_ends_with_nothing_saved_leaves_the_second_stage_to_resume():
     cluster, program, second = retry_of_two_stages()
-    if is_reopened:
-        cluster.answer(program.send(OpenRun(program.caller, 1, "model", 1, 1, {}, False)))
+    cluster.answer(program.send(OpenRun(program.caller, 1, "model", 1, 1, {}, False)))
     program.call(CancelJob(program.caller.job)), cluster.work()
     assert resumed(cluster) == second and resumed(Cluster(cluster.backup)) == second
 
@@ -79,18 +75,7 @@ def test_a_stage_that_a_retry_goes_on_with_comes_first_in_the_backup_before_its_
     assert resumed(Cluster(cluster.backup)) == second
 
 
-def test_an_abandoned_run_does_not_pass_the_one_that_a_retry_went_on_with():
-    program = (cluster := Cluster(Backup())).submitted(key="night")
-    first, _ = saved(cluster, program, 0, final=False), saved(cluster, program, 1, final=False)
+def test_an_abandoned_run_stays_passed_though_the_retry_fails():
+    cluster, program, abandoned = retry_of_two_stages()
     program.call(CancelJob(program.caller.job)), cluster.work()
-    program = cluster.submitted(key="night")
-    run = cluster.answer(program.send(OpenRun(program.caller, 0, "model", 1, 1, {}, False)))
-    program.admit(run, after=0).result(), program.commit(run, 2, generation=1, final=True).result()
-    program.call(CancelJob(program.caller.job)), cluster.work()
-    assert resumed(cluster) == first
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the retry may or may not come to the second")
-def test_a_cluster_that_is_lost_between_a_retrys_stages_leaves_the_second_to_resume():
-    cluster, _, second = retry_of_two_stages()
-    assert resumed(Cluster(cluster.backup)) == second
+    assert resumed(cluster) != abandoned

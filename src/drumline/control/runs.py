@@ -237,19 +237,6 @@ class Runs:
             elif gang.record.state == "open":
                 self._generations.leave_queue(gang.record.id, FencedError(reason))
                 self._generations.abort(gang, gang.record.current, reason)
-        if job.state in ("failed", "cancelled"):
-            self._restore_last_stages(job.id)
-
-    def _restore_last_stages(self, job: str) -> None:
-        """A retry that has only returned earlier stages has not given up the unfinished one after them."""
-        runs = sorted(self.of_job(job), key=lambda gang: number_of(gang.record.id))
-        for last in {gang.record.name: gang for gang in runs}.values():
-            named = (gang.record for gang in runs if gang.record.name == last.record.name)
-            above = (each for each in named if each.ranked_at > last.record.ranked_at)
-            if last.record.may_reopen and all(
-                each.state == "finished" and each.ranked_at == each.returned_rank for each in above
-            ):
-                self.note_returned(last)
 
     def prepare_retry(self, job: str, calls: Collection[int]) -> None:
         """The failed runs of these calls may go on. Until one does, it stays failed for all who ask."""
