@@ -526,3 +526,18 @@ def test_a_new_object_still_shares_its_part_with_one_that_the_import_made(shared
 )
 def test_a_change_inside_a_librarys_object_reaches_workers(shared_cluster, module, program, question):
     assert answer(shared_cluster, module, program, question) == "2\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rewrite is taken for a count")
+def test_a_setting_that_workers_rewrite_from_its_old_value_reaches_them(shared_cluster):
+    module = "ALL = {'rate': 1}\ndef configure(**given):\n    global ALL\n    ALL = {**ALL, **given}"
+    assert answer(shared_cluster, module, "m.configure(rate=2)", "m.configure(a=1) or m.ALL['rate']") == "2\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a module's calls are matched by name")
+def test_a_librarys_load_in_a_module_that_only_workers_import_leaves_a_table_alone(shared_cluster):
+    reader = "import json, m\ndef read(file): return json.load(file)\ndef count(): return len(m.WORDS)"
+    shared_cluster.write(reader, "reader.py")
+    module = "WORDS = []\ndef load(): WORDS or WORDS.extend('ab')\n"
+    module += "def count():\n    import reader\n    return reader.count()"
+    assert answer(shared_cluster, module, "m.load()", "m.count()") == "2\n"
