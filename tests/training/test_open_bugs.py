@@ -244,3 +244,21 @@ def test_a_warm_up_that_counts_from_set_ups_step_is_the_same_after_a_restart():
         return early
 
     or_refused(lambda: train(fit, "copy"), 8)
+
+
+@known("a flag is cleared only if the run had reached an integer limit that its test names")
+def test_a_flag_for_a_limit_that_is_no_plain_count_is_cleared():
+    def budgeted(gang, epochs, limit):
+        spent, budget, is_done = 0.0, limit / 2, False
+        del limit
+        for epoch in gang.epochs(epochs):
+            for _ in epoch.batches(10):
+                spent += 0.5
+                if spent >= budget:
+                    is_done = True
+                    break
+            if is_done:
+                break
+        return spent
+
+    resumed_with_a_higher_limit(budgeted)
