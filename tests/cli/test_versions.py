@@ -1,13 +1,11 @@
 """Real processes whose Polars claims another version, or whose Drumline has other code."""
 
-import shutil
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
 
-import drumline as dl
+from tests.support.source import copy_package
 from tests.support.waiting import wait_for
 
 REFUSAL = "the controller runs Drumline"
@@ -16,7 +14,7 @@ REFUSAL = "the controller runs Drumline"
 @pytest.fixture
 def other_code(tmp_path):
     """An environment whose Drumline has this one's version number, and one message changed."""
-    package = shutil.copytree(Path(dl.__file__).parent, tmp_path / "other" / "drumline")
+    package = copy_package(tmp_path / "other" / "drumline")
     messages = package / "protocol" / "control_messages.py"
     messages.write_text(
         messages.read_text().replace("class Heartbeat(", "class Pulse(") + "Heartbeat = Pulse\n"

@@ -159,7 +159,7 @@ def test_version_4_gives_nanoseconds_their_sides_of_then(monkeypatch):
 
 
 @pytest.mark.parametrize("after_a_function", [False, True])
-@pytest.mark.parametrize("kind", ["ns", "float", "nested"])
+@pytest.mark.parametrize("kind", ["ns", "ms", "float", "nested"])
 def test_a_model_of_0_4_is_not_scored_on_keys_that_have_moved(kind, after_a_function, monkeypatch):
     """On any files, since a key's side outlasts them."""
 

@@ -1,13 +1,11 @@
 import contextlib
-import shutil
-from pathlib import Path
 
 import pytest
 
-import drumline
 from tests.faults.hosts import Hosts
 from tests.faults.trial import SMALL, generate_logs, prepare
 from tests.support.network import namespaces_work
+from tests.support.source import copy_package
 
 
 @pytest.fixture(scope="session")
@@ -47,7 +45,7 @@ def planted(make_cluster, tmp_path):
     """`planted((file, old, new), ...)` starts a cluster on the source with those replacements."""
 
     def plant(*edits, **size):
-        source = shutil.copytree(Path(drumline.__file__).parent, tmp_path / "drumline")
+        source = copy_package(tmp_path / "drumline")
         for file, old, new in edits:
             text = (source / file).read_text()
             assert text.count(old) == 1, f"{file} has changed: plant the same defect in its new code"

@@ -1,17 +1,15 @@
 """A short form of `audit/campaign.py`, and defects that its judge must catch."""
 
 import contextlib
-import shutil
-from pathlib import Path
 
 import pytest
 
-import drumline
 from tests.faults.audit.campaign import Audit, BackedUpHosts
 from tests.faults.audit.client import append
 from tests.faults.audit.judge import Record, breaches, done_once, one_writer
 from tests.support.network import namespaces_work
 from tests.support.seccomp import skip_without_file_guard
+from tests.support.source import copy_package
 
 
 @pytest.fixture
@@ -24,7 +22,7 @@ def begin(tmp_path):
 
         def begin(*edits, steps):
             if edits:
-                shutil.copytree(Path(drumline.__file__).parent, tmp_path / "drumline")
+                copy_package(tmp_path / "drumline")
                 hosts.env["PYTHONPATH"] = str(tmp_path)
             for file, old, new in edits:
                 text = (path := tmp_path / "drumline" / file).read_text()

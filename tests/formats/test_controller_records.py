@@ -124,6 +124,12 @@ def test_a_record_of_once_keeps_its_workers_runs():
     assert msgspec.msgpack.decode(notes[0], type=OnceNote) == OnceNote("tune", b"pickle", {"nightly": "r2"})
 
 
+def test_the_note_of_a_workers_write_opens_whole():
+    note = msgspec.msgpack.decode(FIXTURE.with_name("workers-write-1.bin").read_bytes(), type=WriteNote)
+    assert (note.folder, note.keys, note.workers_tag) == ("/data/fares", ("clean",), "0123456789abcdef")
+    assert note.finished and note.inputs == {"/data/fares": (0, 0)}
+
+
 def test_a_stored_run_keeps_its_opener_and_that_it_was_returned():
     records = FIXTURE.with_name("returned-runs-1.bin").read_bytes()
     assert msgspec.msgpack.decode(records, type=list[schema.RunRecord]) == RETURNED_RUNS

@@ -85,3 +85,14 @@ dl.once("calibrate", lambda: np.save(path, np.load(path) + 1))
 lose_machine(), answer(np.load(path).item())
 """
     assert answer_of(cluster, program) == [2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a file need only be there")
+def test_each_stage_finds_its_own_file_in_the_working_folder_by_an_absolute_path(cluster):
+    program = """seen, path = [], f"{top}/w.npy"
+for weight in 1, 2:
+    dl.train(lambda gang: np.save(path, [weight]), workers=1, name="m")
+    seen.append(np.load(path).item())
+lose_machine(), answer(*seen)
+"""
+    assert answer_of(cluster, program) == [1, 2]
