@@ -6,6 +6,7 @@ from typing import NamedTuple
 from drumline.protocol.types import Lease
 
 UNUSED_LEASE_S = 10.0
+UNUSED_GROUP_LEASE_S = 300.0  # A large program's code is read again for the class of its first actor.
 
 
 class Reassignment(NamedTuple):
@@ -28,7 +29,9 @@ class LeaseTable:
         for lease_id, lease in assigned.items():
             if lease_id not in self.held and lease_id not in self._ended:
                 self.held[lease_id] = lease
-                self._expiry_times[lease_id] = now + UNUSED_LEASE_S
+                self._expiry_times[lease_id] = now + (
+                    UNUSED_GROUP_LEASE_S if lease.in_group else UNUSED_LEASE_S
+                )
         return Reassignment(withdrawn, sorted(self._ended))
 
     def use(self, lease_id: str) -> None:

@@ -7,7 +7,6 @@ from drumline.protocol.types import Lease
 from drumline.runtime.arguments import seconds, whole_number
 from drumline.runtime.connecting import current_session
 from drumline.runtime.groups import Group
-from drumline.runtime.imports.following import follower
 from drumline.runtime.leases import LeasePool
 
 
@@ -28,5 +27,4 @@ def reserve(count: int, *, slots: int = 1, timeout: float | timedelta | None = N
     Raises `GangRefusedError` if they can never fit, or are not free within `timeout` seconds.
     """
     size = whole_number(count, "count", 1), whole_number(slots, "slots", 1)
-    follower.setting()  # The first reading of the program's code is slow, and an unused lease soon ends.
     return Group(current_session(), *size, None if timeout is None else seconds(timeout, "timeout"))
