@@ -1,0 +1,11 @@
+"""Generated loops in a closure or a class give the same bits with and without faults."""
+
+import pytest
+
+from tests.training.loops.subjects import check_faults_change_no_result
+
+pytestmark = pytest.mark.usefixtures("connected")
+
+
+def test_faults_change_no_result():
+    check_faults_change_no_result("closures")

@@ -1,0 +1,12 @@
+"""Generated loops with PyTorch give the same bits with and without faults."""
+
+import pytest
+
+from tests.training.loops.subjects import check_faults_change_no_result
+
+pytestmark = pytest.mark.usefixtures("connected")
+
+
+def test_faults_change_no_result():
+    pytest.importorskip("torch")
+    check_faults_change_no_result("torch")
