@@ -1,5 +1,7 @@
 """What a module fills for its own process stays there, and what the program puts into it travels."""
 
+import pytest
+
 MODULE = """
 import os
 
@@ -48,3 +50,28 @@ dl.get(dl.remote(look).remote())
 def test_caches_stay_and_settings_travel(shared_cluster):
     shared_cluster.write(MODULE, "caches.py")
     shared_cluster.run(PROGRAM)
+
+
+MANY_IMPORTS = """
+import importlib
+import drumline as dl
+import caches
+from drumline.runtime.imports import sources, unloaded
+
+readings, reach = [], sources.Reach
+sources.Reach = lambda *given: readings.append(1) or reach(*given)
+caches.OPTIONS["rate"] = 2
+for number in range(30):
+    importlib.import_module(f"part_{number}")
+assert len(readings) == 1, len(readings)
+assert not list(unloaded.sources_behind([("drumline", None)]))
+assert dl.get(dl.remote(lambda: importlib.import_module("part_29").RATE).remote()) == 2
+"""
+
+
+@pytest.mark.xfail(strict=True, reason="each import reads all code again")
+def test_a_programs_code_is_not_read_again_at_each_import(shared_cluster):
+    shared_cluster.write(MODULE, "caches.py")
+    for number in range(30):
+        shared_cluster.write("import caches\nRATE = caches.OPTIONS['rate']", f"part_{number}.py")
+    shared_cluster.run(MANY_IMPORTS)

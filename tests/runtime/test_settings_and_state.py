@@ -516,6 +516,44 @@ def test_a_new_object_still_shares_its_part_with_one_that_the_import_made(shared
     assert answer(shared_cluster, module, program, "m.PART.extend('ab') or len(m.WHOLE[0])") == "2\n"
 
 
+TORCH = "import torch\nMODEL = OPTIMISER = None\ndef make(): return torch.nn.Linear(1, 1)\n"
+TRAINS = """
+def trains(model):
+    before = model.bias.item()
+    try:
+        model.bias.sum().backward(), m.OPTIMISER.step()
+    except dl.PicklingError as error:
+        return "refused" if "m.OPTIMISER" in str(error) and "Make both" in str(error) else error
+    return model.bias.item() != before
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the optimiser gets copies of the weights")
+@pytest.mark.parametrize(
+    ("top", "program", "model"),
+    [("MODEL = make()", "", "m.MODEL"), ("", "nets.MODEL = m.make()", "nets.MODEL")],
+    ids=["made by the import", "in another module"],
+)
+def test_an_optimiser_that_would_arrive_without_its_model_is_refused(shared_cluster, top, program, model):
+    shared_cluster.write("MODEL = None", "nets.py")
+    program = f"import nets, torch\n{program}\nm.OPTIMISER = torch.optim.SGD({model}.parameters(), lr=1)"
+    assert answer(shared_cluster, TORCH + top, program + TRAINS, f"trains({model})") == "refused\n"
+
+
+@pytest.mark.parametrize(
+    "program",
+    [
+        "m.MODEL = m.make()\nm.OPTIMISER = torch.optim.SGD(m.MODEL.parameters(), lr=1)",
+        "m.MODEL = m.make()\nm.OPTIMISER = m.MODEL.own = torch.optim.SGD(m.MODEL.parameters(), lr=1)",
+    ],
+    ids=["beside it", "within it"],
+)
+def test_an_optimiser_that_travels_with_its_model_trains_it(shared_cluster, program):
+    shared_cluster.write("from m import MODEL, OPTIMISER", "nets.py")
+    program = f"import torch\n{program}\nimport nets{TRAINS}"
+    assert answer(shared_cluster, TORCH, program, "trains(m.MODEL)") == "True\n"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a library's object is not looked into")
 @pytest.mark.parametrize(
     ("module", "program", "question"),
