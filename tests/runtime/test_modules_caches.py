@@ -1,7 +1,5 @@
 """What a module fills for its own process stays there, and what the program puts into it travels."""
 
-import pytest
-
 MODULE = """
 import os
 
@@ -69,7 +67,6 @@ assert dl.get(dl.remote(lambda: importlib.import_module("part_29").RATE).remote(
 """
 
 
-@pytest.mark.xfail(strict=True, reason="each import reads all code again")
 def test_a_programs_code_is_not_read_again_at_each_import(shared_cluster):
     shared_cluster.write(MODULE, "caches.py")
     for number in range(30):

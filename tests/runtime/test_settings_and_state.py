@@ -528,7 +528,6 @@ def trains(model):
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the optimiser gets copies of the weights")
 @pytest.mark.parametrize(
     ("top", "program", "model"),
     [("MODEL = make()", "", "m.MODEL"), ("", "nets.MODEL = m.make()", "nets.MODEL")],

@@ -7,6 +7,7 @@ from drumline.protocol.types import Lease
 from drumline.runtime.arguments import seconds, whole_number
 from drumline.runtime.connecting import current_session
 from drumline.runtime.groups import Group
+from drumline.runtime.imports.following import follower
 from drumline.runtime.leases import LeasePool
 
 
@@ -18,6 +19,7 @@ def lease_pool(
     The callbacks run on Drumline's own thread, and must not block. After `on_revoke`, a lease is taken back
     within seconds, and its actor ends.
     """
+    follower.setting()  # The first reading of the program's code is slow, and an unused lease soon ends.
     return current_session().lease_pools.add(on_grant, on_revoke, whole_number(slots, "slots", 0))
 
 

@@ -24,7 +24,8 @@ class _Part(NamedTuple):
 
 def reach_of_imports(code: CodeType, package: str | None, others: Iterable[CodeType]) -> set[str]:
     """The names that are mentioned there, as far as names alone tell. `others` may be handed the modules."""
-    pending = [part for source in sources_behind(imports_in(code), package) for part in _parts(source)]
+    sources = sources_behind((name, package) for name in imports_in(code))
+    pending = [part for source in sources for part in _parts(source)]
     codes = (each for outer in (code, *(others if pending else ())) for each in nested_code(outer))
     known = {_ALWAYS, *(name for each in codes for name in each.co_names)}
     names = set[str]()

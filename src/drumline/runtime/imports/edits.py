@@ -4,11 +4,12 @@ import enum
 import pickle
 import sys
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any, NamedTuple, NoReturn
 
 from drumline.errors import PicklingError
+from drumline.runtime.imports.optimisers import orphans
 from drumline.runtime.imports.settings import Kind
 from drumline.runtime.imports.variables import ABSENT, Change, Path, is_data, is_generator
 
@@ -24,6 +25,7 @@ class Edit(NamedTuple):
 
 
 Edits = dict[str, tuple[Edit, ...]]  # By module.
+_Made = tuple[Edit, Change, dict[int, Any]]  # With the objects that were pickled, by id.
 
 
 class Unsent:
@@ -70,12 +72,25 @@ def edits_of(
             room[kind is Kind.UNREAD] -= len(edit.pickled or b"")
         elif kind is Kind.HANDED:  # A flag must not come without its connection. Workers can set up both.
             is_whole = False
-    return _joined(
-        [(edit, change, met) for edit, change, kind, met in made if is_whole or kind != Kind.HANDED]
-    )
+    kept = [(edit, change, met) for edit, change, kind, met in made if is_whole or kind != Kind.HANDED]
+    return _joined(list(_without_orphans(module, kept)))
 
 
-def _joined(made: list[tuple[Edit, Change, dict[int, Any]]]) -> tuple[Edit, ...]:
+def _without_orphans(module: str, made: list[_Made]) -> Iterator[_Made]:
+    pickled = {key: each for *_, met in made for key, each in met.items()}
+    refused = orphans((change.value for _, change, _ in made), pickled)
+    for edit, change, met in made:
+        if refused.isdisjoint(met):
+            yield edit, change, met
+        else:
+            why = (
+                f"{_describe(module, edit.path)} has an optimiser whose model does not travel with it. "
+                "Make both in your function"
+            )
+            yield edit._replace(pickled=pickle.dumps(Unsent(why))), change, {}
+
+
+def _joined(made: list[_Made]) -> tuple[Edit, ...]:
     """Values that share an object travel in one pickle, as a model and its optimiser must."""
     from drumline.runtime.serialization import dumps
 

@@ -58,9 +58,12 @@ class Reach:
     def _named_by_unloaded(self) -> Iterator[Code]:
         """By a module that only workers import, if that names their module too."""
         loaded = {code.file.source for code in self._program.codes}
-        wanted = {(tuple(body.imports), file.namespace.get("__package__")) for file, body in self.of_workers}
-        sources = {source for imports, package in wanted for source in sources_behind(imports, package)}
-        for words in map(words_in, sources - loaded):
+        wanted = {
+            (name, file.namespace.get("__package__"))
+            for file, body in self.of_workers
+            for name in body.imports
+        }
+        for words in map(words_in, set(sources_behind(wanted)) - loaded):
             self.named_by_workers |= words
             named = (code for word in words for code in self._named.get(word, ()) if word)
             for code in named:

@@ -12,11 +12,14 @@ from drumline.runtime.imports.uses import imported_by, parsed
 from drumline.runtime.ownership import is_installed
 
 
-def sources_behind(imports: Iterable[str], package: str | None) -> Iterator[bytes]:
-    pending, seen = [(each, package) for each in imports], set()
+def sources_behind(imports: Iterable[tuple[str, str | None]]) -> Iterator[bytes]:
+    """Each import comes with the package that it is relative to."""
+    pending, seen = list(imports), set()
     for name, package in pending:
         with contextlib.suppress(ImportError, OSError):
             folders, parts = None, resolve_name(name, package).split(".")
+            if parts[0] == "drumline":  # It is not the user's, even if it is run from a checkout.
+                continue
             for count, part in enumerate(parts, 1):
                 if not (spec := PathFinder.find_spec(part, folders)) or is_installed(spec.origin or "/-"):
                     break
