@@ -49,3 +49,8 @@ def test_a_node_with_many_broken_links_is_the_one_left_out():
     program = Bench(nodes=4, slots=1).program()
     links = [("n0", "n2"), ("n1", "n2"), ("n2", "n3")]
     assert nodes_of(admit(program, program.open_run(3), links_down=links)) == ["n0", "n1", "n3"]
+
+
+def test_a_node_that_cannot_talk_to_itself_is_left_out():
+    program = Bench(nodes=3, slots=1).program()
+    assert nodes_of(admit(program, program.open_run(2), links_down=[("n0", "n0")])) == ["n1", "n2"]

@@ -16,6 +16,7 @@ from tests.faults import outside
 from tests.faults.checkers import SLOT_BYTES, Evidence, violations
 from tests.faults.record import Called, Healed, Injected, Record, Recorder, Stepped
 from tests.support.cluster import Cluster
+from tests.support.processes import SHOWN_CHARACTERS
 from tests.support.waiting import PATIENCE_S, wait_for
 
 HERE = Path(__file__).parent
@@ -25,6 +26,7 @@ SMALL = {"nodes": 4, "slots": 2, "memory": "256MB"}
 RESIZING = {"workers": 7, "min_workers": 2}  # It cannot lose a node and stay whole.
 SAMPLE_INTERVAL_S = 0.25
 FINISH_PATIENCE_S = 300
+SHOW_PATIENCE_S = 20
 
 
 @dataclass(frozen=True)
@@ -130,7 +132,8 @@ class Trial:
             assert value or not ended, f"the program ended before {what}:\n{self.program.output}"
             return value
 
-        return wait_for(checked, what, timeout)
+        with self._showing_cluster():
+            return wait_for(checked, what, timeout)
 
     def note_fault(self, kind, machines, lost_disks=(), target=""):
         """Call it just before the fault. A `kind` that begins with "cut" lasts until `note_healed`."""
@@ -141,7 +144,8 @@ class Trial:
 
     def finish(self, check=True):
         """Wait for the program and, if it ends well, for the last answers of those beside it."""
-        self.program.wait(FINISH_PATIENCE_S, check)
+        with self._showing_cluster():
+            self.program.wait(FINISH_PATIENCE_S, check)
         (self.record.folder / "done").touch()
         for program in self._beside if self.program.returncode == 0 else ():
             program.wait(PATIENCE_S, check)
@@ -158,6 +162,18 @@ class Trial:
 
     def check(self):
         assert not (found := self.violations()), json.dumps(found, indent=1)
+
+    @contextlib.contextmanager
+    def _showing_cluster(self):
+        """A wait that fails says where the ranks were, and what the job was waiting for."""
+        try:
+            yield
+        except (AssertionError, subprocess.TimeoutExpired) as error:
+            for command in "status", "events":
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    shown = self.cluster.cli(command, check=False, timeout=SHOW_PATIENCE_S).output
+                    error.add_note(f"--- {command}\n{shown[-SHOWN_CHARACTERS:]}")
+            raise
 
     def _start(self, module, *arguments):
         return self.cluster.start(self._stub(module), *arguments)

@@ -99,7 +99,7 @@ def left_out(nodes: Collection[str], links: Collection[tuple[str, str]], room: M
     blame = Counter(node for pair in pairs for node in pair)
     shunned = set(nodes)
     for pair in pairs:
-        if pair[0] != pair[1] and shunned.isdisjoint(pair):
+        if shunned.isdisjoint(pair):
             shunned.add(max(pair, key=lambda node: (blame[node], -room[node])))
     return shunned
 

@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from drumline.errors import Error
 from drumline.protocol.types import Caller
-from drumline.rpc.frames import FencedError, Request
+from drumline.rpc.frames import ConnectionLostError, FencedError, Request
 
 T = TypeVar("T")
 
@@ -41,6 +41,10 @@ class UnreadableError(Error):
 
 class MissingObjectError(UnreadableError):
     """The store has answered, and lacks the object."""
+
+
+class OwnNodeError(ConnectionLostError):
+    """A store's client cannot open a connection to that store's node. For a worker, that is its own."""
 
 
 class ClientGoneError(FencedError):

@@ -15,6 +15,7 @@ class NodeHealth:
     """Lease pools and gangs are placed away from `avoided` nodes, and gangs away from `broken_links`.
 
     A gang never uses an `unreachable` node, nor both ends of one of `links_down`. Probes keep those current.
+    Both ends are the same node if its workers cannot reach it.
     """
 
     def __init__(self) -> None:
@@ -28,7 +29,7 @@ class NodeHealth:
 
     @property
     def avoided(self) -> set[str]:
-        return self.unreachable | self.shunned
+        return self.unreachable | self.shunned | {one for one, other in self.links_down if one == other}
 
     def note_crash(self, node: str, now: float) -> None:
         self._crashed_at[node] = [*self._crashed_at.get(node, ()), now][-CRASHES_TO_PASS_OVER:]

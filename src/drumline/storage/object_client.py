@@ -4,6 +4,7 @@ import contextlib
 import mmap
 import os
 import socket
+import time
 import weakref
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
@@ -29,6 +30,7 @@ from drumline.storage.pieces import pack
 Buffer: TypeAlias = Any
 
 OPEN_TIMEOUT_S = 15.0  # `close` cannot interrupt a connection that is still being made.
+CHECK_AGAIN_S = 1.0
 REMOTE_CHUNK_BYTES = 4 * 2**20
 MAX_READS_IN_PLACE = 4  # Each costs a call to the node, so many small pieces are cheaper as one copy.
 
@@ -38,11 +40,20 @@ def _as_bytes(buffer: Buffer) -> memoryview:
     return view.cast("B") if view.nbytes else memoryview(b"")
 
 
+@contextlib.contextmanager
+def _dialling() -> Iterator[None]:
+    try:
+        yield
+    except ConnectionLostError as error:
+        raise m.OwnNodeError(str(error)) from None
+
+
 class _Pins:
     """The connection that owns this process's pins. Views keep it open after their store is closed."""
 
     def __init__(self, node: NodeInfo, key: bytes, caller: Caller) -> None:
-        self._channel, self._pid = Channel.open(node.address, key, OPEN_TIMEOUT_S), os.getpid()
+        with _dialling():
+            self._channel, self._pid = Channel.open(node.address, key, OPEN_TIMEOUT_S), os.getpid()
         weakref.finalize(self, self._channel.close).atexit = False
         self._channel.sock.settimeout(OPEN_TIMEOUT_S)
         arena = self._channel.call(m.OpenStore(caller))
@@ -201,6 +212,14 @@ class Store(ObjectReader):
         """For a worker's own temporary objects. A driver deletes through its `ObjectCollector`."""
         self._call(m.DeleteObjects(self._caller, list(names)))
 
+    def check_node(self) -> None:
+        """Raises `OwnNodeError` unless the node takes a new connection. A pause could explain one failure."""
+        with contextlib.suppress(ConnectionLostError):
+            return Channel.open(self._node.address, self._key).close()
+        time.sleep(CHECK_AGAIN_S)
+        with _dialling():
+            Channel.open(self._node.address, self._key).close()
+
     def close(self) -> None:
         """Interrupt calls in other threads. Views that are still in use stay valid."""
         self._open_pins = None
@@ -218,7 +237,8 @@ class Store(ObjectReader):
         return pins
 
     def _channel(self) -> Channel:
-        channel = self._idle.channel(self._node.address, self._key, OPEN_TIMEOUT_S)
+        with _dialling():
+            channel = self._idle.channel(self._node.address, self._key, OPEN_TIMEOUT_S)
         self._busy.add(channel)
         return channel
 

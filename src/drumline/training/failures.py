@@ -24,7 +24,7 @@ class GenerationLostError(Exception):
     """A machine, process or link failed. The next generation may do better."""
 
     reason: str
-    silent_pair: tuple[str, str] | None = None  # Two nodes that could not talk.
+    silent_pair: tuple[str, str] | None = None  # Two nodes that could not talk, or one node twice.
     checkpoint_unreadable: bool = False
     reader: str | None = None  # The node whose member could not read it, unless that was the program.
 

@@ -218,6 +218,7 @@ class MemberCutOff(FromMember[None], id=1010):
     detail: str
     peer: int | None = None
     silent: bool = False
+    from_own_node: bool = False
 
 
 class CheckpointUnreadable(FromMember[None], id=1011):

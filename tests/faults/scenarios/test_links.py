@@ -57,3 +57,14 @@ def test_a_gang_that_needs_both_ends_of_a_cut_link_waits_for_it(make_hosts, gate
         hosts.mend(nodes[0], nodes[1]), hosts.mend(nodes[1], nodes[0])
         trial.note_healed(nodes[:2])
         trial.finish().check()
+
+
+def test_a_gang_leaves_a_node_that_is_cut_off_from_itself(make_hosts, gated_job):
+    """It answers the controller, the program and other nodes, but not its own members."""
+    with Trial(make_hosts(nodes=3), gated_job, holds=[250], every=100) as trial:
+        trial.start().reach(250)
+        node = moves.node_of(trial, moves.members(trial)[0])
+        cut(trial, [(node, node)], [])
+        trial.release(250)
+        trial.finish().check()
+        assert f"on node {node} was cut off" in trial.program.stderr

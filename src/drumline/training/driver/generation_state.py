@@ -236,7 +236,8 @@ class GenerationState:
     def _on_cut_off(self, message: MemberCutOff) -> list[Instruction]:
         rank, peer = message.sender.rank, message.peer
         if peer is None:
-            return self._lose_after(DETAIL_WAIT_S, f"{self._name(rank)} was cut off: {message.detail}")
+            loop = (self._nodes[rank], self._nodes[rank]) if message.from_own_node else None
+            return self._lose_after(DETAIL_WAIT_S, f"{self._name(rank)} was cut off: {message.detail}", loop)
         one, other = sorted((self._nodes[rank], self._nodes[peer]))
         pair = (one, other) if one != other else None
         if not message.silent:  # If no end of the peer explains it, the link has reset the connection.

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from drumline.protocol.store_messages import UnreadableError
+from drumline.protocol.store_messages import OwnNodeError, UnreadableError
 from drumline.rpc.channel import Channel
 from drumline.rpc.frames import ConnectionLostError
 from drumline.rpc.idle import is_readable
@@ -30,6 +30,7 @@ MOST_GATHERS = 16  # Each has a connection to the node.
 # All ranks decompress in the same steps, since a step lasts as long as its slowest rank's.
 UNPACK_EVERY_ROWS = 2048
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.005, 0.2
+CHECK_NODE_AFTER_S = 5.0  # TCP may take a quarter of an hour to give up on a request.
 
 
 class Recipient(NamedTuple):
@@ -52,7 +53,8 @@ class EpochEnd(NamedTuple):
 class RowReader:
     """Owns one rank's connection to the row service, and its reads from the node.
 
-    `epoch` and `row` say what `take` returns next. After any failure, it reads again from there.
+    `epoch` and `row` say what `take` returns next. After any failure, it reads again from there, unless
+    its own node is out of reach: nobody else would notice that, so it raises `OwnNodeError`.
     """
 
     def __init__(
@@ -92,6 +94,9 @@ class RowReader:
                 continue
             except UnreadableError as error:
                 self._unreadable = error.source
+            except OwnNodeError:
+                self.close()
+                self._recipient.store.check_node()
             except ConnectionLostError:
                 pass
             self.close()
@@ -140,7 +145,8 @@ class RowReader:
                 return None
             else:
                 self._read_ahead(channel)
-                _wait_for_any(first.gathering, channel)
+                if not _wait_for_any(first.gathering, channel, timeout_s=CHECK_NODE_AFTER_S):
+                    self._recipient.store.check_node()
 
     def _begin_buffer(self, channel: Channel, read: BufferRead) -> None:
         buffer, self.known_rows = read.buffer, read.known_rows
@@ -228,9 +234,9 @@ class RowReader:
         channel.notify(RowsReached(topic, self._recipient.rank, epoch, row, self.epochs, resizes))
 
 
-def _wait_for_any(*sources: Channel | Gathering | None) -> None:
+def _wait_for_any(*sources: Channel | Gathering | None, timeout_s: float | None = None) -> bool:
     poll = select.poll()
     for source in sources:
         if source is not None:
             poll.register(source, select.POLLIN)
-    poll.poll()
+    return bool(poll.poll(timeout_s and 1000 * timeout_s))

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from typing import Any, NoReturn, TypeVar
 
 from drumline.errors import Error
-from drumline.protocol.store_messages import UnreadableError
+from drumline.protocol.store_messages import OwnNodeError, UnreadableError
 from drumline.rpc.channel import Channel
 from drumline.rpc.frames import ConnectionLostError, FencedError, Request
 from drumline.training.collectives.group import PeerLostError
@@ -40,7 +40,7 @@ class DriverLink:
         if isinstance(error, PeerLostError):
             self.halt(MemberCutOff(self.sender, str(error), error.peer, error.silent))
         if isinstance(error, ConnectionLostError | FencedError | UnreadableError):
-            self.halt(MemberCutOff(self.sender, str(error)))
+            self.halt(MemberCutOff(self.sender, str(error), from_own_node=isinstance(error, OwnNodeError)))
         self.halt(MemberFailed(self.sender, describe_error(error)))
 
     def halt(self, last_word: Request[None] | Request[float] | None = None) -> NoReturn:
