@@ -12,8 +12,7 @@ reached. Without that last condition, a later deadline undid an early stop. The 
 is higher. Going on after any edit was rejected: a date in the function would then add a step at each resume, or pass a test
 with `==`. A flag is a literal that the function assigns only on the way out, and a resume gives it its earlier
 value. That is done only if the run had reached a limit or tests the clock: at first it also
-let a run that had converged train to the end. Such a run still finishes its epoch, as in 0.4.0. The price is that a flag also
-stays, as in 0.4.0, for a limit that is no plain count, such as a float or `step * rows`, and ends the resumed run with that epoch.
+let a run that had converged train to the end. [A flag for any other limit](stop-flag-ended-a-resume.md) has its own rules.
 If another flag stops the run short of its new limit, that is refused by name. When the batch in hand comes again, the
 loop's numeric variables are saved as they were before it, which costs a loop with a `break` one look at them in each step.
 A count in an attribute is not taken back, and a limit that is a float, or that only another function tests in units other than

@@ -101,15 +101,14 @@ def maps(gang, epochs, limit):
 
 
 def returns_from_a_held_enumerate(gang, epochs, limit):
-    totals = []
+    seen = []
     for epoch in gang.epochs(epochs):
-        pairs, total = enumerate(epoch.batches(10)), 0
-        for i, batch in pairs:
+        pairs = enumerate(epoch.batches(10))
+        for _, batch in pairs:
             if gang.step >= limit:
-                return None
-            total += i * sum(ids_of(gang, batch))
-        totals.append(total)
-    return totals
+                return seen
+            seen += ids_of(gang, batch)
+    return seen
 
 
 def notes_why(gang, epochs, limit):
@@ -233,7 +232,29 @@ FORMS = {
 def test_a_higher_limit_alone_gives_the_rows_of_one_longer_run(form):
     fit = FORMS[form]
     train(fit, 9, 8, name=form)
-    assert train(fit, 9, 21, name=form, resume=True).values == train(fit, 9, 21).values
+    longer = train(fit, 9, 21).values
+    assert all(longer) and train(fit, 9, 21, name=form, resume=True).values == longer
+
+
+def test_a_resume_after_a_return_from_a_held_enumerate_trains_on_every_row():
+    train(returns_from_a_held_enumerate, 1, 3, name="held")
+    resumed = train(returns_from_a_held_enumerate, 2, 99, name="held", resume=True)
+    assert sorted(resumed.values[0]) == sorted([*range(120)] * 2)
+
+
+def test_a_count_above_the_test_of_a_limit_is_not_advanced_twice():
+    def fit(gang, epochs, limit):
+        steps = 0
+        for epoch in gang.epochs(epochs):
+            for batch in epoch.batches(10):
+                steps += 1
+                if steps > limit:
+                    return None
+                gang.all_gather(len(batch["id"]))
+        return steps
+
+    train(fit, 1, 3, name="counted", checkpoint_every=4)
+    assert train(fit, 2, 99, name="counted", checkpoint_every=4, resume=True).values == [12, 12]
 
 
 def test_a_higher_limit_that_is_a_literal_is_reached():
@@ -314,7 +335,9 @@ def test_more_epochs_clear_the_flag_of_a_time_budget_but_not_that_of_a_converged
         return is_late, epoch.index
 
     train(converges, 4, name="flagged")
-    assert train(converges, 9, name="flagged", resume=True).values[0] == (True, 1)
+    assert train(converges, 4, name="flagged", resume=True).values[0] == (True, 1)
+    with pytest.raises(dl.ResumeError, match=r"after epoch 1, with converges\.has_converged still"):
+        train(converges, 9, name="flagged", resume=True)
     train(runs_out_of_time, 4, 0.0, name="late")
     assert train(runs_out_of_time, 9, 1e12, name="late", resume=True).values[0] == (False, 8)
 

@@ -206,15 +206,12 @@ def test_a_warm_start_notices_other_codes_for_a_table_with_spare_rows():
 @known("a run that stopped by its loss in mid-epoch is taken up like one that met a limit")
 def test_a_converged_run_takes_no_further_step_when_it_is_given_more_epochs():
     def converges(gang, epochs, _):
-        steps, has_converged = 0, False
+        steps = 0
         for epoch in gang.epochs(epochs):
             for _ in epoch.batches(10):
                 steps += 1
                 if abs(steps - 7.25) < 0.5:
-                    has_converged = True
-                    break
-            if has_converged:
-                break
+                    return steps
         return steps
 
     resumed_with_a_higher_limit(converges)
@@ -244,21 +241,3 @@ def test_a_warm_up_that_counts_from_set_ups_step_is_the_same_after_a_restart():
         return early
 
     or_refused(lambda: train(fit, "copy"), 8)
-
-
-@known("a flag is cleared only if the run had reached an integer limit that its test names")
-def test_a_flag_for_a_limit_that_is_no_plain_count_is_cleared():
-    def budgeted(gang, epochs, limit):
-        spent, budget, is_done = 0.0, limit / 2, False
-        del limit
-        for epoch in gang.epochs(epochs):
-            for _ in epoch.batches(10):
-                spent += 0.5
-                if spent >= budget:
-                    is_done = True
-                    break
-            if is_done:
-                break
-        return spent
-
-    resumed_with_a_higher_limit(budgeted)

@@ -134,6 +134,7 @@ class RankState(Struct, frozen=True):
     codes: dict[str, tuple[int, str]] = {}  # Of the training rows' vocabularies: see `data.codes`.
     left_epoch: LeftEpoch | None = None  # Only in a final checkpoint.
     limits: dict[str, int] = {}  # Likewise, if the loop was left early: see `member.limits`.
+    old_flags: dict[str, str] = {}  # In an epoch that a finished run had left: see `member.limits`.
 
     def digests(self) -> Iterator[str]:
         carried = self.carried.packed() if self.carried else ()

@@ -44,6 +44,10 @@ class EpochValues:
         snapshots.start_cost_s += monotonic() - began
         return leaves, marks
 
+    def edited(self, marks: Marks) -> list[str]:
+        """The names whose values were others when the checkpoint's epoch came here, if it says so."""
+        return [name for name, mark in marks.items() if self.saved_marks and mark not in self.saved_marks]
+
     def restore(
         self,
         resumption: Resumption,

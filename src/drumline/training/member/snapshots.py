@@ -56,6 +56,7 @@ class Snapshots:
         self.marks: Iterable[int] | None = None  # From before the first batch of the last epoch kept.
         self.batch_count = launch.resumption.state.batch_count if launch.resumption else None
         self.complete_final: Callable[[RankState, Pieces], tuple[RankState, Pieces]] = lambda *both: both
+        self.old_flags: Mapping[str, str] = {}  # Those of `Limits`, which keeps them up to date.
         self._notices: list[str] = []
         self.start: EpochStart | None = None  # Of this epoch, if it is kept.
         self._start_pieces: Pieces = {}
@@ -158,6 +159,7 @@ class Snapshots:
             epoch_start=start,
             marks=marks,
             batch_count=self.batch_count,
+            old_flags=dict(self.old_flags) if start else {},
             is_one_model=self.one_model.is_checked,
         )
         if start and (before := start.state.carried) and before.obstacle and state.carried:

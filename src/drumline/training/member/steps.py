@@ -90,7 +90,8 @@ class StepController:
         self.is_resumed = bool(resumption and resumption.saved.artifact.owner != link.sender.run)
         self._had_finished = bool(resumption and resumption.saved.artifact.final)
 
-        self._limits = Limits(tracker, start)
+        self._limits = Limits(tracker, start, resumption.state if resumption else None)
+        snapshots.old_flags = self._limits.old_flags
         snapshots.complete_final = lambda final, pieces: self._left.add_to(
             replace(final, limits=self._limits.found), pieces
         )
@@ -365,12 +366,14 @@ class StepController:
         leaves, marks = values.note(is_needed=True)
         if self.resizer:
             self.resizer.note_batches(marks, values.remade.keys())
+        has_start = is_here and self._had_finished and bool(resumption.state.epoch_start)
+        if has_start:
+            self._limits.note_unset(leaves)
+            self._limits.note_edits(leaves, values.edited(marks))
         if is_here:
-            if self._had_finished and resumption.state.epoch_start:
-                self._limits.note_unset(leaves)
             values.restore(resumption, leaves, marks, is_resized, self.is_resumed)
         if self._had_finished and not self._is_open and (is_here or resumption.state.left_epoch):
-            self._limits.clear_flags(tracker.carrier.batch_calls)
+            self._limits.clear_flags(tracker.carrier.batch_calls, has_start)
         self.shown_step = None
         if is_resized:
 
@@ -555,6 +558,7 @@ class StepController:
         self._epoch, (began_at, first_step) = None, self._began
         self._hold(None)
         self._left.on_epoch_end(self._next_batch)
+        self._limits.old_flags.clear()
         self._watched = None
         self.pieces.end_batches()
         self.guarded(self._tracker.watch_holders)

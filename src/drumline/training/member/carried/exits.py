@@ -38,6 +38,7 @@ class Exits:
     head: frozenset[str | int]  # The names and integers on that line.
     tests: frozenset[int]  # The lines that decide whether to leave, apart from `if batch is None`.
     tested: frozenset[str | int]  # The names, keys and integers on those.
+    reasons: int  # The jumps on those that leave. Each side of an `or` has one.
     statements: frozenset[int]  # Roughly, the lines of a round's assignments and bare calls.
     flags: frozenset[Flag]
     assigned: frozenset[str]  # The variables that a round assigns.
@@ -68,12 +69,13 @@ def exits_at(code: CodeType, site: Site) -> Exits:
     targets = _targets(instructions[start + 1 :])
     reads = {at: targets & reads_and_writes(instructions[at])[0] for at in cycle}
     is_empty = {at for at in cycle if reads[at] and instructions[at + 1].opname.startswith(_TESTS_TRUTH)}
-    tests = frozenset(
-        line_of(instructions[at - 1])
+    jumps = [
+        at
         for at in cycle
         if "JUMP" in instructions[at].opname and not leaving.isdisjoint(after[at])
         if at - 1 - (instructions[at - 1].opname == "TO_BOOL") not in is_empty
-    )
+    ]
+    tests = frozenset(line_of(instructions[at - 1]) for at in jumps)
     if site.own_loop is not None:
         way_out = [at for at in ahead - cycle if start < at < index_at(code, instructions[start].argval)]
     else:
@@ -87,6 +89,7 @@ def exits_at(code: CodeType, site: Site) -> Exits:
         frozenset(
             word for at in cycle if line_of(instructions[at]) in tests for word in words_of(instructions[at])
         ),
+        len(jumps),
         frozenset(
             line_of(instructions[at]) for at in cycle if instructions[at].opname.startswith(_STATEMENTS)
         ),
