@@ -1,0 +1,109 @@
+"""A restarted gang has the rows that its lost steps appended to a table once."""
+
+import pytest
+
+from tests.data.engine.test_replaced_writers import HEAD, column
+
+PROGRAM = """
+TABLE = HERE / "table"
+
+def rows(*values):
+    return dl.from_polars(pl.DataFrame({{"value": values}}))
+
+def add(new, change=lambda old: old, how="vertical", then=lambda both: both):
+    parts = [change(dl.read_parquet(TABLE)), new] if TABLE.exists() else [new]
+    then(dl.concat(parts, how=how)).write_parquet(TABLE, overwrite=True)
+
+def keep(predicate):
+    return lambda old: old.filter(predicate)
+
+def rewrite(change):
+    if TABLE.exists():
+        change(dl.read_parquet(TABLE)).write_parquet(TABLE, overwrite=True)
+
+def has_died():
+    return (HERE / "died").exists()
+
+def fit(gang):
+    value = pl.col("value")
+    {set_up}
+    for epoch in gang.epochs(4):
+        at = epoch.index
+        {each_epoch}
+        if at == 2 and gang.rank == 0:
+            die_once()
+
+dl.train(fit, workers={workers}, checkpoint_every=1000)
+"""
+ALL = [0, 1, 2, 3]
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that it has the same rows")
+TODO = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is made again")
+
+
+def run(cluster, folder, each_epoch, set_up="pass", workers=1):
+    cluster.run(HEAD + PROGRAM.format(set_up=set_up, each_epoch=each_epoch, workers=workers), folder)
+    assert (folder / "died").exists()
+    return column(folder / "table", "value")
+
+
+@TODO
+@pytest.mark.parametrize(
+    "each_epoch, values",
+    [
+        ("add(rows(at))", ALL),
+        ("add(rows(7))", [7] * 4),
+        ("add(rows(at).with_columns(**{f'c{at}': 1}), how='diagonal_relaxed')", ALL),
+        ("add(rows(at), then=lambda both: both.sort('value'))", ALL),
+        ("add(rows(at), keep(value >= 0))", ALL),
+        ("add(rows(at)); rewrite(lambda old: old.repartition(1))", ALL),
+        ("add(rows(*[at, 9][:: -1 if has_died() else 1]))", ALL + [9] * 4),
+        ("dl.get(dl.remote(lambda at: add(rows(at))).remote(at))", ALL),
+        ("add(rows(at)); at == 1 and die_once(); add(rows(at))", sorted(ALL * 2)),
+        ("add(rows(at)); at == 3 and is_first('again') and os.kill(os.getpid(), signal.SIGKILL)", ALL),
+    ],
+)
+def test_the_rows_of_lost_steps_are_appended_once(shared_cluster, tmp_path, each_epoch, values):
+    assert run(shared_cluster, tmp_path, each_epoch) == values
+
+
+@TODO
+def test_ranks_that_take_turns_each_append_once(shared_cluster, tmp_path):
+    steps = "[(gang.rank == turn and add(rows(at)), gang.barrier()) for turn in (0, 1)]"
+    assert run(shared_cluster, tmp_path, steps, workers=2) == sorted(ALL * 2)
+
+
+@pytest.mark.parametrize(
+    "set_up, each_epoch, values",
+    [
+        ("pass", "add(rows(at), keep(value != at))", ALL),
+        ("pass", "add(rows(at), keep(value < at)); assert dl.read_parquet(TABLE).count() == at + 1", ALL),
+        ("pass", "add(rows(at), then=lambda both: both.unique())", ALL),
+        ("rewrite(keep(value < 0))", "add(rows(at))", ALL),
+        ("add(rows(-1), keep(value < -1))", "add(rows(at))", [-1, *ALL]),
+        ("rows(-1).write_parquet(TABLE, overwrite=True)", "add(rows(at))", [-1, *ALL]),
+        ("import shutil; shutil.rmtree(TABLE, True)", "add(rows(at))", ALL),
+        ("pass", "rows(at).write_parquet(TABLE, overwrite=True)", [3]),
+    ],
+)
+def test_a_program_that_drops_those_rows_itself_appends_them_again(
+    shared_cluster, tmp_path, set_up, each_epoch, values
+):
+    assert run(shared_cluster, tmp_path, each_epoch, set_up) == values
+
+
+def test_other_rows_than_the_lost_steps_had_are_not_passed_over(shared_cluster, tmp_path):
+    """The loop may be taking them from a queue."""
+    assert run(shared_cluster, tmp_path, "add(rows(at + 10 * has_died()))") == [0, 1, 2, 10, 11, 12, 13]
+
+
+@OPEN
+@pytest.mark.parametrize(
+    "each_epoch",
+    [
+        "add(rows(at).with_columns(time=time.time()))",
+        "add(rows(at), keep(value > at - 100))",
+        "add(rows(at), lambda old: old.with_columns(value.abs()))",
+    ],
+)
+def test_rows_are_appended_once_whatever_else_the_write_does(shared_cluster, tmp_path, each_epoch):
+    assert run(shared_cluster, tmp_path, each_epoch) == ALL
