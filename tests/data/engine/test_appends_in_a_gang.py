@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.data.engine.test_replaced_writers import HEAD, column
+from tests.data.engine.test_replaced_writers import HEAD, column, submit
 
 PROGRAM = """
 TABLE = HERE / "table"
@@ -10,9 +10,9 @@ TABLE = HERE / "table"
 def rows(*values):
     return dl.from_polars(pl.DataFrame({{"value": values}}))
 
-def add(new, change=lambda old: old, how="vertical", then=lambda both: both):
+def add(new, change=lambda old: old, how="vertical", then=lambda both: both, by=None):
     parts = [change(dl.read_parquet(TABLE)), new] if TABLE.exists() else [new]
-    then(dl.concat(parts, how=how)).write_parquet(TABLE, overwrite=True)
+    then(dl.concat(parts, how=how)).write_parquet(TABLE, partition_by=by, overwrite=True)
 
 def keep(predicate):
     return lambda old: old.filter(predicate)
@@ -36,8 +36,7 @@ def fit(gang):
 dl.train(fit, workers={workers}, checkpoint_every=1000)
 """
 ALL = [0, 1, 2, 3]
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that it has the same rows")
-TODO = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is made again")
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that they are there")
 
 
 def run(cluster, folder, each_epoch, set_up="pass", workers=1):
@@ -46,12 +45,12 @@ def run(cluster, folder, each_epoch, set_up="pass", workers=1):
     return column(folder / "table", "value")
 
 
-@TODO
 @pytest.mark.parametrize(
     "each_epoch, values",
     [
         ("add(rows(at))", ALL),
         ("add(rows(7))", [7] * 4),
+        ("add(rows(at).with_columns(day=at), by='day')", ALL),
         ("add(rows(at).with_columns(**{f'c{at}': 1}), how='diagonal_relaxed')", ALL),
         ("add(rows(at), then=lambda both: both.sort('value'))", ALL),
         ("add(rows(at), keep(value >= 0))", ALL),
@@ -66,7 +65,14 @@ def test_the_rows_of_lost_steps_are_appended_once(shared_cluster, tmp_path, each
     assert run(shared_cluster, tmp_path, each_epoch) == values
 
 
-@TODO
+def test_an_append_that_is_killed_in_its_commit_happens_once(shared_cluster, tmp_path):
+    set_up = (
+        "move = Destination.move; Destination.move = lambda *given: "
+        "(move(*given), at == 1 and 'part-' in given[-1] and die_once())[0]"
+    )
+    assert run(shared_cluster, tmp_path, "add(rows(at))", set_up) == ALL
+
+
 def test_ranks_that_take_turns_each_append_once(shared_cluster, tmp_path):
     steps = "[(gang.rank == turn and add(rows(at)), gang.barrier()) for turn in (0, 1)]"
     assert run(shared_cluster, tmp_path, steps, workers=2) == sorted(ALL * 2)
@@ -82,6 +88,13 @@ def test_ranks_that_take_turns_each_append_once(shared_cluster, tmp_path):
         ("add(rows(-1), keep(value < -1))", "add(rows(at))", [-1, *ALL]),
         ("rows(-1).write_parquet(TABLE, overwrite=True)", "add(rows(at))", [-1, *ALL]),
         ("import shutil; shutil.rmtree(TABLE, True)", "add(rows(at))", ALL),
+        ("[pl.read_parquet(f).clear().write_parquet(f) for f in TABLE.glob('*')]", "add(rows(at))", ALL),
+        (
+            "rows(-1).with_columns(day=-1).write_parquet(TABLE, partition_by='day') if is_first('began') "
+            "else [each.unlink() for each in TABLE.glob('day=[012]/*')]",
+            "add(rows(at).with_columns(day=at), by='day')",
+            [-1, *ALL],
+        ),
         ("pass", "rows(at).write_parquet(TABLE, overwrite=True)", [3]),
     ],
 )
@@ -107,3 +120,17 @@ def test_other_rows_than_the_lost_steps_had_are_not_passed_over(shared_cluster, 
 )
 def test_rows_are_appended_once_whatever_else_the_write_does(shared_cluster, tmp_path, each_epoch):
     assert run(shared_cluster, tmp_path, each_epoch) == ALL
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the notes of a gang end with its program")
+def test_a_restarted_programs_gang_appends_once(shared_cluster, tmp_path):
+    head = f"""HERE = pathlib.Path('{tmp_path}')
+(HERE / "pid").write_text(str(os.getpid()))
+
+def lose_the_program():
+    os.kill(int((HERE / "pid").read_text()), signal.SIGKILL)
+    wait("never")
+"""
+    steps = "add(rows(at)); at == 1 and is_first('died') and lose_the_program()"
+    submit(shared_cluster, head + PROGRAM.format(set_up="pass", each_epoch=steps, workers=1))
+    assert column(tmp_path / "table", "value") == ALL

@@ -225,15 +225,7 @@ def test_a_restarted_programs_task_does_not_repeat_its_rewrite(
         ("compact()", "epoch.index == 1 + (HERE / 'died').exists() and double()", False, 4),
         ("pass", "epoch.index == 1 and append(pl.col('fare') < 2)", False, 1),
         ("pass", "double('fares', f'all/e={epoch.index}'); double('all', 'out')", False, 1),
-        pytest.param(
-            "pass",
-            "epoch.index == 1 and append(pl.col('fare') > 0)",
-            False,
-            1,
-            marks=pytest.mark.xfail(
-                strict=True, reason="it looks like a write that replaces its epoch's row"
-            ),
-        ),
+        ("pass", "epoch.index == 1 and append(pl.col('fare') > 0)", False, 1),
         ("produce(); double()", "pass", False, 2),
         ("pass", "export(time.time()); double('fares', 'next')", False, 1),
     ],

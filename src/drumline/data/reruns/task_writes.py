@@ -4,8 +4,10 @@ The program keeps notes of its workers' writes, but they end with its attempt. L
 marks in the files' names.
 """
 
+import contextlib
 import os
 import pickle
+from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 from drumline.data.io.written_names import marks_in, tag_in
@@ -13,6 +15,7 @@ from drumline.data.logical.pinning import Pinned
 from drumline.data.logical.plan import Plan
 from drumline.data.output_folder import Folder
 from drumline.data.reruns import marks
+from drumline.data.reruns.appends import Appended, as_append, stamps
 from drumline.data.reruns.description import describe, frame_sources, request_form
 from drumline.data.reruns.rewrites import only_compacts, pinned_listings
 from drumline.data.reruns.write_history import note_workers_write
@@ -41,13 +44,22 @@ class _Note(NamedTuple):
     sources: set[_Source]  # But for its own folder, which its marks stand for.
     generation: int
     turn: object  # In a gang, what a later generation's write has too if it repeats this one.
+    place: list[int]
+    appended: Appended | None  # Likewise only in a gang.
+
+
+class _Left(NamedTuple):
+    """What an append left in its folder. It is missing if its process ended with the commit."""
+
+    tag: str
+    stamps: str
 
 
 class TaskWrite:
     """Make it after the folder and the plan's files are listed, so that it knows all of their writers."""
 
     def __init__(self, call: TaskSpec, plan: Plan, pinned: Pinned, folder: Folder, tag: str) -> None:
-        self._folder = folder
+        self._folder, self._call = folder, call.id
         paths = [file.path for _, files in pinned_listings(pinned) for file in files]
         self._in_folder = {tag_in(path) for path in folder.files() if path.endswith(".parquet")}
         is_changing = not only_compacts(pinned.plan)
@@ -63,8 +75,10 @@ class TaskWrite:
         # A gang repeats its lost steps, so a write that brings their rows from memory is made again.
         self._changes_old_rows = self._is_rewrite and not (place and frames)
         is_compaction = not is_changing and any(map(folder.replaces, paths))
+        self._append = as_append(pinned, folder) if place else None
+        read, appended = set(map(tag_in, paths)), self._append.digests() if self._append else None
         self._note = _Note(
-            folder.url, tag, set(map(tag_in, paths)), frames, is_compaction, sources - own, generation, turn
+            folder.url, tag, read, frames, is_compaction, sources - own, generation, turn, place, appended
         )
         self._recalled: Recalled = _ask(NoteForReruns(0, call.id, pickle.dumps(self._note), tag))
         self._earlier = _of_writes(self._recalled.earlier)
@@ -88,6 +102,20 @@ class TaskWrite:
         """Whether the task is run only for its lost result. Others may have written to the folder since."""
         return self._recalled.had_finished and bool(self._here and self._in_folder - _tags_of(self._present))
 
+    def pass_over_if_appended(self) -> bool:
+        """Whether the table has this write's rows already, from a lost run of the same step."""
+        note, append = self._note, self._append
+        if not (append and append.added and append.table):
+            return False
+        made = [each for each in self._appends_in_table() if each.generation < note.generation]
+        twins = [each for each in reversed(made) if _is_twin(each, note)]
+        # A step may append the same rows twice, and so may two ranks.
+        turn = sum(_is_twin(each, note) for each in self._present)
+        if turn >= len(twins) or not append.keeps_its_own_rows():
+            return False
+        self._tell_the_program(twins[turn])
+        return True
+
     def check_repeatable(self) -> None:
         if self._changes_old_rows and self._mark.follows_any(self._inherited):
             raise ResumeError(
@@ -102,12 +130,32 @@ class TaskWrite:
                 "not read, and empty it first if the rows differ in each run. Or write in the program"
             )
 
-    def tell_the_program(self) -> None:
-        """Once it is made. A later attempt must not undo it, or undo another write by it."""
+    def note_made(self) -> None:
+        self._tell_the_program(self._note)
+        if self._append:
+            with contextlib.suppress(OSError):  # The write has been made all the same.
+                own = [each for each in self._folder.entries() if tag_in(each.path) == self._note.tag]
+                left = _Left(self._note.tag, stamps(self._folder, own))
+                _ask(NoteForReruns(0, self._call, pickle.dumps(left), ""))
+
+    def _tell_the_program(self, note: _Note) -> None:
+        """A later attempt must not undo that write, or undo another write by it."""
         if scope := self._mark.scope:
-            call_in_session(
-                None, note_workers_write, self._note.folder, self._note.tag, self._note.read, scope
-            )
+            call_in_session(None, note_workers_write, note.folder, note.tag, note.read, scope)
+
+    def _appends_in_table(self) -> Iterator[_Note]:
+        """The table's last writes, newest first, as far back as none dropped a row that this one keeps."""
+        own = self._note.appended
+        assert own
+        by_tag = {each.tag: each for each in self._earlier + self._present if each.folder == self._folder.url}
+        notes = map(pickle.loads, self._recalled.earlier + self._recalled.present)
+        left = dict(each for each in notes if isinstance(each, _Left))
+        tags, table = self._note.read, own.table
+        while len(tags) == 1 and (last := by_tag.pop(min(tags), None)):
+            if not last.appended or last.appended.filters - own.filters or left.get(last.tag, table) != table:
+                return
+            yield last
+            tags, table = last.read, last.appended.table
 
     def _reads_an_earlier_runs_change(self) -> bool:
         """From the first write that this one may repeat, or from any that came after it."""
@@ -127,6 +175,13 @@ class TaskWrite:
             writers.pop()
         is_new = bool(frames) and all(each.frames != frames for each in writers)
         return is_new and not self._recalled.had_raised
+
+
+def _is_twin(other: _Note, note: _Note) -> bool:
+    theirs, ours = other.appended, note.appended
+    if not theirs or not ours or (other.folder, other.place) != (note.folder, note.place):
+        return False
+    return theirs.rows == ours.rows and (theirs.filters == ours.filters or not theirs.table)
 
 
 def _sources_of(paths: list[str], is_changing: bool) -> set[_Source]:

@@ -74,10 +74,10 @@ def _write_unlogged(log: JobLog, plan: Plan, folder: Folder, overwrite: bool) ->
     if not (call := runner.running):
         return _write(log, pinned, folder, _marks_for(pinned, folder, None) + tag, overwrite)
     write = TaskWrite(call, plan, pinned, folder, tag)
-    if not write.is_made():
+    if not write.is_made() and not write.pass_over_if_appended():
         write.check_repeatable()
         _write(log, pinned, folder, write.tag, overwrite, write.own_tags)
-        write.tell_the_program()
+        write.note_made()
 
 
 def _marks_for(pinned: Pinned, folder: Folder, own: marks.Mark | None) -> str:
