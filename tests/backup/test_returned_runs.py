@@ -1,5 +1,8 @@
 """A retry that goes back to an earlier run of its job changes which one the name means."""
 
+import pytest
+
+from drumline.control.runs import Runs
 from drumline.protocol.call_messages import NoteCall, ReturnRun
 from drumline.protocol.control_messages import CancelJob, OpenRun
 from tests.backup.test_decisions import Backup, Cluster, _distinct_cluster_ids  # noqa: F401
@@ -79,3 +82,15 @@ def test_an_abandoned_run_stays_passed_though_the_retry_fails():
     cluster, program, abandoned = retry_of_two_stages()
     program.call(CancelJob(program.caller.job)), cluster.work()
     assert resumed(cluster) != abandoned
+
+
+@pytest.mark.parametrize("has_later_job", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True))])
+def test_a_retry_goes_back_to_a_run_of_0_4(monkeypatch, has_later_job):
+    program = (cluster := Cluster(Backup())).program()
+    with monkeypatch.context() as old_release:
+        old_release.setattr(Runs, "_rank", lambda *_: None)
+        first, _ = saved(cluster, program, 0), saved(cluster, program, 1)
+        meant = saved(cluster, cluster.program(), 0) if has_later_job else first
+    go_back(cluster, program, first)
+    assert cluster.next_order() is None
+    assert cluster.meaning("model")[1].owner == Cluster(cluster.backup).meaning("model")[1].owner == meant
