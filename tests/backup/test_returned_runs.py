@@ -84,7 +84,7 @@ def test_an_abandoned_run_stays_passed_though_the_retry_fails():
     assert resumed(cluster) != abandoned
 
 
-@pytest.mark.parametrize("has_later_job", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True))])
+@pytest.mark.parametrize("has_later_job", [False, True])
 def test_a_retry_goes_back_to_a_run_of_0_4(monkeypatch, has_later_job):
     program = (cluster := Cluster(Backup())).program()
     with monkeypatch.context() as old_release:

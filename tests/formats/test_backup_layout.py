@@ -104,7 +104,6 @@ def test_a_new_rank_is_a_file_of_the_copy_and_goes_with_it(folder):
     assert not list(copy.glob("*"))
 
 
-@pytest.mark.xfail(strict=True, reason="it is written with an exponent")
 def test_a_rank_just_above_that_of_a_run_of_0_4_is_listed(folder):
     (backup := Backup(Folder(str(folder)))).note_rank(next(folder.glob("runs/r1.*")).name, rank := 3 * 1e-5)
     assert max(each.ranked_at for each in backup.listing().copies) == rank

@@ -5,6 +5,7 @@ import re
 import secrets
 from collections import defaultdict
 from collections.abc import Iterator
+from decimal import Decimal
 
 import msgspec
 import xxhash
@@ -110,7 +111,7 @@ class Backup:
             self._place.write(f"deleted/r{run}.cluster{claim}", b"")
 
     def note_rank(self, folder: str, ranked_at: float) -> None:
-        self._place.write(f"runs/{folder}/rank-{float(ranked_at)!r}", b"")
+        self._place.write(f"runs/{folder}/rank-{Decimal(repr(float(ranked_at))):f}", b"")
 
     def write_pack(self, folder: str, number: int, data: bytes) -> None:
         self._place.write(f"runs/{folder}/pack-{number}", data)

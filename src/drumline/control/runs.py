@@ -140,9 +140,17 @@ class Runs:
         named = resuming.oldest_first(
             each for each in self.of_job(record.job) if each.record.name == record.name
         )
-        if named[-1] is not gang:
+        if named[-1] is not gang and not self._is_passed_at_rank_0(named[-1].record):
             record.ranked_at = record.returned_rank = named[-1].record.ranked_at + 1e-5
             self._outbox.save(record)
+
+    def _is_passed_at_rank_0(self, record: RunRecord) -> bool:
+        """Release 0.4.0 ordered runs by their ids, so no rank lies between one of those and a later one."""
+        return not record.ranked_at and any(
+            (each.name, each.state, each.ranked_at) == (record.name, "finished", 0)
+            and number_of(each.id) > number_of(record.id)
+            for each in (gang.record for gang in self.all.values())
+        )
 
     def follow_rank(self, record: RunRecord, ranked_at: float) -> None:
         """Of an adopted run, to which a retry has gone back on the cluster that wrote it."""
