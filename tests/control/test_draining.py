@@ -78,6 +78,22 @@ def test_a_gang_without_room_is_restarted_only_for_a_node_that_is_stopping():
     assert was_asked_to_yield(bench, program)
 
 
+def test_a_gang_that_a_stopping_node_leaves_without_room_takes_what_is_free():
+    bench = Bench()
+    program = bench.program()
+    run, sizes = program.open_run(7, terms={"seed": "0"}), (2, 7)
+    program.want(1, kind="actor")
+    placement = program.send(AdmitGang(program.caller, run.id, -1, None, [], sizes=sizes)).result()
+    node = min({lease.node for lease in placement.leases} - {program.pool().leases[0].node})
+    bench.send(Drain(node, "stopping"))
+    answer(bench, program, staying={run.id: "no room"})
+    assert was_asked_to_yield(bench, program)
+    program.send(AbortGeneration(program.caller, run.id, 0, "draining", has_yielded=True))
+    again = program.send(AdmitGang(program.caller, run.id, 0, None, [], sizes=sizes, has_yielded=True))
+    bench.wait(5)
+    assert again.done and len(again.result().leases) == 5
+
+
 def test_a_slow_replacement_gives_way_to_a_checkpoint_when_the_node_is_stopping():
     bench = Bench(nodes=4, slots=4)
     program = bench.program()

@@ -138,6 +138,7 @@ class Draining:
             return Remainder(node, f"members of run {run}, which are being replaced")
         if lack := self._lack_of_room(gang, node):
             return lack
+        gang.is_displaced = self._room_elsewhere(gang) < gang.record.size
         self._ask_to_yield(gang)
         because = f": {reason}" if reason else ""
         return Remainder(node, f"a checkpoint of run {run}, which will restart on other nodes{because}")
@@ -166,17 +167,20 @@ class Draining:
         self._jobs.start_again(job, f"its node {node} is draining", is_loss=False)
         return Remainder(node, f"the program of job {id}, which is starting on another node")
 
-    def _lack_of_room(self, gang: GangRun, node: str) -> Remainder | None:
-        """With fewer members, or on another kind of processor, the run would not have the same bits."""
+    def _room_elsewhere(self, gang: GangRun) -> int:
         record, kinds = gang.record, self._membership.measurements.processors
         own: Counter[Machine] = Counter()
         for held in gang.leases:
             own[held.machine] += held.slots
-        fitting = sum(
+        return sum(
             max(machine.firm + own[machine], 0) // record.slots_per_worker
             for id, machine in self._machines.items()
             if not machine.is_draining and record.processor in (None, kinds[id])
         )
+
+    def _lack_of_room(self, gang: GangRun, node: str) -> Remainder | None:
+        """With fewer members, or on another kind of processor, the run would not have the same bits."""
+        record, fitting = gang.record, self._room_elsewhere(gang)
         if fitting >= record.size or self._is_stopping(node):
             return None
         text = (

@@ -37,6 +37,7 @@ class GangRun:
     spares: dict[tuple[int, int], HeldLease] = field(default_factory=dict)
     relays: dict[int, HeldLease] = field(default_factory=dict)  # By rank, which is below 0.
     starts_after: float = 0.0  # Until then, members on a silent node may still wake.
+    is_displaced: bool = False  # A node that is stopping leaves it too little room, so its yield is a loss.
     abort_reason: str = "it was aborted while another controller led"
     resumed: str = field(init=False)  # The run whose checkpoint stands until its own first commit is durable.
 
@@ -100,7 +101,8 @@ class Generations:
             request = replace(request, has_yielded=True, queue_timeout_s=None)
         if not (ticket := self._queue.tickets.get(record.id)):
             sizes = request.sizes or (record.workers, record.workers)
-            shape = *sizes, record.slots_per_worker, record.generations > 0 and record.ended_by == "loss"
+            is_restarting = gang.is_displaced or (record.generations > 0 and record.ended_by == "loss")
+            shape = *sizes, record.slots_per_worker, is_restarting
             ticket = Ticket(record.id, *shape, self._outbox.now, request, record.processor, gang.nodes)
             ticket.starts_after = gang.starts_after
             ticket.priority = self._jobs.priority_of(record.job)
@@ -231,6 +233,7 @@ class Generations:
     def _start(self, gang: GangRun, ticket: Ticket, machines: list[Machine]) -> None:
         record = gang.record
         record.live, record.running, record.ended_by = True, None, "loss"
+        gang.is_displaced = False
         record.members = len(machines) if len(machines) != record.workers else None
         gang.nodes = frozenset(machine.info.id for machine in machines)
         kinds = {self._membership.measurements.processors[node] for node in gang.nodes}
