@@ -12,4 +12,4 @@ it yield without.
 **Fix.** Such a gang is admitted as after a loss, and takes what is free. The leader does not record this, so that no
 stored format changes. If another leads before the gang has asked again, it waits as before.
 
-**Test.** `tests/control/test_draining.py::test_a_gang_that_a_stopping_node_leaves_without_room_takes_what_is_free`.
+**Test.** `tests/control/test_draining.py::test_a_gang_that_a_stopping_node_leaves_without_room_takes_what_is_free`. Its case with a new leader is expected to fail.

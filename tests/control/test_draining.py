@@ -78,7 +78,10 @@ def test_a_gang_without_room_is_restarted_only_for_a_node_that_is_stopping():
     assert was_asked_to_yield(bench, program)
 
 
-def test_a_gang_that_a_stopping_node_leaves_without_room_takes_what_is_free():
+@pytest.mark.parametrize(
+    "leader_changes", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="not recorded"))]
+)
+def test_a_gang_that_a_stopping_node_leaves_without_room_takes_what_is_free(leader_changes):
     bench = Bench()
     program = bench.program()
     run, sizes = program.open_run(7, terms={"seed": "0"}), (2, 7)
@@ -89,6 +92,10 @@ def test_a_gang_that_a_stopping_node_leaves_without_room_takes_what_is_free():
     answer(bench, program, staying={run.id: "no room"})
     assert was_asked_to_yield(bench, program)
     program.send(AbortGeneration(program.caller, run.id, 0, "draining", has_yielded=True))
+    if leader_changes:
+        bench.restart_controller()
+        program.reconnect()
+        program.want(1, kind="actor")
     again = program.send(AdmitGang(program.caller, run.id, 0, None, [], sizes=sizes, has_yielded=True))
     bench.wait(5)
     assert again.done and len(again.result().leases) == 5
