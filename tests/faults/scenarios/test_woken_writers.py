@@ -4,16 +4,17 @@ import os
 import signal
 import time
 
+import psutil
 import pytest
 
 from drumline.protocol.control_messages import MIN_WARD_LEASE_S
 from tests.support.machines import EACH_NODE_A_MACHINE
-from tests.support.processes import is_running
+from tests.support.processes import WARDEN, is_running, stop_all
 from tests.support.waiting import wait_for
 
 # The first process to come to `save` stays there. Any other tells whether that one is still alive.
 PROGRAM = """
-import os, pathlib, sys, time
+import os, pathlib, subprocess, sys, threading, time
 import psutil
 import drumline as dl
 
@@ -35,12 +36,23 @@ def fit(gang):
     if gang.rank == 0:
         save()
 
+def save_in_a_grandchild():
+    command = ["sh", "-c", '"$@"; true', "sh", sys.executable, __file__, HERE, "alone"]
+    (thread := threading.Thread(target=subprocess.run, args=[command])).start()
+    thread.join()
+
 class Saver:
     def save(self):
         save()
 
+if sys.argv[2] == "alone":
+    sys.exit(save())
 dl.connect()
 match sys.argv[2]:
+    case "program's child":
+        save_in_a_grandchild()
+    case "member's child":
+        dl.train(lambda gang: save_in_a_grandchild(), workers=1)
     case "member":
         dl.train(fit, dl.range(20), workers=2)
     case "program":
@@ -75,10 +87,21 @@ with dl.reserve(1) as group:
 """
 
 
+LATE_CHILD = """
+import os, pathlib, subprocess, sys, time
+
+if not (first := pathlib.Path(sys.argv[1], "first")).exists():
+    first.write_text(str(os.getpid()))
+    while not first.with_name("go").exists():
+        time.sleep(0.01)
+    subprocess.run(["sleep", "600"])
+"""
+
+
 def start(cluster, who):
     """Returns the job, and the node of the process that is about to save."""
     path, first = cluster.write(PROGRAM), cluster.work / "first"
-    if who != "program":
+    if not who.startswith("program"):
         job = cluster.start(path, cluster.work, who)
     else:
         job = cluster.start_cli("submit", path, "--", cluster.work, who)
@@ -96,6 +119,59 @@ def test_it_has_ended_before_its_successor_runs(cluster, who):
     assert (cluster.work / "seen").read_text() == "zombie"
     cluster.wait_for_node(node, "alive")
     assert not (cluster.work / "saved").exists()
+
+
+def warden_of(node):
+    return next(each.pid for each in psutil.Process(node).children() if WARDEN in each.cmdline())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its node ends it")
+@pytest.mark.parametrize("who", ["member's child", "program's child"])
+def test_a_child_process_has_ended_before_its_successor_runs(cluster, who):
+    job, node = start(cluster, who)
+    cluster.pause(node)
+    job.wait()
+    cluster.resume(node)
+    assert (cluster.work / "seen").read_text() == "zombie"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the warden has yet to find it")
+def test_a_child_process_that_has_just_begun_has_ended_before_its_successor_runs(cluster):
+    job, first = (
+        cluster.start_cli("submit", cluster.write(LATE_CHILD), "--", cluster.work),
+        cluster.work / "first",
+    )
+    program = int(wait_for(lambda: first.exists() and first.read_text(), "the program"))
+    node = next(node for node in cluster.status()["nodes"] if node["pid"] == os.getpgid(program))
+    stop_all(lambda: [node["pid"], warden_of(node["pid"])])
+    (cluster.work / "go").touch()
+    [child] = wait_for(psutil.Process(program).children, "its child")
+    cluster.pause(node["id"])
+    job.wait()
+    has_ended = not is_running(child.pid)
+    cluster.resume(node["id"])
+    assert has_ended
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a node that runs renews its own lease")
+def test_a_program_whose_node_is_cut_off_does_not_write_after_its_successor(make_hosts):
+    _, node = start(cluster := make_hosts(), "program")
+    cluster.cut_off(node)
+    wait_for((cluster.work / "seen").exists, "its successor")
+    (cluster.work / "go").touch()
+    zombie = int((cluster.work / "first").read_text())
+    wait_for(lambda: (cluster.work / "saved").exists() or not is_running(zombie), "it to save or end")
+    assert not (cluster.work / "saved").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lone host's tasks and actors have no lease")
+@pytest.mark.parametrize("who", ["task", "actor"])
+def test_a_task_or_actor_on_the_only_host_has_ended_before_its_successor_runs(cluster, who):
+    job, node = start(cluster, who)
+    cluster.pause(node)
+    job.wait()
+    cluster.resume(node)
+    assert (cluster.work / "seen").read_text() == "zombie"
 
 
 def on_own_machines(make_cluster, folder):
