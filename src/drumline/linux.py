@@ -9,6 +9,8 @@ import os
 import signal
 import struct
 import time
+from collections import deque
+from collections.abc import Iterable
 from functools import cache
 from pathlib import Path
 from typing import NamedTuple
@@ -166,6 +168,21 @@ def has_hyperthreads() -> bool:
 def child_pids() -> list[int]:
     """The main thread's children, which include all adopted orphans."""
     return [int(pid) for pid in Path(f"/proc/self/task/{os.getpid()}/children").read_text().split()]
+
+
+def descendants(pids: Iterable[int]) -> list[int]:
+    """Those of all threads, parents first. It may miss one that changes its parent just then."""
+    parents, found = deque(pids), dict[int, None]()
+    while parents:
+        threads = []
+        with contextlib.suppress(OSError):  # It has ended.
+            threads = os.listdir(folder := f"/proc/{parents.popleft()}/task")
+        for thread in threads:
+            with contextlib.suppress(OSError), open(f"{folder}/{thread}/children", "rb", buffering=0) as file:
+                children = [pid for pid in map(int, file.read().split()) if pid not in found]
+                found |= dict.fromkeys(children)
+                parents += children
+    return list(found)
 
 
 class ProcessStat(NamedTuple):

@@ -51,7 +51,7 @@ class Wards:
         try:
             with contextlib.suppress(ProcessLookupError):
                 linux.kill_when_closed(ours, process.pid)
-            self._renew(self._warden[1], [theirs])
+            self._renew(self._warden[1], [theirs], process.pid)
         finally:
             os.close(theirs)  # If it was not sent, this kills the process.
 
@@ -69,5 +69,5 @@ class Wards:
             self._renew(link)
         self._loop.call_later(WARD_RENEWAL_S, self._keep, warden, link)
 
-    def _renew(self, link: socket.socket, lifelines: Sequence[int] = ()) -> None:
-        socket.send_fds(link, [str(linux.boot_s() + self.lease_s).encode()], lifelines)
+    def _renew(self, link: socket.socket, lifelines: Sequence[int] = (), pid: int = 0) -> None:
+        socket.send_fds(link, [f"{linux.boot_s() + self.lease_s} {pid}".encode()], lifelines)

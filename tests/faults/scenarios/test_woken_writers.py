@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from pathlib import Path
 
 import psutil
 import pytest
@@ -121,14 +122,18 @@ def test_it_has_ended_before_its_successor_runs(cluster, who):
     assert not (cluster.work / "saved").exists()
 
 
+def pipes_of(pid):
+    return sum(int(end.name) > 2 and end.is_fifo() for end in Path(f"/proc/{pid}/fd").iterdir())
+
+
 def warden_of(node):
     return next(each.pid for each in psutil.Process(node).children() if WARDEN in each.cmdline())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its node ends it")
 @pytest.mark.parametrize("who", ["member's child", "program's child"])
 def test_a_child_process_has_ended_before_its_successor_runs(cluster, who):
     job, node = start(cluster, who)
+    wait_for(lambda: pipes_of(warden_of(cluster.pid(node))) >= 5, "a lifeline, and both ends of two more")
     cluster.pause(node)
     job.wait()
     cluster.resume(node)
@@ -218,7 +223,7 @@ def test_a_groups_actors_outlive_a_pause_of_the_whole_host(cluster):
     program.wait()
 
 
-@pytest.mark.parametrize("who", ["member", "program"])
+@pytest.mark.parametrize("who", ["member", "program", "member's child"])
 def test_it_lives_while_no_controller_leads(cluster, who):
     job, _ = start(cluster, who)
     cluster.pause("c0")
