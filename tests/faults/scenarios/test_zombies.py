@@ -10,13 +10,17 @@ from tests.faults.scenarios import moves
 from tests.faults.scenarios.gates import Gates
 from tests.faults.trial import SMALL, Trial
 
+# A frozen machine's zombie wakes. A paused one's has been ended by the kernel.
+STOPS = ["freeze", "pause"]
+
 
 def wait_until_gone(trial, pid):
     trial.wait_for(lambda: outside.state_of(pid) == "gone", "the zombie's end")
 
 
+@pytest.mark.parametrize("stop", STOPS)
 @pytest.mark.parametrize("with_its_node", [False, True])
-def test_a_member_wakes_with_a_snapshot_and_frames_to_send(make_cluster, gated_job, with_its_node):
+def test_a_member_wakes_with_a_snapshot_and_frames_to_send(make_cluster, gated_job, with_its_node, stop):
     cluster = make_cluster(**SMALL | {"nodes": 5})
     with Trial(cluster, gated_job, holds=[250], every=100) as trial:
         gates, gate = Gates(trial.record.folder), "before snapshot 200"
@@ -26,7 +30,7 @@ def test_a_member_wakes_with_a_snapshot_and_frames_to_send(make_cluster, gated_j
         [zombie] = trial.wait_for(lambda: gates.waiting(gate), gate)
         moves.holders(trial, 100, copies=3)
         node, old = moves.node_of(trial, zombie), moves.newest_generation(trial)
-        cluster.freeze(node)  # With its node, which would otherwise kill it.
+        getattr(cluster, stop)(node)  # With its node, which would otherwise kill it.
         moves.wait_for_restart(trial, old)
 
         others = [other for other in moves.holders(trial, 100, copies=3) if other != node]
@@ -45,8 +49,9 @@ def test_a_member_wakes_with_a_snapshot_and_frames_to_send(make_cluster, gated_j
         assert all(state.lineage[1][1] == 100 for state in moves.result(trial).states)
 
 
+@pytest.mark.parametrize("stop", STOPS)
 @pytest.mark.parametrize("whole_machine", [False, True])
-def test_a_submitted_driver_wakes_beside_its_successor(make_cluster, short_job, whole_machine):
+def test_a_submitted_driver_wakes_beside_its_successor(make_cluster, short_job, whole_machine, stop):
     cluster = make_cluster(**SMALL)
     with Trial(cluster, short_job, submitted=True, holds=[199, 350], every=100) as trial:
         trial.start().reach(199)
@@ -56,7 +61,7 @@ def test_a_submitted_driver_wakes_beside_its_successor(make_cluster, short_job, 
         cluster.pause("c0")  # So the zombie has a checkpoint in hand that nobody has committed.
         trial.release(199)
         trial.wait_for(lambda: moves.disks_with(trial, 200), "a copy of step 200")
-        cluster.freeze(node)
+        getattr(cluster, stop)(node)
         cluster.resume("c0")
         moves.first(trial, Called, lambda called: called.pid != zombie, "a successor")
         moves.holders(trial, 300)
@@ -86,7 +91,8 @@ while not (top / "end").exists():
 """
 
 
-def test_a_replaced_driver_wakes_and_does_not_call_what_its_successor_recorded(make_cluster, tmp_path):
+@pytest.mark.parametrize("stop", STOPS)
+def test_a_replaced_driver_wakes_and_does_not_call_what_its_successor_recorded(make_cluster, tmp_path, stop):
     def pids(word):
         return [int(path.name.split()[1]) for path in tmp_path.glob(f"{word} *")]
 
@@ -96,7 +102,7 @@ def test_a_replaced_driver_wakes_and_does_not_call_what_its_successor_recorded(m
     [zombie] = pids("began")
     nodes = [node["id"] for node in cluster.status()["nodes"]]
     [node] = [node for node in nodes if zombie in outside.descendants(cluster.pid(node))]
-    cluster.freeze(node)
+    getattr(cluster, stop)(node)
     cluster.wait_for_status(lambda _: len(pids("began")) == 2, "a successor")
     (tmp_path / "go").touch()
     cluster.wait_for_status(lambda _: pids("returned"), "the successor's record")
