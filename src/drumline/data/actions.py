@@ -7,6 +7,7 @@ from typing import Any, TypeVar
 
 import polars as pl
 
+from drumline.data.counting import row_count
 from drumline.data.io.files import FileSource
 from drumline.data.logical import pinning
 from drumline.data.logical.explain import explain
@@ -17,7 +18,7 @@ from drumline.data.logical.plan import Plan, RandomSplit, sources_of, walk
 from drumline.data.logical.properties import Properties
 from drumline.data.logical.regrouping import Grouping, pending_groupings
 from drumline.data.operators import codec
-from drumline.data.operators.blocks import WriteBlocks, count_rows
+from drumline.data.operators.blocks import WriteBlocks
 from drumline.data.planner.flow import StoredBlocks, schema_of
 from drumline.data.planner.planner import plan_last_stage
 from drumline.data.planner.query import Query, run_query, version_of
@@ -57,11 +58,7 @@ def collect(plan: Plan, pins: Sequence[bytes] | None = None) -> pl.DataFrame:
 
 
 def count(plan: Plan) -> int:
-    async def work(query: Query) -> int:
-        flow = await plan_last_stage(query, frozenset())
-        return (await query.run("last", flow, count_rows, "count")).rows
-
-    return _run(plan, work)
+    return _run(plan, row_count)
 
 
 def head(plan: Plan, n: int) -> pl.DataFrame:

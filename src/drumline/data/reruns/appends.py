@@ -7,17 +7,19 @@ from typing import NamedTuple
 
 import polars as pl
 
-from drumline.data import actions
+from drumline.data.counting import row_count
 from drumline.data.io.destination import Entry
 from drumline.data.io.files import FileSource
 from drumline.data.io.listing import decode_pins
 from drumline.data.io.memory import FrameSource
 from drumline.data.io.written_names import incomplete_writes
-from drumline.data.logical.pinning import Pinned
+from drumline.data.logical.pinning import Pinned, pin
 from drumline.data.logical.plan import Concat, Filter, Plan, Repartition, Scan, Select, Sort
 from drumline.data.output_folder import Folder
+from drumline.data.planner.query import run_query
 from drumline.data.reruns.description import digest_of, have_functions, nodes_of, request_form
 from drumline.errors import PlanError
+from drumline.runtime.connecting import current_session
 
 
 class Appended(NamedTuple):
@@ -41,9 +43,7 @@ class Append(NamedTuple):
         """Otherwise a second such write replaces the rows of the first. It runs queries."""
         try:
             return all(
-                actions.count(each.with_inputs(rows)) == actions.count(rows)
-                for each in self.filters
-                for rows in self.added
+                _count(each.with_inputs(rows)) == _count(rows) for each in self.filters for rows in self.added
             )
         except PlanError:  # The filter is for columns that only the table has.
             return False
@@ -106,6 +106,10 @@ def _digest_of_rows(plan: Plan) -> str:
     if isinstance(plan, Scan) and isinstance(plan.source, FrameSource):  # Polars groups rows in any order.
         return digest_of([plan.source.schema, plan.source.unordered_digest()])
     return digest_of(request_form(plan))
+
+
+def _count(plan: Plan) -> int:
+    return run_query(current_session(), pin(plan), row_count)
 
 
 def _names(paths: Iterable[str]) -> Counter[str]:
