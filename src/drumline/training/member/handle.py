@@ -26,7 +26,7 @@ class Gang:
 
     # So `__dict__` holds only the attributes that the function adds, which are carried like its variables.
     __slots__ = (
-        *("__dict__", "__weakref__", "generation", "size"),
+        *("__dict__", "__weakref__", "_generation", "size"),
         *("_group", "_one_model", "_steps", "_table_use", "_tracker", "_weighs_last_batch"),
     )
 
@@ -34,7 +34,7 @@ class Gang:
         self, launch: Launch, group: CollectiveGroup, tracker: Tracker, steps: StepController
     ) -> None:
         self.size = len(launch.peers)
-        self.generation = launch.sender.generation
+        self._generation = launch.sender.generation
         data = launch.spec.tickets.get("data")
         self._weighs_last_batch = data is not None and data.rules.version == 1  # As that run began.
         self._group, self._tracker, self._steps = group, tracker, steps
@@ -47,6 +47,12 @@ class Gang:
         if self._steps.pieces.is_computing:
             refuse_in_piece("read gang.rank")
         return self._group.rank
+
+    @property
+    def generation(self) -> int:
+        """How often this run has restarted."""
+        self._steps.has_shown_generation = True
+        return self._generation
 
     @property
     def step(self) -> int:

@@ -111,6 +111,7 @@ class StepController:
         self._has_more_epochs = True  # Than the checkpoint's function asked for.
         self._stage: Stage = "set-up"
         self.is_in_set_up, self.has_shown_step = True, False  # The second is of set-up alone.
+        self.has_shown_generation = False
         self._is_open = False  # Whether the loop is a trainer's.
         self._index, self._began = start.epoch, (0.0, 0)  # Of the epoch, with its first time and step.
         self._calls_before = 0  # The collective calls before that epoch.
@@ -515,6 +516,10 @@ class StepController:
         self.guarded(self.one_model.at_loop_start)
         tracker, was_saved_here = self._tracker, self._start.batch is None or self._start.epoch >= count
         self.is_in_set_up = False
+        if self.has_shown_step or self.has_shown_generation:
+            kept = self.guarded(tracker.complete_set_up)
+            if kept and (self.is_resumed or self.resizer):
+                self._snapshots.tell(f"keeps the tracked {some_of(kept)}, which set-up did not assign again")
         if self.has_shown_step:  # A copy of the step itself says where this generation began.
             exempt = self.step, self._link.sender.generation, self._group.size
             self.guarded(tracker.pin_integers, self.step, exempt)

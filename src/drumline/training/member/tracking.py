@@ -17,6 +17,7 @@ from drumline.training.member.carried.arrays import Path, arrays_in, memory_of
 from drumline.training.member.carried.carrier import Capture, Carrier
 from drumline.training.member.carried.marks import Leaf, leaves_of, marks_below
 from drumline.training.member.first_rates import FirstRates
+from drumline.training.member.first_set_up import Assignments, FirstSetUp
 from drumline.training.member.generators import generator_states, restore_generators
 from drumline.training.member.gradient_weights import GradientWeights
 from drumline.training.member.own_files import SET_UP_ENDS, OwnFiles
@@ -80,6 +81,8 @@ class Tracker:
         self._constants: dict[str, tracked_constants.Constants] = {}
         self._schedulers: Schedulers | None = None
         self._integers: step_constants.Integers | None = None
+        self._first_set_up = FirstSetUp()  # Until the loop begins.
+        self._assignments: Assignments | None = None
         self._figures: dict[str, warm_start.Digests] = {}  # Of arrays, before `init_from` fills any.
         self._rates = FirstRates()
         self.renewed: set[str] = set()  # Those that a resume took from set-up, though they were saved.
@@ -169,6 +172,8 @@ class Tracker:
                 _load(name, obj, unpack(packed, self._pieces), self._kept_at_track.get((name, "track"), {}))
             if not saved:
                 self._owed.pop(name, None)
+            if not (self._has_looped or self._sees_tracked_early or at_once):
+                self._first_set_up.note(name, obj)
 
     def fill_ahead(self, name: str, module: Any) -> None:
         """Give a PyTorch module that is still being built, and tracked later, what `init_from` has for it."""
@@ -181,6 +186,17 @@ class Tracker:
             del saved[key]
         module.load_state_dict(saved, strict=False)
         (self._filled.discard if misfits or shapes.keys() - saved.keys() else self._filled.add)(name)
+
+    def complete_set_up(self) -> list[str]:
+        """Call before the loop begins, if set-up can tell a new run from a later generation.
+
+        Returns the names of the tracked values that only an earlier set-up had assigned.
+        """
+        saved = self._saved
+        earlier = unpack(saved.set_up, self._pieces).get("assignments") if saved and saved.set_up else None
+        names = self._first_set_up.make_up(earlier) if earlier else []
+        self._assignments = self._first_set_up.assignments()
+        return names
 
     def pin_integers(self, step: int, exempt: Collection[int]) -> None:
         """Call before the loop begins, if set-up has read `gang.step`. A resume counts from its own step."""
@@ -205,7 +221,7 @@ class Tracker:
         if point == "batches":
             self.carrier.enter_batches(source)
             return
-        self._settings = Settings()
+        self._settings, self._first_set_up = Settings(), FirstSetUp()
         if not self._sees_tracked_early:
             for name, holders in self._holders.items():
                 self._add_to_baseline(name, holders.first)
@@ -383,6 +399,7 @@ class Tracker:
             }
             set_up |= {
                 "integers": self._integers,
+                "assignments": self._assignments,
                 "figures": self._figures,
                 "lambdas": self._schedulers.lambdas,
             }
