@@ -141,6 +141,19 @@ def test_a_job_that_0_4_began_keeps_the_sides_of_then(connected, call):
     assert "[1, 8, 10, 12, 13, 15, 18]" in connected.cli("submit", connected.write(program)).stdout
 
 
+@pytest.mark.xfail(strict=True)
+def test_the_version_that_a_program_names_holds_in_its_tasks(connected):
+    program = """
+        import polars as pl, drumline as dl
+        def side():
+            day = (pl.col("id") * 86_400 * 10**9).cast(pl.Datetime("ns"))
+            return dl.range(20).random_split([0.5, 0.5], by=day)[0].collect()["id"].to_list()
+        dl.connect()
+        print(dl.get(dl.remote(side).remote()))
+    """
+    assert "[1, 8, 10, 12, 13, 15, 18]" in connected.run(program, env={VERSION: "4"}).stdout
+
+
 def test_a_model_of_0_4_may_stand_beside_keys_whose_type_shows_only_in_their_rows(monkeypatch):
     with monkeypatch.context() as patch:
         patch.setenv(VERSION, "4")

@@ -389,8 +389,9 @@ def test_fill_null_leaves_no_null_in_half_floats_as_in_0_4():
 
 
 @pytest.mark.xfail(strict=True, reason="to leave them would give programs of 0.4.0 nulls to train on")
-def test_fill_null_fills_the_columns_that_polars_does():
-    rows = pl.DataFrame({"half": [None, 1.0]}, {"half": pl.Float16})
+@pytest.mark.parametrize("dtype", [pl.Float16, pl.UInt128])
+def test_fill_null_fills_the_columns_that_polars_does(dtype):
+    rows = pl.DataFrame({"value": [None, 1]}).cast(dtype)
     assert_frame_equal(dl.from_polars(rows).fill_null(0).collect(), rows.fill_null(0))
 
 
@@ -481,12 +482,22 @@ def test_a_function_has_one_value_before_two_splits_beside_its_input():
     assert one.join(other, on="u", how="semi").count() == 100
 
 
-@pytest.mark.xfail(strict=True, reason="Python objects cannot be stored")
-def test_a_function_that_leaves_objects_has_one_value():
+@pytest.mark.parametrize(
+    "then",
+    [
+        pytest.param(lambda rows: rows.select("id", "u"), marks=pytest.mark.xfail(strict=True)),
+        pytest.param(
+            lambda rows: rows.filter(c("shape").is_not_null()).select("id", "u"),
+            marks=pytest.mark.xfail(strict=True, reason="Python objects cannot be stored"),
+        ),
+    ],
+    ids=["unused", "used"],
+)
+def test_a_function_that_leaves_objects_has_one_value(then):
     def parse(frame):
         return with_ids(frame).with_columns(shape=pl.Series([object()] * frame.height, dtype=pl.Object))
 
-    rows = dl.range(100).map_batches(parse).select("id", "u")
+    rows = then(dl.range(100).map_batches(parse))
     assert rows.join(firsts(rows), on="u", how="semi").count() == 100
 
 

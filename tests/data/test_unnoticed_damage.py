@@ -1,6 +1,7 @@
 """Known issues: input that is incomplete, damaged or swapped should be refused, but is read."""
 
 import json
+import os
 
 import polars as pl
 import pyarrow as pa
@@ -11,6 +12,7 @@ import drumline as dl
 from drumline.data.io.source import Tally
 from tests.data.reading import read, write
 from tests.support import fake_s3
+from tests.support.waiting import wait_for
 
 
 def not_refused(reason):
@@ -56,3 +58,40 @@ def test_a_swapped_object_on_a_store_without_etags_is_refused(s3_store, monkeypa
     s3_store.objects["a.csv"] = b"n\n2\n"
     with pytest.raises(dl.DataLostError):
         list(source.for_executors().read(splits, None, None, Tally()))
+
+
+@not_refused("the mode or link explains the new ctime, which is the only sign of the overwrite")
+@pytest.mark.parametrize(
+    "change",
+    [lambda path: path.chmod(path.stat().st_mode ^ 0o040), lambda path: os.link(path, path.with_name("b"))],
+    ids=["mode", "link"],
+)
+def test_a_file_that_is_overwritten_in_place_and_also_changed_otherwise_is_refused(tmp_path, change):
+    source = dl.read_csv(path := write(tmp_path / "a.csv", "n\n1\n")).plan.source
+    splits, listed = source.splits(source.pin(), 1 << 25), path.stat()
+
+    def overwrite():
+        path.write_text("n\n2\n")
+        os.utime(path, ns=(listed.st_atime_ns, listed.st_mtime_ns))
+        return path.stat().st_ctime_ns != listed.st_ctime_ns
+
+    wait_for(overwrite, "a new ctime")
+    change(path)
+    with pytest.raises(dl.DataLostError):
+        list(source.for_executors().read(splits, None, None, Tally()))
+
+
+@not_refused("it has the bytes of a whole file")
+@pytest.mark.parametrize(
+    "text", ["n,m\n1,20\n", "n,m\n1,20\n3,4"], ids=["at a line end", "in its last field"]
+)
+def test_a_csv_file_that_was_cut_is_refused(tmp_path, text):
+    assert "n,m\n1,20\n3,40\n".startswith(text)
+    with pytest.raises(dl.InputError):
+        read(dl.read_csv(write(tmp_path / "a.csv", text)))
+
+
+@not_refused("a row without a label is like any other")
+def test_an_unlabelled_row_of_totals_is_refused(tmp_path):
+    with pytest.raises(dl.InputError):
+        read(dl.read_csv(write(tmp_path / "a.csv", "shop,sold\nx,1\ny,2\nz,4\n,7\n")))
