@@ -121,10 +121,8 @@ def test_equal_keys_get_one_side_whatever_their_types(kind):
     "call",
     [
         "side()",
-        pytest.param(
-            "dl.get(dl.remote(side).remote())",
-            marks=pytest.mark.xfail(strict=True, reason="a task cannot tell which release began its job"),
-        ),
+        "dl.get(dl.remote(side).remote())",
+        "dl.get(dl.remote(lambda: dl.get(dl.remote(side).remote())).remote())",
     ],
 )
 def test_a_job_that_0_4_began_keeps_the_sides_of_then(connected, call):
@@ -141,7 +139,6 @@ def test_a_job_that_0_4_began_keeps_the_sides_of_then(connected, call):
     assert "[1, 8, 10, 12, 13, 15, 18]" in connected.cli("submit", connected.write(program)).stdout
 
 
-@pytest.mark.xfail(strict=True)
 def test_the_version_that_a_program_names_holds_in_its_tasks(connected):
     program = """
         import polars as pl, drumline as dl

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, NoReturn
 from msgspec import field
 
 from drumline.errors import Error
-from drumline.protocol.types import Caller, WorkerSite
+from drumline.protocol.types import NONCE_VARIABLE, Caller, WorkerSite
 from drumline.runtime.messages import Environment
 
 if TYPE_CHECKING:
@@ -59,6 +59,13 @@ def become_program() -> None:
 def is_submitted() -> bool:
     """Whether this process is the program of a job from `drumline submit`. Its children are not."""
     return os.environ.get(_PROGRAM_VARIABLE) == str(os.getpid()) and not in_worker()
+
+
+def is_old_job() -> bool:
+    """Whether this is the program or a worker of a job that 0.4.0 or earlier began, which has no nonce."""
+    if _current is not None:
+        return _current.environment.is_old_job
+    return is_submitted() and not os.environ.get(NONCE_VARIABLE)
 
 
 def goes_with_the_job(path: str) -> bool:

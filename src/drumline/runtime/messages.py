@@ -13,7 +13,8 @@ class Environment(Struct, frozen=True):
     shadowing: list[str]  # The user's modules that are named like a standard one.
     script: tuple[str, str] | None  # Path and text, for tracebacks.
     argv: list[bytes] = []  # A module that reads it as it is imported must find the program's.
-    variables: dict[str, str] = {}  # From `submit --env`.
+    variables: dict[str, str] = {}  # From `submit --env`, and the version of datasets if one is named.
+    is_old_job: bool = False  # An earlier release than 0.5.0 began it.
 
 
 class Setup(Request[None], id=701):

@@ -22,8 +22,9 @@ import xxhash
 from msgspec.structs import replace
 
 from drumline.errors import Error
+from drumline.protocol.control_messages import DATASET_VERSION_VARIABLE
 from drumline.protocol.types import SENT_VARIABLES
-from drumline.runtime.context import current_worker
+from drumline.runtime.context import current_worker, is_old_job
 from drumline.runtime.imports.following import follower
 from drumline.runtime.imports.recording import record
 from drumline.runtime.imports.unwatched import was_edited
@@ -67,9 +68,10 @@ class ModuleLibrary(MetaPathFinder):
             [os.fsencode(str(word)) for word in sys.argv],
             {
                 name: os.environ[name]
-                for name in os.environ.get(SENT_VARIABLES, "").split()
+                for name in [*os.environ.get(SENT_VARIABLES, "").split(), DATASET_VERSION_VARIABLE]
                 if name in os.environ
             },
+            is_old_job(),
         )
 
     def find(self, name: str) -> Module | None:

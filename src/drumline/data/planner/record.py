@@ -15,8 +15,7 @@ from drumline.data.scheduler.stage import Stage
 from drumline.data.versions import CURRENT, Version
 from drumline.errors import PlanError, ResumeError
 from drumline.protocol.control_messages import DATASET_VERSION_VARIABLE
-from drumline.protocol.types import NONCE_VARIABLE
-from drumline.runtime.context import is_submitted
+from drumline.runtime.context import is_old_job
 
 VERSION = CURRENT.value
 KEYS_BY_VALUE = "keys by value"  # A choice. Without it, a split draws by the stored form of its keys.
@@ -47,9 +46,8 @@ class _Versioned(Struct):
 
 
 def version_of_new_queries() -> int:
-    """A job that an earlier release began has no nonce. It may have written one side of a split already."""
-    is_old_job = is_submitted() and not os.environ.get(NONCE_VARIABLE)
-    text = os.environ.get(DATASET_VERSION_VARIABLE) or str(Version.V0_4.value if is_old_job else VERSION)
+    """A job that an earlier release began may have written one side of a split already."""
+    text = os.environ.get(DATASET_VERSION_VARIABLE) or str(Version.V0_4.value if is_old_job() else VERSION)
     if text not in map(str, range(1, VERSION + 1)):
         raise PlanError(f"{DATASET_VERSION_VARIABLE} must be a number from 1 to {VERSION}, not {text!r}")
     return int(text)
