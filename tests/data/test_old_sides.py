@@ -289,7 +289,7 @@ def dated(frame, day):
             lambda rows, _: rows.map_batches(lambda frame: shuffled(frame) if frame["id"][0] else frame),
             "only the first frames are compared",
         ),
-        open_bug(lambda rows, _: rows.map_batches(shuffled).materialize(), "stored rows are drawn by place"),
+        lambda rows, _: rows.map_batches(shuffled).materialize(),
     ],
     ids=["stamped", "stamped by the day", "only in later blocks", "materialized"],
 )
@@ -326,7 +326,6 @@ def test_a_split_of_first_rows_after_a_join_has_the_sides_of_0_4(monkeypatch):
     assert now.equals(side.collect()["id"].sort())
 
 
-@pytest.mark.xfail(strict=True, reason="the second function's frames are cut by the first one's order")
 def test_two_programs_get_disjoint_sides_after_an_unordered_function_and_another():
     def side(at):
         rows = (

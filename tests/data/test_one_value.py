@@ -485,7 +485,7 @@ def test_a_function_has_one_value_before_two_splits_beside_its_input():
 @pytest.mark.parametrize(
     "then",
     [
-        pytest.param(lambda rows: rows.select("id", "u"), marks=pytest.mark.xfail(strict=True)),
+        lambda rows: rows.select("id", "u"),
         pytest.param(
             lambda rows: rows.filter(c("shape").is_not_null()).select("id", "u"),
             marks=pytest.mark.xfail(strict=True, reason="Python objects cannot be stored"),
@@ -507,10 +507,12 @@ def test_a_function_that_gets_a_large_block_keeps_to_its_slots_memory():
     assert held.collect().item() <= SLOT_BYTES
 
 
-def test_a_function_that_leaves_objects_can_be_used_beside_its_split():
+@pytest.mark.parametrize("schema", [None, {"id": pl.Int64, "shape": pl.Object}])
+@pytest.mark.parametrize("kept", [c("id") >= 0, c("id") > 1500, c("id") < 0], ids=["all", "some", "none"])
+def test_a_function_that_leaves_objects_can_be_used_beside_its_split(schema, kept):
     def parse(frame):
-        return frame.with_columns(shape=pl.Series([object()] * frame.height, dtype=pl.Object))
+        return frame.with_columns(shape=pl.Series([object()] * frame.height, dtype=pl.Object)).filter(kept)
 
-    rows = dl.range(3000, 3).map_batches(parse).select("id")
+    rows = dl.range(3000, 3).map_batches(parse, schema=schema).select("id")
     one, other = rows.random_split([0.5, 0.5])
     assert rows.join(one, on="id", how="anti").count() == other.count()

@@ -22,6 +22,7 @@ from drumline.data.operators.blocks import WriteBlocks
 from drumline.data.planner.flow import StoredBlocks, schema_of
 from drumline.data.planner.planner import plan_last_stage
 from drumline.data.planner.query import Query, run_query, version_of
+from drumline.data.planner.random_split import StoredOrder
 from drumline.data.planner.record import QueryRecord
 from drumline.data.planner.schemas import learn_schema
 from drumline.data.reruns.queries import settled
@@ -112,6 +113,7 @@ class _StoredResult:
     stored: StoredBlocks
     properties: Properties
     groupings: tuple[Grouping, ...]
+    order: StoredOrder
 
 
 class _Hold:
@@ -126,11 +128,12 @@ def materialize_pinned(session: Session, pinned: Pinned, saved: QueryRecord | No
     query, groupings = _open(session, pinned, saved), pending_groupings(pinned.plan)
 
     async def work() -> _StoredResult:
-        flow = (await plan_last_stage(query, is_kept=True)).noting_blocks()
+        flow = await plan_last_stage(query, is_kept=True)
+        order, flow = StoredOrder(query, flow), flow.noting_blocks()
         stage = await query.run("last", flow, WriteBlocks(Keep.VALUE, flow.keep_frames), "materialize")
         query.warn_of_bad_records()
         stored = StoredBlocks(stage, schema_of(stage) or pinned.plan.schema, flow.keep_frames)
-        return _StoredResult(query, stored, flow.properties, groupings)
+        return _StoredResult(query, stored, flow.properties, groupings, order)
 
     try:
         result = session.run(work())

@@ -75,6 +75,11 @@ class Materialized(Plan):
         return self.columns
 
 
+def is_stored_unordered(node: Plan) -> bool:
+    """Whether a function is known to order these materialized rows otherwise in each program."""
+    return isinstance(node, Materialized) and node.result.order.is_unfixed
+
+
 def cut_loose(node: Node) -> Node:
     """A copy without the plan beneath it, so that it pickles small."""
     alone = copy.copy(node)

@@ -17,7 +17,7 @@ from drumline.data.logical.arithmetic import with_checks
 from drumline.data.logical.determinism import made_deterministic, with_ordered_uniques
 from drumline.data.logical.expressions import column_names, conjuncts
 from drumline.data.logical.fences import share_functions, with_fences
-from drumline.data.logical.lowered import DRAW, Draw, Project, Read
+from drumline.data.logical.lowered import DRAW, Draw, Project, Read, is_stored_unordered
 from drumline.data.logical.nested_splits import refuse_if_renamed, with_own_draws
 from drumline.data.logical.overflow import with_wide_windows
 from drumline.data.logical.plan import Plan, consumers, walk
@@ -109,7 +109,8 @@ def _lower(plan: Plan, version: Version) -> Plan:
             case nodes.RandomSplit(inputs=(child,)):
                 if (child, node.seed) not in draws:
                     by_values = version.draws_by_values and any(
-                        isinstance(each, nodes.MapBatches) for each in walk(child)
+                        isinstance(each, nodes.MapBatches) or is_stored_unordered(each)
+                        for each in walk(child)
                     )
                     origin = node.inputs_seen.origin or old.inputs[0]
                     draws[child, node.seed] = Draw((set_apart(child),), node.seed, origin, by_values)

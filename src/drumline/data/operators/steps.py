@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property, partial, reduce
+from itertools import groupby
 from typing import Any
 
 import numpy as np
@@ -21,6 +22,7 @@ from drumline.runtime.failures import task_error
 # A function's first frame is this small, in case it returns a thousand times as much.
 TRIAL_BYTES = 8 * 2**10
 TRIAL_STEP = 64  # Each further frame is at most this much larger, since a small one may show too little.
+REJOINED_BYTES = 4 * sizes.FRAME_BYTES
 ALL_ROWS = "__drumline_all"  # A key that is true in every row.
 WHOLE_BLOCKS, CUT_BLOCK = b"whole blocks:", b"cut block:"  # They begin the notes of `note_blocks`.
 _IN_ORDER = pl.QueryOptFlags(predicate_pushdown=False)
@@ -95,8 +97,22 @@ class CallFunction:
     function: Callable[..., Any]
     declared: pl.Schema | None
     keep_frames: bool
+    rejoins: bool = False  # What it makes of one frame is one frame, if that is not too large.
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
+        if not self.rejoins:
+            return self._in_slices(context, frames)
+        taken = 0
+
+        def counted(frame: pl.DataFrame) -> pl.DataFrame:
+            nonlocal taken
+            taken += 1
+            return frame
+
+        by_frame = groupby(self._in_slices(context, transform(counted, frames)), lambda _: taken)
+        return flat_map(_rejoined, (results for _, results in by_frame))
+
+    def _in_slices(self, context: Context, frames: Frames) -> Frames:
         allowed_bytes, growth = TRIAL_BYTES, 1.0
         if self.declared is not None:
             yield pl.DataFrame(schema=self.declared)
@@ -146,6 +162,23 @@ class CallFunction:
             yield from result if several else [result]
         except (Exception, SystemExit, pl.exceptions.PanicException) as error:
             raise task_error(error, self.label) from None
+
+
+def _rejoined(parts: Frames) -> Frames:
+    """As one frame, unless they are too large or of different types."""
+    held, size, parts = list[pl.DataFrame](), 0, iter(parts)
+    for part in parts:
+        held.append(part)
+        if (size := size + codec.size_of(part)) > REJOINED_BYTES:
+            break
+    else:
+        filled = [part for part in held if part.height]
+        types = codec.first_types(part.schema for part in filled)
+        filled = [codec.refined(part, types) for part in filled]
+        if filled and all(part.schema == types for part in filled):
+            held = [pl.concat(handed_over(filled), rechunk=False)]
+    yield from handed_over(held)
+    yield from parts
 
 
 def rows_that_show_types(context: Context, frames: Frames) -> Frames:

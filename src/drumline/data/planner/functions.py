@@ -3,10 +3,12 @@
 import asyncio
 from collections import defaultdict
 from dataclasses import replace
+from functools import partial
 
 import polars as pl
 
-from drumline.data.logical.lowered import Draw
+from drumline.data.logical.lowered import Draw, Fence, Project
+from drumline.data.logical.optimizer import Wanted
 from drumline.data.logical.plan import MapBatches, Plan, walk
 from drumline.data.operators.blocks import BlockRef, ReadFrames, WriteBlocks, count_rows
 from drumline.data.operators.context import Context, Frames
@@ -48,7 +50,7 @@ class Copies:
     """
 
     def __init__(self, query: Query, plan: Plan) -> None:
-        self._query = query
+        self._query, self._plan = query, plan
         self._leaders: dict[Plan, Plan] = {}
         self._flows: dict[Plan, asyncio.Future[Flow | None]] = {}
         copies = defaultdict[int | None, list[Plan]](list)
@@ -67,33 +69,56 @@ class Copies:
         if node in self._flows:
             noting, stored = flow.then(None, note_first_values), None
             if await runs_differ(self._query, key, noting, "no fixed values", "value"):
-                stored = await stored_as_it_is(self._query, f"{key}.values", flow)
+                stored = await stored_as_it_is(
+                    self._query, f"{key}.values", flow, columns_used(self._plan, node)
+                )
             self._flows[node].set_result(stored)
         shared = self._flows.get(self._leaders.get(node, node))
         return (shared and await asyncio.shield(shared)) or flow
 
 
-def _unless_objects(context: Context, frames: Frames) -> Frames:
+def columns_used(plan: Plan, function: Plan) -> Wanted:
+    """Those that the rest of the optimised plan takes of the rows of a function, or of any copy of it."""
+    same, used = set[Plan](), frozenset[str]()
+    for node in walk(plan):
+        is_copy = isinstance(node, MapBatches) and node.position == function.position
+        if same.isdisjoint(node.inputs):
+            same |= {node} if is_copy else set()
+        elif isinstance(node, Fence):
+            same.add(node)
+        elif isinstance(node, Project):
+            used |= set(node.names)
+        else:
+            return None
+    return None if plan in same else used
+
+
+def _unless_objects(used: Wanted, context: Context, frames: Frames) -> Frames:
     """Python objects cannot be stored, though later steps may use and drop them. Each use then calls anew."""
     for frame in frames:
-        if pl.Object in frame.dtypes:
-            context.note(layout=_HAS_OBJECTS)
-            return
+        if objects := {name for name, dtype in frame.schema.items() if dtype == pl.Object}:
+            if used is None or objects & used or len(objects) == frame.width:
+                context.note(layout=_HAS_OBJECTS)
+                return
+            frame = frame.select(~pl.selectors.object())
         yield frame
         del frame
 
 
-async def stored_as_it_is(query: Query, key: str, flow: Flow) -> Flow:
+async def stored_as_it_is(query: Query, key: str, flow: Flow, used: Wanted) -> Flow:
     """The same partitions, frames and estimates, so that later steps are planned as without the store."""
     sink = WriteBlocks(Keep.INTERMEDIATE, keep_frames=True)
-    storable = flow.then(None, _unless_objects)
+    storable = flow.then(None, partial(_unless_objects, used))
     await query.measure(stage := await query.add_stage(f"{key}.once", storable, sink, "store", pack=False))
     if any(part.layout == _HAS_OBJECTS for part in stage.parts):
         return flow
     refs: list[list[BlockRef]] = [[] for _ in range(flow.partitions)]
     for task, name, part in stage.objects():
         refs[task].append(BlockRef(task, name, part))
-    reader = ReadFrames(stage.group, flow.schema if stage.rows else schema_of(stage) or flow.schema, True)
+    schema = flow.schema and pl.Schema(
+        {name: each for name, each in flow.schema.items() if each != pl.Object}
+    )
+    reader = ReadFrames(stage.group, schema if stage.rows else schema_of(stage) or schema, True)
     tasks = iter(enumerate(refs))
     branches = []
     for branch in flow.branches:

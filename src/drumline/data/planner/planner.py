@@ -23,6 +23,7 @@ from drumline.data.logical.lowered import (
     Read,
     cut_loose,
     function_label,
+    is_stored_unordered,
     operation,
 )
 from drumline.data.logical.optimizer import Wanted, node_keys, optimize
@@ -69,6 +70,8 @@ async def plan_last_stage(
     query: Query, wanted: Wanted = None, limit: int | None = None, is_kept: bool = False
 ) -> Flow:
     """Runs all that must come before the last stage. With `limit`, only that many first rows matter."""
+    if query.version.draws_by_values:
+        await random_split.learn_stored_orders(query)
     plan = await _in_thread(optimize, query.pinned.plan, wanted, query.version)
     keys = old_node_keys(plan) if query.version.is_old else node_keys(plan)
     uses, flows = consumers(plan), dict[Plan, asyncio.Task[Flow]]()
@@ -83,7 +86,8 @@ async def plan_last_stage(
     needs_types = _feeding_steps(plan) if query.version.learns_schemas else set()
     draws = [node for node in walk(plan) if isinstance(node, Draw) and node.may_go_by_values]
     before_draws = {each for draw in draws for each in walk(draw) if isinstance(each, nodes.MapBatches)}
-    unordered, shown = set[Plan](), dict[Plan, pl.Schema | None]()
+    unordered = {each for draw in draws for each in walk(draw) if is_stored_unordered(each)}
+    shown = dict[Plan, pl.Schema | None]()
     copies = functions.Copies(query, plan)
 
     async def build(node: Plan) -> Flow:
@@ -102,6 +106,11 @@ async def plan_last_stage(
             if by_values:
                 random_split.refuse_if_cut_by_order(node, unordered)
             flow = random_split.with_draws(query, node, keys[node], inputs[0], by_values)
+        elif isinstance(node, nodes.MapBatches):
+            # Slices of a frame with no fixed order have other rows each time, and draws go by frames.
+            flow = _call(
+                node, inputs[0], rejoins=node in before_draws and not unordered.isdisjoint(walk(node))
+            )
         else:
             flow = await planner.build(inputs, schema)
         flow = replace(flow, schema=schema, properties=known[node])
@@ -115,7 +124,9 @@ async def plan_last_stage(
             flow = flow.then(None, steps.HoldTo(function_label(node), learned, node in trusted))
             shown[node] = learned
         if uses[node] > 1 and node in fenced and isinstance(node, nodes.MapBatches):
-            flow = await functions.stored_as_it_is(query, keys[node], flow)
+            flow = await functions.stored_as_it_is(
+                query, keys[node], flow, functions.columns_used(plan, node)
+            )
         elif uses[node] > 1 and node in fenced:  # Storing it for one part would recut the others.
             partitions = (each for branch in flow.branches for each in branch.inputs)
             query.read_once -= {stage for each in partitions for stage, _ in each.tasks}
@@ -188,11 +199,6 @@ class _Operators(NodePlanner):
                 return inputs[0]
             case nodes.ByRow():
                 return _by_row(node, inputs[0], schema, self._row_wise_step(inputs[0], schema))
-            case nodes.MapBatches():
-                [flow] = inputs
-                label = function_label(node)
-                step = steps.CallFunction(label, node.fn, node.declared, flow.keep_frames)
-                return flow.with_whole_blocks(label).then(label, step, may_grow=True)
             case nodes.Concat():
                 return Flow(
                     tuple(branch for flow in inputs for branch in flow.branches),
@@ -409,6 +415,12 @@ class _Operators(NodePlanner):
         ranges = sizes.runs(shuffle.bucket_sizes, self.choose("range bytes", sizes.BLOCK_BYTES // 2))
         reader = partial(sorting.ReadRange, order=order)
         return shuffle.reduce(ranges, node.by, reader).fuse(node.operator, sort)
+
+
+def _call(node: nodes.MapBatches, flow: Flow, rejoins: bool) -> Flow:
+    label, is_whole = function_label(node), flow.keep_frames
+    step = steps.CallFunction(label, node.fn, node.declared, is_whole, rejoins and not is_whole)
+    return flow.with_whole_blocks(label).then(label, step, may_grow=True)
 
 
 def _by_row(node: Plan, flow: Flow, after: pl.Schema | None, step: Step) -> Flow:

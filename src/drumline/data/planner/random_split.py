@@ -4,20 +4,33 @@ A row's side goes by its place, so a function that gives other rows in each quer
 sides. Tasks therefore note the rows that they saw, and the driver compares the queries' notes.
 """
 
+import asyncio
 from collections.abc import Set
+from contextlib import closing, suppress
 from dataclasses import replace
 from functools import partial
 from weakref import WeakKeyDictionary
 
 import xxhash
 
-from drumline.data.logical.lowered import DRAW, Draw, Fence, Read
-from drumline.data.logical.plan import ByRow, Concat, MapBatches, Plan, Repartition, WithRowIndex, walk
+from drumline.data.logical.lowered import DRAW, Draw, Fence, Materialized, Read
+from drumline.data.logical.plan import (
+    ByRow,
+    Concat,
+    MapBatches,
+    Plan,
+    RandomSplit,
+    Repartition,
+    WithRowIndex,
+    walk,
+)
 from drumline.data.logical.subsets import ByPlace
 from drumline.data.operators.draws import add_draw, add_draw_by_values, note_first_rows, note_order
+from drumline.data.operators.steps import CallFunction
 from drumline.data.planner.flow import Flow
 from drumline.data.planner.functions import runs_differ
 from drumline.data.planner.query import Query
+from drumline.data.planner.record import QueryRecord
 from drumline.data.scheduler.stage import Stage
 from drumline.errors import DataLostError, PlanError
 
@@ -39,13 +52,47 @@ async def has_no_fixed_order(query: Query, key: str, flow: Flow) -> bool:
     return await runs_differ(query, key, flow.then(None, note_first_rows), "no fixed order", "order")
 
 
+class StoredOrder:
+    """Whether the functions of a `materialize` would give its rows in another order in another program."""
+
+    def __init__(self, query: Query, flow: Flow) -> None:
+        calls = any(isinstance(step, CallFunction) for each in flow.branches for step in each.steps)
+        self._query, self._flow = query, flow if calls else None
+        self._learning: asyncio.Task[None] | None = None
+        self.is_unfixed = False
+
+    async def learn(self) -> None:
+        """Only once, so that all sides of a split draw alike."""
+        if self._flow is not None:
+            self._learning = self._learning or asyncio.create_task(self._compare(self._flow))
+            await asyncio.shield(self._learning)
+
+    async def _compare(self, flow: Flow) -> None:
+        own = self._query
+        probe = Query(own.engine.session, own.pinned, f"order of {own.name}", QueryRecord(own.version))
+        # The stored rows stay usable though their input, or something that a function needs, has gone.
+        with closing(probe), suppress(Exception):
+            self.is_unfixed = await has_no_fixed_order(probe, "last", flow)
+
+
+async def learn_stored_orders(query: Query) -> None:
+    """Of the materialized rows that the query splits by place."""
+    splits = (node for node in walk(query.pinned.plan) if isinstance(node, RandomSplit))
+    for node in dict.fromkeys(each for split in splits for each in walk(split)):
+        if isinstance(node, Materialized) and node.result.query.engine is query.engine:
+            await node.result.order.learn()
+
+
 def refuse_if_cut_by_order(draw: Draw, unordered: Set[Plan]) -> None:
-    """No draw can mend a step that has chosen, numbered or cut up the rows by such a function's order."""
+    """No draw can mend a step that has chosen, numbered or cut up the rows by such a function's order.
+
+    Materialized rows are not refused, since they have one order throughout a program.
+    """
     pending = [(draw.inputs[0], False)]
     seen = set(pending)
     while pending:
         node, is_cut = pending.pop()
-        if is_cut and node in unordered:
+        if is_cut and node in unordered and isinstance(node, MapBatches):
             raise PlanError(
                 "random_split: a map_batches before it orders its rows differently each time, and a limit, "
                 "sample, with_row_index or repartition goes by that order, so the sides would overlap. "
@@ -74,7 +121,7 @@ def with_draws(query: Query, draw: Draw, key: str, flow: Flow, by_values: bool) 
 def _watch_order(query: Query, draw: Draw, key: str) -> bytes | None:
     """The prefix of the notes that are compared, or None if no function comes before the split."""
     nodes = list(walk(draw))
-    if not any(isinstance(node, MapBatches) for node in nodes):
+    if not any(isinstance(node, MapBatches) for node in nodes) and not draw.may_go_by_values:
         return None
     pins = b"".join(query.pinned.pins[node.source] for node in nodes if isinstance(node, Read))
     prefix = f"order at {key}:".encode()
