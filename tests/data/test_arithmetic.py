@@ -8,6 +8,8 @@ import pytest
 from polars.testing import assert_frame_equal
 
 import drumline as dl
+from drumline.data.logical.optimizer import optimize
+from drumline.data.logical.plan import Filter, walk
 
 pytestmark = pytest.mark.usefixtures("connected")
 c = pl.col
@@ -159,9 +161,22 @@ def ticks(values, dtype=None):
         lambda rows: rows.select(pl.concat_list(cents, cents).list.eval(pl.element().sum())),
         lambda rows: rows.select(pl.concat_list(big, big, big * 9).list.agg(pl.element().sum())),
         lambda rows: rows.select(pl.concat_list(cents, cents).list.eval(pl.element().cum_sum())),
+        lambda rows: rows.select(pl.struct(cents) * 2),
+        lambda rows: rows.select(pl.struct(x=pl.struct(sold / 3, big)) * 10),
+        lambda rows: rows.select(pl.struct(sold, x=big) - pl.struct(sold=unsold, x=big)),
+        lambda rows: rows.select(pl.struct(cents, x=1) * 2 * pl.struct(cents=sold / 2, x=cents)),
+        lambda rows: rows.group_by("key").agg((pl.struct(cents) + pl.struct(cents)).first()),
         pytest.param(
-            lambda rows: rows.select(pl.struct(cents) * 2),
-            marks=pytest.mark.xfail(strict=True, reason="a struct may have other types than Polars declares"),
+            lambda rows: rows.select(pl.struct(cents) * pl.when(sold > 0).then(2)),
+            marks=pytest.mark.xfail(strict=True, reason="its type goes by the number of rows"),
+        ),
+        pytest.param(
+            lambda rows: rows.select(pl.struct(x=big.cast(pl.Int128)) * big * big),
+            marks=pytest.mark.xfail(strict=True, reason="no type is wider"),
+        ),
+        pytest.param(
+            lambda rows: rows.select(ticks(big, pl.Datetime("ms")).dt.cast_time_unit("ns")),
+            marks=pytest.mark.xfail(strict=True, reason="a cast is no arithmetic to the checks"),
         ),
         lambda rows: rows.select(ticks(big) * 100),
         lambda rows: rows.select(ticks(big, pl.Duration("ms")) * 100),
@@ -169,7 +184,7 @@ def ticks(values, dtype=None):
         lambda rows: rows.select(ticks(sold, pl.Datetime("ns")) - FIRST + ticks(sold)),
         lambda rows: rows.group_by("key").agg(ticks(sold, pl.Datetime("ns")).max() - FIRST),
         pytest.param(
-            lambda rows: rows.filter(LAST + ticks(sold) < LAST),
+            lambda rows: rows.filter((LAST + ticks(sold)).dt.year() < 2000),
             marks=pytest.mark.xfail(strict=True, reason="a check would keep the filter from moving"),
         ),
         pytest.param(
@@ -195,6 +210,8 @@ TIME, SPAN = ticks(big, pl.Datetime("ns")), ticks(sold * 1000)
         pl.concat_list(sold / 3).list.eval(pl.element().sum()),
         pl.when(sold > 200).then(pl.struct(sold, x=(sold / 3).cast(pl.Float32))) * 2,
         pl.struct(sold) * 0.5,
+        pl.struct(sold, x=sold / 3) - pl.struct(sold=unsold, x=1.5) + pl.struct(sold=unsold, x=1.5),
+        pl.struct(sold, x=pl.struct(sold > 500, unsold)) * sold.max(),
         pl.struct(sold) * pl.when(sold > 400).then(1).otherwise(2),
         pl.struct(x=sold.cast(pl.Int16)) + pl.struct(x=big),
         TIME + SPAN - SPAN * 3,
@@ -214,6 +231,29 @@ def test_arithmetic_on_times_and_structs_and_sums_in_lists_that_fit_are_as_in_po
     expression = expression.alias("result")
     assert_frame_equal(rows.select(expression).collect(), ROWS.select(expression))
     assert_frame_equal(rows.group_by("key").agg(expression).collect(), ROWS.group_by("key").agg(expression))
+
+
+@pytest.mark.parametrize(
+    ("test", "passing"),
+    [
+        (LAST + ticks(sold) < LAST, []),
+        (LAST + ticks(sold) > LAST + ticks(unsold), [700]),
+        (~(LAST - ticks(sold, pl.Datetime("ns")) + ticks(sold + 1) <= ticks(big)), [400, 700]),
+        (ticks(big) * (sold - 399) > dt.timedelta(days=20_000), [700]),
+        ((FIRST - ticks(sold)).is_between(dt.date(1600, 1, 1), dt.date(1700, 1, 1)), [400, 700]),
+    ],
+    ids=str,
+)
+def test_a_filter_compares_the_true_values_of_times(rows, test, passing):
+    assert rows.filter(test).collect()["sold"].to_list() == passing
+
+
+def test_a_filter_on_times_that_wrap_still_moves_into_its_scan(tmp_path):
+    ROWS.with_columns(end=LAST, grace=ticks(sold)).write_parquet(tmp_path / "a.parquet")
+    joined = dl.read_parquet(tmp_path).join(dl.range(1).select(key="id"), on="key")
+    valid = joined.filter(c("end") + c("grace") > dt.datetime(2027, 1, 1), unsold < 500)
+    assert valid.collect()["sold"].to_list() == [700]
+    assert not any(isinstance(node, Filter) for node in walk(optimize(valid.plan)))
 
 
 def test_a_struct_of_integers_times_one_of_floats_keeps_its_fractions():

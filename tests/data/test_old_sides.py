@@ -290,8 +290,27 @@ def dated(frame, day):
             "only the first frames are compared",
         ),
         lambda rows, _: rows.map_batches(shuffled).materialize(),
+        lambda rows, _: rows.repartition(by=c("id") % 50).map_batches(shuffled).materialize(),
+        lambda rows, _: rows.map_batches(shuffled).materialize().map_batches(stamped).filter(c("id") >= 0),
+        open_bug(
+            lambda rows, _: rows.map_batches(shuffled).unique("id").materialize(),
+            "only the last stage of a materialize is run again",
+        ),
+        open_bug(
+            lambda rows, _: rows.map_batches(shuffled).materialize().repartition(4),
+            "stored frames are cut by their order",
+        ),
     ],
-    ids=["stamped", "stamped by the day", "only in later blocks", "materialized"],
+    ids=[
+        "stamped",
+        "stamped by the day",
+        "only in later blocks",
+        "materialized",
+        "materialized by key",
+        "materialized before a function",
+        "shuffled and materialized",
+        "materialized and cut",
+    ],
 )
 def test_two_programs_get_disjoint_sides_after_any_unordered_function(before):
     def side(at):  # Each is of a dataset of its own, as in two programs.
@@ -326,13 +345,59 @@ def test_a_split_of_first_rows_after_a_join_has_the_sides_of_0_4(monkeypatch):
     assert now.equals(side.collect()["id"].sort())
 
 
-def test_two_programs_get_disjoint_sides_after_an_unordered_function_and_another():
-    def side(at):
-        rows = (
-            dl.range(9000)
-            .map_batches(lambda frame: stamped(shuffled(frame)))
-            .map_batches(lambda frame: frame)
-        )
-        return rows.random_split([0.5, 0.5])[at].collect()
+def with_rare_tips(frame):
+    return frame.with_columns(tip=pl.Series([1.5 if n % 4000 == 7 else None for n in frame["id"]]))
 
-    assert side(0).join(side(1), on="id").is_empty()
+
+def widened(frame):
+    return frame.with_columns(wide=c("id").repeat_by(1200))
+
+
+@pytest.mark.parametrize(
+    "then",
+    [
+        lambda rows: rows.map_batches(lambda frame: frame),
+        lambda rows: rows.map_batches(with_rare_tips).map_batches(lambda frame: frame.iter_slices(100)),
+        open_bug(lambda rows: rows.map_batches(widened), "a result of over 64 MiB stays in its parts"),
+        open_bug(lambda rows: rows.with_columns(wide=c("id").repeat_by(1200)), "a large result is cut"),
+        open_bug(
+            lambda rows: rows.map_batches(
+                lambda frame: frame.with_columns(wide=c("id").repeat_by(200))
+            ).materialize(),
+            "a frame of over 8 MiB is stored in parts",
+        ),
+    ],
+    ids=["another", "two more", "one that expands it", "an expression that expands it", "a store"],
+)
+def test_two_programs_get_disjoint_sides_after_an_unordered_function_and_another(then):
+    def side(at):
+        rows = then(dl.range(9000).map_batches(lambda frame: stamped(shuffled(frame))))
+        return rows.random_split([0.5, 0.5])[at].select("id").collect()
+
+    assert pl.concat([side(0), side(1)])["id"].sort().to_list() == list(range(9000))
+
+
+def test_a_split_calls_a_materialized_function_again_only_once_and_keeps_its_sides(tmp_path, monkeypatch):
+    def noted(frame):
+        with open(tmp_path / "calls", "a") as calls:
+            calls.write(".")
+        return frame.reverse()
+
+    sides = dl.range(900, 3).map_batches(noted).materialize().random_split([0.5, 0.5])
+    now, calls = sides[0].collect(), (tmp_path / "calls").read_text()
+    assert sides[1].count() == 900 - now.height
+    monkeypatch.setenv(VERSION, "4")
+    assert sides[0].collect().equals(now)
+    assert (tmp_path / "calls").read_text() == calls
+
+
+@pytest.mark.parametrize("gone", ["a.parquet", "model"])
+def test_materialized_rows_can_be_split_though_their_function_cannot_run_again(tmp_path, gone):
+    pl.select(id=pl.int_range(900)).write_parquet(tmp_path / "a.parquet")
+    (model := tmp_path / "model").write_text("weights")
+    rows = dl.read_parquet(tmp_path / "a.parquet").map_batches(
+        lambda frame: model.read_text() and shuffled(frame)
+    )
+    sides = rows.materialize().random_split([0.5, 0.5])
+    (tmp_path / gone).unlink()
+    assert dl.concat(sides).collect()["id"].sort().to_list() == list(range(900))

@@ -8,8 +8,9 @@ what is computed from `hash()`, and what lies within a `cast(dtype, wrap_numeric
 import copy
 import json
 import re
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass, replace
+from functools import reduce
 from typing import TypeVar
 
 import polars as pl
@@ -20,7 +21,14 @@ from drumline.data.logical.expressions import is_constant, narrowed, with_operan
 from drumline.data.logical.overflow import with_children
 from drumline.data.logical.plan import Plan, without_rows
 from drumline.data.logical.selectors import columns_of, has_several, with_kept_name
-from drumline.data.logical.struct_types import with_true_types
+from drumline.data.logical.struct_types import computed_type, with_true_types
+from drumline.data.logical.time_comparisons import (
+    NANOSECONDS,
+    may_wrap_as_time,
+    mend_times,
+    nanoseconds_in,
+    unit_of,
+)
 from drumline.data.logical.trees import (
     Tree,
     deep_recursion,
@@ -58,7 +66,6 @@ _TAKE_WIDE = (
 )
 _GUARD_CHARACTERS = 20_000  # Each link of a chain of `&` repeats the ones before it, and so may double it.
 _INNER = "__drumline_inner:"  # Begins the name of a column that stands for an element or a field.
-_NANOSECONDS = {"ns": 1.0, "us": 1e3, "ms": 1e6}
 _WIDEST = pl.Int128, pl.UInt128
 _ADVICE = (
     "Cast an operand to a wider type first, as in pl.col(x).cast(pl.Int64) * y, or to pl.Float64. If it is "
@@ -70,8 +77,8 @@ def refusal(error: BaseException) -> PlanError | None:
     """In the user's terms, if the error is that of a check."""
     if _FAILED_PRODUCT.search(str(error)):
         return PlanError(
-            f"a product, a power, a time or a result of 128 bits does not fit in its type. {_ADVICE} "
-            'Give a time a coarser unit, with dt.cast_time_unit("us").'
+            "a product, a power, a time, a struct's field or a result of 128 bits does not fit in its type. "
+            f'{_ADVICE} Give a time a coarser unit, with dt.cast_time_unit("us").'
         )
     if found := _FAILED_CAST.search(str(error)):
         dtype = f"{'U' * (found[1] == 'u')}Int{found[2]}"
@@ -117,7 +124,7 @@ def with_checks(node: Node, schema: pl.Schema) -> Node:
             field = "expressions"
         case _:
             return node
-    # A filter on times must still move towards its source, or later splits would get other sides.
+    # A filter on times must still move towards its source: see `time_comparisons.py`.
     made = checked(given, schema, checks_times=field != "predicate")
     if len(made) == len(given) and all(a is b for a, b in zip(made, given, strict=True)):
         return node
@@ -135,7 +142,8 @@ class CheckedOnArrival:
     def __call__(self, rows: pl.LazyFrame) -> pl.LazyFrame:
         if (schema := rows.collect_schema()) != (self._last and self._last[0]):
             self.node.apply(rows).collect_schema()  # So that Polars' own complaints come first.
-            self._last = schema, with_checks(self.node, schema)
+            mend_times(node := copy.copy(with_checks(self.node, schema)), schema)
+            self._last = schema, node
         assert self._last is not None
         return self._last[1].apply(rows)
 
@@ -269,12 +277,14 @@ class _Checker:
         if is_plain and not re.search(r'Int128|"Function"|"Agg"|"Eval"|"Cast"|"Series"|"Scalar"', text):
             return None  # Asking Polars for the type would take long at each level of a long sum of floats.
         dtype = self._type(node)
-        if (dtype in _WIDEST or self._may_wrap_as_time(node, dtype)) and not is_constant(node):
-            result, floats = self._with_floats(node, _unit(dtype))
-            error = from_tree(floats) - _as_floats(result, dtype, _unit(dtype))
+        may_wrap = dtype in _WIDEST or (self.checks_times and may_wrap_as_time(node, dtype))
+        if may_wrap and not is_constant(node):
+            result, floats = self._with_floats(node, unit_of(dtype))
+            error = from_tree(floats) - _as_floats(result, dtype, unit_of(dtype))
             wraps = error.abs() > (2.0**120 if dtype in _WIDEST else 2.0**62)
             return to_tree(_unless(self._guarded(wraps), from_tree(result)))
-        # For structs Polars declares the left one's type, and computes each field's supertype.
+        if isinstance(dtype, pl.Struct):
+            return self._of_structs(node)
         if not dtype.is_nested() or "Struct" in repr(dtype) or map_leaves(dtype, _wide_type) == dtype:
             return None
 
@@ -284,11 +294,34 @@ class _Checker:
 
         return to_tree(self._guarded(from_tree(with_children(node, widened))).cast(dtype))
 
-    def _may_wrap_as_time(self, node: Tree, dtype: pl.DataType) -> bool:
-        """Microseconds reach 292,000 years, which only a product passes."""
-        if not (self.checks_times and (unit := _unit(dtype)) and tagged(node)[0] == "BinaryExpr"):
-            return False
-        return unit == "ns" or node["BinaryExpr"]["op"] == "Multiply"
+    def _of_structs(self, node: Tree) -> Tree | None:
+        """Polars' own result, once its integer fields equal those of the same run in 128 bits."""
+        # Beside `when(...).then(1)`, which has no type of its own, the type goes by the number of rows.
+        if tagged(node)[0] != "BinaryExpr" or is_constant(node) or '"Ternary"' in json.dumps(node):
+            return None
+        # Polars may declare other types than it computes, and the check must not cast to those.
+        dtype = computed_type(node, self.schema)
+        if dtype is None or not (paths := list(_narrow_fields(dtype))):
+            return None
+
+        def run(each: Tree) -> tuple[Tree, Tree]:
+            own = computed_type(each, self.schema)
+            match each:
+                case {"BinaryExpr": {"op": op} as both} if op in _WRAPPING and own == dtype:
+                    (left, wide_left), (right, wide_right) = run(both["left"]), run(both["right"])
+                    return (
+                        {"BinaryExpr": both | {"left": left, "right": right}},
+                        {"BinaryExpr": both | {"left": wide_left, "right": wide_right}},
+                    )
+            tree = self.exact(each)
+            return tree, to_tree(from_tree(tree).cast(map_leaves(own or self._type(each), _wide_type)))
+
+        def field(values: pl.Expr, path: tuple[int, ...]) -> pl.Expr:
+            return reduce(lambda outer, at: outer.struct[at], path, values).cast(pl.Int128)
+
+        result, wide = map(from_tree, run(node))
+        wraps = pl.any_horizontal(field(result, path) != field(wide, path) for path in paths)
+        return to_tree(_unless(self._guarded(wraps), result.cast(dtype)))
 
     def _with_floats(self, node: Tree, unit: str | None) -> tuple[Tree, Tree]:
         """A run of arithmetic with its operands checked, and the same run in floats.
@@ -298,7 +331,7 @@ class _Checker:
         dtype = self._type(node)
         match node:
             case {"BinaryExpr": {"op": op} as both} if op in _WRAPPING and (
-                _unit(dtype) == unit if unit else dtype in _WIDEST
+                unit_of(dtype) == unit if unit else dtype in _WIDEST
             ):
                 left, right = self._with_floats(both["left"], unit), self._with_floats(both["right"], unit)
                 exact, floats = (
@@ -452,20 +485,24 @@ def _with_inner_columns(node: Tree, kind: str, names: Collection[str]) -> Tree:
     return node
 
 
-def _unit(dtype: pl.DataType) -> str | None:
-    return dtype.time_unit if isinstance(dtype, pl.Datetime | pl.Duration) else None
-
-
 def _as_floats(node: Tree, dtype: pl.DataType, unit: str | None) -> pl.Expr:
     """A time or date is counted in this unit."""
     if not (unit and dtype.is_temporal()):
         return from_tree(node).cast(pl.Float64)
-    tick = 86_400e9 if dtype == pl.Date else _NANOSECONDS[_unit(dtype) or "ns"]
-    return from_tree(node).cast(pl.Int64).cast(pl.Float64) * (tick / _NANOSECONDS[unit])
+    return from_tree(node).cast(pl.Int64).cast(pl.Float64) * (nanoseconds_in(dtype) / NANOSECONDS[unit])
 
 
 def _wide_type(dtype: DataType) -> DataType:
     return pl.Int128 if dtype.is_integer() and dtype not in _WIDEST else dtype
+
+
+def _narrow_fields(dtype: DataType) -> Iterator[tuple[int, ...]]:
+    """The places of a struct's integers that can be widened, also in the structs within it."""
+    if isinstance(dtype, pl.Struct):
+        for at, field in enumerate(dtype.fields):
+            yield from ((at, *path) for path in _narrow_fields(field.dtype))
+    elif _wide_type(dtype) != dtype:
+        yield ()
 
 
 def _of_floats(call: Tree) -> pl.Expr:

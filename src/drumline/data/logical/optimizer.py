@@ -25,6 +25,7 @@ from drumline.data.logical.predicates import all_of, cannot_fail, implied
 from drumline.data.logical.properties import expressions_by_output, leaves_alone, order_depends_on_sizes
 from drumline.data.logical.recode import Recode
 from drumline.data.logical.subsets import ByPlace, KeySplit
+from drumline.data.logical.time_comparisons import mend_times
 from drumline.data.logical.window_nodes import AcrossRows, GroupWindow, Totals
 from drumline.data.versions import CURRENT, Version
 
@@ -41,6 +42,8 @@ def optimize(plan: Plan, wanted: Wanted = None, version: Version = CURRENT) -> P
     plan = rebuild(plan, _with_checked_arithmetic) if version.checks_arithmetic else plan
     plan = with_fences(plan) if version.has_one_value else plan
     plan = _prune(_push_filters(_scan_apart(plan) if splits_filters else plan, version), wanted)
+    for node in walk(plan) if version.checks_arithmetic else ():
+        mend_times(node, node.source.schema if isinstance(node, Read) else node.schema)
     if version.has_one_value:
         share_functions(plan)
     return plan

@@ -16,6 +16,17 @@ from drumline.data.logical.trees import (
 )
 
 
+def computed_type(node: Tree, schema: pl.Schema) -> pl.DataType | None:
+    """The type that it gives on a row of nulls, if that can be tried."""
+    if '"AnonymousFunction"' not in json.dumps(node):  # The user's function must not see made-up rows.
+        # Polars cannot tell within a list, and a selector gives several types.
+        with suppress(pl.exceptions.PolarsError, pl.exceptions.PanicException, ValueError):
+            rows = pl.DataFrame(schema=narrowed(schema, expression := from_tree(node)) or {})
+            [computed] = rows.clear(1).select(expression).dtypes
+            return computed
+    return None
+
+
 def with_true_types(expression: pl.Expr, schema: pl.Schema) -> pl.Expr:
     """With a cast that declares the computed type, wherever they differ. Checks go by declared types."""
     if '"BinaryExpr"' not in (text := expression.meta.serialize(format="json")):
@@ -37,10 +48,8 @@ def with_true_types(expression: pl.Expr, schema: pl.Schema) -> pl.Expr:
             if all(id(each) in plain or pl.Struct not in types(each) for each in operands):
                 plain.add(id(node))  # So a long sum is not looked at again at each level.
                 return node
-            if '"AnonymousFunction"' in json.dumps(node):  # The user's function must not see made-up rows.
-                return node
-            [said], [computed] = types(node), rows.collect().clear(1).select(from_tree(node)).dtypes
-            return node if said == computed else to_tree(from_tree(node).cast(computed))
+            [said], computed = types(node), computed_type(node, schema)
+            return node if computed is None or said == computed else to_tree(from_tree(node).cast(computed))
         return node
 
     with deep_recursion():
