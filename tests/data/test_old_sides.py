@@ -383,11 +383,11 @@ def test_a_split_calls_a_materialized_function_again_only_once_and_keeps_its_sid
             calls.write(".")
         return frame.reverse()
 
-    sides = dl.range(900, 3).map_batches(noted).materialize().random_split([0.5, 0.5])
+    sides = (stored := dl.range(900, 3).map_batches(noted).materialize()).random_split([0.5, 0.5])
     now, calls = sides[0].collect(), (tmp_path / "calls").read_text()
     assert sides[1].count() == 900 - now.height
     monkeypatch.setenv(VERSION, "4")
-    assert sides[0].collect().equals(now)
+    assert stored.random_split([0.5, 0.5])[0].collect().equals(now)
     assert (tmp_path / "calls").read_text() == calls
 
 
