@@ -99,8 +99,9 @@ def test_logs_may_be_written_and_a_librarys_own_files_are_not_compared(connected
     assert dl.train(fit, dl.range(24), workers=1, name=tmp_path.name, checkpoint_every=10).generations == 2
 
 
-@pytest.mark.parametrize(("last_line", "is_spoilt"), [(9, False), (12, True)])
-def test_a_log_is_read_back_only_if_no_lost_step_wrote_to_it(connected, tmp_path, last_line, is_spoilt):
+@pytest.mark.parametrize("lines", ["equal", "other"])
+@pytest.mark.parametrize("last_line", [9, 12])
+def test_a_log_is_read_back_only_without_the_lines_of_lost_steps(connected, tmp_path, last_line, lines):
     def fit(gang):
         for epoch in gang.epochs(1):
             for _ in epoch.batches(1):
@@ -108,7 +109,7 @@ def test_a_log_is_read_back_only_if_no_lost_step_wrote_to_it(connected, tmp_path
                     lose_twice(gang)
                 if gang.step <= last_line:
                     with open(tmp_path / "log", "a") as log:
-                        log.write(str(gang.generation))
+                        log.write("." if lines == "equal" else str(gang.generation))
                 if gang.step == 23:
                     length = len((tmp_path / "log").read_text())
         return length
@@ -119,11 +120,11 @@ def test_a_log_is_read_back_only_if_no_lost_step_wrote_to_it(connected, tmp_path
             os._exit(1)
 
     options = {"workers": 1, "name": tmp_path.name, "checkpoint_every": 10}
-    if is_spoilt:
+    if (last_line, lines) == (12, "other"):
         with pytest.raises(dl.GangFailedError, match=r"reads back \S*log, to which its loop appends"):
             dl.train(fit, dl.range(24), **options)
-    else:
-        assert dl.train(fit, dl.range(24), **options).values == [10]
+    else:  # Equal lines are taken off again.
+        assert dl.train(fit, dl.range(24), **options).values == [last_line + 1]
 
 
 def test_code_below_the_loop_may_read_a_log_after_a_restart(connected, tmp_path):

@@ -10,8 +10,8 @@ import drumline as dl
 from drumline.data.logical.pinning import pin
 from drumline.data.planner import record
 from drumline.data.resuming import has_other_origin
-from tests.training.restarting import answer_of
-from tests.training.test_own_results import ADD, SAVE, night  # noqa: F401
+from tests.training.restarting import PRELUDE, answer_of
+from tests.training.test_own_results import ADD, NIGHT, SAVE, night  # noqa: F401
 from tests.training.test_retry_edits import submit  # noqa: F401
 from tests.training.test_stages import STAGES
 
@@ -91,6 +91,7 @@ def test_once_is_not_repeated_by_an_unfinished_key_on_a_new_cluster(make_cluster
     assert (tmp_path / "bills").read_text() == "x"
 
 
+BLENDED = {"above": "", "first": "", "last": "", "below": f"w += np.load(newest()) + 0 * BEGAN; {SAVE}"}
 UNNOTICED_STARTS = {
     "blended below the loop": {"below": f"w += np.load(newest()); {SAVE}"},
     "not tracked": {"above": "bias = np.load(newest())", "below": f"w += bias; {SAVE}"},
@@ -128,3 +129,83 @@ dl.train(lambda gang: gang.track(w=np.zeros(1)), workers=1, name="tuned", init_f
 answer(dl.load_checkpoint("tuned").state["w"].item())
 """
     assert [submit(STAGES + program.replace("WEIGHT", weight)) for weight in "12"] == [[1], [2]]
+
+
+@open_bug("nobody is there to mend a history after a lost machine, so only the tracked start is compared")
+def test_a_restart_with_a_new_start_time_does_not_blend_in_its_own_result(cluster):
+    np.save(cluster.work / "w.npy", [100.0])
+    program = NIGHT.format(rate="1; BEGAN = time.time()", **BLENDED)
+    assert answer_of(cluster, f"{program}lose_machine()") in ([102], ["refused"])
+
+
+@open_bug("a while loop's next round would load the newest run too")
+def test_a_mended_retry_in_a_while_loop_does_not_load_its_own_result(submit):  # noqa: F811
+    program = """
+weight = lambda: dl.load_checkpoint("m").state["w"]
+sys.excepthook = lambda _, error, __: (answer("refused"), os._exit(3))
+while True:
+    dl.train(lambda gang: gang.track(w=weight() + RATE), workers=1, name="m")
+    break
+answer(weight().item())
+"""
+    submit(f"{STAGES}stage(100), answer()", key="first night")
+    assert [submit(f"RATE = {rate}{program}") for rate in (1, 2)][1] in ([102], ["refused"])
+
+
+@open_bug("the copy of the later stage's file is lost with the program")
+@pytest.mark.parametrize("path", ["'w.npy'"])
+def test_a_second_loss_between_two_stages_leaves_the_later_ones_file(cluster, path):
+    program = f"""path = {path}
+stage = lambda weight: dl.train(lambda gang: np.save(path, [weight]), workers=1, name="m").steps
+stage(1)
+os.environ["DRUMLINE_ATTEMPT"] == "1" and os.killpg(0, signal.SIGKILL)
+dl.once("second", lambda: stage(2))
+lose_machine(), answer(np.load(path).item())
+"""
+    cluster.cli("submit", cluster.write(PRELUDE + program), "--", cluster.work)
+    assert (cluster.work / "answer").read_text() == "[2]"
+
+
+@open_bug("no later attempt knows the fresh name for the same place")
+def test_a_finished_runs_file_under_a_fresh_name_comes_back(cluster):
+    program = """import uuid
+shutil.rmtree(top / "out", ignore_errors=True), (top / "out").mkdir()
+path = top / "out" / f"{uuid.uuid4().hex}.npy"
+
+def fit(gang):
+    for epoch in gang.epochs(2):
+        for batch in epoch.batches(1):
+            gang.step == 4 and np.save(path, [1])
+
+dl.train(fit, dl.range(5), workers=1, name="m")
+lose_machine(), answer(len(os.listdir(top / "out")))
+"""
+    assert answer_of(cluster, program) == [1]
+
+
+@open_bug("a new run would start from this one's result")
+def test_the_files_of_a_run_that_overwrote_its_input_come_back(cluster):
+    (cluster.work / "count").write_text("")
+    program = """
+from drumline.protocol.call_messages import ListCalls
+shutil.rmtree(out := top / "out", ignore_errors=True), out.mkdir()
+
+def fit(gang):
+    (top / "count").write_text((top / "count").read_text() + "x")
+    gang.track(total=(total := np.zeros(1)))
+    for epoch in gang.epochs(3):
+        for batch in epoch.batches(25):
+            while gang.step == 5 and (top / "hold").exists():
+                time.sleep(0.02)
+            total += 1
+        np.save(out / f"{epoch.index}.npy", total)
+
+def until_it_is_noted():
+    session = dl.connect()
+    while "0.npy" not in str(session.run(session.leader.call(ListCalls(session.caller)))):
+        time.sleep(0.02)
+
+train_and_lose_machine(dl.range(75), fit, before_loss=until_it_is_noted)
+answer(len(os.listdir(out)))
+"""
+    assert answer_of(cluster, program) == [3]

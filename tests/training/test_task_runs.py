@@ -8,6 +8,7 @@ import pytest
 import drumline as dl
 from tests.support.waiting import wait_for
 from tests.training.restarting import PRELUDE, answer_of
+from tests.training.test_retry_edits import submit  # noqa: F401
 
 
 def adding(amount):
@@ -22,21 +23,125 @@ def weight():
     return dl.load_checkpoint("m").state["w"].item()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its second try looks like its next round")
-@pytest.mark.parametrize("is_warm_start", [True, False])
-def test_a_task_that_was_lost_starts_where_it_first_did(connected, tmp_path, is_warm_start):
-    def tune():
-        for _ in range(2):
-            options = {"init_from": "m"} if is_warm_start else {}
-            dl.train(adding(1 if is_warm_start else weight() + 1), workers=1, name="m", **options)
-        if not (tmp_path / "lost").exists():
-            (tmp_path / "lost").touch(), os._exit(1)
+def open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+TWICE = pytest.mark.xfail(strict=True, reason="its second try looks like its next round")
+
+
+def tune_once(rows=None, amount=1):
+    dl.train(adding(amount), rows, workers=1, name="m", init_from="m")
+
+
+def lose_once(folder):
+    if not (folder / "lost").exists():
+        (folder / "lost").touch(), os._exit(1)
+
+
+def two_rounds():
+    for _round in range(2):
+        tune_once()
+
+
+def two_stages():
+    tune_once(dl.range(3), 0.5)
+    tune_once(dl.range(3), 1.5)
+
+
+def by_hand():
+    dl.train(adding(weight() + 2), workers=1, name="m")
+
+
+@pytest.mark.parametrize(
+    "work",
+    [
+        pytest.param(two_rounds, marks=TWICE),
+        pytest.param(two_stages, marks=TWICE),
+        pytest.param(by_hand, marks=open_bug("with another value, it looks like the next round")),
+    ],
+)
+def test_a_task_that_was_lost_starts_where_it_first_did(connected, tmp_path, work):
+    tune = dl.remote(lambda: (work(), lose_once(tmp_path)))
+    dl.train(adding(100), workers=1, name="m")
+    dl.get(tune.remote())
+    assert weight() == 102
+    dl.get(tune.remote())
+    assert weight() == 104
+
+
+def unnamed_rounds():
+    for _ in range(2):
+        tune_once()
+
+
+REFUSED = {
+    "a loop with no variable": unnamed_rounds,
+    "the same rows with a new value": lambda: tune_once(dl.range(3), 2 + os.getpid() * 1e-12),
+    "a task of the lost task": lambda: dl.get(dl.remote(tune_once).remote()),
+}
+
+
+@TWICE
+@pytest.mark.parametrize("work", REFUSED.values(), ids=REFUSED)
+def test_a_lost_task_is_refused_what_may_be_its_next_round_or_its_last(connected, tmp_path, work):
+    dl.train(adding(100), workers=1, name="m")
+    with pytest.raises(dl.ResumeError, match="may be its own result"):
+        dl.get(dl.remote(lambda: (work(), lose_once(tmp_path))).remote())
+    assert weight() < 102.5
+
+
+def test_a_lost_task_goes_on_through_a_queue_of_other_rows(connected, tmp_path):
+    def days():
+        while (day := len([*tmp_path.glob("day *")])) < 3:
+            tune_once(dl.range(day + 1)), (tmp_path / f"day {day}").touch(), lose_once(tmp_path)
 
     dl.train(adding(100), workers=1, name="m")
-    dl.get(dl.remote(tune).remote())
-    assert weight() == 102
-    dl.get(dl.remote(tune).remote())
-    assert weight() == 104
+    dl.get(dl.remote(days).remote())
+    assert weight() == 103
+
+
+def test_a_lost_task_tunes_the_base_that_it_has_trained_again(connected, tmp_path):
+    def stages():
+        dl.train(adding(200 if (tmp_path / "lost").exists() else 100), workers=1, name="m")
+        tune_once(), lose_once(tmp_path)
+
+    dl.get(dl.remote(stages).remote())
+    assert weight() == 201
+
+
+class Tuner:
+    def __init__(self, folder=None):
+        if folder:
+            self.tune(folder)
+
+    def tune(self, folder):
+        tune_once(), lose_once(folder)
+
+    def weight(self):
+        return weight()
+
+
+def outlasting_a_loss(call):
+    try:
+        return dl.get(call())
+    except dl.ActorDiedError:
+        return dl.get(call())
+
+
+@TWICE
+def test_an_actor_that_is_built_again_starts_where_it_first_did(connected, tmp_path):
+    dl.train(adding(100), workers=1, name="m")
+    tuner = dl.remote(Tuner).options(max_restarts=1).remote(tmp_path)
+    assert outlasting_a_loss(tuner.weight.remote) == 101
+
+
+@open_bug("the program's second call looks like its next round")
+def test_a_method_that_is_called_again_after_its_actors_loss_starts_where_it_first_did(connected, tmp_path):
+    dl.train(adding(100), workers=1, name="m")
+    tuner = dl.remote(Tuner).options(max_restarts=1).remote()
+    outlasting_a_loss(lambda: tuner.tune.remote(tmp_path))
+    assert weight() == 101
 
 
 FIRST_NIGHT = """import drumline as dl, numpy as np
@@ -58,27 +163,39 @@ def test_a_lost_task_that_skips_its_finished_days_goes_on_from_the_last(connecte
 
 
 TUNING = """
-def fit(gang):
-    gang.track(w=(w := np.zeros(1)))
-    w += 1
+def tune(amount=1, rows=None, loads=False):
+    def fit(gang):
+        gang.track(w=(w := np.zeros(1)))
+        w += amount + (dl.load_checkpoint("m").state["w"] if loads else 0)
+    dl.train(fit, rows and dl.range(rows), workers=1, name="m", init_from=None if loads else "m")
 
-def tune():
-    dl.train(fit, workers=1, name="m", init_from="m")
+class Tuner:
+    def tune(self):
+        tune()
 
-def night():
-    dl.get(dl.remote(tune).remote()), lose_machine()
+def in_task(*arguments):
+    dl.get(dl.remote(tune).remote(*arguments))
+
+def night(*arguments):
+    in_task(*arguments), lose_machine()
+
+def by_an_actor():
+    dl.get(dl.remote(Tuner).remote().tune.remote()), lose_machine()
 
 answer_refusals()
 """
 ANSWER = "\nanswer(dl.load_checkpoint('m').state['w'].item())"
-TWICE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="its second try looks like its next round"
-)
 NIGHTS = {
     "a key": pytest.param("dl.once('tune', night)", 101, marks=TWICE),
-    "no key": pytest.param("night()", 101, marks=TWICE),
-    "marks with no loop": ("(top / f'day {again}').touch(), night()", 102),
+    "an actor under a key": pytest.param("dl.once('tune', by_an_actor)", 101, marks=TWICE),
+    "two keys": pytest.param("dl.once('a', in_task), dl.once('b', night)", 102, marks=TWICE),
+    "the next key": ("dl.once('a', in_task), lose_machine(), dl.once('b', in_task)", 102),
+    "marks with no loop": ("night(1, 3 + again)", 102),
     "marks": ("for day in 'ab':\n    (top / day).exists() or ((top / day).touch(), night())", 102),
+    "a marked stage": ("again or night(1, 3)\nin_task(2, 3)", 103),
+    "a function that loads the name": pytest.param(
+        "dl.once('tune', lambda: night(1, 3, True))", 101, marks=open_bug("only init_from is looked at")
+    ),
 }
 
 
@@ -86,6 +203,24 @@ NIGHTS = {
 def test_a_restarted_programs_task_is_not_trained_on_its_own_result(cluster, night, expected):
     cluster.run(FIRST_NIGHT)
     assert answer_of(cluster, TUNING + night + ANSWER) == [expected]
+
+
+@TWICE
+@pytest.mark.parametrize("night", ["night()", "by_an_actor()"])
+def test_without_a_key_it_is_refused(cluster, night):
+    cluster.run(FIRST_NIGHT)
+    assert "checkpoints delete r2" in str(answer_of(cluster, TUNING + night + ANSWER))
+
+
+@TWICE
+def test_a_mended_retry_of_a_task_goes_on_once_its_first_result_is_deleted(cluster, submit):  # noqa: F811
+    cluster.run(FIRST_NIGHT)
+    program = f"{TUNING}sys.excepthook = lambda _, error, __: (answer(str(error)), os._exit(3))\n"
+    program += f"RATE = {{}}\nin_task(RATE, 3){ANSWER}"
+    assert submit(program.replace("{}", "1")) == [101]
+    assert "checkpoints delete r2" in str(submit(program.replace("{}", "2")))
+    cluster.cli("checkpoints", "delete", "r2")
+    assert submit(program.replace("{}", "2")) == [102]
 
 
 def test_a_task_that_runs_for_its_lost_result_does_not_take_the_name(make_cluster, tmp_path):

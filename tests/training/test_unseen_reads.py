@@ -155,6 +155,14 @@ UNNOTICED = {
     "with its input overwritten": "import subprocess\ndef rate():\n"
     "    count = open(path('.count')).read()\n    open(path('.count'), 'w').write(count + 'x')\n"
     "    return int(subprocess.check_output(['cat', path()]))",
+    "sqlite, with a file written": READERS["sqlite"].replace(
+        "lambda:", "lambda: 0 * open(path('.count'), 'w').write('') +"
+    ),
+    "duckdb, with a file written": READERS["duckdb"].replace(
+        "lambda:", "lambda: 0 * open(path('.count'), 'w').write('') +"
+    ),
+    "sqlite in a task": READERS["sqlite"].replace("rate =", "read =")
+    + "\nimport drumline as dl\nrate = lambda: dl.get(dl.remote(read).remote())",
 }
 
 
@@ -165,7 +173,11 @@ def test_an_edit_that_no_watch_covers_is_not_missed(cluster, night, reader):
     found = []
     for rate in 1, 2:
         (cluster.work / "rate 7").write_text(f"{rate}\n")
-        found.append(night(BOTH, {"model.py": PATH + reader + FUNCTIONS})[0])
+        sqlite3.connect(cluster.work / "rate 7.db").execute(
+            f"pragma user_version = {rate}"
+        ).connection.close()
+        program = "import model\nanswer(*dl.train(model.fit, workers=1, name='night').values)"
+        found += night(program, {"model.py": PATH + reader + FUNCTIONS})
     assert found == [1, 2]
 
 
