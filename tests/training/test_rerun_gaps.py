@@ -121,16 +121,6 @@ def test_a_stage_that_the_program_skips_keeps_its_file(cluster):
     assert answer_of(cluster, f"{STAGES}{program}answer(np.load(top / 'w.npy').item())") == [2]
 
 
-@open_bug("the program's warm start keeps its first answer, though a task has trained that name since")
-def test_a_stage_is_trained_again_once_a_task_has_trained_its_start_again(submit):  # noqa: F811
-    program = """
-dl.get(dl.remote(stage).remote(WEIGHT))
-dl.train(lambda gang: gang.track(w=np.zeros(1)), workers=1, name="tuned", init_from="m")
-answer(dl.load_checkpoint("tuned").state["w"].item())
-"""
-    assert [submit(STAGES + program.replace("WEIGHT", weight)) for weight in "12"] == [[1], [2]]
-
-
 @open_bug("nobody is there to mend a history after a lost machine, so only the tracked start is compared")
 def test_a_restart_with_a_new_start_time_does_not_blend_in_its_own_result(cluster):
     np.save(cluster.work / "w.npy", [100.0])

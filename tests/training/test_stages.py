@@ -96,3 +96,33 @@ for weight in 1, 2:
 lose_machine(), answer(*seen)
 """
     assert answer_of(cluster, program) == [1, 2]
+
+
+BASES = {
+    "numpy": "base = stage",
+    "torch": """import torch
+def base(weight):
+    def fit(gang):
+        torch.manual_seed(0)
+        gang.track(w=np.array([weight]), model=(model := torch.nn.Linear(2, 1)))
+        gang.track(optimizer=(optimizer := torch.optim.Adam(model.parameters())))
+        for epoch in gang.epochs(2):
+            model(torch.ones(1, 2)).sum().backward(), optimizer.step()
+    dl.train(fit, workers=1, name="m")
+""",
+}
+
+
+@pytest.mark.parametrize("library", BASES)
+def test_a_stage_is_trained_again_once_a_task_has_changed_its_start(submit, library):  # noqa: F811
+    pytest.importorskip(library)
+    submit(f"{STAGES}stage(7), answer()", key="last night")
+    program = f"""{STAGES}{BASES[library]}
+before = {WEIGHT}
+dl.get(dl.remote(base).remote(RATE))
+dl.train(lambda gang: gang.track(w=np.zeros(1)), workers=1, name="tuned", init_from="m")
+tuned = dl.load_checkpoint("tuned")
+answer(before, {WEIGHT}, tuned.state["w"].item(), tuned.run)
+"""
+    found = [submit(f"RATE = {rate}{program}") for rate in (1.0, 1.0, 2.0, 2.0)]
+    assert found == [[7, 1, 1, "r3"]] * 2 + [[7, 2, 2, "r6"]] * 2

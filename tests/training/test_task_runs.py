@@ -27,9 +27,6 @@ def open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-TWICE = pytest.mark.xfail(strict=True, reason="its second try looks like its next round")
-
-
 def tune_once(rows=None, amount=1):
     dl.train(adding(amount), rows, workers=1, name="m", init_from="m")
 
@@ -56,8 +53,8 @@ def by_hand():
 @pytest.mark.parametrize(
     "work",
     [
-        pytest.param(two_rounds, marks=TWICE),
-        pytest.param(two_stages, marks=TWICE),
+        two_rounds,
+        two_stages,
         pytest.param(by_hand, marks=open_bug("with another value, it looks like the next round")),
     ],
 )
@@ -82,7 +79,6 @@ REFUSED = {
 }
 
 
-@TWICE
 @pytest.mark.parametrize("work", REFUSED.values(), ids=REFUSED)
 def test_a_lost_task_is_refused_what_may_be_its_next_round_or_its_last(connected, tmp_path, work):
     dl.train(adding(100), workers=1, name="m")
@@ -129,7 +125,6 @@ def outlasting_a_loss(call):
         return dl.get(call())
 
 
-@TWICE
 def test_an_actor_that_is_built_again_starts_where_it_first_did(connected, tmp_path):
     dl.train(adding(100), workers=1, name="m")
     tuner = dl.remote(Tuner).options(max_restarts=1).remote(tmp_path)
@@ -186,9 +181,9 @@ answer_refusals()
 """
 ANSWER = "\nanswer(dl.load_checkpoint('m').state['w'].item())"
 NIGHTS = {
-    "a key": pytest.param("dl.once('tune', night)", 101, marks=TWICE),
-    "an actor under a key": pytest.param("dl.once('tune', by_an_actor)", 101, marks=TWICE),
-    "two keys": pytest.param("dl.once('a', in_task), dl.once('b', night)", 102, marks=TWICE),
+    "a key": ("dl.once('tune', night)", 101),
+    "an actor under a key": ("dl.once('tune', by_an_actor)", 101),
+    "two keys": ("dl.once('a', in_task), dl.once('b', night)", 102),
     "the next key": ("dl.once('a', in_task), lose_machine(), dl.once('b', in_task)", 102),
     "marks with no loop": ("night(1, 3 + again)", 102),
     "marks": ("for day in 'ab':\n    (top / day).exists() or ((top / day).touch(), night())", 102),
@@ -205,14 +200,12 @@ def test_a_restarted_programs_task_is_not_trained_on_its_own_result(cluster, nig
     assert answer_of(cluster, TUNING + night + ANSWER) == [expected]
 
 
-@TWICE
 @pytest.mark.parametrize("night", ["night()", "by_an_actor()"])
 def test_without_a_key_it_is_refused(cluster, night):
     cluster.run(FIRST_NIGHT)
     assert "checkpoints delete r2" in str(answer_of(cluster, TUNING + night + ANSWER))
 
 
-@TWICE
 def test_a_mended_retry_of_a_task_goes_on_once_its_first_result_is_deleted(cluster, submit):  # noqa: F811
     cluster.run(FIRST_NIGHT)
     program = f"{TUNING}sys.excepthook = lambda _, error, __: (answer(str(error)), os._exit(3))\n"
@@ -295,3 +288,15 @@ ref = dl.remote(tune).remote
 answer_refusals(), answer(*{call})
 """
     assert answer_of(cluster, program) == [4, 4950]
+
+
+def test_an_actor_that_is_built_again_does_not_undo_what_was_trained_since(connected, tmp_path):
+    (tmp_path / "lost").touch()
+    dl.train(adding(100), workers=1, name="m")
+    tuner = dl.remote(Tuner).options(max_restarts=1).remote(tmp_path)
+    dl.get(tuner.weight.remote()), (tmp_path / "lost").unlink()
+    with pytest.raises(dl.ActorDiedError):
+        dl.get(tuner.tune.remote(tmp_path))
+    with pytest.raises(dl.Error, match="may be its own result"):
+        dl.get(tuner.weight.remote())
+    assert weight() == 102

@@ -148,7 +148,7 @@ def train(
     )
 
     with session_to_train(name, resume) as session:
-        finished = run_call(session, fn, spec)
+        finished = run_call(session, fn, spec, _initial_state)
     values = [unpack(value, finished.pieces) for value in finished.values]
     table = finished.metrics.columns()
     metrics = pl.DataFrame(table, dict.fromkeys(table, pl.Float64) | {"step": pl.Int64})

@@ -20,6 +20,7 @@ from drumline.data.reruns.description import parts_of
 from drumline.data.reruns.fresh_names import digest_without, fresh_names
 from drumline.runtime.ownership import is_users
 from drumline.runtime.reruns import once
+from drumline.runtime.tasks import runner
 
 _COMPREHENSIONS = ast.ListComp, ast.SetComp, ast.DictComp, ast.GeneratorExp
 _PLAIN = str, numbers.Number, dt.date, os.PathLike
@@ -45,6 +46,8 @@ def current_round() -> Round:
 def round_at(frame: FrameType | None, stops_at_keys: bool) -> Round:
     loops: list[list[Any]] = []
     while frame and not (stops_at_keys and frame.f_globals is vars(once)):
+        if frame.f_globals is vars(runner):  # A task began here.
+            break
         if is_users(frame.f_globals.get("__name__")):
             for names, counter, only_dates in _loops_at(frame):
                 variables = frame.f_globals | dict(frame.f_locals)

@@ -85,6 +85,11 @@ class Coordinator:
         self._is_old = False  # Release 0.1.0 or 0.2.0 began the run.
         self._workers = spec.workers  # Of the newest generation.
 
+    @property
+    def run_id(self) -> str:
+        """Once the run has been opened."""
+        return self._progress.run
+
     async def run(self) -> FinishedRun:
         try:
             run = await self._find_run()

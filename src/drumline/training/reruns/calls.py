@@ -24,11 +24,13 @@ from drumline.runtime.reruns.stages import note_worker_run, stages_of
 from drumline.runtime.session import Session
 from drumline.runtime.session_calls import call_in_session
 from drumline.runtime.tasks import runner
+from drumline.runtime.tasks.notes import place_of
 from drumline.training.driver.coordinator import Coordinator, FinishedRun, OtherRunError
 from drumline.training.driver.inputs import Inputs
 from drumline.training.driver.old_runs import naming_misread_file
 from drumline.training.driver.run_state import TrainCall, TrainSpec
 from drumline.training.member.own_results import own_result_error
+from drumline.training.messages import InitialState
 from drumline.training.repeats import (
     SUMMARISED_STEPS,
     Differs,
@@ -44,9 +46,12 @@ from drumline.training.reruns.notes import TrainNote
 from drumline.training.reruns.task_runs import train_in_task
 from drumline.training.reruns.trials import FirstStepsNote, repeat_end, repeat_first_steps
 from drumline.training.reruns.uses import UsesWatch, uses_of
+from drumline.training.reruns.warm_tasks import ReadStart, WarmRun
 
 
-def run_call(session: Session, fn: Callable[..., object], spec: TrainSpec) -> FinishedRun:
+def run_call(
+    session: Session, fn: Callable[..., object], spec: TrainSpec, read_start: ReadStart
+) -> FinishedRun:
     """Go on with this call's run if an earlier attempt began it, and otherwise begin one."""
     log = job_log_of(session)
     if log.is_kept:
@@ -54,7 +59,13 @@ def run_call(session: Session, fn: Callable[..., object], spec: TrainSpec) -> Fi
     _check_name(spec)
 
     def train(ended_run: str | None) -> FinishedRun:
-        finished = session.run(_coordinate(session, TrainCall(log.new_index(), ended_run), spec))
+        call, task = TrainCall(log.new_index(), ended_run), runner.running
+        # A gang repeats its steps by rules of its own.
+        if task and isinstance(spec.initial, InitialState) and not (ended_run or place_of(task)):
+            warm = WarmRun(task, fn, spec, read_start)
+            finished = session.run(_coordinate(session, call, warm.spec, warm.watch))
+        else:
+            finished = session.run(_coordinate(session, call, spec))
         if spec.name and in_worker() and not ended_run:
             call_in_session(None, note_worker_run, spec.name, finished.artifact.owner)
         return finished

@@ -1,6 +1,7 @@
 """A checkpoint's name gives a program that starts again the run that it gave the first time."""
 
 import functools
+import itertools
 import linecache
 import sys
 import threading
@@ -19,11 +20,15 @@ from drumline.data.reruns.loaded_models import find, loaded_models_of, own_quest
 from drumline.data.reruns.queries import QueriesNote
 from drumline.data.reruns.rounds import current_round, round_at
 from drumline.errors import DataLostError, Error, ResumeError
-from drumline.protocol.control_messages import FindCheckpoint
+from drumline.protocol.control_messages import FindCheckpoint, SavedCheckpoint
 from drumline.runtime.ownership import is_users
 from drumline.runtime.reruns.job_log import JobLog
 from drumline.runtime.reruns.retries import last_end
+from drumline.runtime.reruns.stages import stages_of
+from drumline.runtime.tasks import runner
 from drumline.runtime.tasks.notes import current_keys
+from drumline.training.checkpoints.format import Packed
+from drumline.training.checkpoints.reader import CheckpointReader, read_with_retries
 from drumline.training.reruns import upgrades
 from drumline.training.reruns.notes import TrainNote
 from drumline.training.reruns.uses import UsesNote
@@ -43,6 +48,7 @@ class LoadNote(Struct, frozen=True, tag="load 1"):
     answers: list[tuple[str, int]] = []  # A run's id, or none, and how often in a row it was given.
     places: set[str] = set()  # From which the program asked it.
     given_at: float = 0  # For a worker's question.
+    answered_at: float = 0  # When the program's question last got a new answer.
 
     @property
     def question(self) -> _Question:
@@ -74,7 +80,7 @@ class Loads:
         """The id of a run, or an empty string."""
         log = self._log
         fresh = LoadNote(name, log.last_run.get(name, -1), is_warm_start, current_keys.get())
-        lines = _calling_place(sys._getframe())  # Release 0.4.0 kept only these.
+        lines = calling_place(sys._getframe())  # Release 0.4.0 kept only these.
         place = f"{lines} {current_round().values[:12]}"
         with self._lock:
             index, note = self._noted.get(fresh.question) or (log.new_index(), fresh)
@@ -88,8 +94,11 @@ class Loads:
                     raise DataLostError(f"{name!r} gave this job run {deleted}, whose checkpoint is deleted")
                 note.answers.clear()
                 passed_over = [call.run for call in log.unclaimed if call.run and call.index > index]
-            for run, times in note.answers:
+            for at, (run, times) in enumerate(note.answers):
                 if (left := left - times) <= 0:
+                    if note.answered_at < last_end() and self._is_trained_anew(name, run):
+                        note.answers[at:] = [(run, given)] if (given := times + left - 1) else []
+                        break
                     is_elsewhere = note.places and note.places.isdisjoint((place, lines))
                     if is_elsewhere and self._has_finished_since(name, index):
                         doubt = "This load is at another place or in another round, so it may mean either"
@@ -111,7 +120,7 @@ class Loads:
                 note.answers[-1] = run, note.answers[-1][1] + 1
             elif len(note.answers) < MOST_ANSWERS:
                 note.answers.append((run, 1))
-            self._noted[fresh.question] = index, note
+            self._noted[fresh.question] = index, (note := replace(note, answered_at=time.time()))
             log.note(index, note)
             return run
 
@@ -137,7 +146,7 @@ class Loads:
             return self._find(question)
         frame = sys._current_frames().get(threading.main_thread().ident or 0)
         now = round_at(frame, stops_at_keys=False)
-        place = f"a worker at {_calling_place(frame)} {now.values[:12]}"
+        place = f"a worker at {calling_place(frame)} {now.values[:12]}"
         with self._lock:
             if log.own_run(name) and log.last_run[name] not in log.unfinished:
                 return self._own_round(name, place, is_for_query)
@@ -207,6 +216,26 @@ class Loads:
             without = [call.run or "" for call in ahead if call.state == "open" or is_gone]
             return self._find(replace(question, without=without))
         return first
+
+    def _is_trained_anew(self, name: str, run: str) -> bool:
+        """Whether a task or actor has just given the name another model. One with the same bits is none."""
+        newest = stages_of(self._log).last_by_workers(0).get(name, run)
+        return newest != run and self._model_of(newest) not in (None, self._model_of(run))
+
+    def _model_of(self, run: str) -> tuple[int, dict[str, Packed]] | None:
+        session = self._log.session
+
+        async def saved() -> SavedCheckpoint:
+            if not (found := await session.leader.call(FindCheckpoint(run, is_id=True))):
+                raise DataLostError(f"the checkpoint of run {run} has been deleted")
+            return found
+
+        async def read(reader: CheckpointReader) -> tuple[int, dict[str, Packed]]:
+            return reader.manifest.position.step, reader.manifest.ranks[0].tracked
+
+        return (
+            session.run(read_with_retries(session, saved, read)) if run and not self._is_gone(run) else None
+        )
 
     def _find(self, question: FindCheckpoint) -> str:
         return artifact.owner if (artifact := find(self._log, question)) else ""
@@ -285,9 +314,11 @@ def _passed_over(name: str, doubt: str) -> ResumeError:
     )
 
 
-def _calling_place(innermost: FrameType | None) -> str:
+def calling_place(innermost: FrameType | None) -> str:
     """A digest of the user's lines that are running. Their numbers would change with any edit above them."""
-    stack = traceback.walk_stack(innermost)
+    stack = itertools.takewhile(
+        lambda at: at[0].f_globals is not vars(runner), traceback.walk_stack(innermost)
+    )
     own = [(frame.f_code, line) for frame, line in stack if is_users(frame.f_globals.get("__name__"))]
     return digest_of([(code.co_qualname, linecache.getline(code.co_filename, line)) for code, line in own])[
         :12

@@ -22,14 +22,14 @@ _returned: dict[str, tuple[TaskSpec, str]] = {}  # By name, the first run that a
 
 def train_in_task(call: TaskSpec, name: str, train: Callable[[str | None], FinishedRun]) -> FinishedRun:
     """`train` gets the ended run to return, if there is one."""
-    recalled = _ask(call, b"")
+    recalled = ask(call, b"")
     after = len(_finished(recalled.present, name))
     ended = [each.run for each in _finished(recalled.earlier, name) if each.after == after]
     _returned.pop(name, None)
     if is_given := bool(ended) and recalled.had_finished:
         _returned[name] = call, ended[-1]
     finished = train(ended[-1] if is_given else None)
-    _ask(call, pickle.dumps(_Finished(name, after, finished.artifact.owner)))
+    ask(call, pickle.dumps(_Finished(name, after, finished.artifact.owner)))
     return finished
 
 
@@ -43,7 +43,7 @@ def _finished(notes: list[bytes], name: str) -> list[_Finished]:
     return [note for note in map(pickle.loads, notes) if type(note) is _Finished and note.name == name]
 
 
-def _ask(call: TaskSpec, note: bytes) -> Recalled:
+def ask(call: TaskSpec, note: bytes) -> Recalled:
     [answer] = worker_client().ask(NoteForReruns(0, call.id, note, ""))
     assert answer
     recalled: Recalled = pickle.loads(answer.data)
