@@ -143,7 +143,7 @@ answer(weight().item())
 
 
 @open_bug("the copy of the later stage's file is lost with the program")
-@pytest.mark.parametrize("path", ["'w.npy'"])
+@pytest.mark.parametrize("path", ["'w.npy'", "f'{top}/w.npy'"])
 def test_a_second_loss_between_two_stages_leaves_the_later_ones_file(cluster, path):
     program = f"""path = {path}
 stage = lambda weight: dl.train(lambda gang: np.save(path, [weight]), workers=1, name="m").steps
