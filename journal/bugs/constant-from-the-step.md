@@ -7,7 +7,7 @@
 **Cause.** Set-up runs again, and sees the step that the generation goes on from.
 
 **Fix.** If set-up has read the step, checkpoints keep its integers, and a restart takes back each that has moved just as the step
-has. A plain copy is left, and so is a list that set-up sliced by the step. Taking back the copies, multiples and floats that the loop
+has, [if nothing else differs](pinned-integer-parted-from-its-table.md). A plain copy is left. Taking back the copies, multiples and floats that the loop
 reads was tried and undone: it parted `start` from `left = total - start` and from `table[start:]`, and took any float that had
 been 0 for a multiple. Showing set-up step 0 in a restart was rejected: the manual
 says otherwise, and `if gang.step == 0:` there may clear a log. A number that is any other function of the step still moves.

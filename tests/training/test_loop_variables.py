@@ -53,7 +53,7 @@ def test_a_checkpoint_in_mid_epoch_has_the_weights_that_a_helper_will_return(kee
 
 def test_a_constant_from_the_step_is_the_same_after_restarts_and_new_in_a_resume():
     def fit(gang, epochs):
-        began_at, ends, early = gang.step, {"warm-up": gang.step + 10}, 0
+        ends, early = {"warm-up": gang.step + 10}, 0
         decay_from = gang.step + 8
         for epoch in gang.epochs(epochs):
             for _ in epoch.batches(5):
@@ -63,10 +63,10 @@ def test_a_constant_from_the_step_is_the_same_after_restarts_and_new_in_a_resume
                         time.sleep(0.02)
                     os._exit(1)
                 early += (gang.step < decay_from) + 100 * (gang.step < ends["warm-up"])
-        return early, began_at
+        return early, gang.generation
 
-    assert train(lambda gang: fit(gang, 1), "constant")[0] == (1008, 8)
-    assert train(lambda gang: fit(gang, 2), "constant", resume=True)[0] == (2016, 12)
+    assert train(lambda gang: fit(gang, 1), "constant")[0] == (1008, 2)
+    assert train(lambda gang: fit(gang, 2), "constant", resume=True)[0] == (2016, 0)
 
 
 def test_an_iterator_over_a_dicts_values_sees_later_changes():
@@ -194,3 +194,34 @@ def test_a_float_that_was_zero_takes_its_new_value_though_set_up_read_the_step()
         return began_at, used
 
     assert train(fit, "zero")[0] == (4, 0.5)
+
+
+def test_an_integer_from_set_ups_step_stays_with_all_that_was_made_of_it():
+    def with_a_table(gang):
+        first, seen = gang.step + 1, []
+        numbers = np.arange(first, 13)
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(5):
+                crash_once_saved(gang, "with_a_table", 4)
+                seen.append(int(numbers[gang.step + 1 - first]))
+        return seen
+
+    def with_a_copy(gang):
+        start, first, seen = gang.step, gang.step + 1, []
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(5):
+                crash_once_saved(gang, "with_a_copy", 4)
+                seen.append(gang.step + first - start)
+        return seen
+
+    def with_a_tuple(gang):
+        first, seen = gang.step + 1, []
+        span = first + 1, 12
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(5):
+                crash_once_saved(gang, "with_a_tuple", 4)
+                seen.append(gang.step + span[0] - first)
+        return seen
+
+    for fit in (with_a_table, with_a_copy, with_a_tuple):
+        assert train(fit, fit.__name__)[0] == list(range(1, 13))

@@ -1,6 +1,7 @@
 """Wrong results and failures of the training loop that the README lists as known issues."""
 
 import sys
+import time
 
 import numpy as np
 import polars as pl
@@ -241,3 +242,17 @@ def test_a_warm_up_that_counts_from_set_ups_step_is_the_same_after_a_restart():
         return early
 
     or_refused(lambda: train(fit, "copy"), 8)
+
+
+@known("whatever else set-up makes anew may have been made of that integer")
+@pytest.mark.parametrize("other", ["copy", "clock"])
+def test_an_integer_from_set_ups_step_is_taken_back_beside_another_new_value(other):
+    def fit(gang):
+        began, decay_from, early = gang.step if other == "copy" else time.time(), gang.step + 8, 0
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(5):
+                crash_once_saved(gang, f"beside a {other}", 4)
+                early += gang.step < decay_from
+        return early, began
+
+    assert train(fit, f"beside a {other}")[0][0] == 8

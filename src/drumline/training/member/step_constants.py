@@ -1,23 +1,39 @@
 """Integers that set-up computes from `gang.step`, such as a warm-up's end. A restart must not move them."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from typing import Any
 
-from drumline.training.member.carried.marks import leaves_of, put_in_slot
+from xxhash import xxh3_64_intdigest
+
+from drumline.training.member.carried.marks import leaves_of, marks_of, put_in_slot
 
 Integers = tuple[int, dict[str, int]]  # The step that set-up saw, and its integers by name.
+_REST = "<all other values>"  # Their digest is one more integer.
 
 
-def pin(variables: dict[str, Any], step: int, first: Integers | None, exempt: Collection[int]) -> Integers:
-    """Take back each integer that has moved just as the step has. Returns `first`, for checkpoints."""
-    leaves = {name: leaf for name, leaf in leaves_of(variables, {}).items() if type(leaf.value) is int}
+def pin(
+    variables: dict[str, Any],
+    fixed: Mapping[str, Any],
+    step: int,
+    first: Integers | None,
+    exempt: Collection[int],
+) -> Integers:
+    """Take back the integers that have moved just as the step has. Returns `first`, for checkpoints.
+
+    That is done only if it gives the first set-up's state. Anything else that differs may be made of them.
+    """
+    leaves = leaves_of(variables, fixed)
+    now = {name: leaf.value for name, leaf in leaves.items() if type(leaf.value) is int}
+    rest = marks_of({name: leaf for name, leaf in leaves.items() if name not in now})
+    now[_REST] = xxh3_64_intdigest(repr(sorted(rest.values())).encode())
     if not first:
-        return step, {name: leaf.value for name, leaf in leaves.items()}
-    sliced = {name.rpartition(".")[0] for name in first[1].keys() - leaves.keys() if name.count(".") > 1}
-    for name, leaf in leaves.items():
-        if name.rpartition(".")[0] in sliced:  # As in `ids[gang.step :]`, whose entries seem to have moved.
-            continue
-        has_moved = leaf.value - first[1].get(name, leaf.value) == step - first[0] != 0
-        if has_moved and leaf.value not in exempt:
-            put_in_slot(leaf, first[1][name])
+        return step, now
+    first_step, then = first
+    if now.keys() != then.keys():
+        return first
+    moved = [name for name in now if now[name] != then[name]]
+    if all(now[name] - then[name] == step - first_step and now[name] not in exempt for name in moved):
+        taken = [name for name in moved if put_in_slot(leaves[name], then[name])]
+        for name in taken if taken != moved else ():  # One lies in a tuple, say.
+            put_in_slot(leaves[name]._replace(value=then[name]), now[name])
     return first

@@ -265,7 +265,8 @@ class StepController:
             ):
                 self._training_rows = None
                 if is_first:
-                    self._on_break(is_closing=True)
+                    with self._tracker.carrier.closing():
+                        self._on_break(is_closing=True)
 
         if is_first := not reading.batches:
             reading.batches, self._reading = self._begin_batches(epoch, size), reading
@@ -478,7 +479,8 @@ class StepController:
                 self._group.epoch += 1
                 self._end_step(rows)
         finally:
-            self._leave_epochs("exhausted")
+            with carrier.closing():
+                self._leave_epochs("exhausted")
             carrier.top = outer
 
     def _new_epochs(self) -> Generator[Epoch, None, None]:
@@ -497,7 +499,8 @@ class StepController:
             try:
                 yield epoch
             except GeneratorExit:
-                self._leave_epochs("left")
+                with self._tracker.carrier.closing():
+                    self._leave_epochs("left")
                 raise
             self._end_epoch()
         self._leave_epochs("exhausted")

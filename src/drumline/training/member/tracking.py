@@ -202,7 +202,8 @@ class Tracker:
         """Call before the loop begins, if set-up has read `gang.step`. A resume counts from its own step."""
         saved, carrier = None if self._tracked_wins else self._saved, self.carrier
         first = unpack(saved.set_up, self._pieces).get("integers") if saved and saved.set_up else None
-        self._integers = step_constants.pin(variables := carrier.variables_here(), step, first, exempt)
+        variables, fixed = carrier.variables_here(), carrier.globals_here() | self.objects
+        self._integers = step_constants.pin(variables, fixed, step, first, exempt)
         carrier.assign(variables)
 
     def enter(self, point: Point, restore: bool, source: object = None) -> None:

@@ -4,7 +4,7 @@ import contextlib
 import weakref
 from collections.abc import Callable, Collection, Hashable, Iterator, Mapping
 from dataclasses import dataclass, field
-from inspect import CO_GENERATOR, GEN_CREATED, getgeneratorstate, isroutine
+from inspect import CO_ASYNC_GENERATOR, CO_COROUTINE, CO_GENERATOR, GEN_CREATED, getgeneratorstate, isroutine
 from types import BuiltinMethodType, FrameType, GeneratorType, MethodType
 from typing import Any
 
@@ -25,6 +25,7 @@ from drumline.training.member.carried.writer import ChangeWriter
 
 LATE = "<tracked>"  # Stands for a function's name, before the names that were tracked inside the loop.
 TrackedArrays = Mapping[Path, Any]
+_RESUMABLE = CO_GENERATOR | CO_COROUTINE | CO_ASYNC_GENERATOR
 
 
 @dataclass
@@ -90,6 +91,7 @@ class Carrier:
         self._unwrapped: set[Hashable] = set()  # Call paths that were searched, and have no wrappers.
         self._counter_addresses: list[int] | None = None  # As `leaving.counters_around` found them.
         self._leaving: tuple[leaving.Exit, bool] | None = None  # With whether the batch in hand counts.
+        self._is_closing = False
         self._counting: dict[FrameType, frozenset[str]] = {}  # See `leaving.counting_frames`.
         self._numbers: dict[FrameType, dict[str, object]] = {}  # Theirs, as the step began.
         self.repeats_epoch = False  # Whether the saved state had counted the epoch that it goes on in.
@@ -102,11 +104,15 @@ class Carrier:
         module = functions[-1].f_globals.get("__name__", "__main__") if functions else None
         if module and not module.startswith("drumline."):  # A booster's loop is Drumline's own.
             count_as_users(module)
-        roots = self._variables(calls)
-        for label, frame in self._frames(calls).items():
-            if is_users(frame.f_globals.get("__name__")):
-                roots[f"{label}.<globals>"] = Globals(frame.f_globals, frame.f_code)
-        self.baseline.add(roots)
+        self.baseline.add(self._variables(calls) | self.globals_here())
+
+    def globals_here(self) -> dict[str, Globals]:
+        """Those that the user's running functions use."""
+        return {
+            f"{label}.<globals>": Globals(frame.f_globals, frame.f_code)
+            for label, frame in self._frames(frames.calls_below(self.top)).items()
+            if is_users(frame.f_globals.get("__name__"))
+        }
 
     def begin_epoch(self) -> None:
         self._epoch_calls = frames.calls_below(self.top)
@@ -163,6 +169,15 @@ class Carrier:
         """Call while the batches close."""
         running = {call.frame for call in frames.calls_below(self.top)}
         return leaving.exit_among([call for call in self._batches.first if call.frame in running])
+
+    @contextlib.contextmanager
+    def closing(self) -> Iterator[None]:
+        """For all that runs because an iterator is closed or freed, which an exception may be doing."""
+        was_closing, self._is_closing = self._is_closing, True
+        try:
+            yield
+        finally:
+            self._is_closing = was_closing
 
     @contextlib.contextmanager
     def as_if_staying(self, way_out: leaving.Exit, counts_batch: bool) -> Iterator[None]:
@@ -325,7 +340,7 @@ class Carrier:
             return {name: value for (at, _, name), value in named if at == label}
 
         self.late |= of(LATE)
-        running = {call.frame for call in frames.calls_below(self.top)}
+        running = {call.frame for call in self._calls_with_operands()}
         for label, frame in self._frames(calls).items():
             frames.write_variables(frame, of(label))
             if frame in running:
@@ -379,10 +394,25 @@ class Carrier:
             labelled[saved[depth] if is_renamed else label] = frame
         return labelled
 
+    def _calls_with_operands(self) -> list[ActiveCall]:
+        """A frame that an exception is leaving has freed its operands, and still points to its call.
+
+        So while an iterator closes, only those count that wait for a function which asked it for an item.
+        """
+        running = frames.calls_below(self.top)
+        if not self._is_closing:
+            return running
+        asked = {call.frame for call in self._epoch_calls + self._batches.first}
+        while running:
+            frame = running.pop().frame
+            if frame in asked and not frame.f_code.co_flags & _RESUMABLE:
+                break
+        return running
+
     def _variables(self, calls: list[ActiveCall]) -> dict[str, Any]:
         """The live variables, as `function.variable`."""
         variables: dict[str, Any] = {}
-        waiting = {call.frame for call in frames.calls_below(self.top) if call in calls}
+        waiting = {call.frame for call in self._calls_with_operands() if call in calls}
         for label, frame in self._frames(calls).items():
             live = frozenset().union(*(call.site.live for call in calls if call.frame is frame))
             bound = frames.read_variables(frame)
