@@ -1,4 +1,4 @@
-"""A restarted gang has the rows that its lost steps appended to a table once."""
+"""A restarted gang does not add its lost steps' rows from memory to a table again."""
 
 import pytest
 
@@ -21,6 +21,13 @@ def rewrite(change):
     if TABLE.exists():
         change(dl.read_parquet(TABLE)).write_parquet(TABLE, overwrite=True)
 
+def scale(factor, path=None):
+    factors = dl.read_parquet(path) if path else rows(factor)
+    factors = rows(0).select(key="value").join(factors.select(key=pl.col("value") * 0, by="value"), on="key")
+    rewrite(lambda old: old.with_columns(key=pl.col("value") * 0).join(factors, on="key").select(
+        value=pl.col("value") * pl.col("by")
+    ))
+
 def has_died():
     return (HERE / "died").exists()
 
@@ -36,7 +43,9 @@ def fit(gang):
 dl.train(fit, workers={workers}, checkpoint_every=1000)
 """
 ALL = [0, 1, 2, 3]
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that they are there")
+OPEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it may be a write that replaces its rows"
+)
 
 
 def run(cluster, folder, each_epoch, set_up="pass", workers=1):
@@ -120,6 +129,37 @@ def test_other_rows_than_the_lost_steps_had_are_not_passed_over(shared_cluster, 
 )
 def test_rows_are_appended_once_whatever_else_the_write_does(shared_cluster, tmp_path, each_epoch):
     assert run(shared_cluster, tmp_path, each_epoch) == ALL
+
+
+BEGIN = "has_died() or rows(1).write_parquet(TABLE)"
+TODO = pytest.mark.xfail(strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize(
+    "set_up, each_epoch, value",
+    [
+        pytest.param(BEGIN, "at >= 2 and scale(2)", 4, marks=TODO),
+        pytest.param(BEGIN, "at == 2 and (scale(2), scale(2))", 4, marks=TODO),
+        pytest.param(BEGIN, "at == 2 and (scale(2), die_once(), scale(2))", 4, marks=TODO),
+        ("rows(1).write_parquet(TABLE, overwrite=True)", "scale(2)", 16),
+        (BEGIN, "at == 2 and scale(2 + has_died())", 6),
+        (
+            f"{BEGIN}; rows(2 + has_died()).write_parquet(by := HERE / f'by{{has_died()}}')",
+            "at == 2 and scale(0, by)",
+            6,
+        ),
+        (
+            f"{BEGIN}; [pl.DataFrame({{'value': [1]}}).write_parquet(each) for each in TABLE.glob('*')]",
+            "at == 2 and scale(2)",
+            2,
+        ),
+        pytest.param(BEGIN, "scale(2)", 16, marks=OPEN),
+    ],
+)
+def test_a_rewrite_that_joins_rows_from_memory_is_made_once(
+    shared_cluster, tmp_path, set_up, each_epoch, value
+):
+    assert run(shared_cluster, tmp_path, each_epoch, set_up) == [value]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the notes of a gang end with its program")

@@ -137,6 +137,18 @@ die_once()
     assert column(folder, "price") == [100]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_the_same_rows_in_another_order_are_written_again(shared_cluster, tmp_path):
+    program = f"""
+prices = pl.DataFrame({{"price": [1, 2]}}).sort("price", descending=not is_first("{tmp_path}/ran"))
+dl.from_polars(prices).write_parquet("{tmp_path}/out", overwrite=True)
+assert not is_first("{tmp_path}/failed")
+"""
+    assert submit(shared_cluster, program, options=["--key=order"], check=False).returncode
+    submit(shared_cluster, program, options=["--key=order"])
+    assert column(tmp_path / "out", "price") == [1, 2]
+
+
 def test_a_retry_writes_again_if_some_files_have_gone(shared_cluster):
     program = """
 dl.range(30).with_columns(day=pl.col("id") % 3).write_parquet(HERE / "days", partition_by="day")
