@@ -132,15 +132,14 @@ def test_rows_are_appended_once_whatever_else_the_write_does(shared_cluster, tmp
 
 
 BEGIN = "has_died() or rows(1).write_parquet(TABLE)"
-TODO = pytest.mark.xfail(strict=True, raises=AssertionError)
 
 
 @pytest.mark.parametrize(
     "set_up, each_epoch, value",
     [
-        pytest.param(BEGIN, "at >= 2 and scale(2)", 4, marks=TODO),
-        pytest.param(BEGIN, "at == 2 and (scale(2), scale(2))", 4, marks=TODO),
-        pytest.param(BEGIN, "at == 2 and (scale(2), die_once(), scale(2))", 4, marks=TODO),
+        (BEGIN, "at >= 2 and scale(2)", 4),
+        (BEGIN, "at == 2 and (scale(2), scale(2))", 4),
+        (BEGIN, "at == 2 and (scale(2), die_once(), scale(2))", 4),
         ("rows(1).write_parquet(TABLE, overwrite=True)", "scale(2)", 16),
         (BEGIN, "at == 2 and scale(2 + has_died())", 6),
         (

@@ -137,7 +137,6 @@ die_once()
     assert column(folder, "price") == [100]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_the_same_rows_in_another_order_are_written_again(shared_cluster, tmp_path):
     program = f"""
 prices = pl.DataFrame({{"price": [1, 2]}}).sort("price", descending=not is_first("{tmp_path}/ran"))

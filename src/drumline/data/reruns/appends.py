@@ -1,4 +1,4 @@
-"""A write that adds rows from memory to the table that it reads, and keeps that table's rows as they are."""
+"""Writes that bring rows from memory to the table that they read. An append keeps the old rows."""
 
 import os
 from collections import Counter
@@ -13,8 +13,10 @@ from drumline.data.io.files import FileSource
 from drumline.data.io.listing import decode_pins
 from drumline.data.io.memory import FrameSource
 from drumline.data.io.written_names import incomplete_writes
+from drumline.data.logical.fingerprint import plan_form, settings_of, source_form
+from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.pinning import Pinned, pin
-from drumline.data.logical.plan import Concat, Filter, Plan, Repartition, Scan, Select, Sort
+from drumline.data.logical.plan import Concat, Filter, Plan, Repartition, Scan, Select, Sort, walk
 from drumline.data.output_folder import Folder
 from drumline.data.planner.query import run_query
 from drumline.data.reruns.description import digest_of, have_functions, nodes_of, request_form
@@ -27,17 +29,17 @@ class Appended(NamedTuple):
 
     rows: tuple[str, ...]
     filters: frozenset[str]
-    table: str  # The `stamps` of the files that it reads, if it reads any.
+    reads_table: bool
 
 
 class Append(NamedTuple):
     added: list[Plan]
     filters: list[Filter]
-    table: str  # It is empty for a table's first rows.
+    reads_table: bool  # A table's first rows have nothing to join.
 
     def digests(self) -> Appended:
         filters = frozenset(digest_of(each.predicate) for each in self.filters)
-        return Appended(tuple(map(_digest_of_rows, self.added)), filters, self.table)
+        return Appended(tuple(map(_digest_of_rows, self.added)), filters, self.reads_table)
 
     def keeps_its_own_rows(self) -> bool:
         """Otherwise a second such write replaces the rows of the first. It runs queries."""
@@ -58,9 +60,24 @@ def as_append(pinned: Pinned, folder: Folder) -> Append | None:
     tables = [each for each in parts if each not in added and each not in filters]
     if len(tables) > 1 or not all(is_whole_table(each, pinned, folder) for each in tables):
         return None
-    if tables and incomplete_writes(folder.files()):  # Rows have been deleted by hand.
-        return None
-    return Append(added, filters, stamps(folder, folder.before) if tables else "")
+    return Append(added, filters, bool(tables))
+
+
+def digest_of_rewrite(pinned: Pinned, folder: Folder) -> str:
+    """Of what it does to the whole table, with which other rows. It is empty if that cannot be known."""
+    nodes = list(walk(pinned.plan))
+    tables = [each for each in nodes if is_whole_table(each, pinned, folder)]
+    if not tables or have_functions([pinned.plan]) or any(isinstance(each, Materialized) for each in nodes):
+        return ""
+
+    def settings(node: Plan) -> object:
+        if not isinstance(node, Scan):
+            return list(settings_of(node).values())
+        if isinstance(source := node.source, FileSource):
+            return source_form(source), None if node in tables else pinned.pins[source]
+        return _digest_of_rows(node)
+
+    return digest_of([plan_form(pinned.plan, settings), folder.partition_by])
 
 
 def stamps(folder: Folder, entries: Iterable[Entry]) -> str:
@@ -75,7 +92,8 @@ def is_whole_table(node: Plan, pinned: Pinned, folder: Folder) -> bool:
         return False
     paths = [file.path for file in decode_pins(pinned.pins[node.source])]
     old = (path for path in folder.files() if path.endswith(".parquet"))
-    return all(map(folder.replaces, paths)) and _names(paths) == _names(old)
+    is_complete = not incomplete_writes(paths)  # Or rows have been deleted by hand.
+    return is_complete and all(map(folder.replaces, paths)) and _names(paths) == _names(old)
 
 
 def _parts(node: Plan) -> Iterator[Plan]:

@@ -5,9 +5,10 @@ marks in the files' names.
 """
 
 import contextlib
+import itertools
 import os
 import pickle
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
 from drumline.data.io.written_names import marks_in, tag_in
@@ -15,7 +16,7 @@ from drumline.data.logical.pinning import Pinned
 from drumline.data.logical.plan import Plan
 from drumline.data.output_folder import Folder
 from drumline.data.reruns import marks
-from drumline.data.reruns.appends import Appended, as_append, stamps
+from drumline.data.reruns.appends import Appended, as_append, digest_of_rewrite, stamps
 from drumline.data.reruns.description import describe, frame_sources, request_form
 from drumline.data.reruns.rewrites import only_compacts, pinned_listings
 from drumline.data.reruns.write_history import note_workers_write
@@ -35,6 +36,13 @@ class _Source(NamedTuple):
     is_changed: bool  # On the way, by more than a compaction.
 
 
+class _Table(NamedTuple):
+    """A folder that has the files of one write. It is also noted after that write, if its process lives."""
+
+    tag: str
+    stamps: str
+
+
 class _Note(NamedTuple):
     folder: str
     tag: str
@@ -45,14 +53,9 @@ class _Note(NamedTuple):
     generation: int
     turn: object  # In a gang, what a later generation's write has too if it repeats this one.
     place: list[int]
-    appended: Appended | None  # Likewise only in a gang.
-
-
-class _Left(NamedTuple):
-    """What an append left in its folder. It is missing if its process ended with the commit."""
-
-    tag: str
-    stamps: str
+    appended: Appended | None  # This and the rest are only for a gang's writes too.
+    rewrite: str
+    table: _Table | None  # That it reads whole, and replaces.
 
 
 class TaskWrite:
@@ -76,10 +79,15 @@ class TaskWrite:
         self._changes_old_rows = self._is_rewrite and not (place and frames)
         is_compaction = not is_changing and any(map(folder.replaces, paths))
         self._append = as_append(pinned, folder) if place else None
-        read, appended = set(map(tag_in, paths)), self._append.digests() if self._append else None
+        rewrite = digest_of_rewrite(pinned, folder) if place and frames else ""
+        table = None
+        if (rewrite or (self._append and self._append.reads_table)) and len(self._in_folder) == 1:
+            table = _Table(min(self._in_folder), stamps(folder, folder.before))
+        appended = self._append.digests() if self._append else None
         self._note = _Note(
-            folder.url, tag, read, frames, is_compaction, sources - own, generation, turn, place, appended
-        )
+            folder.url, tag, set(map(tag_in, paths)), frames, is_compaction, sources - own, generation, turn,
+            place, appended, rewrite, table,
+        )  # fmt: skip
         self._recalled: Recalled = _ask(NoteForReruns(0, call.id, pickle.dumps(self._note), tag))
         self._earlier = _of_writes(self._recalled.earlier)
         self._present = _of_writes(self._recalled.present)
@@ -102,19 +110,12 @@ class TaskWrite:
         """Whether the task is run only for its lost result. Others may have written to the folder since."""
         return self._recalled.had_finished and bool(self._here and self._in_folder - _tags_of(self._present))
 
-    def pass_over_if_appended(self) -> bool:
-        """Whether the table has this write's rows already, from a lost run of the same step."""
-        note, append = self._note, self._append
-        if not (append and append.added and append.table):
-            return False
-        made = [each for each in self._appends_in_table() if each.generation < note.generation]
-        twins = [each for each in reversed(made) if _is_twin(each, note)]
-        # A step may append the same rows twice, and so may two ranks.
-        turn = sum(_is_twin(each, note) for each in self._present)
-        if turn >= len(twins) or not append.keeps_its_own_rows():
-            return False
-        self._tell_the_program(twins[turn])
-        return True
+    def pass_over_if_in_table(self) -> bool:
+        """Whether the table has this write's rows from memory already, from a lost run of the same step."""
+        twin = self._twin_at_the_end() or self._twin_among_appends()
+        if twin:
+            self._tell_the_program(twin)
+        return bool(twin)
 
     def check_repeatable(self) -> None:
         if self._changes_old_rows and self._mark.follows_any(self._inherited):
@@ -132,10 +133,10 @@ class TaskWrite:
 
     def note_made(self) -> None:
         self._tell_the_program(self._note)
-        if self._append:
+        if self._append or self._note.rewrite:
             with contextlib.suppress(OSError):  # The write has been made all the same.
                 own = [each for each in self._folder.entries() if tag_in(each.path) == self._note.tag]
-                left = _Left(self._note.tag, stamps(self._folder, own))
+                left = _Table(self._note.tag, stamps(self._folder, own))
                 _ask(NoteForReruns(0, self._call, pickle.dumps(left), ""))
 
     def _tell_the_program(self, note: _Note) -> None:
@@ -143,19 +144,51 @@ class TaskWrite:
         if scope := self._mark.scope:
             call_in_session(None, note_workers_write, note.folder, note.tag, note.read, scope)
 
-    def _appends_in_table(self) -> Iterator[_Note]:
-        """The table's last writes, newest first, as far back as none dropped a row that this one keeps."""
-        own = self._note.appended
-        assert own
+    def _twin_at_the_end(self) -> _Note | None:
+        """If the table is as this very write left it, whatever that did."""
+        note = self._note
+
+        def is_twin(other: _Note) -> bool:
+            return (other.folder, other.place, other.rewrite) == (note.folder, note.place, note.rewrite)
+
+        return (
+            self._twin(itertools.takewhile(is_twin, self._last_writes()), is_twin) if note.rewrite else None
+        )
+
+    def _twin_among_appends(self) -> _Note | None:
+        """If no write since has dropped a row that this one keeps."""
+        note, append, ours = self._note, self._append, self._note.appended
+        if not (append and ours and append.added and append.reads_table):
+            return None
+
+        def keeps_rows(other: _Note) -> bool:
+            return bool(other.appended and other.appended.filters <= ours.filters)
+
+        def is_twin(other: _Note) -> bool:
+            if not (theirs := other.appended) or (other.folder, other.place) != (note.folder, note.place):
+                return False
+            return theirs.rows == ours.rows and (theirs.filters == ours.filters or not theirs.reads_table)
+
+        twin = self._twin(itertools.takewhile(keeps_rows, self._last_writes()), is_twin)
+        return twin if twin and append.keeps_its_own_rows() else None
+
+    def _twin(self, made: Iterable[_Note], is_twin: Callable[[_Note], bool]) -> _Note | None:
+        """A step may make the same write twice, and so may two ranks, so each takes a twin of its own."""
+        twins = [each for each in made if each.generation < self._note.generation and is_twin(each)][::-1]
+        taken = sum(map(is_twin, self._present))
+        return twins[taken] if taken < len(twins) else None
+
+    def _last_writes(self) -> Iterator[_Note]:
+        """Newest first, as far back as each read the whole table, just as the one before had left it."""
         by_tag = {each.tag: each for each in self._earlier + self._present if each.folder == self._folder.url}
         notes = map(pickle.loads, self._recalled.earlier + self._recalled.present)
-        left = dict(each for each in notes if isinstance(each, _Left))
-        tags, table = self._note.read, own.table
-        while len(tags) == 1 and (last := by_tag.pop(min(tags), None)):
-            if not last.appended or last.appended.filters - own.filters or left.get(last.tag, table) != table:
+        left = dict(each for each in notes if isinstance(each, _Table))
+        table = self._note.table
+        while table and (last := by_tag.pop(table.tag, None)):
+            if left.get(table.tag, table.stamps) != table.stamps:
                 return
             yield last
-            tags, table = last.read, last.appended.table
+            table = last.table
 
     def _reads_an_earlier_runs_change(self) -> bool:
         """From the first write that this one may repeat, or from any that came after it."""
@@ -175,13 +208,6 @@ class TaskWrite:
             writers.pop()
         is_new = bool(frames) and all(each.frames != frames for each in writers)
         return is_new and not self._recalled.had_raised
-
-
-def _is_twin(other: _Note, note: _Note) -> bool:
-    theirs, ours = other.appended, note.appended
-    if not theirs or not ours or (other.folder, other.place) != (note.folder, note.place):
-        return False
-    return theirs.rows == ours.rows and (theirs.filters == ours.filters or not theirs.table)
 
 
 def _sources_of(paths: list[str], is_changing: bool) -> set[_Source]:

@@ -44,7 +44,7 @@ class WriteNote(Struct, frozen=True, tag="write 1"):
     partition_by: tuple[str, ...] = ()
     side_files: dict[str, str] = {}
     variables: dict[str, str] = {}  # A digest of each from `submit --env` that its steps name.
-    frames: str = ""  # A digest of the rows in memory that it reads, if any.
+    frames: str = ""  # A digest of the rows in memory that it reads, if any, in whatever order.
     replaces: str = ""  # A digest of the newest file that it reads and deletes, unless it only compacts.
     code: Code | None = None  # Once it has finished, if it has functions.
     loads: list[Load] = []  # Likewise.

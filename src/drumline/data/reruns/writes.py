@@ -74,7 +74,7 @@ def _write_unlogged(log: JobLog, plan: Plan, folder: Folder, overwrite: bool) ->
     if not (call := runner.running):
         return _write(log, pinned, folder, _marks_for(pinned, folder, None) + tag, overwrite)
     write = TaskWrite(call, plan, pinned, folder, tag)
-    if not write.is_made() and not write.pass_over_if_appended():
+    if not write.is_made() and not write.pass_over_if_in_table():
         write.check_repeatable()
         _write(log, pinned, folder, write.tag, overwrite, write.own_tags)
         write.note_made()
@@ -103,7 +103,7 @@ class _WriteCall:
         self._texts = parts_of(
             [settings_of(each) for each in nodes_of([plan]) if not isinstance(each, Scan)]
         ).texts
-        frames = [source.pin() for source in frame_sources(plan)]
+        frames = [source.unordered_digest() for source in frame_sources(plan)]
         variables = variable_digests(log.session.key)
         self._replaced = [] if rewrites.only_compacts(plan) else rewrites.replaced_input(plan, folder)
         # Its scope is not that of the program's tasks, whose writes the job's log does not have.
