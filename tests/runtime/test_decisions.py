@@ -56,8 +56,9 @@ def test_lineage_is_bounded_and_a_loss_beyond_it_is_an_error():
     assert ledger.value(100).failure.kind == "DataLostError"
 
 
+@pytest.mark.parametrize("nodes_return", [False, True])
 @pytest.mark.parametrize("seed", range(200))
-def test_whatever_happens_held_refs_resolve_and_nothing_leaks(seed):
+def test_whatever_happens_held_refs_resolve_and_nothing_leaks(seed, nodes_return):
     rng = random.Random(seed)
     ledger, held, made = ReferenceTable(rng.choice([3000, 10**6])), [], set()
     ids = itertools.count(1, 2)
@@ -73,7 +74,7 @@ def test_whatever_happens_held_refs_resolve_and_nothing_leaks(seed):
 
     for _ in range(150):
         some = rng.sample(held, min(len(held), rng.randrange(3)))
-        match rng.randrange(6):
+        match rng.randrange(7 if nodes_return else 6):
             case 0 | 1:
                 new = task(next(ids), some[:1] * 2, refs=tuple(some[1:]), returns=rng.randint(1, 2))
                 ledger.submit(new)
@@ -85,6 +86,9 @@ def test_whatever_happens_held_refs_resolve_and_nothing_leaks(seed):
                 held = [ref for ref in held if ref not in some]
             case 5:
                 ledger.node_died(rng.choice("abc"))
+            case 6:
+                node = rng.choice("abc")
+                ledger.node_returned(node, rng.choice([stored(node, "").stored.source, "a new store"]))
     ledger.wait(waiter := Waiter(held, len(held), False))
     while ledger.ready:
         run_one()

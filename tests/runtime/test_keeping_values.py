@@ -3,10 +3,17 @@
 import json
 import os
 import time
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
 import drumline as dl
+from drumline.protocol.control_messages import NODE_RETURN_S
+from drumline.rpc import retry
+from drumline.rpc.frames import ConnectionLostError
+from drumline.runtime.local_store import LocalStore
+from drumline.runtime.serialization import pack
 from drumline.runtime.tasks.messages import Definition, Stored, TaskSpec, Value
 from drumline.runtime.tasks.references import MAX_REBUILDS, ReferenceTable, TaskRecord, Waiter
 from tests.support.waiting import wait_for
@@ -45,6 +52,95 @@ def test_a_drain_moves_every_value_also_to_calls_that_were_made_before(make_clus
         c.kill(node)
     (c.work / "go").touch()
     assert run.wait().stdout == "ready\nTrue\n"
+
+
+def test_a_drain_does_not_wait_for_a_value_that_an_earlier_restart_lost(make_cluster):
+    c = make_cluster(nodes=3, slots=1)
+    c.start(HEAD + "    ref = dl.put(np.ones(50_000))\n    pause()").wait_for_output("ready")
+    [node] = wait_for(lambda: holders(c))
+    c.kill(node)
+    c.wait_for_node(node, "dead")
+    c.up()
+    assert "can be stopped" in c.cli("drain", node, timeout=30).stdout
+
+
+def test_a_value_does_not_settle_on_a_node_that_was_drained_while_it_was_copied(make_cluster):
+    c = make_cluster(nodes=4, slots=1)
+    program = """
+    import asyncio
+    from drumline.protocol.store_messages import CopyObjects
+    from drumline.rpc.pool import ConnectionPool
+    from drumline.runtime.tasks.references import ReferenceTable
+
+    async def slowly(pool, address, request, call=ConnectionPool.call):
+        if isinstance(request, CopyObjects) and not os.path.exists("copied"):
+            print("to", address, flush=True)
+            while not os.path.exists("copied"):
+                await asyncio.sleep(0.05)
+        return await call(pool, address, request)
+
+    def moved(table, ref, stored, record=ReferenceTable.moved):
+        print("moved onto", stored.node, flush=True)
+        record(table, ref, stored)
+
+    ConnectionPool.call, ReferenceTable.moved = slowly, moved
+    ref = dl.put(np.ones(50_000))
+    pause()
+    print(dl.get(ref).sum())
+    """
+    run = c.start(HEAD + program).wait_for_output("ready")
+    [first] = wait_for(lambda: holders(c))
+    draining = c.start_cli("drain", first)
+    address = run.wait_for_output("to 1").stdout.split()[-1]
+    [second] = [node["id"] for node in c.status()["nodes"] if node["address"] == address]
+    assert "can be stopped" in c.cli("drain", second).stdout
+    (c.work / "copied").touch()
+    assert "can be stopped" in draining.wait().stdout
+    assert f"moved onto {second}" not in run.stdout
+    c.kill(first, second)
+    (c.work / "go").touch()
+    assert run.wait().stdout.endswith("50000.0\n")
+
+
+def test_a_result_that_cannot_be_made_again_survives_a_pause_of_its_node(make_cluster):
+    c = make_cluster(nodes=3, slots=1)
+    program = """
+    dl.wait([ref := dl.remote(os.urandom).remote(500_000)])
+    pause()
+    while len(dl.connect().nodes) < 3:
+        time.sleep(0.05)
+    print(len(dl.get(ref)))
+    """
+    run = c.start(HEAD + program).wait_for_output("ready")
+    [node] = wait_for(lambda: holders(c))
+    c.pause(node)
+    c.wait_for_node(node, "dead")
+    c.resume(node)
+    c.wait_for_node(node, "alive")
+    (c.work / "go").touch()
+    assert run.wait().stdout == "ready\n500000\n"
+
+
+@pytest.mark.xfail(strict=True, reason="PyTorch's pickle holds an address in memory")
+def test_equal_tensors_have_equal_digests():
+    import torch
+
+    one, other = torch.arange(10.0), torch.arange(10.0)
+    assert b"".join(pack(one, "it")) == b"".join(pack(other, "it"))
+
+
+def test_a_program_waits_for_a_store_as_long_as_nodes_may_return(monkeypatch):
+    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
+    clock.sleep = lambda seconds: setattr(clock, "now", clock.now + seconds)
+    monkeypatch.setattr(retry, "time", clock)
+
+    def connect():
+        if clock.now < NODE_RETURN_S - 1:
+            raise ConnectionLostError("the cluster has no live node")
+        return Mock(), "a store"
+
+    monkeypatch.setattr(store := LocalStore(Mock(), Mock(), Mock(), Mock()), "_connect", connect)
+    assert store.use(lambda node, store: store) == "a store"
 
 
 def test_a_program_that_starts_after_a_drain_stores_nothing_on_that_node(make_cluster):
@@ -106,6 +202,18 @@ def test_an_input_that_is_made_again_for_many_lost_results_was_not_lost_many_tim
         table.node_died("n0")
         last = table.get(2)
     assert "again and again" in last.failure.message
+
+
+@pytest.mark.xfail(strict=True, reason="it is given up as soon as making it again has failed")
+def test_a_result_that_is_asked_for_during_its_nodes_pause_is_there_afterwards():
+    table = Table()
+    table.put(1, Value(stored=Stored("n1", "", "1", 1, "")))
+    table.add(2, needs=(1,))
+    table.drop([1])
+    table.node_died("n0")
+    table.get(2)
+    table.node_returned("n0", "")
+    assert table.get(2).stored
 
 
 def test_a_small_value_with_refs_inside_stays_in_the_lineage():

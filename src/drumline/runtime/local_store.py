@@ -2,11 +2,13 @@
 
 import os
 import threading
+import time
 import zlib
 from collections.abc import Callable
 from typing import TypeVar
 
 from drumline.errors import ClusterUnavailableError
+from drumline.protocol.control_messages import NODE_RETURN_S
 from drumline.protocol.store_messages import ClientGoneError
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.frames import ConnectionLostError
@@ -20,7 +22,7 @@ from drumline.storage.object_client import Store
 
 T = TypeVar("T")
 
-STORE_TIMEOUT_S = 30.0
+LEAST_WAIT_S = 30.0  # However near the caller's deadline is.
 RETRY_INTERVAL_S = 0.1
 
 
@@ -47,9 +49,10 @@ class LocalStore:
         near = own or [node for node in nodes if split_address(node.address)[0] in here] or nodes
         return near[zlib.crc32(self._cluster.caller.job.encode()) % len(near)] if near else None
 
-    def use(self, action: Callable[[NodeInfo, Store], T]) -> T:
+    def use(self, action: Callable[[NodeInfo, Store], T], deadline: float | None = None) -> T:
         """Blocks while no store is in reach. If the node goes, the action is repeated on another."""
-        for _ in attempts(STORE_TIMEOUT_S, RETRY_INTERVAL_S):
+        left_s = NODE_RETURN_S if deadline is None else max(deadline - time.monotonic(), LEAST_WAIT_S)
+        for _ in attempts(min(left_s, NODE_RETURN_S), RETRY_INTERVAL_S):
             try:
                 node, store = self._connect()
                 self._in_use.append(node.id)

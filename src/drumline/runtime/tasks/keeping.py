@@ -65,7 +65,10 @@ class ValueKeeper:
         self._full = {node: full for node, full in self._full.items() if node in nodes}
         report.remainders += [Remainder(node, text) for node in self._local_store.take_used() & nodes]
         for node in nodes:
-            if not (values := self._references.stored_on(node)):
+            values = self._references.stored_on(node)
+            if live := self._cluster.nodes.get(node):  # What an earlier store of that node had is lost.
+                values = [each for each in values if each[1].source == live.store_address]
+            if not values:
                 continue
             if self._full.get(node, set()).issuperset(each.id for each in self._targets()):
                 report.remainders.append(Remainder(node, f"{text}, for which no other node has room", True))
@@ -111,7 +114,7 @@ class ValueKeeper:
         is_copied = False
         try:
             await self._cluster.pool.call(target.address, request)
-            is_copied = self._cluster.nodes.get(target.id) == target
+            is_copied = target in self._drains.staying()  # It may have been drained meanwhile.
         finally:
             for ref, old in values:
                 new = replace(old, node=target.id, source=target.store_address)

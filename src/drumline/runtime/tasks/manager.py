@@ -230,6 +230,8 @@ class TaskManager:
         self.absent.add(died)
         for node in died:
             self.references.node_died(node.id)
+        for node in joined:
+            self.references.node_returned(node.id, node.store_address)
         self._to_review |= dict.fromkeys(self._worker_pools.values())
         self.act()
 

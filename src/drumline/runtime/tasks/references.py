@@ -77,6 +77,7 @@ class _Reference(Struct, eq=False):
     is_dormant: bool = False  # Only lineage needs it, so it needs what it contains, and does not hold that.
     digest: str = ""
     losses: int = 0
+    away: Value | None = None  # What it was, while it has no value and its dead node may return with that.
     waiters: dict[TaskRecord | Waiter, None] | None = None
 
 
@@ -92,6 +93,7 @@ class ReferenceTable:
         self.argument_bytes = 0  # Of the pending tasks.
         self._entries: dict[int, _Reference] = {}
         self._stored: defaultdict[str, set[int]] = defaultdict(set)  # By node.
+        self._away: defaultdict[str, set[int]] = defaultdict(set)  # Likewise.
         self._lineage: OrderedDict[int, TaskRecord] = OrderedDict()  # Oldest first.
         self._lineage_room = lineage_bytes
         self._definition_uses: Counter[str] = (
@@ -215,10 +217,23 @@ class ReferenceTable:
             self._lose(self._entries[ref])
 
     def node_died(self, node: str) -> None:
-        """Values that cannot be recomputed stay listed: the node may only be paused."""
+        """It may only be paused. So values that cannot be recomputed stay listed, and none is deleted yet."""
         for ref in list(self._stored.get(node, ())):
             if (entry := self._entries[ref]).task and entry.digest:
-                self._lose(entry)
+                entry.away, entry.value = entry.value, None
+                entry.losses += 1
+                self._stored[node].remove(ref)
+                self._away[node].add(ref)
+
+    def node_returned(self, node: str, source: str) -> None:
+        """If it has kept its store, results that were not made again meanwhile are back."""
+        for entry in [self._entries[ref] for ref in self._away.get(node, ())]:
+            if (value := entry.away) and value.stored and value.stored.source == source:
+                entry.losses -= 1
+                self._set(entry, value)
+            else:
+                self._end_absence(entry)
+        self._rebuild_wanted()
 
     def stored_on(self, node: str) -> list[tuple[int, Stored]]:
         values = ((ref, self.value(ref)) for ref in self._stored.get(node, ()))
@@ -234,6 +249,13 @@ class ReferenceTable:
     def _lose(self, entry: _Reference) -> None:
         entry.losses += 1
         self._unset(entry)
+
+    def _end_absence(self, entry: _Reference) -> None:
+        if (away := entry.away) and away.stored:
+            entry.away = None
+            self._away[away.stored.node].remove(entry.id)
+            if away is not entry.value:
+                self.garbage.append(away.stored)
 
     def _start(self, task: TaskRecord) -> None:
         call = task.call
@@ -292,6 +314,8 @@ class ReferenceTable:
 
     def _set(self, entry: _Reference, value: Value) -> None:
         entry.value = value
+        if entry.away:
+            self._end_absence(entry)
         if value.refs or entry.contains:
             self.hold(value.refs)
             self._release(entry.contains)
@@ -330,6 +354,7 @@ class ReferenceTable:
             if entry.holds or self._entries.get(entry.id) is not entry:
                 continue
             if entry.value is None:
+                self._end_absence(entry)
                 if entry.task is None:
                     self.unheld.append(entry.id)
             elif entry.value.stored:  # A small value stays while lineage needs it.

@@ -30,10 +30,12 @@ REFS_FOR_EACH_ANSWER = 2000
 _BUILT_IN_FIELDS = "errno", "strerror", "filename", "filename2", "name", "path"  # They are in no `__dict__`.
 
 
-def with_store(client: Client | None, use: Callable[[NodeInfo, Store], T]) -> T:
+def with_store(
+    client: Client | None, use: Callable[[NodeInfo, Store], T], deadline: float | None = None
+) -> T:
     """A worker ends with its node. A driver whose node goes moves to another."""
     if client is not None and client.local_store is not None:
-        return client.local_store.use(use)
+        return client.local_store.use(use, deadline)
     try:
         return use(current_worker().node, current_worker().store)
     except (ConnectionLostError, ClientGoneError) as error:  # It may outlive its node for a moment.
@@ -79,7 +81,7 @@ def read(client: Client | None, ref: int, value: Value, deadline: float | None =
     failed_reads = 0
     while stored := value.stored:
         try:
-            view = with_store(client, partial(_view, stored))
+            view = with_store(client, partial(_view, stored), deadline)
         except UnreadableError:
             failed_reads += 1
         else:
