@@ -11,8 +11,15 @@ A, B = (Lease(id, Caller("j1", 0), "pool", "n0", 1, "gang") for id in "ab")
 def test_a_groups_lease_waits_for_a_program_that_is_slow_to_send_its_class():
     table = LeaseTable()
     table.assign([A, Lease("group's", A.caller, "r1", "n0", 1, "gang", in_group=True)], now=0)
-    assert table.expired(60) == ["a"]
+    assert table.expired(20) == ["a"]
     assert table.expired(1000) == ["a", "group's"]
+
+
+@pytest.mark.xfail(strict=True, reason="it is held for 300 s")
+def test_the_group_of_a_task_that_was_lost_before_its_first_actor_soon_ends():
+    table = LeaseTable()
+    table.assign([Lease("group's", A.caller, "r1", "n0", 1, "gang", in_group=True)], now=0)
+    assert table.expired(30) == ["group's"]
 
 
 def test_repeating_an_assignment_does_not_extend_a_reservation():
