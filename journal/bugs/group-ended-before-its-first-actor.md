@@ -6,7 +6,7 @@
 
 **Cause.** An unused lease ended after 10 s. Each newly sent class makes the program read its code again, to see which variables workers may change, and [that was slow](each-import-read-all-code-again.md) in a large program.
 
-**Fix.** A group's leases wait 300 s for their actors. Reading the code before the group is reserved, as `reserve` did, cannot help, since the class is not known yet. A group that is never used or released now holds its slots that much longer.
-A pool's leases keep their 10 s. `lease_pool` does the first reading, which is the slow one, before it can be granted any.
+**Fix.** A group's leases wait 30 s for their actors, and the reading was mended. A wait of 300 s was tried first: an independent check (a model) found that the retry of a task which was lost just after `dl.reserve` then queued that long behind its own group. A group that is never used or released now holds its slots that much longer.
+A pool's leases keep their 10 s. `reserve` and `lease_pool` do the first reading, which is the slow one, before they ask for any.
 
-**Test.** `test_a_groups_lease_waits_for_a_program_that_is_slow_to_send_its_class` in `tests/node/test_tables.py`.
+**Test.** `test_a_groups_lease_waits_for_a_program_that_is_slow_to_send_its_class` and `test_the_group_of_a_task_that_was_lost_before_its_first_actor_soon_ends` in `tests/node/test_tables.py`.

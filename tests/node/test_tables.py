@@ -15,7 +15,6 @@ def test_a_groups_lease_waits_for_a_program_that_is_slow_to_send_its_class():
     assert table.expired(1000) == ["a", "group's"]
 
 
-@pytest.mark.xfail(strict=True, reason="it is held for 300 s")
 def test_the_group_of_a_task_that_was_lost_before_its_first_actor_soon_ends():
     table = LeaseTable()
     table.assign([Lease("group's", A.caller, "r1", "n0", 1, "gang", in_group=True)], now=0)

@@ -121,7 +121,6 @@ def test_a_result_that_cannot_be_made_again_survives_a_pause_of_its_node(make_cl
     assert run.wait().stdout == "ready\n500000\n"
 
 
-@pytest.mark.xfail(strict=True, reason="PyTorch's pickle holds an address in memory")
 def test_equal_tensors_have_equal_digests():
     import torch
 

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from drumline.protocol.types import Lease
 
 UNUSED_LEASE_S = 10.0
-UNUSED_GROUP_LEASE_S = 300.0  # A large program's code is read again for the class of its first actor.
+UNUSED_GROUP_LEASE_S = 30.0  # A large program's code is read again for the class of its first actor.
 
 
 class Reassignment(NamedTuple):

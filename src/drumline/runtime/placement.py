@@ -11,6 +11,11 @@ from drumline.runtime.imports.following import follower
 from drumline.runtime.leases import LeasePool
 
 
+def _read_code() -> None:
+    """The first reading of the program's code is slow, and an unused lease soon ends."""
+    follower.setting()
+
+
 def lease_pool(
     on_grant: Callable[[Lease], None], on_revoke: Callable[[Lease], None], *, slots: int = 1
 ) -> LeasePool:
@@ -19,7 +24,7 @@ def lease_pool(
     The callbacks run on Drumline's own thread, and must not block. After `on_revoke`, a lease is taken back
     within seconds, and its actor ends.
     """
-    follower.setting()  # The first reading of the program's code is slow, and an unused lease soon ends.
+    _read_code()
     return current_session().lease_pools.add(on_grant, on_revoke, whole_number(slots, "slots", 0))
 
 
@@ -29,4 +34,5 @@ def reserve(count: int, *, slots: int = 1, timeout: float | timedelta | None = N
     Raises `GangRefusedError` if they can never fit, or are not free within `timeout` seconds.
     """
     size = whole_number(count, "count", 1), whole_number(slots, "slots", 1)
+    _read_code()
     return Group(current_session(), *size, None if timeout is None else seconds(timeout, "timeout"))

@@ -7,6 +7,7 @@ import inspect
 import io
 import operator
 import pickle
+import re
 import struct
 import sys
 import threading
@@ -25,6 +26,9 @@ from drumline.runtime.ownership import is_users
 ALIGNMENT = 64
 _COUNT = struct.Struct("<cI")
 _WITH_BUFFERS = b"B"  # A plain pickle starts with another byte.
+_STORAGES = "TypedStorage", "UntypedStorage"
+_STORAGE_KEY = re.compile(rb"X.\0\0\0\d{6,}", re.DOTALL)  # A pickled text. Their header has it twice.
+_STORAGE_HEADER_BYTES = 400
 _PLAIN_TYPES = frozenset({type(None), bool, int, float, str, bytes})
 
 
@@ -59,6 +63,13 @@ def _fill_cache(cached: Any, state: dict[str, Any]) -> None:
     vars(cached).update(state, cache_parameters=cached.cache_parameters)
 
 
+def _reduce_storage(storage: Any) -> tuple[Any, ...]:
+    """PyTorch keys a tensor's bytes by their address, so a result that is made again would seem to differ."""
+    load, (saved,) = storage.__reduce__()
+    keys = _STORAGE_KEY.findall(saved, 0, _STORAGE_HEADER_BYTES)
+    return load, (saved.replace(keys[0], b"X\1\0\0\0" + b"0", 2) if keys else saved,)
+
+
 class ModulePickler(cloudpickle.Pickler):  # type: ignore[misc]
     """Names a module that has a class of its own, as `torch.backends.cudnn` has, like any other module."""
 
@@ -84,6 +95,8 @@ class _CodePickler(ModulePickler):
     def reducer_override(self, obj: Any) -> Any:
         if type(obj) is types.FunctionType and is_users(obj.__module__ or ""):  # It may go by name.
             reach.sent.add((obj.__code__.co_filename, obj.__code__.co_firstlineno))
+        elif type(obj).__module__ == "torch.storage" and type(obj).__name__ in _STORAGES:
+            return _reduce_storage(obj)
         return super().reducer_override(obj)
 
 
