@@ -108,7 +108,7 @@ def test_lost_tensors_are_recomputed(cluster, tmp_path):
     torch = pytest.importorskip("torch")
 
     def weights(count):
-        return {"floats": torch.arange(float(count)), "untyped": torch.ones(count, dtype=torch.uint16)}
+        return {"floats": torch.arange(float(count)), "halves": torch.ones(count, dtype=torch.bfloat16)}
 
     ref = make.remote(tmp_path / "places", weights, LARGE)
     dl.wait([ref])
