@@ -272,6 +272,58 @@ def test_version_4_gives_a_guessed_time_its_side_of_then(tmp_path, monkeypatch, 
     assert one.equals(other)
 
 
+def short_years(folder, place):
+    for day in range(1, 29):
+        in_folder = place == "folder"
+        path = folder / (f"day=27-01-{day:02}/a.csv" if in_folder else f"{day}.csv")
+        path.parent.mkdir(exist_ok=True)
+        rows = pl.DataFrame({"id": day, "shop": f"shop {day}", "day": f"27-01-{day:02}"})
+        rows.drop(["day"] * in_folder).write_csv(path)
+    return dl.read_csv(folder, try_parse_dates=not in_folder)
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("place", ["folder", "file"])
+@pytest.mark.parametrize("loads_first", [False, True])
+@pytest.mark.parametrize(
+    "split",
+    [
+        lambda rows: rows.random_split([0.5, 0.5], by="day"),
+        lambda rows: rows.rename({"day": "at"}).materialize().random_split([0.5, 0.5], by=["id", "at"]),
+        lambda rows: rows.with_columns(c("day").str.to_date("%y-%m-%d")).random_split([0.5, 0.5], by="day"),
+    ],
+    ids=["as read", "renamed", "parsed"],
+)
+def test_a_model_of_0_4_is_not_scored_on_days_with_a_short_year(
+    tmp_path, monkeypatch, place, loads_first, split
+):
+    monkeypatch.setenv(VERSION, "4")
+    dl.train(order_sensitive(1, 50), dl.range(100), workers=1, name="short years")
+    rows = short_years(tmp_path, place)
+    steps = [split(rows)[1].count, lambda: dl.load_checkpoint("short years")][:: -1 if loads_first else 1]
+    steps[0]()
+    assert rows.random_split([0.5, 0.5], by="shop")[1].count()
+    for named in ("4", ""):
+        monkeypatch.setenv(VERSION, named)
+        with pytest.raises(dl.PlanError, match="year of two digits"):
+            steps[1]()
+    monkeypatch.setenv(VERSION, "5")
+    assert all(step() for step in steps)
+
+
+@pytest.mark.xfail(strict=True)
+def test_a_job_that_0_4_began_does_not_split_by_days_with_a_short_year(connected, tmp_path):
+    short_years(tmp_path, "folder")
+    program = f"""
+        import os, drumline as dl
+        del os.environ["{NONCE_VARIABLE}"]
+        dl.connect()
+        dl.read_csv({str(tmp_path)!r}).random_split([0.5, 0.5], by="day")[1].count()
+    """
+    ended = connected.cli("submit", connected.write(program), check=False)
+    assert "year of two digits" in ended.stdout + ended.stderr
+
+
 def open_bug(before, reason):
     return pytest.param(before, marks=pytest.mark.xfail(strict=True, reason=reason))
 
