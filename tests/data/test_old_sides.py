@@ -282,7 +282,6 @@ def short_years(folder, place):
     return dl.read_csv(folder, try_parse_dates=not in_folder)
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("place", ["folder", "file"])
 @pytest.mark.parametrize("loads_first", [False, True])
 @pytest.mark.parametrize(
@@ -291,8 +290,12 @@ def short_years(folder, place):
         lambda rows: rows.random_split([0.5, 0.5], by="day"),
         lambda rows: rows.rename({"day": "at"}).materialize().random_split([0.5, 0.5], by=["id", "at"]),
         lambda rows: rows.with_columns(c("day").str.to_date("%y-%m-%d")).random_split([0.5, 0.5], by="day"),
+        pytest.param(
+            lambda rows: rows.random_split([0.5, 0.5], by=c("day").str.to_date("%y-%m-%d").alias("at")),
+            marks=pytest.mark.xfail(strict=True, reason="a computed key may never have had the year in it"),
+        ),
     ],
-    ids=["as read", "renamed", "parsed"],
+    ids=["as read", "renamed", "parsed", "computed"],
 )
 def test_a_model_of_0_4_is_not_scored_on_days_with_a_short_year(
     tmp_path, monkeypatch, place, loads_first, split
@@ -311,7 +314,6 @@ def test_a_model_of_0_4_is_not_scored_on_days_with_a_short_year(
     assert all(step() for step in steps)
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_job_that_0_4_began_does_not_split_by_days_with_a_short_year(connected, tmp_path):
     short_years(tmp_path, "folder")
     program = f"""

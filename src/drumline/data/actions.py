@@ -25,6 +25,7 @@ from drumline.data.planner.query import Query, run_query, version_of
 from drumline.data.planner.random_split import StoredOrder
 from drumline.data.planner.record import QueryRecord
 from drumline.data.planner.schemas import learn_schema
+from drumline.data.planner.split_mixes import short_years
 from drumline.data.reruns.queries import settled
 from drumline.data.results import Results
 from drumline.protocol.store_messages import Keep
@@ -114,6 +115,7 @@ class _StoredResult:
     properties: Properties
     groupings: tuple[Grouping, ...]
     order: StoredOrder
+    short_years: set[str]
 
 
 class _Hold:
@@ -133,7 +135,9 @@ def materialize_pinned(session: Session, pinned: Pinned, saved: QueryRecord | No
         stage = await query.run("last", flow, WriteBlocks(Keep.VALUE, flow.keep_frames), "materialize")
         query.warn_of_bad_records()
         stored = StoredBlocks(stage, schema_of(stage) or pinned.plan.schema, flow.keep_frames)
-        return _StoredResult(query, stored, flow.properties, groupings, order)
+        return _StoredResult(
+            query, stored, flow.properties, groupings, order, short_years(pinned.plan)[pinned.plan]
+        )
 
     try:
         result = session.run(work())

@@ -214,6 +214,9 @@ class CsvFormat:
                 raise RecordError(int(rows.starts[point[0]]), point[1])
         worded = [name for name, kinds in found.items() if Kind.WORD in kinds] if self.try_parse_dates else []
         for name, dtype in values.time_types(texts[worded]).items() if worded else ():
+            if dtype == times.SHORT_YEARS:
+                found[name][dtype] = found[name][Kind.WORD]
+                continue
             if f"type of {folded(name)}" not in self.stated:
                 _check_dates(texts[name], rows)
             found[name] = {dtype: found[name][Kind.WORD]}

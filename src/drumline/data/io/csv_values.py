@@ -113,11 +113,11 @@ def _by_size(cells: pl.DataFrame) -> dict[Kind, pl.DataFrame]:
 
 
 def time_types(texts: pl.DataFrame) -> dict[str, Any]:
-    """The columns in which Polars finds only dates or times, with its type for each."""
+    """The columns in which Polars finds only dates or times, with a type for each, or `SHORT_YEARS`."""
     rows = b"-\n" + _present(texts).write_csv().encode()
     guessed = pl.scan_csv(rows, skip_lines=1, try_parse_dates=True, infer_schema_length=None)
-    types = map(times.guessed_type, texts, guessed.collect_schema().dtypes())
-    return {name: dtype for name, dtype in zip(texts.columns, types, strict=True) if dtype.is_temporal()}
+    types = zip(texts, guessed.collect_schema().dtypes(), strict=True)
+    return {each.name: times.guessed_type(each, dtype) for each, dtype in types if dtype.is_temporal()}
 
 
 def type_of(name: str, evidence: Collection[Any]) -> Any:

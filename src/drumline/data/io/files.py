@@ -14,12 +14,20 @@ import polars as pl
 import polars.selectors as cs
 
 from drumline.data.io.drift import ColumnRules, OnlyNulls, in_microseconds, says_nothing, spelled_as
-from drumline.data.io.hive import check_dates, folder_of, partition_of, partition_schema, partition_values
+from drumline.data.io.hive import (
+    check_dates,
+    folder_of,
+    has_short_years,
+    partition_of,
+    partition_schema,
+    partition_values,
+)
 from drumline.data.io.listing import Listing, Piece, cut
 from drumline.data.io.ranges import WHOLE_BYTES
 from drumline.data.io.s3_client import REQUESTS_AT_ONCE
 from drumline.data.io.source import FRAME_BYTES, PLAIN_SCAN, ScanOptions, Split, Tally
 from drumline.data.io.storage import File, Storage
+from drumline.data.io.times import SHORT_YEARS
 from drumline.data.logical.expressions import conjuncts
 from drumline.errors import InputError, PlanError
 
@@ -120,6 +128,7 @@ class FileSource:
             raise PlanError(f"{format.operator}: infer_schema_files must be at least 1.")
         declared = None if options.schema is None else dict(pl.Schema(options.schema))
         self.sampled_files: list[File] = []
+        self.short_years: set[str] = set()  # The guessed texts that release 0.4.0 misread as dates.
         self._reads_folders = options.hive_partitioning is not False
         sampled, found = self._find_columns(files, declared, hive, options)
         self._stored = {name: dtype for name, dtype in found.items() if dtype is not None}
@@ -140,6 +149,8 @@ class FileSource:
         )
         # The columns that come from the folders' names.
         self.hive = {name: chosen.get(name, hive[name]) for name in hive if name not in self._stored}
+        texts = (name for name, dtype in self.hive.items() if dtype == pl.String and name not in chosen)
+        self.short_years |= {name for name in texts if has_short_years(folders, name)}
         by_place = 0 if isinstance(options.overrides, Mapping) else len(options.overrides or ())
         self.guessed = [name for name in list(self._stored)[by_place:] if name not in chosen]
         columns = found | self.hive
@@ -202,6 +213,10 @@ class FileSource:
             for path, own in samples.items()
         }
         samples = {path: {name: chosen.get(name, own[name]) for name in own} for path, own in samples.items()}
+        evidence = (
+            each for own in samples.values() for each in own.items() if isinstance(each[1], frozenset)
+        )
+        self.short_years = {name for name, kinds in evidence if SHORT_YEARS in kinds}
         merged = self.format.rules.merge(_with_folder_keys(samples, hive))
         searched = {}
         for name in merged if self.is_columnar else ():

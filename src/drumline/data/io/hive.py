@@ -56,6 +56,17 @@ def check_dates(folders: Collection[str], guessed: Mapping[str, Any]) -> None:
             )
 
 
+def has_short_years(folders: Collection[str], key: str) -> bool:
+    """Whether its values are texts only because they are dates with a year of two digits."""
+    names: set[str | None] = {name for folder in folders if (name := partition_of(folder).get(key))}
+    if not any(re.match(times.SHORT_YEAR, name or "") for name in names):
+        return False
+    try:
+        return times.is_dated(_parse(names, infer_schema_length=None, try_parse_dates=True).dtype)
+    except pl.exceptions.PolarsError:
+        return False
+
+
 def partition_values(folder: str, schema: Mapping[str, Any]) -> list[pl.Series]:
     """One value for each key."""
     partition = partition_of(folder)

@@ -8,6 +8,7 @@ import polars as pl
 SHORT_YEAR = r"^\s*[0-9]{1,3}[-/.][0-9]{1,2}[-/.][0-9]{1,3}([^0-9]|$)"  # `01/04/27` would be the year 27.
 # An eighth or ninth digit. .NET writes seven, beside the year 9999, which nanoseconds do not reach.
 NANOSECONDS = r":[0-9]{2}[.,][0-9]{7}0?[1-9]"
+SHORT_YEARS = pl.String()  # The type of such dates. It also stands for them among a sampled column's kinds.
 _YEAR_1000 = -354_285  # In days since 1970.
 _MICROSECONDS_IN_NS = 2**63 // 1000  # The furthest from 1970 that nanoseconds reach.
 
@@ -21,7 +22,7 @@ def guessed_type(texts: pl.Series, by_polars: Any) -> Any:
     if not is_dated(by_polars):
         return by_polars
     if texts.str.contains(SHORT_YEAR).any():
-        return pl.String()
+        return SHORT_YEARS
     is_finer = isinstance(by_polars, pl.Datetime) and _have_nanoseconds(texts, by_polars).any()
     return pl.Datetime("ns", by_polars.time_zone) if is_finer else by_polars
 

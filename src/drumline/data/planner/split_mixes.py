@@ -12,8 +12,10 @@ from weakref import WeakKeyDictionary
 import polars as pl
 import xxhash
 
+from drumline.data.io.files import FileSource
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.arithmetic import may_wrap
+from drumline.data.logical.columns import name_after
 from drumline.data.logical.fences import fenced_nodes
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.plan import Plan, consumers, sources_of, walk
@@ -26,7 +28,7 @@ from drumline.data.versions import Version
 from drumline.errors import PlanError, ResumeError
 from drumline.protocol.control_messages import DATASET_VERSION_VARIABLE
 from drumline.runtime.connecting import current_session
-from drumline.runtime.context import in_worker
+from drumline.runtime.context import in_worker, is_old_job
 from drumline.runtime.session import Session
 from drumline.runtime.session_calls import call_in_session
 
@@ -40,6 +42,7 @@ class _Used:
     old_models: dict[_Inputs, tuple[str, int]] = field(default_factory=dict)  # Each one's name and version.
     new_splits: set[_Inputs] = field(default_factory=set)  # Those that may have had other sides in 0.4.0.
     key_sides: dict[int, _Ways] = field(default_factory=dict)  # Likewise, of splits by key, by their seeds.
+    short_year: str | None = None  # A key of some split that 0.4.0 would have misread.
 
 
 _used: "WeakKeyDictionary[Session, _Used]" = WeakKeyDictionary()
@@ -72,12 +75,14 @@ def _note_old_model(name: str, old: OldInputs) -> None:
     session, model = current_session(), {old.inputs: (name, old.version)}
     with _lock:
         used = _used.setdefault(session, _Used())
+        _refuse_short_years(used.short_year, f"the run {name!r}")
         _refuse_mix(model, used.new_splits)
         used.old_models |= model
 
 
 def check_splits(query: Query, is_by_values: bool) -> None:
     """Call it once the query's draws are planned, and before its last stage runs."""
+    _check_short_years(query)
     is_new = query.version.has_one_value
     for split in (node for node in walk(query.pinned.plan) if isinstance(node, nodes.RandomSplit)):
         has_changed = is_new and (is_by_values or _may_be_cut_otherwise(split.inputs[0]))
@@ -128,6 +133,43 @@ def _refuse_mix(models: dict[_Inputs, tuple[str, int]], splits: set[_Inputs]) ->
                 f"now. For the sides of then, set {DATASET_VERSION_VARIABLE} to {version}. If the model has "
                 f"nothing to do with this split, set it to {record.VERSION}."
             )
+
+
+def _check_short_years(query: Query) -> None:
+    for node, names in short_years(query.pinned.plan).items():
+        if isinstance(node, KeySplit) and (key := min(names.intersection(node.by), default=None)):
+            with _lock:
+                used = _used.setdefault(query.engine.session, _Used())
+                for name, _ in used.old_models.values():
+                    _refuse_short_years(key, f"the run {name!r}")
+                if is_old_job():
+                    _refuse_short_years(key, "this job")
+                used.short_year = key
+
+
+def _refuse_short_years(key: str | None, old: str) -> None:
+    """No version restores these sides, since that would take misreading the dates again."""
+    if key and os.environ.get(DATASET_VERSION_VARIABLE) != str(record.VERSION):
+        raise PlanError(
+            f"random_split: {old} began on an earlier release, which misread the dates in {key!r} for their "
+            "year of two digits, and so put them on other sides. Train and write anew, in a new job. If "
+            f"nothing of then has to do with this split, set {DATASET_VERSION_VARIABLE} to {record.VERSION}."
+        )
+
+
+def short_years(plan: Plan) -> dict[Plan, set[str]]:
+    """Each node's columns that hold dates which were read with a year of two digits, or took their place."""
+    found: dict[Plan, set[str]] = {}
+    for node in walk(plan):
+        if isinstance(node, Materialized):
+            found[node] = node.result.short_years
+        elif isinstance(node, nodes.Scan) and isinstance(node.source, FileSource):
+            found[node] = node.source.short_years
+        else:
+            sides = enumerate(node.inputs)
+            after = (name_after(node, side, name) for side, child in sides for name in found[child])
+            found[node] = set(filter(None, after))
+    return found
 
 
 def _digests(pins: Iterable[bytes]) -> _Inputs:
