@@ -16,6 +16,6 @@ let a run that had converged train to the end. [A flag for any other limit](stop
 If another flag stops the run short of its new limit, that is refused by name. When the batch in hand comes again, the
 loop's numeric variables are saved as they were before it, which costs a loop with a `break` one look at them in each step.
 A count in an attribute is not taken back, and a limit that is a float, or that only another function tests in units other than
-steps, still needs more epochs. A limit that leaves only the batch loop ends that epoch, whose other rows do not come again.
+steps, still needs more epochs. A limit that leaves only the batch loop has [its own file](limit-emptied-the-later-epochs.md).
 
 **Test.** `tests/training/test_higher_limits.py`, and what remains in `test_open_bugs.py`.

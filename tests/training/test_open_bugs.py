@@ -126,9 +126,9 @@ def test_any_number_from_set_ups_step_is_the_same_after_a_restart():
     or_refused(lambda: train(fit, "constant"), 12)
 
 
-def resumed_with_a_higher_limit(fit):
-    train(lambda gang: fit(gang, 2, 3), fit.__name__)
-    resumed = lambda: train(lambda gang: fit(gang, 3, 99), fit.__name__, resume=True)  # noqa: E731
+def resumed_with_a_higher_limit(fit, form=""):
+    train(lambda gang: fit(gang, 2, 3), name := fit.__name__ + form)
+    resumed = lambda: train(lambda gang: fit(gang, 3, 99), name, resume=True)  # noqa: E731
     or_refused(resumed, train(lambda gang: fit(gang, 3, 99))[0])
 
 
@@ -180,16 +180,31 @@ def test_a_count_in_a_dict_above_the_test_of_a_limit_is_not_advanced_twice():
     resumed_with_a_higher_limit(counted)
 
 
-@known("an epoch whose batches were left counts as finished once the next one begins, or the loop ends")
-def test_a_limit_that_leaves_only_the_batch_loop_loses_no_rows_in_a_resume():
+@known("an epoch that was left is over when it ends, unless the same test then empties the next one")
+@pytest.mark.parametrize("form", ["test last", "test at the top", "last epoch", "next"])
+def test_a_limit_that_leaves_only_the_batch_loop_loses_no_rows_in_a_resume(form):
     def inner(gang, epochs, limit):
+        seen, limit = [], limit + 6 * (form == "last epoch")
         for epoch in gang.epochs(epochs):
-            for _ in epoch.batches(10):
-                if gang.step >= limit:
+            if form == "test at the top" and gang.step >= limit:
+                break
+            for batch in epoch.batches(10):
+                if form != "test last" and gang.step >= limit:
                     break
-        return gang.step
+                seen += batch["id"].tolist()
+                if form == "test last" and gang.step + 1 >= limit:
+                    break
+        return seen
 
-    resumed_with_a_higher_limit(inner)
+    def by_next(gang, epochs, limit):
+        seen = []
+        for epoch in gang.epochs(epochs):
+            batches = epoch.batches(10)
+            while gang.step < limit and (batch := next(batches, None)):
+                seen += batch["id"].tolist()
+        return seen
+
+    resumed_with_a_higher_limit(by_next if form == "next" else inner, form)
 
 
 @known("only an array with exactly one place for each earlier code is taken for a table")

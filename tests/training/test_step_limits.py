@@ -273,3 +273,50 @@ def test_an_epoch_that_cannot_be_taken_up_exactly_is_named(capfd):
     train(fit, 1, 3, name="hidden")
     assert train(fit, 2, 999, name="hidden", resume=True).steps == 20
     assert "takes up epoch 0 at batch 3" in capfd.readouterr().err
+
+
+def leaves_only_its_batches(gang, epochs, limit, cap=99):
+    gang.track(weights=(weights := np.zeros(1)), state=(state := {"rate": 1.0}), notes=(notes := {}))
+    history = []
+    for number, epoch in enumerate(gang.epochs(epochs)):
+        for i, batch in enumerate(epoch.batches(5)):
+            if gang.step >= limit or i >= cap:
+                break
+            update(gang, weights, batch, state["rate"] * (i + 1))
+        state["rate"] /= 2
+        history.append((number, gang.step, weights.item()))
+    notes["is over"] = True
+    return history, state
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        ((4, 13), (5, 999)),
+        ((4, 3), (4, 27)),
+        ((4, 10), (4, 999)),
+        ((3, 13), (5, 13)),
+        ((3, 4, 4), (4, 14, 4)),
+        ((4, 10, 4), (5, 18, 4)),
+        ((3, 999, 4), (5, 999, 4)),
+    ],
+)
+def test_epochs_that_a_limit_only_emptied_are_trained_in_a_resume(first, second):
+    train(leaves_only_its_batches, *first, name=(name := f"emptied {first}"))
+    resumed = train(leaves_only_its_batches, *second, name=name, resume=True)
+    assert resumed.values == train(leaves_only_its_batches, *second).values
+
+
+def test_emptied_epochs_keep_the_result_of_the_same_limit_and_their_rows_at_another_size():
+    def fit(gang, limit):
+        seen = []
+        for epoch in gang.epochs(4):
+            for batch in epoch.batches(5):
+                if gang.step >= limit:
+                    break
+                seen += [each for ids in gang.all_gather(batch["id"].tolist()) for each in ids]
+        return sorted(seen)
+
+    first = train(fit, 13, name="emptied")
+    assert train(fit, 13, name="emptied", resume=True).values == first.values
+    assert train(fit, 999, name="emptied", resume=True, workers=3).values[0] == sorted([*range(100)] * 4)
