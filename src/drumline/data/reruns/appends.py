@@ -12,7 +12,6 @@ from drumline.data.io.destination import Entry
 from drumline.data.io.files import FileSource
 from drumline.data.io.listing import decode_pins
 from drumline.data.io.memory import FrameSource
-from drumline.data.io.written_names import incomplete_writes
 from drumline.data.logical.fingerprint import plan_form, settings_of, source_form
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.pinning import Pinned, pin
@@ -92,8 +91,7 @@ def is_whole_table(node: Plan, pinned: Pinned, folder: Folder) -> bool:
         return False
     paths = [file.path for file in decode_pins(pinned.pins[node.source])]
     old = (path for path in folder.files() if path.endswith(".parquet"))
-    is_complete = not incomplete_writes(paths)  # Or rows have been deleted by hand.
-    return is_complete and all(map(folder.replaces, paths)) and _names(paths) == _names(old)
+    return all(map(folder.replaces, paths)) and _names(paths) == _names(old)
 
 
 def _parts(node: Plan) -> Iterator[Plan]:

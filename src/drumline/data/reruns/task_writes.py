@@ -11,7 +11,7 @@ import pickle
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
-from drumline.data.io.written_names import marks_in, tag_in
+from drumline.data.io.written_names import incomplete_writes, marks_in, tag_in
 from drumline.data.logical.pinning import Pinned
 from drumline.data.logical.plan import Plan
 from drumline.data.output_folder import Folder
@@ -81,7 +81,8 @@ class TaskWrite:
         self._append = as_append(pinned, folder) if place else None
         rewrite = digest_of_rewrite(pinned, folder) if place and frames else ""
         table = None
-        if (rewrite or (self._append and self._append.reads_table)) and len(self._in_folder) == 1:
+        is_of_one_write = len(self._in_folder) == 1 and not incomplete_writes(folder.files())
+        if is_of_one_write and (rewrite or (self._append and self._append.reads_table)):
             table = _Table(min(self._in_folder), stamps(folder, folder.before))
         appended = self._append.digests() if self._append else None
         self._note = _Note(
