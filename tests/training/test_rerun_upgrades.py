@@ -1,8 +1,11 @@
-"""A submitted job that release 0.3.0 began gives the right answer after the upgrade, or is refused."""
+"""A submitted job that an earlier release began gives the right answer after the upgrade, or is refused."""
 
+import numpy as np
 import pytest
 
 from tests.training.restarting import answer_of
+from tests.training.test_retry_edits import submit  # noqa: F401
+from tests.training.test_task_runs import FIRST_NIGHT
 
 # The first attempt keeps only the notes and fields that 0.3.0 had.
 AS_RELEASED = """
@@ -108,3 +111,65 @@ time.sleep(0.1), lose_machine(), answer(result)
 """
     [refusal] = answer_of(cluster, AS_RELEASED + program)
     assert "day has changed since a run that read it ended" in refusal
+
+
+# The first try keeps only what 0.4.0 noted, in a job with no nonce.
+AS_0_4_0 = """
+import linecache, traceback
+from msgspec import structs
+from drumline.data.reruns.description import digest_of
+from drumline.runtime.reruns.job_log import JobLog, job_log_of
+from drumline.training.reruns import loads
+from drumline.training.reruns.notes import TrainNote
+
+def place_as_released():
+    frames = [each for each in traceback.walk_stack(None) if each[0].f_code.co_filename == __file__]
+    lines = [(frame.f_code.co_qualname, linecache.getline(__file__, at)) for frame, at in frames[-1:]]
+    started = '        exec(compile(loader.get_data(script), script, "exec", dont_inherit=True), vars(main))'
+    lines += ("run_as_main", started + "\\n"), ("<module>", "    run_as_main(sys.argv[0])\\n")
+    return digest_of(lines)[:12]
+
+def note_as_released(log, index, note, store=JobLog.note):
+    if isinstance(note, TrainNote):
+        store(log, index, TrainNote(*structs.astuple(note)[: note.__struct_fields__.index("steady")]))
+    elif isinstance(note, loads.LoadNote) and not note.given_at:
+        store(log, index, structs.replace(note, places=set([place_as_released()]), answered_at=0))
+
+job_log_of(dl.connect()).nonce = ""
+if not again:
+    JobLog.note = note_as_released
+sys.excepthook = lambda _, error, __: (answer("refused"), os._exit(3))
+
+def fit(gang):
+    gang.track(w=(w := {start}))
+    for epoch in gang.epochs(2):
+        w += gang.all_reduce(np.ones(1))
+    {save}
+    return w.item()
+
+[found] = dl.train(fit, workers=1, name="m", init_from={init_from}).values
+answer(found, dl.load_checkpoint("m").run)
+"""
+UNNAMED = "open(os.getcwd() + '/W.NPY'.lower(), {!r})"
+OLD_NIGHTS = {
+    "a file": ("np.load('w.npy')", "np.save('w.npy', w)", None, [102, "r2"]),
+    "its own name": ("dl.load_checkpoint('m').state['w'].copy()", "", None, [102, "r2"]),
+    "a warm start": ("np.zeros(1)", "", "'m'", [102, "r2"]),
+    "an unnamed file": (
+        f"np.load({UNNAMED.format('rb')})",
+        f"np.save({UNNAMED.format('wb')}, w)",
+        None,
+        ["refused"],
+    ),
+    "a computed name": ("dl.load_checkpoint('M'.lower()).state['w'].copy()", "", None, ["refused"]),
+    "a file that it leaves": ("np.load('w.npy')", "", None, [102, "r3"]),
+}
+
+
+@pytest.mark.parametrize("night", OLD_NIGHTS.values(), ids=OLD_NIGHTS)
+def test_a_retried_job_of_0_4_0_is_not_trained_on_its_own_result(cluster, submit, night):  # noqa: F811
+    start, save, init_from, expected = night
+    np.save(cluster.work / "w.npy", [100.0])
+    cluster.run(FIRST_NIGHT)
+    program = AS_0_4_0.format(start=start, save=save, init_from=init_from)
+    assert [submit(program), submit(program)] == [[102, "r2"], expected]

@@ -50,6 +50,14 @@ def have_changed(paths: Iterable[str], since: float) -> bool:
     return any(_changed_at(path) >= since for path in paths)
 
 
+def was_written(path: str, times: Iterable[tuple[float, float]]) -> bool:
+    """Whether a file was last written within one of those spans."""
+    with contextlib.suppress(OSError):
+        status = os.stat(path)
+        return stat.S_ISREG(status.st_mode) and any(first <= status.st_mtime <= last for first, last in times)
+    return False
+
+
 def names_of(paths: Iterable[str]) -> set[str]:
     """As digests are listed under them."""
     return set(map(_name_of, paths))

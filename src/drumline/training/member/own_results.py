@@ -7,6 +7,7 @@ import fnmatch
 import os
 from collections.abc import Callable
 
+from drumline.data.reruns.side_files import was_written
 from drumline.errors import ResumeError
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.carried.digests import ArrayDigests, digest_of_parts, numbers_in
@@ -38,6 +39,7 @@ class StartCheck:
             is_at_step_0,
             halt_for,
         )
+        self._times = earlier.times
         self._read = ""  # The first of those files that set-up has read.
         self._calls_at_start: int | None = None
 
@@ -45,6 +47,8 @@ class StartCheck:
         self._files.discard(os.path.abspath(path))
 
     def on_read(self, path: str) -> None:
+        if self._times and was_written(path, self._times):
+            self._halt_for(own_result_error(path))
         if not self._files or self._read or self._calls_at_start not in (None, self._group.calls):
             return
         path = os.path.abspath(path)  # A native reader may be given a glob.

@@ -25,6 +25,7 @@ class Evidence:
         self.texts = texts  # The strings in the function.
         self.changed_file = ""  # An earlier run read it.
         self.doubtful_file = ""  # An earlier attempt changed it after a run that read it had ended.
+        self._unnoted_times: list[tuple[float, float]] = []  # Of 0.4.0's runs that are trained again.
 
     def reason_to_doubt(self, call: LoggedCall, old: TrainNote) -> str:
         """Why repeated steps, which are few, cannot show that this is that run's call."""
@@ -82,6 +83,10 @@ class Evidence:
         if old.precedes_retry and call.state != "open" and self._is_better_repeated(call, old):
             self.changed_file = "perhaps something that it read from elsewhere"
             return False
+        if old.precedes_retry and call.state != "open" and self._lacks_notes(call, old):
+            self.changed_file = "the release of Drumline"
+            self._unnoted_times += [_times_of(old)] if call.state == "finished" else []
+            return False
         return True
 
     def result_in_input(self, name: str | None) -> str:
@@ -94,7 +99,7 @@ class Evidence:
 
     def forerunner(self, name: str | None) -> Forerunner:
         """What the members need to tell whether they start from such a run's result."""
-        found = Forerunner([], [])
+        found = Forerunner([], [], self._unnoted_times)
         for call, old in self._forerunners(name):
             if uses := uses_of(self._log, call.index)[1]:
                 found.files.extend(map(os.path.abspath, self._as_left(name, old, old.results)))
@@ -102,10 +107,10 @@ class Evidence:
         return found
 
     def edited_call_loaded(self, name: str) -> bool:
-        """Whether a forerunner's workers loaded its own name, in a call that is now written otherwise."""
+        """Whether a forerunner's workers may have loaded its own name, at a place that is not known now."""
         edited = (call for call, old in self._forerunners(name) if old.site and old.site.is_gone)
         uses = filter(None, (uses_of(self._log, call.index)[1] for call in edited))
-        return any(load.name == name for each in uses for load in each.loads)
+        return bool(self._unnoted_times) or any(load.name == name for each in uses for load in each.loads)
 
     def written_later(self, call: LoggedCall, old: TrainNote) -> dict[str, int]:
         """Those of a run's files that later runs have written over, each with the last one's index."""
@@ -154,19 +159,29 @@ class Evidence:
 
     def _is_better_repeated(self, call: LoggedCall, old: TrainNote) -> bool:
         """Whether it may have read something unseen, and a new run would not start from its result."""
-        log, uses = self._log, uses_of(self._log, call.index)[1]
+        uses = uses_of(self._log, call.index)[1]
         if not (uses and any(map(side_files.is_unseen, uses.files)) and old.spares_input):
             return False
-        loaded = [note.name for each, note in log.notes(LoadNote) if each.index < call.index]
-        return call.name not in (*loaded, *(load.name for load in uses.loads))
+        return call.name not in (*self._loaded_above(call), *(load.name for load in uses.loads))
+
+    def _lacks_notes(self, call: LoggedCall, old: TrainNote) -> bool:
+        """Release 0.4.0 noted too little to show an edit. But its run is kept if it may be its own input."""
+        log = self._log
+        is_needed = any(run > call.index for run in log.runs_ahead())  # By an unfinished run, as it is.
+        if log.nonce or is_needed or uses_of(log, call.index)[1]:
+            return False
+        is_own_input = call.name in (*self._loaded_above(call), *self.texts) or any(
+            side_files.was_written(path, [_times_of(old)]) for path in side_files.named_by(self.texts)
+        )
+        return not (is_own_input and call.state == "finished")
+
+    def _loaded_above(self, call: LoggedCall) -> list[str]:
+        return [note.name for each, note in self._log.notes(LoadNote) if each.index < call.index]
 
     def _edit(self, call: LoggedCall, old: TrainNote) -> str:
         """Of code or a model that the run used or, for a retry, of a file after the run had opened it."""
-        is_kept_work = old.precedes_retry and call.state != "open"
         if not (uses := uses_of(self._log, call.index)[1]):
-            # Release 0.4.0 noted none. An unfinished run that came after this one may need it as it is.
-            is_needed = any(run > call.index for run in self._log.runs_ahead())
-            return "the release of Drumline" if is_kept_work and not (self._log.nonce or is_needed) else ""
+            return ""
         if model := loaded_models_of(self._log).change(
             uses.loads, call.index, old.attempt, old.precedes_retry
         ):
@@ -185,3 +200,7 @@ class Evidence:
         if any(note.attempt > old.attempt and note.code == old.code for note in later):
             return old.interval.end  # An earlier retry has begun anew, perhaps for this change.
         return last_end() + (0 if old.ended_at else LAST_WRITES_S)
+
+
+def _times_of(run: TrainNote) -> tuple[float, float]:
+    return run.interval.end, run.ended_at or last_end()

@@ -35,6 +35,15 @@ from drumline.training.reruns.uses import UsesNote
 
 MOST_ANSWERS = 1000  # To one question. A program that gets more is following a run of another job.
 
+# The frames that start a submitted script are part of each stored place, as release 0.4.0 had them.
+_STARTER = [
+    (
+        "run_as_main",
+        " " * 8 + 'exec(compile(loader.get_data(script), script, "exec", dont_inherit=True), vars(main))\n',
+    ),
+    ("<module>", "    run_as_main(sys.argv[0])\n"),
+]
+
 _Question = tuple[str, int, bool, tuple[str, ...]]
 
 
@@ -320,9 +329,10 @@ def calling_place(innermost: FrameType | None) -> str:
         lambda at: at[0].f_globals is not vars(runner), traceback.walk_stack(innermost)
     )
     own = [(frame.f_code, line) for frame, line in stack if is_users(frame.f_globals.get("__name__"))]
-    return digest_of([(code.co_qualname, linecache.getline(code.co_filename, line)) for code, line in own])[
-        :12
-    ]
+    lines = [(code.co_qualname, linecache.getline(code.co_filename, line)) for code, line in own]
+    if [name for name, _ in lines[-2:]] == [name for name, _ in _STARTER]:
+        lines[-2:] = _STARTER
+    return digest_of(lines)[:12]
 
 
 @functools.cache
