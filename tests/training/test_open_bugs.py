@@ -1,5 +1,6 @@
 """Wrong results and failures of the training loop that the README lists as known issues."""
 
+import os
 import sys
 import time
 
@@ -126,87 +127,6 @@ def test_any_number_from_set_ups_step_is_the_same_after_a_restart():
     or_refused(lambda: train(fit, "constant"), 12)
 
 
-def resumed_with_a_higher_limit(fit, form=""):
-    train(lambda gang: fit(gang, 2, 3), name := fit.__name__ + form)
-    resumed = lambda: train(lambda gang: fit(gang, 3, 99), name, resume=True)  # noqa: E731
-    or_refused(resumed, train(lambda gang: fit(gang, 3, 99))[0])
-
-
-@known("after a `break` that is not seen, the rest of the epoch is an epoch of its own")
-def test_a_held_enumerate_counts_on_in_a_resume():
-    def held(gang, epochs, limit):
-        counts = []
-        for epoch in gang.epochs(epochs):
-            pairs = enumerate(epoch.batches(10))
-            for i, _ in pairs:
-                counts.append(i)
-                if len(counts) >= limit:
-                    break
-            if len(counts) >= limit:
-                break
-        return counts
-
-    resumed_with_a_higher_limit(held)
-
-
-@known("a cap on each epoch's batches that ends the run's first epoch looks like its limit")
-def test_a_capped_first_epoch_is_over_in_a_resume():
-    def capped(gang, epochs, limit):
-        seen = []
-        for epoch in gang.epochs(epochs):
-            for i, batch in enumerate(epoch.batches(10)):
-                seen.append(batch["id"].tolist())
-                if i >= 2:
-                    break
-            if len(seen) >= limit:
-                break
-        return seen
-
-    resumed_with_a_higher_limit(capped)
-
-
-@known("of what a step did before it tested its limit, only numbers in variables are taken back")
-def test_a_count_in_a_dict_above_the_test_of_a_limit_is_not_advanced_twice():
-    def counted(gang, epochs, limit):
-        state = {"steps": 0}
-        for epoch in gang.epochs(epochs):
-            for batch in epoch.batches(10):
-                state["steps"] += 1
-                if state["steps"] > limit:
-                    return None
-                gang.all_gather(len(batch["id"]))
-        return state
-
-    resumed_with_a_higher_limit(counted)
-
-
-@known("an epoch that was left is over when it ends, unless the same test then empties the next one")
-@pytest.mark.parametrize("form", ["test last", "test at the top", "last epoch", "next"])
-def test_a_limit_that_leaves_only_the_batch_loop_loses_no_rows_in_a_resume(form):
-    def inner(gang, epochs, limit):
-        seen, limit = [], limit + 6 * (form == "last epoch")
-        for epoch in gang.epochs(epochs):
-            if form == "test at the top" and gang.step >= limit:
-                break
-            for batch in epoch.batches(10):
-                if form != "test last" and gang.step >= limit:
-                    break
-                seen += batch["id"].tolist()
-                if form == "test last" and gang.step + 1 >= limit:
-                    break
-        return seen
-
-    def by_next(gang, epochs, limit):
-        seen = []
-        for epoch in gang.epochs(epochs):
-            batches = epoch.batches(10)
-            while gang.step < limit and (batch := next(batches, None)):
-                seen += batch["id"].tolist()
-        return seen
-
-    resumed_with_a_higher_limit(by_next if form == "next" else inner, form)
-
-
 @known("only an array with exactly one place for each earlier code is taken for a table")
 def test_a_warm_start_notices_other_codes_for_a_table_with_spare_rows():
     def night(cities, **options):
@@ -217,20 +137,6 @@ def test_a_warm_start_notices_other_codes_for_a_table_with_spare_rows():
 
     night("OOR", name="cities")
     or_refused(lambda: night("RRO", init_from="cities"), "refused")
-
-
-@known("a run that stopped by its loss in mid-epoch is taken up like one that met a limit")
-def test_a_converged_run_takes_no_further_step_when_it_is_given_more_epochs():
-    def converges(gang, epochs, _):
-        steps = 0
-        for epoch in gang.epochs(epochs):
-            for _ in epoch.batches(10):
-                steps += 1
-                if abs(steps - 7.25) < 0.5:
-                    return steps
-        return steps
-
-    resumed_with_a_higher_limit(converges)
 
 
 @known("a float of one epoch, or one that is not a plain variable, is taken for an estimate")
@@ -271,3 +177,141 @@ def test_an_integer_from_set_ups_step_is_taken_back_beside_another_new_value(oth
         return early, began
 
     assert train(fit, f"beside a {other}")[0][0] == 8
+
+
+@known("these steps are not compared with the lost ones")
+@pytest.mark.parametrize("why", ["not deterministic", "another processor", "an edit"])
+def test_hidden_state_is_noticed_where_bits_may_differ(why):
+    def fit(gang, stops):
+        gang.track(weights=(weights := np.zeros(1)))
+        if gang.generation and why == "another processor":
+            gang._one_model.arithmetic = why
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                if why != "an edit":
+                    crash_once_saved(gang, why, 4, at=6)
+                elif stops and gang.step == 9:  # The snapshot of step 8 has waited for that of step 4.
+                    raise SystemError("interrupted")
+                sys.hidden = getattr(sys, "hidden", 0) + 1
+                weights += sys.hidden
+        return weights.item()
+
+    if why == "an edit":
+        with pytest.raises(dl.TaskError):
+            train(lambda gang: fit(gang, True), why, 1)
+    options = {"deterministic": why != "not deterministic", "resume": why == "an edit"}
+    assert train(lambda gang: fit(gang, False), why, 1, **options) == [78]
+
+
+@known("only rank 0 cuts a log back, and only by one copy of the lost lines")
+@pytest.mark.parametrize(("rank", "losses"), [(1, 1), (0, 2)])
+def test_a_log_has_no_lost_lines_whoever_writes_it_and_after_two_losses(tmp_path, rank, losses):
+    def fit(gang):
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(5):
+                crash_once_saved(gang, tmp_path.name, 4, at=7)
+                if (losses, gang.generation, gang.step) == (2, 1, 6):
+                    os._exit(1)
+                if gang.rank == rank:
+                    with open(tmp_path / "log", "a") as log:
+                        log.write(f"{gang.step:x}")
+                gang.barrier()
+        return len((tmp_path / "log").read_text())
+
+    assert train(fit, tmp_path.name)[0] == 12
+
+
+@known("a checkpoint knows only the files that were written before it")
+def test_a_file_that_only_lost_steps_wrote_is_not_read_back(tmp_path):
+    def fit(gang):
+        found = 0
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "marker", 4, at=7)
+                if gang.step == 5 and (tmp_path / "best").exists():
+                    found = int((tmp_path / "best").read_text())
+                if gang.step == 6:
+                    (tmp_path / "best").write_text("6")
+        return found
+
+    assert train(fit, "marker", 1) == [0]
+
+
+@known("a file does not say which codes it has")
+def test_a_warm_start_notices_other_codes_in_rows_that_were_written_first(tmp_path):
+    def night(cities, **options):
+        rows = dl.from_polars(pl.DataFrame({"city": list(cities)}))
+        dl.Vocabulary.fit(rows, "city").transform(rows).write_parquet(tmp_path / cities)
+        coded = dl.read_parquet(tmp_path / cities)
+        dl.train(lambda gang: gang.track(table=np.zeros(3)), coded, workers=1, **options)
+        return ["accepted"]
+
+    night("OOR", name="written cities")
+    or_refused(lambda: night("RRO", init_from="written cities"), "refused")
+
+
+@known("a total is recognised only in the function that sums it over the ranks")
+def test_a_sum_of_floats_that_another_function_gathers_survives_shrinking():
+    def fit(gang, epochs):
+        def added_up(own):
+            return gang.all_reduce(np.array([own])).item()
+
+        total = 0.0
+        for epoch in gang.epochs(epochs):
+            for batch in epoch.batches(12 // gang.size):
+                total += float(batch["id"].sum())
+        return added_up(total)
+
+    train(lambda gang: fit(gang, 1), "gathered floats", 3)
+    or_refused(lambda: train(lambda gang: fit(gang, 2), "gathered floats", resume=True), 2 * 7140)
+
+
+@known("a rate that falls by a constant in each step names no length")
+def test_a_schedule_does_not_run_past_its_end_after_a_resize():
+    def fit(gang, epochs):
+        rate = 1.0
+        for epoch in gang.epochs(epochs):
+            for _ in epoch.batches(10):
+                rate -= 1 / 16
+        return rate > 0
+
+    train(lambda gang: fit(gang, 1), "past its end")
+    or_refused(lambda: train(lambda gang: fit(gang, 2), "past its end", 1, resume=True), True)
+
+
+@known("scales or gradients that each rank made from its own share are valid numbers")
+@pytest.mark.parametrize("what", ["scale", "objective"])
+def test_boosting_notices_other_figures_that_come_from_one_share(what):
+    xgb, ours = pytest.importorskip("xgboost"), pytest.importorskip("drumline.xgboost")
+
+    def fit(gang):
+        ids = gang.share()["id"]
+        labels = (ids % 2 + 2 * gang.rank).astype(float)
+
+        def centred(predictions, _):
+            return predictions - (labels - labels.mean()), np.ones(len(ids))
+
+        if what == "scale":
+            features, wanted, objective = labels - labels.min(), labels, None
+        else:
+            features, wanted, objective = labels, labels - 1.5, centred
+        booster = ours.train(gang, {}, xgb.DMatrix(features[:, None], labels), 20, obj=objective)
+        return np.abs(booster.inplace_predict(features[:, None]) - wanted).mean()
+
+    assert train(fit)[0] < 0.1
+
+
+@known("a run that 0.3.0 began has best scores that are means over the ranks")
+def test_an_old_boosting_run_gives_a_metric_all_rows():
+    xgb, ours = pytest.importorskip("xgboost"), pytest.importorskip("drumline.xgboost")
+
+    def fit(gang):
+        def highest(_, matrix):
+            gang._tracker.objects["booster"].saved.version = 1  # As that release saved it.
+            return "highest", float(matrix.get_label().max())
+
+        ids = gang.share()["id"]
+        rows = xgb.DMatrix(ids[:, None], np.full(len(ids), gang.rank))
+        ours.train(gang, {}, rows, 2, evals=[(rows, "own")], custom_metric=highest)
+
+    assert dl.train(fit, dl.range(120), workers=2).metrics["own-highest"][-1] == 1

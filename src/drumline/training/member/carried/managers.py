@@ -44,5 +44,5 @@ def _state_of(manager: Any) -> Any:
     if type(manager) is not contextlib._GeneratorContextManager:
         return manager
     generator: Any = manager.gen
-    is_under_way = generator.gi_suspended and is_users(generator.gi_frame.f_globals.get("__name__"))
-    return list(generator.gi_frame.f_locals.values()) if is_under_way else None
+    frame = generator.gi_frame if generator.gi_suspended else None  # Another thread's may end at any time.
+    return list(frame.f_locals.values()) if frame and is_users(frame.f_globals.get("__name__")) else None
