@@ -4,6 +4,8 @@ import asyncio
 import shutil
 from unittest.mock import Mock
 
+import pytest
+
 from drumline.protocol.node_messages import Echo
 from drumline.protocol.types import Artifact, NodeInfo
 from drumline.rpc import frames
@@ -187,3 +189,32 @@ def test_no_more_nodes_are_asked_to_store_a_program_while_its_bytes_are_leaving(
         artifact_client.store_artifact(pool, nodes, None, Artifact("zip", 0, 0, True, "zip"), [])
     )
     assert sorted(stored) == sorted(asked)
+
+
+@pytest.mark.xfail(strict=True, reason="a program never connects to a worker again")
+def test_an_actor_outlasts_a_reset_of_the_link_to_its_node(shared_cluster):
+    program = """
+    import asyncio
+
+    @dl.remote
+    class Total:
+        count = 0
+
+        def add(self):
+            self.count += 1
+            return self.count
+
+    async def reset():
+        connections = [await each for each in list(session.node_links._openings.values())]
+        for connection in connections:
+            closed = asyncio.Event()
+            connection.on_close(closed.set)
+            connection.abort()
+            await closed.wait()
+
+    session, total = dl.connect(), Total.remote()
+    dl.get(total.add.remote())
+    session.run(reset())
+    print(dl.get(total.add.remote(), timeout=20))
+    """
+    assert shared_cluster.run(HEAD + program).stdout == "2\n"

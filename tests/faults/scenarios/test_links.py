@@ -68,3 +68,24 @@ def test_a_gang_leaves_a_node_that_is_cut_off_from_itself(make_hosts, gated_job)
         trial.release(250)
         trial.finish().check()
         assert f"on node {node} was cut off" in trial.program.stderr
+
+
+def test_a_gang_leaves_a_node_from_which_its_final_state_could_not_be_fetched(make_hosts):
+    source = """
+        import os, sys, time, numpy as np, drumline as dl
+        from drumline.runtime.context import current_worker
+
+        def fit(gang, cut=sys.argv[1]):
+            gang.track(weights=np.arange(500_000))
+            print(current_worker().node.id, "trains", flush=True)
+            while not os.path.exists(cut):
+                time.sleep(0.05)
+
+        dl.train(fit, workers=1, max_restarts=1)
+    """
+    program = (hosts := make_hosts()).start(source, hosts.work / "cut").wait_for_output("trains")
+    home = program.stdout.partition(" trains")[0][-2:]
+    for other in {"n0", "n1", "n2", "n3"} - {home}:
+        hosts.cut(other, home, "reset")
+    (hosts.work / "cut").touch()
+    assert program.wait().stdout.count(f"{home} trains") == 1

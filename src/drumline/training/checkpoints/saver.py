@@ -165,8 +165,11 @@ class Saver:
             except (ClusterUnavailableError, OutOfSpaceError) as error:
                 problem = error
             except DataLostError as error:
+                nodes, words = self._session.nodes.values(), str(error).split()
+                # A live store that holders could not read. The next generation keeps off it if it can.
+                pair = next(((node.id, node.id) for node in nodes if node.store_address in words), None)
                 raise GenerationLostError(
-                    f"a member's final state was lost before it was saved: {error}"
+                    f"a member's final state was lost before it was saved: {error}", pair
                 ) from None
         raise type(problem)(f"the final checkpoint could not be saved: {problem}")
 
