@@ -4,9 +4,7 @@ import pytest
 
 from drumline.control.membership import SILENCE_S
 from drumline.protocol.control_messages import MIN_WARD_LEASE_S
-from tests.control.bench import Bench
-
-TODO = pytest.mark.xfail(strict=True, raises=AssertionError)
+from tests.control.harness import Bench
 
 
 def be_late(bench, id):
@@ -17,7 +15,8 @@ def be_late(bench, id):
         bench.nodes[id].is_silent = False
         bench.wait(0.5)
     bench.wait(1)
-    assert len(live := bench.machine._membership.live) == len(bench.nodes)
+    live = bench.machine._membership.live
+    assert len(live) == len(bench.nodes)
     return min(max(member.ward_leases_s) for member in live.values())
 
 
@@ -45,7 +44,6 @@ def wait_under_a_new_leader(bench, home, has_successor):
     raise TimeoutError
 
 
-@TODO
 @pytest.mark.parametrize("who", ["program", "member"])
 def test_it_waits_for_a_lease_that_late_heartbeats_had_lengthened(who):
     home, has_successor = start(bench := Bench(), who)
@@ -53,7 +51,6 @@ def test_it_waits_for_a_lease_that_late_heartbeats_had_lengthened(who):
     assert 2 * MIN_WARD_LEASE_S < lease_s < wait_under_a_new_leader(bench, home, has_successor)
 
 
-@TODO
 @pytest.mark.parametrize("who", ["program", "member"])
 def test_it_waits_for_a_node_that_the_last_leader_had_just_given_up(who):
     home, has_successor = start(bench := Bench(), who)
@@ -74,3 +71,12 @@ def test_nothing_waits_for_a_lease_that_ran_out_under_the_last_leader():
     bench.nodes[home].is_silent = True
     bench.wait(2 * MIN_WARD_LEASE_S)
     assert wait_under_a_new_leader(bench, home, has_successor) < 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lease does not wait for its record")
+def test_it_waits_for_a_lease_that_the_last_leader_could_not_record():
+    home, has_successor = start(bench := Bench(), "program")
+    bench.disk_is_stuck = True
+    lease_s = be_late(bench, "n3")
+    bench.disk_is_stuck = False
+    assert lease_s < wait_under_a_new_leader(bench, home, has_successor)

@@ -67,3 +67,9 @@ def test_a_backups_marks_are_read(stored, tmp_path):
     copy = RunCopy(COPY, 3, VERSION, 1, was_completed=True, is_whole=False, ranked_at=12.5)
     expected = BackupListing([(1, "c")], [copy], [(2, 1)], {KEY}, name="1-0123456789abcdef")
     assert Backup(Folder(str(tmp_path / "backup"))).listing() == expected
+
+
+def test_the_leases_in_a_clusters_record_open():
+    stored = {"cluster/c": FIXTURE.with_name("ward-leases-1.bin").read_bytes()}
+    record = schema.ClusterRecord("c", longest_lease_s=14, has_silent_lease=True)
+    assert schema.load(stored, schema.ClusterRecord) == [record]

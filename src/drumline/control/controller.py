@@ -216,6 +216,7 @@ class Controller:
         self._outbox.now += elapsed_s
         for id in self._membership.silent(elapsed_s):
             self._nodes.fell_silent(id)
+        self._membership.ward_leases.expire()
         if self._rebuilt_at is None:
             return
         self._retry_waiting()

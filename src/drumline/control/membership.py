@@ -12,6 +12,7 @@ from drumline.control.measurements import Measurements
 from drumline.control.outbox import Outbox
 from drumline.control.schema import NodeRecord
 from drumline.control.step_model import Candidate
+from drumline.control.ward_leases import LEASE_MARGIN_S, WardLeases
 from drumline.protocol.control_messages import (
     MIN_WARD_LEASE_S,
     Heard,
@@ -30,7 +31,6 @@ SILENCE_PER_NEIGHBOUR_S = 0.01
 REST_PER_NEIGHBOUR_S = 0.001  # Its nodes also send fewer heartbeats, to spare the host and the leader.
 MAX_SILENCE_S = 30.0
 LATENESS_HALF_LIFE_S = 10.0
-LEASE_MARGIN_S = 0.25  # For the kernel to end a paused node's processes.
 REPORT_WAIT_S = 3.0
 COPIES_REQUIRED = 2
 NODES_NAMED = 10
@@ -77,6 +77,7 @@ class Membership:
         self.saved_revision = 0  # At the newest commit that this leader has made.
         self.first_revision = outbox.revision
         self.epoch = outbox.cluster.epoch  # As far as it is durable.
+        self.ward_leases = WardLeases(outbox)
         self._longest_gap_s = 0.0
         self._report_wait_s = REPORT_WAIT_S + SILENCE_PER_NEIGHBOUR_S * len(records)
         self._report_by = self._report_wait_s
@@ -191,6 +192,7 @@ class Membership:
     def connect(self, info: NodeInfo, peer: int, processor: Processor) -> MemberNode:
         self._forget(info.id)
         member = MemberNode(info, peer, self._outbox.now)
+        member.ward_leases_s = (self.ward_leases.longest_s,) * 2  # It keeps its last until it hears another.
         self.live[info.id] = self.by_peer[peer] = member
         self._rotation[info.id] = member
         self.measurements.add(info, processor)
@@ -223,12 +225,13 @@ class Membership:
         # Longer than any silence that is put up with, so that it ends nothing on a node that counts as alive.
         lease_s = MIN_WARD_LEASE_S - SILENCE_S + self._silence_limit_s + self._allowance_s(member)
         member.ward_leases_s = member.ward_leases_s[1], lease_s
+        self.ward_leases.grant(lease_s)
         return Heard(member.rest_s, self.saved_revision, wanted, self.epoch, lease_s, len(self.hosts) > 1)
 
     def quiet_at(self, id: str) -> float:
         """By when a silent node's members and programs have ended, if the node is paused."""
         if not (member := self.live.get(id)):  # It fell silent before this leader began.
-            return MIN_WARD_LEASE_S + LEASE_MARGIN_S
+            return self.ward_leases.inherited_until
         return member.heard_at + PING_INTERVAL_S + member.rest_s + max(member.ward_leases_s) + LEASE_MARGIN_S
 
     @property

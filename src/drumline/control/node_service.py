@@ -40,6 +40,11 @@ class NodeService:
         self._unowned: list[tuple[MemberNode, Replica]] = []
         self._uninformed: list[str] = []
         self._assign_version = 0
+        if until := self._membership.ward_leases.silent_until:  # The records do not say whose they were.
+            for gang in self._runs.all.values():
+                state.generations.hold_back(gang, until)
+            for job in self._jobs.running.values():
+                job.starts_after = until
 
     def register(self, call: RequestId, request: Register) -> None:
         membership, id = self._membership, request.node.id
@@ -72,6 +77,7 @@ class NodeService:
     def fell_silent(self, id: str) -> None:
         """It may only be paused, so what takes over from its processes waits until those have been ended."""
         quiet_at = self._membership.quiet_at(id)
+        self._membership.ward_leases.note_silent(quiet_at)
         is_unknown = id not in self._membership.live  # It never told this leader what it runs.
         for gang in self._runs.all.values():
             if id in gang.nodes or (is_unknown and gang.record.live):

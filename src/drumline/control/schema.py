@@ -43,6 +43,8 @@ class ClusterRecord(Record):
     terms_skipped: int = 0
     revisions_skipped: int = 0
     term_ids: dict[int, str] = {}  # Of the newest terms.
+    longest_lease_s: int = 0  # That a node's warden may hold, if that is longer than usual.
+    has_silent_lease: bool = False  # A node that was given up for its silence may still hold one.
 
 
 class NodeRecord(Record):

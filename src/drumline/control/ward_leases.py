@@ -1,0 +1,46 @@
+"""Keeps in the records how long a paused node's processes may live, so that the next leader waits too."""
+
+import math
+
+from drumline.control.outbox import Outbox
+from drumline.protocol.control_messages import MIN_WARD_LEASE_S
+
+LEASE_MARGIN_S = 0.25  # For the kernel to end a paused node's processes.
+UNRECORDED_S = 0.1  # What a few neighbours add. The margin covers it.
+LAST_HEARTBEAT_S = 10.0  # More than a node runs on after the last that was heard, if it is then paused.
+
+
+class WardLeases:
+    """A lease is granted without waiting for its record, since a slow disk must not end healthy work."""
+
+    def __init__(self, outbox: Outbox) -> None:
+        self._outbox, self._cluster = outbox, outbox.cluster
+        # By when the leases of earlier leaders are over.
+        self.inherited_until = self.longest_s + LEASE_MARGIN_S
+        self.silent_until = self.inherited_until if self._cluster.has_silent_lease else 0.0
+        self._longest_s, self._since = 0, 0.0  # Of those granted since that moment.
+
+    @property
+    def longest_s(self) -> float:
+        return max(MIN_WARD_LEASE_S, self._cluster.longest_lease_s)
+
+    def grant(self, lease_s: float) -> None:
+        if lease_s > MIN_WARD_LEASE_S + UNRECORDED_S:
+            self._longest_s = max(self._longest_s, math.ceil(lease_s))
+            if self._longest_s > self._cluster.longest_lease_s:
+                self._record(self._longest_s, self._cluster.has_silent_lease)
+
+    def note_silent(self, until: float) -> None:
+        self.silent_until = max(self.silent_until, until)
+        self._record(self._cluster.longest_lease_s, True)
+
+    def expire(self) -> None:
+        now, longest_s = self._outbox.now, self._cluster.longest_lease_s
+        if now > self._since + longest_s + LAST_HEARTBEAT_S:  # All that were granted before then are over.
+            longest_s, self._longest_s, self._since = self._longest_s, 0, now
+        self._record(longest_s, now < self.silent_until)
+
+    def _record(self, longest_s: int, has_silent: bool) -> None:
+        if (longest_s, has_silent) != (self._cluster.longest_lease_s, self._cluster.has_silent_lease):
+            self._cluster.longest_lease_s, self._cluster.has_silent_lease = longest_s, has_silent
+            self._outbox.save(self._cluster)
