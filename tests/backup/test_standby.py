@@ -208,10 +208,15 @@ def test_a_reader_does_not_take_its_owners_new_place_for_the_old_one(cluster):
 @pytest.mark.xfail(
     strict=True, raises=ClusterUnavailableError, reason="it looks like a copy that has diverged"
 )
-def test_a_reader_knows_its_moved_backup_though_a_new_owner_has_replaced_every_copy(cluster):
-    reader, owner = Cluster(cluster.backup), Cluster(cluster.backup)
+@pytest.mark.parametrize("is_of_0_4", [False, True])
+def test_a_reader_knows_its_moved_backup_though_its_owner_has_replaced_every_copy(cluster, is_of_0_4):
+    if is_of_0_4:
+        cluster.backup.names.clear()  # That release wrote none.
+    reader, owner = Cluster(cluster.backup), cluster if is_of_0_4 else Cluster(cluster.backup)
     for number in 3, 4:
         owner.answer(owner.await_backup(owner.train(number)))
+    if is_of_0_4:
+        cluster.backup.names.clear()
     reader.option = "/moved"
     reader.restart_controller()
     assert step(reader) == 4

@@ -47,7 +47,17 @@ def in_a_gang(fn):
 def double_in_memory():
     rows = pl.read_parquet(HERE / "fares/*.parquet") * 2
     dl.from_polars(rows).write_parquet(HERE / "fares", overwrite=True)
+
+def double_with_polars():
+    (dl.read_parquet(HERE / "fares").collect() * 2).write_parquet(HERE / "fares/first.parquet")
+
+(HERE / "pid").write_text(str(os.getpid()))
+
+def lose_the_program():
+    os.kill(int((HERE / "pid").read_text()), signal.SIGKILL)
+    wait("never")
 """
+UNSEEN = pytest.mark.xfail(strict=True, reason="only a plan's own files show a rewrite to later attempts")
 
 GANG = """
 def fit(gang):
@@ -160,13 +170,13 @@ def test_a_task_whose_result_was_lost_writes_only_to_an_empty_folder(cluster, is
         ("in_a_task(double); die_once()", True, 2),
         ("in_a_task(compact); in_a_task(double); in_a_task(compact); die_once()", True, 2),
         ("dl.once('a', lambda: (in_a_task(double), die_once()))", True, 2),
+        pytest.param("in_a_task(double_in_memory); die_once()", True, 2, marks=UNSEEN),
+        pytest.param("in_a_task(double_with_polars); die_once()", True, 2, marks=UNSEEN),
         pytest.param(
-            "in_a_task(double_in_memory); die_once()",
+            "in_a_gang(lambda: (double_in_memory(), is_first('died') and lose_the_program()))",
             True,
             2,
-            marks=pytest.mark.xfail(
-                strict=True, reason="only a plan's own files show a rewrite to later attempts"
-            ),
+            marks=UNSEEN,
         ),
         (
             "ref = dl.remote(double).remote(); dl.once('a', lambda: dl.get(ref)); dl.get(ref); die_once()",

@@ -7,6 +7,7 @@ from tests.data.engine.test_repeated_task_writes import STEPS
 from tests.data.engine.test_replaced_writers import column, submit
 
 MORE = """
+import numpy as np
 def make(target="fares"):
     dl.range(1).select(fare=pl.col("id") + 1).write_parquet(HERE / target, overwrite=True)
 
@@ -92,9 +93,9 @@ def test_the_job_is_refused_if_it_cannot_have_the_right_rows(shared_cluster, tmp
     "change, fares",
     [
         ("rows", [1, 0, 1, 2, 1, 2]),
-        ("rows.repartition(1)", [1, 0, 1, 2, 1, 2]),
-        ("rows.sort('fare', descending=True)", [1, 1, 0, 2, 2, 1]),
-        ("rows.unique('fare', keep='first').sort('fare')", [0, 1, 2]),
+        ("rows.repartition(np.int64(1))", [1, 0, 1, 2, 1, 2]),
+        ("rows.sort('fare', descending=[np.True_])", [1, 1, 0, 2, 2, 1]),
+        ("rows.unique(np.str_('fare'), keep='first').sort('fare')", [0, 1, 2]),
     ],
 )
 def test_a_compaction_that_a_restart_has_undone_is_made_again(shared_cluster, tmp_path, change, fares):

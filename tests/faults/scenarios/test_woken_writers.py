@@ -196,8 +196,9 @@ def test_a_task_or_actor_of_a_paused_machine_is_ended_before_that_wakes(make_clu
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="a task's next run does not wait for the lease's end")
-def test_a_task_has_ended_before_its_successor_runs(make_cluster, tmp_path):
-    job, node = start(cluster := on_own_machines(make_cluster, tmp_path), "task")
+@pytest.mark.parametrize("who", ["task", "actor"])
+def test_a_task_or_actor_has_ended_before_its_successor_runs(make_cluster, tmp_path, who):
+    job, node = start(cluster := on_own_machines(make_cluster, tmp_path), who)
     cluster.pause(node)
     job.wait()
     cluster.resume(node)

@@ -94,15 +94,17 @@ def is_whole_table(node: Plan, pinned: Pinned, folder: Folder) -> bool:
     return all(map(folder.replaces, paths)) and _names(paths) == _names(old)
 
 
-def _parts(node: Plan) -> Iterator[Plan]:
+def _parts(plan: Plan) -> Iterator[Plan]:
     """What is put together, and the filters that the table passes through."""
-    if is_filter := isinstance(node, Filter) and _reads_files(node):
-        yield node
-    if is_filter or isinstance(node, Concat | Sort | Repartition) or _only_widens(node):
-        for each in node.inputs:
-            yield from _parts(each)
-    else:
-        yield node
+    pending = [plan]
+    while pending:
+        node = pending.pop()
+        if is_filter := isinstance(node, Filter) and _reads_files(node):
+            yield node
+        if is_filter or isinstance(node, Concat | Sort | Repartition) or _only_widens(node):
+            pending += reversed(node.inputs)
+        else:
+            yield node
 
 
 def _only_widens(node: Plan) -> bool:

@@ -5,6 +5,9 @@ import os
 from collections.abc import Iterable
 from typing import Any
 
+import msgspec
+import numpy as np
+
 from drumline.data import publish
 from drumline.data.io.destination import Entry
 from drumline.data.io.drift import ColumnRules
@@ -36,10 +39,12 @@ def steps_of(pinned: Pinned, folder: Folder) -> Steps | None:
         return None
     if any(isinstance(each, Unique) and each.keep == "none" for each in nodes):
         return None  # A row that comes back may have lost its double.
-    with contextlib.suppress(OSError):
+    with contextlib.suppress(OSError, TypeError):
         # Rows that have moved to another folder would be there twice.
         if _folders_of(folder.before) == _folders_of(folder.entries()):
-            return [(each.operator, settings_of(each)) for each in nodes]
+            return [
+                (each.operator, msgspec.to_builtins(settings_of(each), enc_hook=_plain)) for each in nodes
+            ]
     return None
 
 
@@ -63,6 +68,12 @@ def with_steps(plan: Plan, steps: Steps) -> Plan:
         given: dict[str, Any] = {key: tuple(v) if isinstance(v, list) else v for key, v in settings.items()}
         plan = _NODES[name]((plan,), **given)
     return plan
+
+
+def _plain(value: object) -> object:
+    if not isinstance(value, np.generic):
+        raise TypeError("no note can hold it")
+    return value.item()
 
 
 def _folders_of(entries: Iterable[Entry]) -> set[str]:
