@@ -1,8 +1,9 @@
-"""A run that takes a finished one's place may read what that wrote, but may not start from its result."""
+"""A run that takes a finished one's place does not build on that one's result."""
 
 import numpy as np
 import pytest
 
+from tests.training.restarting import answer_of
 from tests.training.test_retry_edits import submit  # noqa: F401
 
 NIGHT = """
@@ -22,7 +23,7 @@ RATE = {rate}
 try:
     dl.train(fit, workers=1, name="night")
     answer(dl.load_checkpoint("night").state["w"].item())
-except dl.ResumeError as error:
+except dl.Error as error:
     answer("earlier run of this call" in str(error) and "refused")
 """
 ADD = "(top / 'history').write_text(json.dumps([*{}, w[0]]))"
@@ -41,20 +42,55 @@ HISTORIES = {
     "below the loop": {"below": ADD.format("history()")},
     "in each epoch": {"last": ADD.format("history()")},
     "read in set-up": {"above": "past = history()", "below": ADD.format("past")},
-    "a cache": {"above": ADD.format("history()")},
 }
 
 
 @pytest.mark.parametrize("parts", HISTORIES.values(), ids=HISTORIES)
-def test_a_mended_retry_may_add_to_its_history(cluster, night, parts):
+def test_a_mended_retry_goes_on_once_the_first_try_is_out_of_its_history(cluster, night, parts):
     (cluster.work / "history").write_text("[]")
+    assert [night(rate, **parts) for rate in (1, 2)] == [2, "refused"]
+    (cluster.work / "history").write_text("[]")
+    assert night(2, **parts) == 4
+
+
+@pytest.mark.parametrize("parts", HISTORIES.values(), ids=HISTORIES)
+def test_a_restart_that_trains_anew_may_add_to_its_history(cluster, parts):
+    parts = {"above": "", "first": "", "last": "", "below": ""} | parts | {"first": "str(BEGAN)"}
+    assert answer_of(cluster, NIGHT.format(rate="1; BEGAN = time.time()", **parts) + "lose_machine()") == [2]
+
+
+HARMLESS = {
+    "a cache": {"above": ADD.format("history()")},
+    "a log": {"last": "print(w, file=open(top / 'log', 'a'))", "below": "(top / 'log').read_text()"},
+    "saved again": {"last": SAVE, "below": LOAD},
+    "saved again, for a task": {
+        "last": SAVE,
+        "below": "dl.get(dl.remote(lambda: np.load(newest())).remote())",
+    },
+}
+
+
+@pytest.mark.parametrize("parts", HARMLESS.values(), ids=HARMLESS)
+def test_a_mended_retry_may_read_what_is_no_result_of_the_first_try(night, parts):
     assert [night(rate, **parts) for rate in (1, 2)] == [2, 4]
+
+
+def test_or_what_another_rank_has_saved_again(submit):  # noqa: F811
+    parts = {"above": "", "first": "", "last": f"gang.rank or {SAVE}", "below": f"gang.all_reduce(w); {LOAD}"}
+    programs = (NIGHT.format(rate=rate, **parts).replace("workers=1", "workers=2") for rate in (1, 2))
+    assert list(map(submit, programs)) == [[4], [8]]
 
 
 MODELS = {
     "one file": {"above": LOAD, "below": SAVE},
     "the newest file": {"above": LOAD, "below": "np.save(top / f'w{w[0]}.npy', w)"},
     "in the first epoch": {"first": f"if not epoch.index: {LOAD}", "below": SAVE},
+    "blended below the loop": {"below": f"w += np.load(newest()); {SAVE}"},
+    "not tracked": {"above": "bias = np.load(newest())", "below": f"w += bias; {SAVE}"},
+    "read by a task": {
+        "above": "w[:] = dl.get(dl.remote(lambda: np.load(newest())).remote())",
+        "below": SAVE,
+    },
     "saved by a child": {
         "above": LOAD,
         "below": "np.save(top / 'new.npy', w), os.system(f'mv {top}/new.npy {newest()}')",
@@ -78,7 +114,6 @@ def test_nor_does_it_on_the_first_night(night):
 
 TORCH = """import torch
 def fit(gang):
-    past = json.loads((top / "history").read_text()) if (top / "history").exists() else []
     model = {model}
     gang.track(model=model, optimizer=(optimizer := torch.optim.Adam(model.parameters(), lr={rate})))
     for epoch in gang.epochs(2):
@@ -91,7 +126,7 @@ dl.train(fit, workers=1, name="night")
 answer(dl.load_checkpoint("night").run)
 """
 TORCH_MODELS = {
-    "with a history": ("torch.nn.Linear(2, 1)", "(top / 'history').write_text(json.dumps([*past, 1]))"),
+    "with a log": ("torch.nn.Linear(2, 1)", "print(1, file=open(top / 'log', 'a'))"),
     "lazy": ("torch.nn.LazyLinear(1)", ""),
 }
 

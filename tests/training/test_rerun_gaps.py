@@ -11,7 +11,7 @@ from drumline.data.logical.pinning import pin
 from drumline.data.planner import record
 from drumline.data.resuming import has_other_origin
 from tests.training.restarting import PRELUDE, answer_of
-from tests.training.test_own_results import ADD, NIGHT, SAVE, night  # noqa: F401
+from tests.training.test_own_results import HISTORIES, LOAD, NIGHT, SAVE, night  # noqa: F401
 from tests.training.test_retry_edits import submit  # noqa: F401
 from tests.training.test_stages import STAGES
 
@@ -92,27 +92,28 @@ def test_once_is_not_repeated_by_an_unfinished_key_on_a_new_cluster(make_cluster
 
 
 BLENDED = {"above": "", "first": "", "last": "", "below": f"w += np.load(newest()) + 0 * BEGAN; {SAVE}"}
+UNNAMED = "os.getcwd() + '/W.NPY'.lower()"
 UNNOTICED_STARTS = {
-    "blended below the loop": {"below": f"w += np.load(newest()); {SAVE}"},
-    "not tracked": {"above": "bias = np.load(newest())", "below": f"w += bias; {SAVE}"},
-    "read by a task": {
-        "above": "w[:] = dl.get(dl.remote(lambda: np.load(newest())).remote())",
+    "saved by a task": {"above": LOAD, "below": f"dl.get(dl.remote(lambda w: {SAVE}).remote(w))"},
+    "read by a child": {
+        "above": "w[:] = np.frombuffer(os.popen(f'cat {newest()}').buffer.read()[-8:])",
         "below": SAVE,
     },
+    "at a place that it does not name": {"below": f"w += np.load({UNNAMED}); np.save({UNNAMED}, w)"},
 }
 
 
-@open_bug("only a member's reads before it trains, into tracked arrays, are taken for its start")
+@open_bug("that read or write is not seen, or looks like a library's cache")
 @pytest.mark.parametrize("parts", UNNOTICED_STARTS.values(), ids=UNNOTICED_STARTS)
 def test_a_mended_retry_does_not_use_its_own_result_in_other_ways(cluster, night, parts):  # noqa: F811
     np.save(cluster.work / "w.npy", [100.0])
     assert [night(rate, **parts) for rate in (1, 2)][1] in (104, "refused")
 
 
-@open_bug("with other initial arrays, a history that set-up reads looks like a model")
-def test_a_retry_with_other_initial_arrays_may_add_to_its_history(night):  # noqa: F811
-    parts = {"above": "past, w[:] = history(), RATE", "below": ADD.format("past")}
-    assert [night(rate, **parts) for rate in (1, 2)] == [3, 6]
+@open_bug("a history looks like a model that is blended in, or not tracked")
+@pytest.mark.parametrize("parts", HISTORIES.values(), ids=HISTORIES)
+def test_a_mended_retry_may_add_to_its_history(night, parts):  # noqa: F811
+    assert [night(rate, **parts) for rate in (1, 2)] == [2, 4]
 
 
 @open_bug("a later stage's file is put back only when the program comes to that stage")

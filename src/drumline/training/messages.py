@@ -35,6 +35,7 @@ class Forerunner(Struct, frozen=True):
 
     files: list[str] = []  # That it wrote once its loop had begun, and that are still as it left them.
     starts: list[str] = []  # As in `FilesUsed`.
+    barred: dict[str, float] = {}  # Of `files`, those that a retry may not read at all, with their times.
     times: list[tuple[float, float]] = []  # When it began and ended, if its files are not known.
 
 

@@ -1,6 +1,7 @@
 """Stops a run that takes a finished one's place from starting on that one's result.
 
-A file alone does not say whether it is a model or a history. The tracked arrays at the loop's start do.
+A file does not say whether it is a model or a history, so a retry may read neither. After a lost machine,
+and for files at places that the function does not name, the tracked arrays at the loop's start decide.
 """
 
 import fnmatch
@@ -18,9 +19,20 @@ from drumline.training.messages import Forerunner
 def own_result_error(path: str) -> ResumeError:
     return ResumeError(
         f"the program was started again, and an earlier run of this call has replaced {path}, which this one "
-        "reads before it trains. It may start from that result. Put the earlier file back or remove it or, "
-        "to go on from this one, use a new key"
+        "reads. It may build on that result. Put the earlier file back, or remove it, or take that run's "
+        "lines out of it, and retry. To go on from it, use a new key. A history that is only appended to, "
+        'with open(path, "a"), needs none of this'
     )
+
+
+def check_read(earlier: Forerunner, path: str) -> None:
+    """Refuses a file that is still as that run left it. Any rank may have written it since."""
+    path = os.path.abspath(path)  # A native reader may be given a glob.
+    for each in earlier.barred.keys() & {path} or fnmatch.filter(earlier.barred, path):
+        if was_written(each, [(earlier.barred[each],) * 2]):
+            raise own_result_error(each)
+    if earlier.times and was_written(path, earlier.times):
+        raise own_result_error(path)
 
 
 class StartCheck:
@@ -39,7 +51,7 @@ class StartCheck:
             is_at_step_0,
             halt_for,
         )
-        self._times = earlier.times
+        self._earlier = earlier
         self._read = ""  # The first of those files that set-up has read.
         self._calls_at_start: int | None = None
 
@@ -47,8 +59,11 @@ class StartCheck:
         self._files.discard(os.path.abspath(path))
 
     def on_read(self, path: str) -> None:
-        if self._times and was_written(path, self._times):
-            self._halt_for(own_result_error(path))
+        try:
+            if self._earlier.barred or self._earlier.times:
+                check_read(self._earlier, path)
+        except ResumeError as error:
+            self._halt_for(error)
         if not self._files or self._read or self._calls_at_start not in (None, self._group.calls):
             return
         path = os.path.abspath(path)  # A native reader may be given a glob.

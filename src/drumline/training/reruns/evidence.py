@@ -1,5 +1,6 @@
 """What has changed between an earlier run and a `train` call that may be its own, and what that allows."""
 
+import contextlib
 import math
 import os
 from collections.abc import Iterator
@@ -99,11 +100,15 @@ class Evidence:
 
     def forerunner(self, name: str | None) -> Forerunner:
         """What the members need to tell whether they start from such a run's result."""
-        found = Forerunner([], [], self._unnoted_times)
+        found = Forerunner([], [], {}, self._unnoted_times)
         for call, old in self._forerunners(name):
             if uses := uses_of(self._log, call.index)[1]:
-                found.files.extend(map(os.path.abspath, self._as_left(name, old, old.results)))
+                found.files.extend(files := [*map(os.path.abspath, self._as_left(name, old, old.results))])
                 found.starts.extend(uses.starts)
+                # Those elsewhere may be libraries' caches. After a lost machine nobody is there to mend one.
+                for path in side_files.at_named_places(self.texts, files if old.precedes_retry else ()):
+                    with contextlib.suppress(OSError):
+                        found.barred[path] = os.stat(path).st_mtime
         return found
 
     def edited_call_loaded(self, name: str) -> bool:
