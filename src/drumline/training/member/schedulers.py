@@ -23,6 +23,7 @@ Path = tuple[Hashable, ...]
 # The attributes of a scheduler and of those inside it, and then its optimiser's groups.
 State = tuple[list[dict[str, Any]], list[dict[str, Any]]]
 _NOT_RECURSIVE = "LambdaLR", "CosineAnnealingWarmRestarts", "CyclicLR", "OneCycleLR"
+_PROGRESS = frozenset({"last_epoch", "_step_count", "_last_lr", "T_cur", "T_i"})
 
 
 class Schedulers:
@@ -51,7 +52,7 @@ class Schedulers:
         """Call after each restore, with the checkpoint's `first` and `lambdas`."""
         for path, then in saved.items():
             now = self._first.get(id(scheduler := self._baseline.find(path)), then)
-            if (now[0], _rates(now)) != (then[0], _rates(then)):
+            if _is_edited(then, now):
                 _follow(scheduler, ".".join(map(str, path)), then, now)
         for path, marks in self.lambdas.items():
             if lambdas.get(path, marks) != marks:
@@ -70,6 +71,20 @@ class Schedulers:
             # A function that refers to what the loop changes may have had other values at the last step.
             if self.lambdas.get(path) == _marks_of_functions(scheduler):
                 _follow_function(scheduler)
+
+
+def _is_edited(then: State, now: State) -> bool:
+    """Set-up may have wound it on to `gang.step`, which is no edit."""
+    if (now[0], _rates(now)) == (then[0], _rates(then)):
+        return False
+    counts = [[part.get("last_epoch") for part in state[0]] for state in (then, now)]
+    if len(counts[0]) != len(counts[1]) or counts[0] == counts[1]:
+        return True
+    constants = [
+        [{key: each for key, each in part.items() if key not in _PROGRESS} for part in state[0]]
+        for state in (then, now)
+    ]
+    return constants[0] != constants[1]
 
 
 def _with_earlier_lengths(scheduler: Any, now: State) -> State:
@@ -118,8 +133,11 @@ def _follow_function(scheduler: Any) -> None:
 
 
 def _follow(scheduler: Any, name: str, then: State, now: State) -> None:
-    restored, steps = _state_of(scheduler), _steps_since(scheduler, now)
-    before, after = _stepped(scheduler, restored, then, steps), _stepped(scheduler, restored, now, steps)
+    restored, steps = _state_of(scheduler), [_steps_since(scheduler, each) for each in (then, now)]
+    before, after = (
+        _stepped(scheduler, restored, then, steps[0]),
+        _stepped(scheduler, restored, now, steps[1]),
+    )
     _load(scheduler, restored)
     if before and after and _rates(before) == _rates(after):
         return
