@@ -318,3 +318,20 @@ lose_machine(), answer(*results)
 """
     assert answer_of(cluster, program) == [2 * TOTAL, 3 * TOTAL]
     assert (cluster.work / "begun").read_text().split() == ["1", "2", "3"]
+
+
+LABELS = {
+    "ctime": ("time.ctime()", True),
+    "time of day": ("time.strftime('started at %H:%M:%S')", True),
+    "another time": ("time.ctime(time.time() - 7200)", False),
+}
+
+
+@pytest.mark.parametrize(("label", "goes_on"), LABELS.values(), ids=LABELS)
+def test_a_label_with_the_time_of_day_does_not_stop_a_restarted_run(cluster, label, goes_on):
+    program = f"""label, inner = {label}, summing()
+fit = lambda gang: label and inner(gang)
+answer_refusals(), answer(*train_and_lose_machine(dl.range(100), fit, before_loss=lambda: time.sleep(1)))
+"""
+    found = answer_of(cluster, program)
+    assert found == [4, 4950] if goes_on else "label is not the same" in found[0]

@@ -25,6 +25,7 @@ _EARLIEST_S, _LATEST_S = 1e9, 4e9  # The years 2001 to 2096.
 _TIME_TEXT = re.compile(
     r"(20\d\d)-?(\d\d)-?(\d\d)(?:[T _-]?(\d\d)[:-]?(\d\d)(?:[:-]?(\d\d)(?:\.(\d{6}))?)?)?"
 )
+_TIME_OF_DAY = re.compile(r"(?:\w{3} \w{3} [ \d]\d )?(?<![\d:])(\d\d):(\d\d):(\d\d)(?![\d:])(?: 20\d\d)?")
 _UNIX_TIME_TEXT = re.compile(r"(?<![\d.])(\d{10})(?:\.\d+|(?:\d{3})*)(?!\d)")
 
 
@@ -128,6 +129,20 @@ def stamps_in(text: str, attempt: Interval) -> Iterator[str]:
     for found in _UNIX_TIME_TEXT.finditer(text):
         if attempt.start - 1 <= int(found[1]) <= attempt.end:
             yield found[0]
+
+
+def without_times_of_day(text: str, attempt: Interval) -> str:
+    """Masks what `time.ctime()` or `strftime("%H:%M:%S")` gave at some second of the attempt."""
+
+    def mask(found: re.Match[str]) -> str:
+        hours, minutes, seconds = map(int, found.groups())
+        now = time.localtime(end := int(attempt.end))
+        ago = ((now.tm_hour - hours) * 3600 + (now.tm_min - minutes) * 60 + now.tm_sec - seconds) % _DAY_S
+        if end - ago < attempt.start - 1:
+            return found[0]
+        return found[0].replace(time.ctime(end - ago), "\0").replace(":".join(found.groups()), "\0")
+
+    return _TIME_OF_DAY.sub(mask, text)
 
 
 def _seconds_of_text(found: re.Match[str]) -> float | None:

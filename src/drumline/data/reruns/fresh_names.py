@@ -13,7 +13,7 @@ from typing import Any
 
 from drumline.data.logical.digests import CallDigester
 from drumline.data.logical.set_variables import without_clock_readings
-from drumline.data.reruns.clock_readings import ClockDigester, Interval, stamps_in
+from drumline.data.reruns.clock_readings import ClockDigester, Interval, stamps_in, without_times_of_day
 from drumline.runtime.reruns.draws import drawn_in
 
 MOST_NAMES = 256  # Any more are data.
@@ -40,12 +40,12 @@ class _SteadyDigester(ClockDigester):
         super().__init__()
         host = rf"\b{re.escape(socket.gethostname())}\b"
         self._names = re.compile("|".join([_ID, *map(re.escape, sorted(names, key=len, reverse=True)), host]))
-        attempt = Interval.until_now()
+        self._attempt = attempt = Interval.until_now()
         self._began = time.monotonic() - (attempt.end - attempt.start)
 
     def form(self, value: Any) -> str:
         if type(value) in (str, uuid.UUID):
-            return self._names.sub("\0", super().form(str(value)))
+            return self._names.sub("\0", without_times_of_day(super().form(str(value)), self._attempt))
         if type(value) is int and value == os.getpid():
             return "process"
         if type(value) is float and self._began <= value <= time.monotonic():
