@@ -113,10 +113,9 @@ RESULTS_AND_STARTS = [
     UsesNote(5, Code({}, "included"), {}, starts=["", "arrays"]),
 ]
 PLACE = Place("lines", Round("values", is_named=True))
-WARM_RUNS_AND_FILES = [
+WARM_RUNS = [
     WarmRunNote("r2", "r1", "state", "call", "rows", "scope", 7, "n1 4242", PLACE, PLACE),
     LoadNote("night", answers=[("r2", 1)], answered_at=170.0),
-    replace(TRAIN, saved={"model.bin": "digest"}),
 ]
 RETURNED_RUNS = [replace(RUN, ranked_at=150.0, returned_rank=150.0, opener="lease", parent="j0")]
 
@@ -126,9 +125,9 @@ def test_the_notes_of_results_and_starts_open_whole():
     assert msgspec.msgpack.decode(notes, type=list[UsesNote | TrainNote]) == RESULTS_AND_STARTS
 
 
-def test_the_notes_of_workers_warm_starts_and_of_shared_files_open_whole():
+def test_the_notes_of_workers_warm_starts_open_whole():
     notes = FIXTURE.with_name("warm-runs-1.bin").read_bytes()
-    assert msgspec.msgpack.decode(notes, type=list[WarmRunNote | LoadNote | TrainNote]) == WARM_RUNS_AND_FILES
+    assert msgspec.msgpack.decode(notes, type=list[WarmRunNote | LoadNote]) == WARM_RUNS
 
 
 def test_a_record_of_once_keeps_its_workers_runs():

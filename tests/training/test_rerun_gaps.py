@@ -143,8 +143,10 @@ answer(weight().item())
     assert [submit(f"RATE = {rate}{program}") for rate in (1, 2)][1] in ([102], ["refused"])
 
 
-@open_bug("the copy of the later stage's file is lost with the program")
-@pytest.mark.parametrize("path", ["'w.npy'", "f'{top}/w.npy'"])
+COPY_IS_LOST = open_bug("the copy of the later stage's file is lost with the program")
+
+
+@pytest.mark.parametrize("path", [pytest.param("'w.npy'", marks=COPY_IS_LOST), "f'{top}/w.npy'"])
 def test_a_second_loss_between_two_stages_leaves_the_later_ones_file(cluster, path):
     program = f"""path = {path}
 stage = lambda weight: dl.train(lambda gang: np.save(path, [weight]), workers=1, name="m").steps

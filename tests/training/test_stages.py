@@ -1,9 +1,8 @@
 """A program with several stages that starts again leaves the name, and a shared file, with its last stage."""
 
-import numpy as np
 import pytest
 
-from tests.training.restarting import PRELUDE, answer_of
+from tests.training.restarting import answer_of
 from tests.training.test_retry_edits import submit  # noqa: F401
 
 STAGES = """
@@ -94,69 +93,41 @@ def stage(weight, began=0.0):
         gang.track(w=(w := np.array([0 * began])))
         for epoch in gang.epochs(2):
             w += weight / 2
-            IN_LOOP
-        BELOW
+        np.save(path, w)
     dl.train(fit, workers=1, name="m")
     return np.load(path).item()
 """
-
-
-def sharing(in_loop="", below="np.save(path, w)"):
-    return SHARING.replace("IN_LOOP", in_loop).replace("BELOW", below)
-
-
+ONLY_THERE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a file need only be there")
 SHARERS = {
-    "a sweep": ("seen = [stage(weight) for weight in (1, 2, 3)]", [1, 2, 3, 3]),
-    "a new first stage": ("seen = [stage(1, time.time()), stage(2)]", [1, 2, 2]),
-    "a key": ("seen = [stage(1), dl.once('2', lambda: stage(2))]", [1, 2, 2]),
+    "a sweep": pytest.param("seen = [stage(weight) for weight in (1, 2)]", [1, 2, 2], marks=ONLY_THERE),
+    "a new first stage": pytest.param(
+        "seen = [stage(1, time.time()), stage(2)]", [1, 2, 2], marks=ONLY_THERE
+    ),
     "a later step": ("stage(1), stage(2), dl.once('3', lambda: np.save(path, [3]))", [3]),
     "a skipped first stage": ("again or stage(1)\nseen = [stage(2)]", [2, 2]),
+    "a skipped last stage": ("stage(1), again or stage(2)", [2]),
 }
 
 
 @pytest.mark.parametrize(("night", "expected"), SHARERS.values(), ids=SHARERS)
 def test_each_stage_finds_its_own_file_in_the_working_folder_by_an_absolute_path(cluster, night, expected):
-    program = f"{sharing()}{night}\nlose_machine(), answer(*seen, np.load(path).item())"
+    program = f"{SHARING}{night}\nlose_machine(), answer(*seen, np.load(path).item())"
     assert answer_of(cluster, program) == expected
 
 
-def test_such_a_file_that_native_code_saves_is_each_stages_own_too(cluster):
-    program = sharing(below="pl.DataFrame([w]).write_parquet(path)").replace("np.load", "pl.read_parquet")
-    assert answer_of(cluster, f"{program}seen = stage(1), stage(2)\nlose_machine(), answer(*seen)") == [1, 2]
-
-
-def test_runs_that_also_add_to_a_model_in_a_file_are_left_alone(cluster):
-    add = "np.save(model, w + (np.load(model) if model.exists() else 0)), np.save(path, w)"
-    program = f"model = top / 'model.npy'\n{sharing(below=add)}stage(1), stage(2), stage(3)\n"
-    assert answer_of(cluster, f"{program}lose_machine(), answer(np.load(model).item())") == [6]
-
-
+@ONLY_THERE
 def test_a_retry_that_goes_back_to_its_first_run_gets_that_runs_file(submit):  # noqa: F811
-    programs = (f"{sharing()}answer(stage({weight}), dl.load_checkpoint('m').run)" for weight in (1, 2, 1))
+    programs = (f"{SHARING}answer(stage({weight}), dl.load_checkpoint('m').run)" for weight in (1, 2, 1))
     assert list(map(submit, programs)) == [[1, "r1"], [2, "r2"], [1, "r1"]]
 
 
-def test_a_program_that_skips_the_last_run_to_save_such_a_file_does_not_end_well(cluster):
-    script = cluster.write(f"{PRELUDE}{sharing()}stage(1), again or stage(2), lose_machine()")
-    done = cluster.cli("submit", script, "--", cluster.work, check=False)
-    assert done.returncode and "skipped a run that had saved" in done.output
-    assert np.load(cluster.work / "w.npy").item() == 2
-
-
-@pytest.mark.parametrize(
-    "found",
-    [
-        "dl.load_checkpoint('m').run == 'r2' and np.load(path).item() == 2",
-        pytest.param(
-            "first == 1",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the end is run again"),
-        ),
-    ],
-    ids=["nothing is trained again", "each stage finds its own"],
-)
-def test_stages_whose_loops_save_to_one_such_file(cluster, found):
-    program = f"{sharing('np.save(path, w)', '')}first = stage(1)\nstage(2), lose_machine(), answer({found})"
-    assert answer_of(cluster, program) == [True]
+def test_stages_that_share_such_a_file_keep_the_logs_that_their_set_up_opened(cluster):
+    program = SHARING.replace(
+        "    for epoch", "    log = open(f'{top}/{weight}.csv', 'w')\n        for epoch"
+    )
+    program = program.replace("w += weight / 2", "print(epoch.index, file=log, flush=True)")
+    program += "stage(1), stage(2), lose_machine(), answer((top / '1.csv').read_text().split())"
+    assert answer_of(cluster, program) == [["0", "1"]]
 
 
 BASES = {

@@ -20,7 +20,6 @@ _MOST_FOLDERS = 16
 ANY_CONTENT = "any"
 _PROGRAM = "<program>/"  # Stands for its folder, which is another in each attempt.
 UNSEEN = "unseen://"  # Stands for reads that cannot be checked later, as those of a URL cannot.
-SOME_FILE = "written://"  # Stands for what native code wrote and had not read, which counts only if named.
 VARIABLE = "$"  # With a name, it stands for a variable from `submit --env`. Alone, it stands for their names.
 
 

@@ -11,7 +11,7 @@ from drumline.protocol.types import LAST_END_VARIABLE, NONCE_VARIABLE, SENT_VARI
 
 _INCLUDED_VARIABLE = "DRUMLINE_INCLUDED"
 
-# By a run's name, or a file's. Each says why the program must not end well as things stand, or nothing.
+# By a run's name. Each says why the program must not end well as things stand, or nothing.
 doubts_at_end: dict[str, Callable[[], str]] = {}
 
 

@@ -22,7 +22,6 @@ class Stages:
         self._log = log
         self.overtaken: set[str] = set()  # Names whose newest run may be an earlier stage than others.
         self.worker_runs: list[tuple[str, str]] = []  # The names and ids of those that workers have finished.
-        self.saved: dict[str, str] = {}  # A digest of each file, as this attempt's last run wrote it.
         self._set_aside: dict[int, dict[str, str]] = defaultdict(dict)  # By run and path, a copy's path.
 
     def come_to(self, name: str, index: int, after: int) -> None:
@@ -62,17 +61,6 @@ class Stages:
         if path not in self._set_aside[index]:
             with tempfile.NamedTemporaryFile(prefix="drumline-", dir=_folder().name, delete=False) as copy:
                 self._set_aside[index][path] = shutil.copy2(path, copy.name)
-
-    def doubt_about_skipped(self, index: int, path: str) -> str:
-        """At the program's end, if the file still holds an earlier run's result."""
-        if path not in self._set_aside[index]:
-            return ""
-        self.put_back(index)
-        return (
-            f"the program was started again, and skipped a run that had saved {path}. An earlier run wrote "
-            "that file again, so the program may have read the wrong result. The later one is now back. "
-            "Give each run its own file, or put the later run in a call of dl.once"
-        )
 
     def put_back(self, index: int) -> None:
         for path, copy in self._set_aside.pop(index, {}).items():

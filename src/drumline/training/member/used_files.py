@@ -7,13 +7,14 @@ from collections.abc import Callable
 from typing import Any
 
 from drumline.data.reruns import opened_files
-from drumline.data.reruns.side_files import MOST_FILES, SOME_FILE, UNSEEN
+from drumline.data.reruns.side_files import MOST_FILES, UNSEEN
 from drumline.data.reruns.unseen_reads import is_unseen
 from drumline.training.member import own_files
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.own_results import StartCheck
 from drumline.training.messages import FilesUsed
 
+_SOME_FILE = "written://"  # Stands for what native code wrote and had not read, which counts only if named.
 member_of: int | None = None  # The index of the call whose member this process is, in a submitted job.
 
 
@@ -50,7 +51,7 @@ def watch_files(link: DriverLink, call: int | None, check: StartCheck) -> Callab
     def on_write(name: Any, is_native: bool = False) -> None:
         if path := opened_files.data_path(name, folder):
             check.on_write(os.fsdecode(name))
-            add(written, SOME_FILE if is_native and path not in read else path)
+            add(written, _SOME_FILE if is_native and path not in read else path)
             if starts:
                 add(results, path)
 

@@ -149,30 +149,13 @@ class _Call:
     def _confirm_end(self, match: Match, old: TrainNote) -> None:
         """The code below a finished run's loop also writes again any files of its own that are gone."""
         session, began = self._log.session, time.time() - side_files.CLOCK_LAG_S
-        is_needed = match.doubt not in (None, Doubt.ROUND) or side_files.changes(old.outputs)
-        shared, stages = self._evidence.holding_other_results(match.call, old), stages_of(self._log)
-        if not (match.call.run and (is_needed or shared)):
-            return
-        later = self._evidence.written_later(match.call, structs.replace(old, outputs=old.outputs | shared))
-        for path, index in later.items():
-            stages.set_aside(path, index)
-        held = side_files.digests_of(shared, math.inf)
-        verdict = session.run(repeat_end(session, match.spec, match.call.run))
-        for path in side_files.changes(held):
-            stages.saved |= side_files.digests_of([path], math.inf)
-            if path in later and self._evidence.is_later_stage(later[path], old):
-                self._doubt_if_skipped(later[path], path)
-        if is_needed:  # A shared file alone is not worth training again, which may undo later stages.
+        if match.call.run and (match.doubt not in (None, Doubt.ROUND) or side_files.changes(old.outputs)):
+            for path, index in self._evidence.written_later(match.call, old).items():
+                stages_of(self._log).set_aside(path, index)
+            verdict = session.run(repeat_end(session, match.spec, match.call.run))
             if lost := side_files.missing_outputs(old.outputs, began):
                 raise _NotShownError(NotCompared("the code below the loop does not write it again"), lost[0])
             _require_same(verdict)
-
-    def _doubt_if_skipped(self, index: int, path: str) -> None:
-        stages = stages_of(self._log)
-        left = {path: stages.saved.get(path, "")}
-        doubts_at_end[f"file {path}"] = lambda: (
-            "" if side_files.changes(left) else stages.doubt_about_skipped(index, path)
-        )
 
     def _reject(self, match: Match, verdict: Differs | NotCompared) -> None:
         if isinstance(verdict, Differs):
@@ -347,9 +330,6 @@ class _Call:
         named = side_files.named_by(texts) - read
         outputs = side_files.outputs_of(texts, written, named, began)
         outputs |= dict.fromkeys(lost, side_files.ANY_CONTENT)
-        is_repeatable = used and used.has_only_written(outputs.keys())
-        loose = (path for path, each in outputs.items() if is_repeatable and each == side_files.ANY_CONTENT)
-        stages_of(self._log).saved |= (saved := side_files.digests_of(loose, math.inf))
         ended = structs.replace(
             note,
             files=side_files.digests_of(read, began),
@@ -358,7 +338,6 @@ class _Call:
             ended_at=time.time(),
             replaced=side_files.digests_of(filter(os.path.isfile, replaced), math.inf),
             results=side_files.digests_of(filter(os.path.isfile, results), math.inf),
-            saved=saved,
             spares_input=bool(used and not used.written and not outputs),
         )
         self._log.note(index, ended)

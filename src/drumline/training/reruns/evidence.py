@@ -11,7 +11,6 @@ from drumline.data.reruns.loaded_models import loaded_models_of
 from drumline.protocol.call_messages import LoggedCall
 from drumline.runtime.reruns.job_log import JobLog
 from drumline.runtime.reruns.retries import changed_variables, last_end
-from drumline.runtime.reruns.stages import stages_of
 from drumline.training.messages import Forerunner
 from drumline.training.reruns.loads import LoadNote
 from drumline.training.reruns.notes import TrainNote
@@ -130,19 +129,6 @@ class Evidence:
                 written = {*note.outputs, *note.results, *(uses.outputs if uses else ())}
                 found |= dict.fromkeys(paths & written, later.index)
         return found
-
-    def holding_other_results(self, call: LoggedCall, old: TrainNote) -> dict[str, str]:
-        """A run's `saved` files that other runs have written over, unless any has been changed otherwise."""
-        others = [note.saved for each, note in self._log.notes(TrainNote) if each.index != call.index]
-        others = [each for each in (*others, stages_of(self._log).saved) if each.keys() & old.saved.keys()]
-        now = side_files.digests_of(old.saved if others else (), math.inf)
-        changed = {path: old.saved[path] for path in now if now[path] != old.saved[path]}
-        return changed if all(any(each.get(path) == now[path] for each in others) for path in changed) else {}
-
-    def is_later_stage(self, index: int, old: TrainNote) -> bool:
-        """Whether the same attempt went on to that run, and no edit can have dropped it."""
-        note = next(note for call, note in self._log.notes(TrainNote) if call.index == index)
-        return note.attempt == old.attempt and not (note.site and note.site.is_edited(self._log.session))
 
     def _as_left(self, name: str | None, old: TrainNote, files: dict[str, str]) -> set[str]:
         kept = files.keys() - side_files.changes(files).keys()

@@ -63,7 +63,6 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
     results: dict[str, str] = {}  # Those that it wrote once its loop had begun, as it left them.
     staged: str = ""  # As `data`, if rows were staged under a fresh name. Those count by their bytes.
     staged_call: str = ""  # Of that and its function.
-    saved: dict[str, str] = {}  # Digests of the `outputs` that have none, if it changed no other file.
     after: int | None = None  # The index of the last run of its name that its attempt had come to, or -1.
 
     @property

@@ -6,7 +6,6 @@ import itertools
 import math
 import os
 import threading
-from collections.abc import Set
 
 from msgspec import Struct
 
@@ -79,16 +78,6 @@ class UsesWatch:
         """By its tasks, and by the functions that make its rows."""
         for_rows = set(opened_files.read_by_queries) if self._has_functions else set()
         return (for_rows | set(self._by_tasks.read)) - set(self._by_tasks.written)
-
-    def has_only_written(self, outputs: Set[str]) -> bool:
-        """Whether it was seen to write just these, and read none of them. It can then write them again."""
-        written = self.written | self.results | set(self._by_tasks.written)
-        if self.results:  # Those name what native code wrote.
-            written.discard(side_files.SOME_FILE)
-        if side_files.UNSEEN in self.read or self.read & written:
-            return False
-        seen, noted = ({*map(os.path.abspath, side_files.names_of(each))} for each in (written, outputs))
-        return seen == noted
 
     def start(self) -> None:
         """Call it once the run is known to be this call's."""
