@@ -1,6 +1,8 @@
 """Integer arithmetic gives the right number in Polars' type, or is refused. Only hashing code wraps round."""
 
 import datetime as dt
+import operator
+from functools import reduce
 
 import polars as pl
 import polars.selectors as cs
@@ -314,3 +316,39 @@ def test_a_checked_field_keeps_its_name(rows):
 def test_a_python_function_gets_the_rows_that_a_condition_leaves_out(rows):
     expression = (unsold > 300) & pl.struct(z=unsold + 1).map_elements(lambda row: row["z"] > 0, pl.Boolean)
     assert_frame_equal(rows.select(expression).collect(), ROWS.select(expression))
+
+
+WIDE = pl.DataFrame({f"c{n}": [n % 7, None if n == 50 else n % 5, 40 - n % 11] for n in range(100)})
+TERMS = [c(name) for name in WIDE.columns]
+
+
+def chain(test, value):
+    return reduce(lambda rest, n: pl.when(test(n)).then(value(n)).otherwise(rest), range(100), pl.lit(0))
+
+
+LONG = {
+    "sum": sum(TERMS),
+    "floats": sum(each.fill_null(0) * 0.5 for each in TERMS),
+    "score card": sum(pl.when(each > 3).then(n).otherwise(0) for n, each in enumerate(TERMS)),
+    "choices": chain(lambda n: c("c0") == n, lambda n: c("c1") + n),
+    "tests": chain(lambda n: c("c0") * 2 + c("c1") > n, lambda n: n),
+    "alternatives": reduce(operator.or_, (c("c0") * 2 + c("c1") == n for n in range(100))),
+}
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("kind", LONG)
+def test_an_expression_of_a_hundred_terms_is_as_in_polars(kind):
+    long, rows = LONG[kind].alias("long"), dl.from_polars(WIDE)
+    for query in (
+        lambda rows: rows.select(long),
+        lambda rows: rows.filter(long.cast(pl.Float64) > 0),
+        lambda rows: rows.group_by("c2").agg(long.max()).sort("c2"),
+    ):
+        assert_frame_equal(query(rows).collect(), query(WIDE))
+
+
+@pytest.mark.xfail(strict=True)
+def test_an_expression_of_a_hundred_terms_must_fit():
+    with pytest.raises(dl.PlanError, match="does not fit"):
+        dl.from_polars(WIDE.cast(pl.Int8)).select(LONG["sum"]).collect()
