@@ -336,7 +336,6 @@ LONG = {
 }
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("kind", LONG)
 def test_an_expression_of_a_hundred_terms_is_as_in_polars(kind):
     long, rows = LONG[kind].alias("long"), dl.from_polars(WIDE)
@@ -348,7 +347,6 @@ def test_an_expression_of_a_hundred_terms_is_as_in_polars(kind):
         assert_frame_equal(query(rows).collect(), query(WIDE))
 
 
-@pytest.mark.xfail(strict=True)
 def test_an_expression_of_a_hundred_terms_must_fit():
     with pytest.raises(dl.PlanError, match="does not fit"):
         dl.from_polars(WIDE.cast(pl.Int8)).select(LONG["sum"]).collect()

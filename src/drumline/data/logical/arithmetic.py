@@ -32,7 +32,7 @@ from drumline.data.logical.time_comparisons import (
 from drumline.data.logical.trees import (
     Tree,
     deep_recursion,
-    from_tree,
+    from_deep_tree,
     readable_tree,
     rewrite,
     tagged,
@@ -112,7 +112,11 @@ def _checked(expression: pl.Expr, checker: "_Checker", is_window: bool = False) 
     tree = with_operands(given, checker.window_call) if is_window else checker.exact(given)
     if tree == given:
         return expression
-    return from_tree(tree) if tagged(tree)[0] == "Alias" else from_tree(tree).alias(name_of(from_tree(given)))
+    return (
+        from_deep_tree(tree)
+        if tagged(tree)[0] == "Alias"
+        else from_deep_tree(tree).alias(name_of(from_deep_tree(given)))
+    )
 
 
 def with_checks(node: Node, schema: pl.Schema) -> Node:
@@ -189,17 +193,17 @@ class _Checker:
         if not _MAY_WRAP.search(json.dumps(node)):
             return node
         if (wide := self._wide(node)) is not None:
-            fitted = self._guarded(from_tree(wide)).cast(self._type(node))
+            fitted = self._guarded(from_deep_tree(wide)).cast(self._type(node))
             if self.is_seen and self.guard is not None:
-                fitted = fitted.fill_null(from_tree(node))
+                fitted = fitted.fill_null(from_deep_tree(node))
             return to_tree(
-                pl.when(fitted.is_not_null()).then(from_tree(node)) if self._is_untyped(node) else fitted
+                pl.when(fitted.is_not_null()).then(from_deep_tree(node)) if self._is_untyped(node) else fitted
             )
         match node:
             case {"Cast": {"options": "Overflowing"}}:
                 return node
             case {"Cast": cast} if self._type(node).is_numeric() and (wide := self._wide(cast["expr"])):
-                return {"Cast": cast | {"expr": to_tree(self._guarded(from_tree(wide)))}}
+                return {"Cast": cast | {"expr": to_tree(self._guarded(from_deep_tree(wide)))}}
             case {"BinaryExpr": {"op": op}} if op in _TAKE_WIDE and self._takes_wide(node):
                 return with_operands(node, lambda each: self._wide(each) or self.exact(each))
             case {"Function": {"function": {"Boolean": {"IsBetween": _}}, "input": inputs}} if all(
@@ -207,19 +211,19 @@ class _Checker:
             ):
                 return with_operands(node, lambda each: self._wide(each) or self.exact(each))
             case {"Function": {"function": {"ListExpr": {"Get": _}}, "input": [lists, place]} as call}:
-                place = to_tree(from_tree(place).cast(pl.Int64)) if self._wide(place) else place
+                place = to_tree(from_deep_tree(place).cast(pl.Int64)) if self._wide(place) else place
                 return {"Function": call | {"input": [self.exact(lists), self.exact(place)]}}
             case {"BinaryExpr": {"op": "And" | "Or" as op} as both} if self._type(node) == pl.Boolean:
                 first, second = (
                     ("left", "right") if _MAY_WRAP.search(json.dumps(both["right"])) else ("right", "left")
                 )
-                known = from_tree(tree := self.exact(both[first])).cast(pl.Boolean)
+                known = from_deep_tree(tree := self.exact(both[first])).cast(pl.Boolean)
                 is_open = (known if op == "And" else ~known).fill_null(True)
                 later = self._within(is_open) if len(json.dumps(tree)) <= _GUARD_CHARACTERS else self
                 return {"BinaryExpr": both | {first: tree, second: later.exact(both[second])}}
             case {"Filter": {"input": values, "by": by}}:
                 by = self._unguarded.exact(by)
-                return {"Filter": {"input": replace(self, guard=from_tree(by)).exact(values), "by": by}}
+                return {"Filter": {"input": replace(self, guard=from_deep_tree(by)).exact(values), "by": by}}
             case {"Ternary": choice}:
                 return self._choice(choice, _Checker.exact)
             case {"Function": {"function": "Product" | {"CumProd": _} | {"Pow": "Generic"}}}:
@@ -261,12 +265,12 @@ class _Checker:
                 return given
             tree = _Checker(schema := pl.Schema({**self.schema, **inner})).exact(tree)
             if _SUMS.search(json.dumps(tree)) and kind == "Eval":
-                tree = to_tree(overflow.checked(from_tree(tree), schema))
+                tree = to_tree(overflow.checked(from_deep_tree(tree), schema))
             return rewrite(tree, as_element)
 
         given = body["evaluation"]
         made = given if not inner else list(map(check, given)) if kind == "StructEval" else check(given)
-        outer = outer if made == given else to_tree(self._guarded(from_tree(outer)))
+        outer = outer if made == given else to_tree(self._guarded(from_deep_tree(outer)))
         return {kind: body | {"expr": outer, "evaluation": made}}
 
     def _of_other_types(self, node: Tree) -> Tree | None:
@@ -280,9 +284,9 @@ class _Checker:
         may_wrap = dtype in _WIDEST or (self.checks_times and may_wrap_as_time(node, dtype))
         if may_wrap and not is_constant(node):
             result, floats = self._with_floats(node, unit_of(dtype))
-            error = from_tree(floats) - _as_floats(result, dtype, unit_of(dtype))
+            error = from_deep_tree(floats) - _as_floats(result, dtype, unit_of(dtype))
             wraps = error.abs() > (2.0**120 if dtype in _WIDEST else 2.0**62)
-            return to_tree(_unless(self._guarded(wraps), from_tree(result)))
+            return to_tree(_unless(self._guarded(wraps), from_deep_tree(result)))
         if isinstance(dtype, pl.Struct):
             return self._of_structs(node)
         if not dtype.is_nested() or "Struct" in repr(dtype) or map_leaves(dtype, _wide_type) == dtype:
@@ -290,9 +294,9 @@ class _Checker:
 
         def widened(operand: Tree) -> Tree:
             wide = map_leaves(self._type(operand), _wide_type)
-            return to_tree(from_tree(self.exact(operand)).cast(wide))
+            return to_tree(from_deep_tree(self.exact(operand)).cast(wide))
 
-        return to_tree(self._guarded(from_tree(with_children(node, widened))).cast(dtype))
+        return to_tree(self._guarded(from_deep_tree(with_children(node, widened))).cast(dtype))
 
     def _of_structs(self, node: Tree) -> Tree | None:
         """Polars' own result, once its integer fields equal those of the same run in 128 bits."""
@@ -314,12 +318,12 @@ class _Checker:
                         {"BinaryExpr": both | {"left": wide_left, "right": wide_right}},
                     )
             tree = self.exact(each)
-            return tree, to_tree(from_tree(tree).cast(map_leaves(own or self._type(each), _wide_type)))
+            return tree, to_tree(from_deep_tree(tree).cast(map_leaves(own or self._type(each), _wide_type)))
 
         def field(values: pl.Expr, path: tuple[int, ...]) -> pl.Expr:
             return reduce(lambda outer, at: outer.struct[at], path, values).cast(pl.Int128)
 
-        result, wide = map(from_tree, run(node))
+        result, wide = map(from_deep_tree, run(node))
         wraps = pl.any_horizontal(field(result, path) != field(wide, path) for path in paths)
         return to_tree(_unless(self._guarded(wraps), result.cast(dtype)))
 
@@ -368,20 +372,22 @@ class _Checker:
             case {"Function": {"function": {"SumHorizontal": _} | "Abs"}} | {"BinaryExpr": _}:
                 return with_children(node, self._widened)
             case {"Function": {"function": "Negate", "input": [values]}}:  # Polars cannot negate 128 bits.
-                return to_tree(from_tree(self._widened(values)) * from_tree(_as_wide(to_tree(pl.lit(-1)))))
+                return to_tree(
+                    from_deep_tree(self._widened(values)) * from_deep_tree(_as_wide(to_tree(pl.lit(-1))))
+                )
             case {"Function": {"function": {"ListExpr": _}, "input": [lists]}}:
-                items = from_tree(self.exact(lists)).cast(pl.List(pl.Int128))
+                items = from_deep_tree(self.exact(lists)).cast(pl.List(pl.Int128))
                 return to_tree(items.list.sum())
             case {"Function": {"function": {"ArrayExpr": _}, "input": [arrays]}}:
                 return to_tree(
-                    from_tree(self.exact(arrays)).arr.to_list().cast(pl.List(pl.Int128)).list.sum()
+                    from_deep_tree(self.exact(arrays)).arr.to_list().cast(pl.List(pl.Int128)).list.sum()
                 )
         call = node["Function"]
         values, *others = call["input"]
         return {"Function": call | {"input": [self._unguarded._widened(values), *others]}}
 
     def _choice(self, choice: Tree, change: Callable[["_Checker", Tree], Tree]) -> Tree:
-        chosen = from_tree(predicate := self.exact(choice["predicate"])).fill_null(False)
+        chosen = from_deep_tree(predicate := self.exact(choice["predicate"])).fill_null(False)
         truthy, falsy = self._within(chosen), self._within(~chosen)
         branches = {"truthy": change(truthy, choice["truthy"]), "falsy": change(falsy, choice["falsy"])}
         return {"Ternary": {"predicate": predicate, **branches}}
@@ -397,8 +403,8 @@ class _Checker:
             return tree
         if not self._type(node).is_integer():
             return tree
-        wraps = _differs(from_tree(tree), _of_floats(tree))
-        return to_tree(_unless(self._guarded(wraps) if is_power else wraps, from_tree(tree)))
+        wraps = _differs(from_deep_tree(tree), _of_floats(tree))
+        return to_tree(_unless(self._guarded(wraps) if is_power else wraps, from_deep_tree(tree)))
 
     def _guarded(self, values: pl.Expr) -> pl.Expr:
         return values if self.guard is None else pl.when(self.guard).then(values)
@@ -420,7 +426,7 @@ class _Checker:
             pl.Float64,
         ):
             return False
-        return self._type(to_tree(from_tree(node) * pl.lit(1).cast(pl.Float32))) == pl.Float32
+        return self._type(to_tree(from_deep_tree(node) * pl.lit(1).cast(pl.Float32))) == pl.Float32
 
     def _is_integer(self, node: Tree) -> bool:
         """Asks Polars only about the leaves, since `sum(columns)` has as many levels as columns."""
@@ -434,7 +440,7 @@ class _Checker:
         return dtype.is_integer() or dtype == pl.Boolean
 
     def _type(self, node: Tree) -> pl.DataType:
-        expression = from_tree(node)
+        expression = from_deep_tree(node)
         rows = without_rows(narrowed(self.schema, expression) or pl.Schema())
         return rows.select(expression).collect_schema().dtypes()[0]
 
@@ -488,8 +494,8 @@ def _with_inner_columns(node: Tree, kind: str, names: Collection[str]) -> Tree:
 def _as_floats(node: Tree, dtype: pl.DataType, unit: str | None) -> pl.Expr:
     """A time or date is counted in this unit."""
     if not (unit and dtype.is_temporal()):
-        return from_tree(node).cast(pl.Float64)
-    return from_tree(node).cast(pl.Int64).cast(pl.Float64) * (nanoseconds_in(dtype) / NANOSECONDS[unit])
+        return from_deep_tree(node).cast(pl.Float64)
+    return from_deep_tree(node).cast(pl.Int64).cast(pl.Float64) * (nanoseconds_in(dtype) / NANOSECONDS[unit])
 
 
 def _wide_type(dtype: DataType) -> DataType:
@@ -506,7 +512,7 @@ def _narrow_fields(dtype: DataType) -> Iterator[tuple[int, ...]]:
 
 
 def _of_floats(call: Tree) -> pl.Expr:
-    return from_tree(with_children(call, lambda each: to_tree(from_tree(each).cast(pl.Float64))))
+    return from_deep_tree(with_children(call, lambda each: to_tree(from_deep_tree(each).cast(pl.Float64))))
 
 
 def _differs(product: pl.Expr, floats: pl.Expr) -> pl.Expr:
@@ -522,4 +528,4 @@ def _unless(wraps: pl.Expr, values: pl.Expr) -> pl.Expr:
 
 
 def _as_wide(node: Tree) -> Tree:
-    return to_tree(from_tree(node).cast(pl.Int128, strict=False))
+    return to_tree(from_deep_tree(node).cast(pl.Int128, strict=False))

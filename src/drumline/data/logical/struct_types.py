@@ -9,7 +9,7 @@ from drumline.data.logical.expressions import narrowed
 from drumline.data.logical.trees import (
     Tree,
     deep_recursion,
-    from_tree,
+    from_deep_tree,
     readable_tree,
     rewrite,
     to_tree,
@@ -21,7 +21,7 @@ def computed_type(node: Tree, schema: pl.Schema) -> pl.DataType | None:
     if '"AnonymousFunction"' not in json.dumps(node):  # The user's function must not see made-up rows.
         # Polars cannot tell within a list, and a selector gives several types.
         with suppress(pl.exceptions.PolarsError, pl.exceptions.PanicException, ValueError):
-            rows = pl.DataFrame(schema=narrowed(schema, expression := from_tree(node)) or {})
+            rows = pl.DataFrame(schema=narrowed(schema, expression := from_deep_tree(node)) or {})
             [computed] = rows.clear(1).select(expression).dtypes
             return computed
     return None
@@ -37,7 +37,7 @@ def with_true_types(expression: pl.Expr, schema: pl.Schema) -> pl.Expr:
     rows, plain = pl.LazyFrame(schema=schema), set[int]()
 
     def types(node: Tree) -> list[pl.DataType]:
-        return rows.select(from_tree(node)).collect_schema().dtypes()
+        return rows.select(from_deep_tree(node)).collect_schema().dtypes()
 
     def declared(node: Tree) -> Tree:
         if node.keys() != {"BinaryExpr"}:
@@ -49,9 +49,15 @@ def with_true_types(expression: pl.Expr, schema: pl.Schema) -> pl.Expr:
                 plain.add(id(node))  # So a long sum is not looked at again at each level.
                 return node
             [said], computed = types(node), computed_type(node, schema)
-            return node if computed is None or said == computed else to_tree(from_tree(node).cast(computed))
+            return (
+                node if computed is None or said == computed else to_tree(from_deep_tree(node).cast(computed))
+            )
         return node
 
     with deep_recursion():
         given = readable_tree(expression)
-        return expression if given is None or (tree := rewrite(given, declared)) == given else from_tree(tree)
+        return (
+            expression
+            if given is None or (tree := rewrite(given, declared)) == given
+            else from_deep_tree(tree)
+        )

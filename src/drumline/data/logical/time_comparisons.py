@@ -13,7 +13,7 @@ from drumline.data.logical.expressions import is_constant, narrowed, with_operan
 from drumline.data.logical.lowered import Read
 from drumline.data.logical.plan import Filter, Plan, without_rows
 from drumline.data.logical.selectors import has_several
-from drumline.data.logical.trees import Tree, deep_recursion, from_tree, readable_tree, to_tree
+from drumline.data.logical.trees import Tree, deep_recursion, from_deep_tree, readable_tree, to_tree
 
 NANOSECONDS = {"ns": 1, "us": 10**3, "ms": 10**6}
 _HAS_ARITHMETIC = re.compile('"op":"(?:Plus|Minus|Multiply)"')
@@ -52,10 +52,10 @@ def _with_true_comparisons(predicate: pl.Expr, schema: pl.Schema) -> pl.Expr:
     rows = without_rows(schema)
 
     def type_of(node: Tree) -> pl.DataType:
-        return rows.select(from_tree(node)).collect_schema().dtypes()[0]
+        return rows.select(from_deep_tree(node)).collect_schema().dtypes()[0]
 
     def ticks(node: Tree) -> pl.Expr:
-        value, dtype = from_tree(node).to_physical().cast(pl.Int128, strict=False), type_of(node)
+        value, dtype = from_deep_tree(node).to_physical().cast(pl.Int128, strict=False), type_of(node)
         return value * nanoseconds_in(dtype) if dtype.is_temporal() else value
 
     def is_run(node: Tree) -> bool:
@@ -88,12 +88,14 @@ def _with_true_comparisons(predicate: pl.Expr, schema: pl.Schema) -> pl.Expr:
             return node
         if not all(type_of(each).is_temporal() for each in operands):
             return node
-        errors = ((from_tree(exact(each)) - ticks(each)).cast(pl.Float64).abs() for each in runs)
+        errors = ((from_deep_tree(exact(each)) - ticks(each)).cast(pl.Float64).abs() for each in runs)
         wraps = pl.any_horizontal(error > 2.0**63 for error in errors)
-        return to_tree(pl.when(wraps).then(from_tree(with_operands(node, exact))).otherwise(from_tree(node)))
+        return to_tree(
+            pl.when(wraps).then(from_deep_tree(with_operands(node, exact))).otherwise(from_deep_tree(node))
+        )
 
     with deep_recursion():
         given = readable_tree(predicate)
         if given is None or has_several(given) or (tree := mended(given)) == given:
             return predicate
-        return from_tree(tree)
+        return from_deep_tree(tree)

@@ -5,7 +5,7 @@ import math
 import re
 import sys
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -18,6 +18,9 @@ Tree = Any
 NOT_FINITE = re.compile(r'(\{"Float\d*":)null')
 _NAMESPACES = ("ArrayExpr", "Boolean", "Categorical", "ListExpr", "Range", "StringExpr", "StructExpr")
 _TIMES_INFINITY = {"nan": 0.0, "inf": 1.0, "-inf": -1.0}
+_NESTING = "Alias", "BinaryExpr", "Cast", "Function", "Ternary"
+_PART_DEPTH = 64
+_GAP = "__drumline_gap:"
 _PROBE = "__drumline_probe"
 
 
@@ -67,6 +70,35 @@ def _not_finite(node: Tree) -> Iterator[float]:
 
 def from_tree(tree: Tree) -> pl.Expr:
     return pl.Expr.deserialize(json.dumps(tree).encode(), format="json")
+
+
+def from_deep_tree(tree: Tree) -> pl.Expr:
+    """Of any depth. Planners that fall back where `from_tree` fails must go on doing so, for saved runs."""
+    with suppress(pl.exceptions.ComputeError):
+        return from_tree(tree)
+    with deep_recursion():
+        return pl.Expr.deserialize(_binary(tree))
+
+
+def _binary(top: Tree) -> bytes:
+    """Polars reads JSON only to a depth of 128, so parts are read apart and joined in its binary form."""
+    parts: dict[bytes, Tree] = {}
+
+    def shallow(node: Tree, depth: int) -> Tree:
+        if isinstance(node, list):
+            return [shallow(each, depth + 1) for each in node]
+        if not isinstance(node, dict):
+            return node
+        if depth >= _PART_DEPTH and len(node) == 1 and tagged(node)[0] in _NESTING:
+            gap = pl.col(f"{_GAP}{id(parts)}:{len(parts)}")
+            parts[gap.meta.serialize()] = node
+            return to_tree(gap)
+        return {key: shallow(value, depth + 1) for key, value in node.items()}
+
+    data = from_tree(shallow(top, 0)).meta.serialize()
+    for gap, part in parts.items():
+        data = data.replace(gap, _binary(part))
+    return data
 
 
 def tagged(tree: Tree) -> tuple[str, Any]:
