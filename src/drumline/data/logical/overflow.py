@@ -16,7 +16,7 @@ from drumline.data.logical import plan as nodes
 from drumline.data.logical.expressions import narrowed, with_operands
 from drumline.data.logical.plan import Plan, walk, without_rows
 from drumline.data.logical.selectors import with_inputs
-from drumline.data.logical.trees import NOT_FINITE, Tree, deep_recursion, from_tree, tagged, to_tree
+from drumline.data.logical.trees import NOT_FINITE, Tree, deep_recursion, from_deep_tree, tagged, to_tree
 from drumline.data.logical.window_nodes import Totals, Window, name_of
 from drumline.errors import PlanError
 
@@ -69,7 +69,7 @@ def checked(expression: pl.Expr, schema: pl.Schema) -> pl.Expr:
             sums = [checked(each, schema).is_not_null() for each in _finite_sums(expression)]
             return pl.when(sums).then(expression) if sums else expression
         tree = _Widener(schema, (), widens_totals=True).exact(given := json.loads(text))
-        return expression if tree == given else from_tree(tree)
+        return expression if tree == given else from_deep_tree(tree)
 
 
 def _finite_sums(expression: pl.Expr) -> list[pl.Expr]:
@@ -103,7 +103,9 @@ def _widened_fields(node: Plan, new_input: Plan) -> dict[str, object]:
 
     def exact(expressions: Sequence[pl.Expr]) -> tuple[pl.Expr, ...]:
         return tuple(
-            from_tree(widener.exact(to_tree(each))) if wide.intersection(each.meta.root_names()) else each
+            from_deep_tree(widener.exact(to_tree(each)))
+            if wide.intersection(each.meta.root_names())
+            else each
             for each in expressions
         )
 
@@ -112,7 +114,7 @@ def _widened_fields(node: Plan, new_input: Plan) -> dict[str, object]:
         if node.schema[name := name_of(call)] in _NARROW and name.startswith("__drumline_"):
             tree, is_wide = widener.hidden(to_tree(call)["Alias"][0])
             wide.update([name] * is_wide)
-            return from_tree(tree).alias(name)
+            return from_deep_tree(tree).alias(name)
         return exact([call])[0]
 
     match node:
@@ -143,7 +145,7 @@ class _Widener:
             return tree
         if tagged(tree)[0] == "Alias":  # It stays on top.
             return with_operands(node, self.exact)
-        return to_tree(_cast_or_fail(from_tree(tree), self._type(node)))
+        return to_tree(_cast_or_fail(from_deep_tree(tree), self._type(node)))
 
     def hidden(self, call: Tree) -> tuple[Tree, bool]:
         """A window's call, with a wide result if it can have one. It is checked when it is planned."""
@@ -184,20 +186,20 @@ class _Widener:
             return tree, True
         if (dtype := self._type(node)) not in _NARROW:
             is_hashing = '{"Hash":' in json.dumps(node)
-            return to_tree(from_tree(tree).cast(dtype, wrap_numerical=is_hashing)), False
+            return to_tree(from_deep_tree(tree).cast(dtype, wrap_numerical=is_hashing)), False
         if body.get("op") == "Multiply":  # The square of a count needs more than 64 bits.
-            tree[kind]["left"] = to_tree(from_tree(tree[kind]["left"]).cast(pl.Int128))
+            tree[kind]["left"] = to_tree(from_deep_tree(tree[kind]["left"]).cast(pl.Int128))
         return tree, True
 
     def _sum(self, tree: Tree, operand: Tree, dtype: pl.DataType) -> tuple[Tree, bool]:
         def of(dtype: pl.DataType | type[pl.DataType]) -> pl.Expr:
-            return from_tree(with_inputs(tree, partial(_cast, dtype=dtype)))
+            return from_deep_tree(with_inputs(tree, partial(_cast, dtype=dtype)))
 
         if dtype == pl.Float16:  # A block's sum could pass 65,504.
             return to_tree(of(pl.Float64).cast(dtype)), False
         if not (dtype.is_integer() or dtype == pl.Duration):
             return tree, False
-        total = of(pl.Int64) if (is_wide := dtype in _NARROW) else from_tree(tree)
+        total = of(pl.Int64) if (is_wide := dtype in _NARROW) else from_deep_tree(tree)
         if not self._cannot_overflow(operand):
             bits = 128 if dtype in (pl.Int128, pl.UInt128) else 64
             # A wrapped sum is off by a multiple of 2**bits, which no rounding of the floats can hide.
@@ -221,7 +223,7 @@ class _Widener:
     def _type(self, node: Tree) -> pl.DataType:
         if _is_count(node):
             return pl.UInt32()
-        expression = from_tree(node)
+        expression = from_deep_tree(node)
         rows = without_rows(narrowed(self.schema, expression) or pl.Schema())
         return rows.select(expression).collect_schema().dtypes()[0]
 
@@ -254,7 +256,7 @@ def _cast(node: Tree, dtype: pl.DataType | type[pl.DataType]) -> Tree:
     """Within a `filter`, so that the aggregate around it can still be split."""
     if tagged(node)[0] == "Filter":
         return {"Filter": node["Filter"] | {"input": _cast(node["Filter"]["input"], dtype)}}
-    return to_tree(from_tree(node).cast(dtype))
+    return to_tree(from_deep_tree(node).cast(dtype))
 
 
 _as_int64 = partial(_cast, dtype=pl.Int64)

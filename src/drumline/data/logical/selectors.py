@@ -10,7 +10,7 @@ import polars as pl
 from drumline.data.logical.determinism import RefusedError, check_rewritable
 from drumline.data.logical.expressions import with_operands
 from drumline.data.logical.plan import without_rows
-from drumline.data.logical.trees import Tree, from_tree, rewrite, tagged, to_tree
+from drumline.data.logical.trees import Tree, from_deep_tree, from_tree, rewrite, tagged, to_tree
 
 _SEVERAL = re.compile(r'\{"(?:Selector|SelectFields)":')
 _PREFIX = "__drumline_output_"
@@ -113,6 +113,6 @@ def output_names(node: Tree, schema: pl.Schema, keys: Sequence[str] = ()) -> lis
 
 
 def with_kept_name(node: Tree) -> Tree:
-    if node.keys() == {"KeepName"} and (roots := from_tree(node["KeepName"]).meta.root_names()):
+    if node.keys() == {"KeepName"} and (roots := from_deep_tree(node["KeepName"]).meta.root_names()):
         return {"Alias": [node["KeepName"], roots[0]]}
     return node
