@@ -16,5 +16,5 @@ lease on the file meanwhile, so nobody else has it open or can append. Lines wit
 leases: a total that is added up below the loop is then still wrong, and a notice says so. No safe cut exists for those, since
 a lost process leaves no record of which bytes it wrote.
 
-**Test.** `tests/training/test_own_files.py`. Its earlier test that such a log may be read back stated the bug, and no longer
+**Test.** `tests/training/test_own_files.py`, with equal lines and with lines that differ. Its earlier test that such a log may be read back stated the bug, and no longer
 reads it.

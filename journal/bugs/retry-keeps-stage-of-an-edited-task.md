@@ -4,8 +4,8 @@
 
 **How it showed.** A task trained a base model, and the program tuned it with `init_from`. After an edit to the task, the retry trained the base again and kept the old tuned model.
 
-**Cause.** By the code, the program's question gets its first answer although a worker has trained that name since.
+**Cause.** The program's question got its first answer although a worker had trained that name since.
 
-**Fix.** None yet: it was found too late to test one. A worker's run could count as the program's own last run of the name, but then every restart would train the second stage anew, since the task's run has a new id each time.
+**Fix.** A retry asks again if a task or actor has just given the name other tracked state. The task's run has a new id each time, so the two checkpoints are compared by their digests, and an unchanged retry keeps its later stages. That costs two reads of a manifest. If the task's training is not deterministic, each retry trains the later stage anew. After a lost machine the first answer stands, so that no run goes back to step 0.
 
-**Test.** `test_a_stage_is_trained_again_once_a_task_has_trained_its_start_again` in `tests/training/test_rerun_gaps.py`, which is expected to fail.
+**Test.** `test_a_stage_is_trained_again_once_a_task_has_changed_its_start` and the next, in `tests/training/test_stages.py`.

@@ -12,6 +12,7 @@ from drumline.data.planner import record
 from drumline.data.resuming import has_other_origin
 from tests.training.restarting import PRELUDE, answer_of
 from tests.training.test_own_results import HISTORIES, LOAD, NIGHT, SAVE, night  # noqa: F401
+from tests.training.test_rerun_upgrades import AS_0_4_0
 from tests.training.test_retry_edits import submit  # noqa: F401
 from tests.training.test_stages import STAGES
 
@@ -202,3 +203,35 @@ train_and_lose_machine(dl.range(75), fit, before_loss=until_it_is_noted)
 answer(len(os.listdir(out)))
 """
     assert answer_of(cluster, program) == [3]
+
+
+@open_bug("a ref whose value does not come in time is like no other")
+def test_a_ref_that_comes_late_does_not_train_a_finished_run_again(cluster):
+    program = """from drumline.data.logical import digests
+digests.REF_WAIT_S = 0.1 if again else 30
+
+@dl.remote
+def rate():
+    while again and not (top / "trained").exists():
+        time.sleep(0.02)
+    return 1
+
+ref = rate.remote()
+dl.train(lambda gang: ref is None, workers=1, name="m")
+lose_machine(), (top / "trained").touch(), answer(dl.load_checkpoint("m").run)
+"""
+    assert answer_of(cluster, program) == ["r1"]
+
+
+@open_bug("release 0.4.0 noted neither what a run had replaced nor its modules")
+@pytest.mark.parametrize(
+    ("start", "rate"), [("np.load('w.npy')", "{}"), ("np.zeros(1) + 100", "rates.now()")]
+)
+def test_an_edited_retry_of_a_job_of_0_4_0_trains_from_its_first_start(cluster, submit, start, rate):  # noqa: F811
+    np.save(cluster.work / "w.npy", [100.0])
+    program = "import rates" + AS_0_4_0.format(start=start, save="np.save('w.npy', w)", init_from=None)
+    found = []
+    for now in 1, 2:
+        files = {"rates.py": f"RATES = {{}}\nRATES['now'] = {now}\ndef now(): return RATES['now']"}
+        found.append(submit(program.replace("np.ones(1)", f"np.ones(1) * {rate.format(now)}"), files)[0])
+    assert found in ([102, 104], [102, "refused"])

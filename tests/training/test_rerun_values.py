@@ -323,6 +323,11 @@ lose_machine(), answer(*results)
 LABELS = {
     "ctime": ("time.ctime()", True),
     "time of day": ("time.strftime('started at %H:%M:%S')", True),
+    "another spelling": pytest.param(
+        "time.strftime('%H.%M.%S')",
+        True,
+        marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is not known for a time"),
+    ),
     "another time": ("time.ctime(time.time() - 7200)", False),
 }
 

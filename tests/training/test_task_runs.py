@@ -188,6 +188,9 @@ NIGHTS = {
     "marks with no loop": ("night(1, 3 + again)", 102),
     "marks": ("for day in 'ab':\n    (top / day).exists() or ((top / day).touch(), night())", 102),
     "a marked stage": ("again or night(1, 3)\nin_task(2, 3)", 103),
+    "late rows": pytest.param(
+        "dl.once('tune', lambda: night(1, 3 + again))", 101, marks=open_bug("it looks like the next round")
+    ),
     "a function that loads the name": pytest.param(
         "dl.once('tune', lambda: night(1, 3, True))", 101, marks=open_bug("only init_from is looked at")
     ),
