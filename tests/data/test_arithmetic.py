@@ -322,8 +322,8 @@ WIDE = pl.DataFrame({f"c{n}": [n % 7, None if n == 50 else n % 5, 40 - n % 11] f
 TERMS = [c(name) for name in WIDE.columns]
 
 
-def chain(test, value):
-    return reduce(lambda rest, n: pl.when(test(n)).then(value(n)).otherwise(rest), range(100), pl.lit(0))
+def chain(test, value, count=100):
+    return reduce(lambda rest, n: pl.when(test(n)).then(value(n)).otherwise(rest), range(count), pl.lit(0))
 
 
 LONG = {
@@ -350,3 +350,30 @@ def test_an_expression_of_a_hundred_terms_is_as_in_polars(kind):
 def test_an_expression_of_a_hundred_terms_must_fit():
     with pytest.raises(dl.PlanError, match="does not fit"):
         dl.from_polars(WIDE.cast(pl.Int8)).select(LONG["sum"]).collect()
+
+
+@pytest.mark.parametrize("test", [lambda n: c("c0") * 24 + c("c1") > n, lambda n: (c("c0") + 3) % 24 == n])
+def test_the_checks_of_a_chain_of_choices_do_not_double_with_each(test):
+    chosen = chain(test, lambda n: n, 24)
+    for each in (chosen, chosen.sum()):
+        assert_frame_equal(dl.from_polars(WIDE).select(x=each).collect(), WIDE.select(x=each))
+
+
+def test_the_arithmetic_of_totals_and_windows_over_many_rows_must_fit():
+    rows, square = dl.range(1_000_000), (c("id").cast(pl.Int32) * c("id").cast(pl.Int32)).max()
+    for each in (square, square.over(c("id") % 3), c("id") - square):
+        with pytest.raises(dl.PlanError, match="does not fit"):
+            rows.select(each).collect()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its selector cannot be expanded")
+def test_an_expression_of_a_hundred_terms_and_a_selector_must_fit():
+    with pytest.raises(dl.PlanError, match="does not fit"):
+        dl.from_polars(WIDE.cast(pl.Int8)).select(cs.by_name("c1", "c2") + LONG["sum"]).collect()
+
+
+@pytest.mark.xfail(strict=True, raises=dl.PlanError, reason="windows are taken apart in JSON")
+def test_a_total_of_a_hundred_terms_is_as_in_polars():
+    assert_frame_equal(
+        dl.from_polars(WIDE).select(LONG["sum"].sum()).collect(), WIDE.select(LONG["sum"].sum())
+    )

@@ -90,9 +90,12 @@ def test_a_side_with_few_keys_that_was_written_and_read_back_is_refused(tmp_path
 
 
 @pytest.mark.xfail(strict=True, reason="nothing shows that a few collected keys are one side of a split")
-def test_a_side_with_few_keys_that_was_collected_can_be_split_again():
+@pytest.mark.parametrize("is_written", [False, True], ids=["in memory", "written by Polars"])
+def test_a_side_with_few_keys_that_was_collected_can_be_split_again(tmp_path, is_written):
+    (side := shops()[0].collect()).write_parquet(tmp_path / "a.parquet")
+    rows = dl.read_parquet(tmp_path) if is_written else dl.from_polars(side)
     with contextlib.suppress(dl.PlanError):
-        assert dl.from_polars(shops()[0].collect()).random_split([0.8, 0.2], by="shop")[1].count()
+        assert rows.random_split([0.8, 0.2], by="shop")[1].count()
 
 
 RENAMES = [

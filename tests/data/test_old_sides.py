@@ -151,6 +151,15 @@ def test_the_version_that_a_program_names_holds_in_its_tasks(connected):
     assert "[1, 8, 10, 12, 13, 15, 18]" in connected.run(program, env={VERSION: "4"}).stdout
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="workers get the variable as the program connects"
+)
+def test_a_version_that_is_named_after_connecting_holds_in_tasks(monkeypatch):
+    monkeypatch.setenv(VERSION, "4")
+    side = held_out(EQUAL["ns"][1])
+    assert dl.get(dl.remote(lambda: side.collect()).remote()).equals(side.collect())
+
+
 def test_a_model_of_0_4_may_stand_beside_keys_whose_type_shows_only_in_their_rows(monkeypatch):
     with monkeypatch.context() as patch:
         patch.setenv(VERSION, "4")

@@ -5,6 +5,7 @@ import contextlib
 import datetime as dt
 import json
 import lzma
+import os
 import zipfile
 
 import polars as pl
@@ -270,6 +271,16 @@ def test_a_file_may_get_another_mode_after_it_was_listed(tmp_path, change):
     splits, listed = source.splits(source.pin(), 1 << 20), path.stat().st_ctime_ns
     mode = path.stat().st_mode ^ change
     wait_for(lambda: path.chmod(mode) or path.stat().st_ctime_ns != listed, "a new ctime")
+    assert pl.concat(source.read(splits, None, None, Tally())).height == 1
+
+
+@ONLY_THE_CTIME
+def test_a_file_may_be_given_to_its_own_owner_after_it_was_listed(tmp_path):
+    source = dl.read_csv(path := write(tmp_path / "a.csv", "n\n1\n")).plan.source
+    splits, old = source.splits(source.pin(), 1 << 20), path.stat()
+    wait_for(
+        lambda: os.chown(path, old.st_uid, -1) or path.stat().st_ctime_ns != old.st_ctime_ns, "a new ctime"
+    )
     assert pl.concat(source.read(splits, None, None, Tally())).height == 1
 
 

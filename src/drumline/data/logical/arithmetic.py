@@ -388,7 +388,12 @@ class _Checker:
 
     def _choice(self, choice: Tree, change: Callable[["_Checker", Tree], Tree]) -> Tree:
         chosen = from_deep_tree(predicate := self.exact(choice["predicate"])).fill_null(False)
-        truthy, falsy = self._within(chosen), self._within(~chosen)
+        # A checked test repeats the guard, so each further one may double it. A wider guard only checks more.
+        growth = (
+            0 if self.guard is None else len(json.dumps(predicate)) - len(json.dumps(choice["predicate"]))
+        )
+        truthy = self._within(chosen) if growth <= 8 * _GUARD_CHARACTERS else self
+        falsy = self._within(~chosen) if growth <= _GUARD_CHARACTERS else self
         branches = {"truthy": change(truthy, choice["truthy"]), "falsy": change(falsy, choice["falsy"])}
         return {"Ternary": {"predicate": predicate, **branches}}
 

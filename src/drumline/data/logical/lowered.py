@@ -7,7 +7,7 @@ from typing import Any, TypeVar
 import polars as pl
 
 from drumline.data.io.source import Source
-from drumline.data.logical.plan import ByRow, MapBatches, Plan
+from drumline.data.logical.plan import Aggregate, ByRow, MapBatches, Plan
 from drumline.data.operators.steps import Constructor, Operation
 
 Node = TypeVar("Node", bound=Plan)
@@ -60,6 +60,10 @@ class Fence(Plan):
 
     def output_schema(self, *schemas: pl.Schema) -> pl.Schema:
         return schemas[0]
+
+
+class CheckedAggregate(Aggregate):
+    """A window's, whose arithmetic has its checks already. Checking those again would multiply them."""
 
 
 class Materialized(Plan):

@@ -16,6 +16,7 @@ from drumline.data.logical import arithmetic, overflow
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.expressions import depends_on_types
 from drumline.data.logical.lowered import (
+    CheckedAggregate,
     Draw,
     Fence,
     Materialized,
@@ -354,7 +355,8 @@ class _Operators(NodePlanner):
             whole = node.aggregates
             if version.checks_arithmetic and schema is not None:
                 whole = tuple(one for each in whole for one in columns_of(each, schema, node.keys))
-                whole = arithmetic.checked(whole, schema, node.keys)
+                if not isinstance(node, CheckedAggregate):
+                    whole = arithmetic.checked(whole, schema, node.keys)
             elif version.checks_arithmetic and any(map(arithmetic.may_wrap, whole)):
                 return whole, None
             if checks and schema is None and any(map(overflow.needs_types, whole)):

@@ -19,7 +19,7 @@ import polars as pl
 from drumline.data.logical import arithmetic, overflow
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.expressions import column_names
-from drumline.data.logical.lowered import Materialized, cut_loose, operation
+from drumline.data.logical.lowered import CheckedAggregate, Materialized, cut_loose, operation
 from drumline.data.logical.plan import Plan, without_rows
 from drumline.data.logical.properties import Properties
 from drumline.data.logical.trees import Tree, from_tree, rewrite, to_tree
@@ -190,7 +190,9 @@ class WindowPlanner:
         flow = _with_columns(flow, keys | (window.named_order if window else {}))
         flow = _select(flow, [*keys, *(window.named_order if window else ()), *names])
         flow = await self._sorted(flow, (), window)
-        return await self._run("aggregate", nodes.Aggregate((_source(flow),), tuple(keys), expressions), flow)
+        return await self._run(
+            "aggregate", CheckedAggregate((_source(flow),), tuple(keys), expressions), flow
+        )
 
     async def _totals(self, node: Totals, flow: Flow) -> Flow:
         stored = await self.planner.store("totals", await self._aggregated(flow, node.expressions, None))
