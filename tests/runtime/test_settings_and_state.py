@@ -553,21 +553,18 @@ def test_an_optimiser_that_travels_with_its_model_trains_it(shared_cluster, prog
     assert answer(shared_cluster, TORCH, program, "trains(m.MODEL)") == "True\n"
 
 
-@pytest.mark.xfail(strict=True, reason="all of the variable is refused")
 def test_a_model_can_be_used_beside_an_optimiser_that_it_has_outlived(shared_cluster):
     program = "import torch\nold = torch.optim.SGD(m.make().parameters(), lr=1)\nm.MODEL = m.make(), old"
     question = "m.MODEL[0].in_features + m.MODEL[1].defaults['lr']"
     assert answer(shared_cluster, TORCH, program, question) == "2\n"
 
 
-@pytest.mark.xfail(strict=True, reason="asking for leases pickles the variables")
 @pytest.mark.parametrize("asks", ["dl.reserve(1).release()", "dl.lease_pool(print, print).close()"])
 def test_asking_for_leases_does_not_settle_what_a_later_actor_gets(shared_cluster, asks):
     program = f"import io\nm.TEXT = io.StringIO()\n{asks}\nm.TEXT.write('2')"
     assert answer(shared_cluster, "TEXT = None", program, "m.TEXT.getvalue()") == "2\n"
 
 
-@pytest.mark.xfail(strict=True, reason="pickling on Drumline's thread waits for the import")
 @pytest.mark.parametrize("top", ["", "import drumline"])
 @pytest.mark.parametrize("query", ["dl.range(2).count()", "dl.range(2).materialize().count()"])
 def test_a_module_can_set_a_variable_and_run_a_query_while_it_is_imported(shared_cluster, top, query):

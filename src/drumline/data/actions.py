@@ -30,6 +30,7 @@ from drumline.data.reruns.queries import settled
 from drumline.data.results import Results
 from drumline.protocol.store_messages import Keep
 from drumline.runtime.connecting import current_session, sessions
+from drumline.runtime.imports.recording import record as imports
 from drumline.runtime.session import Session
 
 __all__ = ["collect", "count", "explain", "head", "iter_batches", "materialize", "schema", "write_parquet"]
@@ -174,6 +175,7 @@ def _open(session: Session, pinned: Pinned, saved: QueryRecord | None = None) ->
     async def make() -> Query:
         return Query(session, pinned, saved=saved)
 
+    imports.prepare()
     return session.run(make())
 
 

@@ -7,13 +7,7 @@ from drumline.protocol.types import Lease
 from drumline.runtime.arguments import seconds, whole_number
 from drumline.runtime.connecting import current_session
 from drumline.runtime.groups import Group
-from drumline.runtime.imports.following import follower
 from drumline.runtime.leases import LeasePool
-
-
-def _read_code() -> None:
-    """The first reading of the program's code is slow, and an unused lease soon ends."""
-    follower.setting()
 
 
 def lease_pool(
@@ -24,7 +18,6 @@ def lease_pool(
     The callbacks run on Drumline's own thread, and must not block. After `on_revoke`, a lease is taken back
     within seconds, and its actor ends.
     """
-    _read_code()
     return current_session().lease_pools.add(on_grant, on_revoke, whole_number(slots, "slots", 0))
 
 
@@ -34,5 +27,4 @@ def reserve(count: int, *, slots: int = 1, timeout: float | timedelta | None = N
     Raises `GangRefusedError` if they can never fit, or are not free within `timeout` seconds.
     """
     size = whole_number(count, "count", 1), whole_number(slots, "slots", 1)
-    _read_code()
     return Group(current_session(), *size, None if timeout is None else seconds(timeout, "timeout"))

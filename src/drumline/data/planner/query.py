@@ -29,6 +29,7 @@ from drumline.errors import Error, ResumeError
 from drumline.protocol.status_messages import StageProgress
 from drumline.protocol.store_messages import DemoteGroup, SumBuckets
 from drumline.runtime.context import current_worker, in_worker, is_submitted
+from drumline.runtime.imports.recording import record as imports
 from drumline.runtime.reruns.retries import last_end
 from drumline.runtime.serialization import dumps
 from drumline.runtime.session import Session
@@ -281,6 +282,7 @@ def run_query(session: Session, pinned: Pinned, work: Callable[[Query], Awaitabl
             query.warn_of_bad_records()
             return result
 
+    imports.prepare()
     return session.run(run())
 
 

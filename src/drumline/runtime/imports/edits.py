@@ -9,7 +9,7 @@ from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any, NamedTuple, NoReturn
 
 from drumline.errors import PicklingError
-from drumline.runtime.imports.optimisers import orphans
+from drumline.runtime.imports.optimisers import Stopped, orphans
 from drumline.runtime.imports.settings import Kind
 from drumline.runtime.imports.variables import ABSENT, Change, Path, is_data, is_generator
 
@@ -73,21 +73,21 @@ def edits_of(
         elif kind is Kind.HANDED:  # A flag must not come without its connection. Workers can set up both.
             is_whole = False
     kept = [(edit, change, met) for edit, change, kind, met in made if is_whole or kind != Kind.HANDED]
-    return _joined(list(_without_orphans(module, kept)))
+    return _joined(list(_with_orphans_stopped(module, kept)))
 
 
-def _without_orphans(module: str, made: list[_Made]) -> Iterator[_Made]:
+def _with_orphans_stopped(module: str, made: list[_Made]) -> Iterator[_Made]:
+    from drumline.runtime.serialization import dumps
+
     pickled = {key: each for *_, met in made for key, each in met.items()}
-    refused = orphans((change.value for _, change, _ in made), pickled)
+    found = orphans((change.value for _, change, _ in made), pickled)
     for edit, change, met in made:
-        if refused.isdisjoint(met):
-            yield edit, change, met
-        else:
-            why = (
-                f"{_describe(module, edit.path)} has an optimiser whose model does not travel with it. "
-                "Make both in your function"
-            )
-            yield edit._replace(pickled=pickle.dumps(Unsent(why))), change, {}
+        if optimisers := [each for key, each in met.items() if key in found] if found else []:
+            what = _describe(module, edit.path)
+            why = f"{what} has an optimiser whose model does not travel with it. Make both in your function"
+            change = change._replace(value=Stopped(change.value, optimisers, Unsent(why)))
+            edit = edit._replace(pickled=dumps(change.value, what))
+        yield edit, change, met
 
 
 def _joined(made: list[_Made]) -> tuple[Edit, ...]:

@@ -25,3 +25,19 @@ def orphans(values: Iterable[Any], pickled: dict[int, Any]) -> set[int]:
 def _own(optimiser: Any, name: str) -> Any:
     """A wrapper has neither groups nor state of its own."""
     return vars(optimiser).get(name, ())
+
+
+class Stopped:
+    """Is unpickled as `value`, in which these optimisers have `step` in place of their own."""
+
+    def __init__(self, value: Any, optimisers: list[Any], step: object) -> None:
+        self._parts = value, optimisers, step
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _stop, self._parts
+
+
+def _stop(value: Any, optimisers: list[Any], step: object) -> Any:
+    for each in optimisers:
+        each.step = step
+    return value

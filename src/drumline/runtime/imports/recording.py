@@ -119,6 +119,17 @@ class Record:
         finally:
             thread.is_busy = False
 
+    def prepare(self) -> None:
+        """Pickles the edits for a thread that this one will wait for, and whose `edits` then has them.
+
+        To pickle a class there would wait for the import of its module, which this thread may be in.
+        """
+        depth, self._thread.depth = getattr(self._thread, "depth", 0), 0
+        try:
+            self.edits()
+        finally:
+            self._thread.depth = depth
+
     @contextlib.contextmanager
     def importing(self, module: ModuleType, source: bytes) -> Iterator[None]:
         self._seen.add(name := module.__name__)

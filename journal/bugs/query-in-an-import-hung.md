@@ -1,0 +1,11 @@
+# A query at the top of an imported module hung
+
+**Found by** an independent check of modules' variables (a model).
+
+**How it showed.** A module put an object of its own class in another module, and then ran a query. The program that imported it hung with no message. No release had this bug.
+
+**Cause.** A query pickled the changed variables on Drumline's thread. Pickling a class waits for the import of its module, which was waiting for the query.
+
+**Fix.** The calling thread pickles them first, and Drumline's thread reuses that. It costs one more comparison of the variables for each query.
+
+**Test.** `test_a_module_can_set_a_variable_and_run_a_query_while_it_is_imported` in `tests/runtime/test_settings_and_state.py`.
