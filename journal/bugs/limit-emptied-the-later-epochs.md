@@ -14,7 +14,7 @@ the test: it runs again before anything is trained, so a reason that still holds
 **Cost.** That copy of the state stays in memory until the next step. A resume runs the ends of the emptied epochs again.
 
 **Still open.** The rest of the epoch is lost if the test is last in the step, if the batches are read with `next`, if the limit falls in the last epoch,
-if a test at the top of the next epoch ends the loop, or if a restart from that epoch's end came in between. In those, a limit looks like a cap on one epoch's
+if a test at the top of the next epoch ends the loop, or if the state at the `break` cannot be saved, as behind a `map`. In those, a limit looks like a cap on one epoch's
 batches. Going back for every such `break` would change the resumes of capped epochs, and would train one step too many where the limit is the same and is
 tested last. A refusal would hit resumes that lose only part of an epoch and reach their limit.
 

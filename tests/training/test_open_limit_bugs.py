@@ -193,14 +193,15 @@ def test_a_count_in_a_dict_above_the_test_of_a_limit_is_not_advanced_twice():
 
 
 @known("an epoch that was left is over when it ends, unless the same test then empties the next one")
-@pytest.mark.parametrize("form", ["test last", "test at the top", "last epoch", "next"])
+@pytest.mark.parametrize("form", ["test last", "test at the top", "last epoch", "next", "map"])
 def test_a_limit_that_leaves_only_the_batch_loop_loses_no_rows_in_a_resume(form):
     def inner(gang, epochs, limit):
         seen, limit = [], limit + 6 * (form == "last epoch")
         for epoch in gang.epochs(epochs):
             if form == "test at the top" and gang.step >= limit:
                 break
-            for batch in epoch.batches(10):
+            batches = epoch.batches(10)
+            for batch in map(dict, batches) if form == "map" else batches:
                 if form != "test last" and gang.step >= limit:
                     break
                 seen += batch["id"].tolist()
