@@ -6,9 +6,7 @@
 
 **Cause.** [The guard](restart-undid-a-write-under-once.md) refuses any write under a finished key that has been undone.
 
-**Fix.** A compaction's note has its steps, which are plain values, and `once` makes that write again without calling its function. Going on without it was rejected: the table would have its duplicates and another order, and so other sides of a split, in silence.
-It must have read its whole folder with no options, and left files in the same folders as before. Otherwise a partition that is written anew would stand beside its own rows. The note has one more optional field, and such a write costs one more listing.
+**Fix.** None. In a trial the compaction's note had its steps, and `once` made that write again without its function. An independent check (a model) wrote another partition after the compaction. The second `unique` saw those rows too, and deleted some for good, so it was undone.
+Going on without the compaction was rejected: the table would have its duplicates and another order, and so other sides of a split, in silence.
 
-**Still open.** Any other compaction is refused as before: one that changes the partitions, uses `keep="none"`, has `storage_options` (no note may hold those), or is made by a task.
-
-**Test.** `tests/data/engine/test_writes_under_once.py`, with an expected failure for a task's compaction, and `tests/formats/test_compaction_note.py`.
+**Test.** `tests/data/engine/test_writes_under_once.py` has the expected failure, and its last test is the one that the trial broke.

@@ -9,6 +9,6 @@ was trained on the raw rows, with exit code 0. So it was if the program itself r
 
 **Fix.** A worker tells the program of each write. One under a key of `once` gets a note like the program's own, so the first write is passed over once the table's rows stem from it. If it is made again all the same, the guard
 refuses, for any folder above or below. Notes under an unfinished `once` are left aside, since its tasks run again. It costs a call to the program for each write in a submitted job, and a record for each under a key.
-A compaction under `once` is [made again](compaction-under-once-refused.md) where that is safe.
+A compaction under `once` is refused too, where 0.4.0 went on. It may have dropped duplicates or moved rows out of their partitions, so going on could double rows in silence.
 
 **Test.** `tests/data/engine/test_writes_under_once.py`.

@@ -6,11 +6,10 @@
 
 **Cause.** A repeated write with rows from memory was always made again, since it might replace its epoch's rows.
 
-**Fix.** It is passed over where the table provably has its rows. Its plan must only put the whole table and rows from memory together, with sorts, and with filters that keep the new rows. An earlier generation must have appended equal rows at the same place in the loop.
-Each write since must have been such an append too, with no other filter, on files that nobody had changed or deleted. So a program that drops the rows of lost steps itself, in any way, appends them again.
-Going by the files' names alone failed, since Polars can rewrite a file under its name. Each append in a gang therefore costs one more listing and one more call to the program.
+**Fix.** Only where the lost write was [the table's last](restarted-gang-repeats-a-join.md). Passing over every append whose rows the table provably had was tried, and undone.
+An independent check (a model) ran a loop that reads its newest row back. It got a later lost step's row, and trained another model, where it had only had rows twice.
+Both are right only if the table is put back to the checkpoint's, and its files of then are gone.
 
-**Still open.** Rows that differ from the lost step's, as by a time, are appended. Passing over those would lose the rows of a loop that takes them from a queue, and the two cannot be told apart.
-So are the rows of a write that changes the old ones or has a filter that moves, since nothing shows that the lost step's rows are left. The notes end with the program, so a restarted program's gang appends again too.
+**Still open.** Several lost appends are all made again. So is one whose rows differ, as by a time, since a loop may take them from a queue. The notes end with the program, so a restarted program's gang appends again too.
 
-**Test.** `tests/data/engine/test_appends_in_a_gang.py`, with expected failures for what is open.
+**Test.** `tests/data/engine/test_rewrites_in_a_gang.py` has the expected failures, and `test_a_repeated_step_reads_back_its_own_row_as_the_last`, which the trial broke.

@@ -6,6 +6,7 @@
 
 **Cause.** [Other rows from memory](rewrite-of-rows-in-memory-runs-twice.md) over the job's own write are doubted. They were compared in order, and Polars gives groups in any.
 
-**Fix.** They are compared in any order, as a task's are. It costs one more pass over the frame.
+**Fix.** None. Comparing them in any order was tried, and undone. An independent check (a model) shuffled a table in place with Polars, and a restart shuffled it again, so the model was tested on rows that it had trained on.
+Polars reads in native code, so such rows cannot be told from a group's.
 
-**Test.** `test_the_same_rows_in_another_order_are_written_again` in `tests/data/engine/test_replaced_writers.py`.
+**Test.** `tests/data/engine/test_replaced_writers.py`: `test_the_same_rows_in_another_order_are_written_again` is the expected failure, and the trial broke `test_a_shuffle_in_place_is_not_made_twice`.

@@ -8,7 +8,7 @@ import contextlib
 import itertools
 import os
 import pickle
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 from drumline.data.io.written_names import incomplete_writes, marks_in, tag_in
@@ -16,9 +16,9 @@ from drumline.data.logical.pinning import Pinned
 from drumline.data.logical.plan import Plan
 from drumline.data.output_folder import Folder
 from drumline.data.reruns import marks
-from drumline.data.reruns.appends import Appended, as_append, digest_of_rewrite, stamps
 from drumline.data.reruns.description import describe, frame_sources, request_form
 from drumline.data.reruns.rewrites import only_compacts, pinned_listings
+from drumline.data.reruns.table_rewrites import digest_of_rewrite, stamps
 from drumline.data.reruns.write_history import note_workers_write
 from drumline.errors import ResumeError
 from drumline.runtime.context import current_worker
@@ -53,8 +53,7 @@ class _Note(NamedTuple):
     generation: int
     turn: object  # In a gang, what a later generation's write has too if it repeats this one.
     place: list[int]
-    appended: Appended | None  # This and the rest are only for a gang's writes too.
-    rewrite: str
+    rewrite: str  # A digest, if a gang makes it with rows from memory.
     table: _Table | None  # That it reads whole, and replaces.
 
 
@@ -78,16 +77,13 @@ class TaskWrite:
         # A gang repeats its lost steps, so a write that brings their rows from memory is made again.
         self._changes_old_rows = self._is_rewrite and not (place and frames)
         is_compaction = not is_changing and any(map(folder.replaces, paths))
-        self._append = as_append(pinned, folder) if place else None
         rewrite = digest_of_rewrite(pinned, folder) if place and frames else ""
         table = None
-        is_of_one_write = len(self._in_folder) == 1 and not incomplete_writes(folder.files())
-        if is_of_one_write and (rewrite or (self._append and self._append.reads_table)):
+        if rewrite and len(self._in_folder) == 1 and not incomplete_writes(folder.files()):
             table = _Table(min(self._in_folder), stamps(folder, folder.before))
-        appended = self._append.digests() if self._append else None
         self._note = _Note(
             folder.url, tag, set(map(tag_in, paths)), frames, is_compaction, sources - own, generation, turn,
-            place, appended, rewrite, table,
+            place, rewrite, table,
         )  # fmt: skip
         self._recalled: Recalled = _ask(NoteForReruns(0, call.id, pickle.dumps(self._note), tag))
         self._earlier = _of_writes(self._recalled.earlier)
@@ -112,11 +108,20 @@ class TaskWrite:
         return self._recalled.had_finished and bool(self._here and self._in_folder - _tags_of(self._present))
 
     def pass_over_if_in_table(self) -> bool:
-        """Whether the table has this write's rows from memory already, from a lost run of the same step."""
-        twin = self._twin_at_the_end() or self._twin_among_appends()
-        if twin:
-            self._tell_the_program(twin)
-        return bool(twin)
+        """Whether the table is just as a lost run of this very write left it."""
+        note = self._note
+        if not note.table:
+            return False
+
+        def is_twin(other: _Note) -> bool:
+            return (other.folder, other.place, other.rewrite) == (note.folder, note.place, note.rewrite)
+
+        last = itertools.takewhile(is_twin, self._last_writes())
+        twins = [each for each in last if each.generation < note.generation][::-1]
+        # A step may make the same write twice, and so may two ranks, so each takes a twin of its own.
+        if (taken := sum(map(is_twin, self._present))) < len(twins):
+            self._tell_the_program(twins[taken])
+        return taken < len(twins)
 
     def check_repeatable(self) -> None:
         if self._changes_old_rows and self._mark.follows_any(self._inherited):
@@ -134,7 +139,7 @@ class TaskWrite:
 
     def note_made(self) -> None:
         self._tell_the_program(self._note)
-        if self._append or self._note.rewrite:
+        if self._note.rewrite:
             with contextlib.suppress(OSError):  # The write has been made all the same.
                 own = [each for each in self._folder.entries() if tag_in(each.path) == self._note.tag]
                 left = _Table(self._note.tag, stamps(self._folder, own))
@@ -144,40 +149,6 @@ class TaskWrite:
         """A later attempt must not undo that write, or undo another write by it."""
         if scope := self._mark.scope:
             call_in_session(None, note_workers_write, note.folder, note.tag, note.read, scope)
-
-    def _twin_at_the_end(self) -> _Note | None:
-        """If the table is as this very write left it, whatever that did."""
-        note = self._note
-
-        def is_twin(other: _Note) -> bool:
-            return (other.folder, other.place, other.rewrite) == (note.folder, note.place, note.rewrite)
-
-        return (
-            self._twin(itertools.takewhile(is_twin, self._last_writes()), is_twin) if note.rewrite else None
-        )
-
-    def _twin_among_appends(self) -> _Note | None:
-        """If no write since has dropped a row that this one keeps."""
-        note, append, ours = self._note, self._append, self._note.appended
-        if not (append and ours and append.added and append.reads_table):
-            return None
-
-        def keeps_rows(other: _Note) -> bool:
-            return bool(other.appended and other.appended.filters <= ours.filters)
-
-        def is_twin(other: _Note) -> bool:
-            if not (theirs := other.appended) or (other.folder, other.place) != (note.folder, note.place):
-                return False
-            return theirs.rows == ours.rows and (theirs.filters == ours.filters or not theirs.reads_table)
-
-        twin = self._twin(itertools.takewhile(keeps_rows, self._last_writes()), is_twin)
-        return twin if twin and append.keeps_its_own_rows() else None
-
-    def _twin(self, made: Iterable[_Note], is_twin: Callable[[_Note], bool]) -> _Note | None:
-        """A step may make the same write twice, and so may two ranks, so each takes a twin of its own."""
-        twins = [each for each in made if each.generation < self._note.generation and is_twin(each)][::-1]
-        taken = sum(map(is_twin, self._present))
-        return twins[taken] if taken < len(twins) else None
 
     def _last_writes(self) -> Iterator[_Note]:
         """Newest first, as far back as each read the whole table, just as the one before had left it."""

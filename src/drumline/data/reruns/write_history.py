@@ -2,10 +2,9 @@
 
 import functools
 import hmac
-import secrets
 import threading
 from collections.abc import Iterable
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -45,12 +44,11 @@ class WriteNote(Struct, frozen=True, tag="write 1"):
     partition_by: tuple[str, ...] = ()
     side_files: dict[str, str] = {}
     variables: dict[str, str] = {}  # A digest of each from `submit --env` that its steps name.
-    frames: str = ""  # A digest of the rows in memory that it reads, if any, in whatever order.
+    frames: str = ""  # A digest of the rows in memory that it reads, if any.
     replaces: str = ""  # A digest of the newest file that it reads and deletes, unless it only compacts.
     code: Code | None = None  # Once it has finished, if it has functions.
     loads: list[Load] = []  # Likewise.
     workers_tag: str = ""  # If a worker made it, under keys of `once`.
-    compaction: list[tuple[str, dict[str, Any]]] | None = None  # Its steps, if `once` can make it again.
 
 
 class WriteHistory:
@@ -63,7 +61,6 @@ class WriteHistory:
         self.written: set[str] = set()  # The tags of this process's writes.
         self._log, self._adding = log, threading.Lock()
         self._by_tag: dict[str, int] = {}
-        log.compact_again = self._compact_again
         for call, note in log.notes(WriteNote):
             # An unfinished `once` calls its tasks again, so their writes are not to be kept.
             if not note.workers_tag or recorded_results(log).keys() & note.keys:
@@ -118,17 +115,6 @@ class WriteHistory:
                     "write it to a folder of its own"
                 )
             self.read_early.add(index)
-
-    def _compact_again(self, index: int) -> bool:
-        from drumline.data.output_folder import (
-            Folder,
-        )  # These load cloud clients, which would delay every start.
-        from drumline.data.reruns.compactions import make_again
-
-        if not (note := self.notes.get(index)) or note.compaction is None:
-            return False
-        self.written.add(tag := secrets.token_hex(8))
-        return make_again(self._log.session, Folder(note.folder, {}, note.partition_by), note.compaction, tag)
 
 
 @functools.cache

@@ -15,7 +15,7 @@ from drumline.data.logical.plan import Plan, Scan
 from drumline.data.operators.partitions import check_keys
 from drumline.data.output_folder import Folder
 from drumline.data.planner.query import run_query
-from drumline.data.reruns import compactions, marks, opened_files, rewrites, side_files
+from drumline.data.reruns import marks, opened_files, rewrites, side_files
 from drumline.data.reruns.description import (
     describe,
     digest_of,
@@ -66,7 +66,7 @@ def write_once(
         if not earlier.note.finished:  # Its files show that it is, but they may be replaced.
             log.note(earlier.index, replace(earlier.note, finished=True))
     else:
-        call.make(overwrite, bool(options))
+        call.make(overwrite)
 
 
 def _write_unlogged(log: JobLog, plan: Plan, folder: Folder, overwrite: bool) -> None:
@@ -103,7 +103,7 @@ class _WriteCall:
         self._texts = parts_of(
             [settings_of(each) for each in nodes_of([plan]) if not isinstance(each, Scan)]
         ).texts
-        frames = [source.unordered_digest() for source in frame_sources(plan)]
+        frames = [source.pin() for source in frame_sources(plan)]
         variables = variable_digests(log.session.key)
         self._replaced = [] if rewrites.only_compacts(plan) else rewrites.replaced_input(plan, folder)
         # Its scope is not that of the program's tasks, whose writes the job's log does not have.
@@ -174,7 +174,7 @@ class _WriteCall:
                 return each
         return None
 
-    def make(self, overwrite: bool, has_options: bool) -> None:
+    def make(self, overwrite: bool) -> None:
         log, note, index, began = self._log, self._note, self._log.new_index(), time.time()
         # What an earlier attempt of the call has left there is no reason to refuse it.
         unclaimed = filter(log.is_unclaimed, self._history.notes if self._earlier else ())
@@ -195,8 +195,6 @@ class _WriteCall:
             read |= side_files.digests_of([side_files.UNSEEN], began)
         code = Code.used_so_far(log.session) if self._has_functions else None
         loads = loaded.all if self._has_functions else []
-        if note.keys and not has_options:  # No note may hold storage options, since they have secrets.
-            note = replace(note, compaction=compactions.steps_of(pinned, self._folder))
         log.note(index, replace(note, finished=True, side_files=read, code=code, loads=loads))
 
     def _check_not_hidden(self) -> None:

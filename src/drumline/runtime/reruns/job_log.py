@@ -5,7 +5,7 @@ import itertools
 import os
 import secrets
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import Any, TypeVar
 
 import msgspec
@@ -51,8 +51,6 @@ class JobLog:
         self.last_write: dict[str, int] = {}  # Likewise, by folder.
         self._written: set[str] = set()  # The folders that this attempt or its workers have written.
         self._above_written: set[str] = set()
-        # The engine's: makes an earlier write again if that was a compaction, and says whether it did.
-        self.compact_again: Callable[[int], bool] = lambda index: False
         self.earlier: list[LoggedCall] = []
         if self.is_kept and session.caller.attempt:
             logged: list[LoggedCall] = []

@@ -85,7 +85,7 @@ def _calls_by_key(log: JobLog) -> dict[str, list[tuple[int, str]]]:
 
 def _pass_over_calls(log: JobLog, key: str) -> None:
     for index, folder in _calls_by_key(log).get(key, ()):
-        if folder and log.has_written_in(folder) and not log.compact_again(index):
+        if folder and log.has_written_in(folder):
             raise ResumeError(
                 f"the program was started again, and has written {folder} anew, which undid what "
                 f"once({key!r}) had written there. Put all the writes to that folder in calls of once"

@@ -54,37 +54,39 @@ def run(cluster, folder, each_epoch, set_up="pass", workers=1):
     return column(folder / "table", "value")
 
 
+FIRST = "has_died() or rows(-1).write_parquet(TABLE)"
+
+
 @pytest.mark.parametrize(
     "each_epoch, values",
     [
-        ("add(rows(at))", ALL),
-        ("add(rows(7))", [7] * 4),
-        ("add(rows(at).with_columns(day=at), by='day')", ALL),
-        ("add(rows(at).with_columns(**{f'c{at}': 1}), how='diagonal_relaxed')", ALL),
-        ("add(rows(at), then=lambda both: both.sort('value'))", ALL),
-        ("add(rows(at), keep(value >= 0))", ALL),
-        ("add(rows(at)); rewrite(lambda old: old.repartition(1))", ALL),
-        ("add(rows(*[at, 9][:: -1 if has_died() else 1]))", ALL + [9] * 4),
-        ("dl.get(dl.remote(lambda at: add(rows(at))).remote(at))", ALL),
-        ("add(rows(at)); at == 1 and die_once(); add(rows(at))", sorted(ALL * 2)),
-        ("add(rows(at)); at == 3 and is_first('again') and os.kill(os.getpid(), signal.SIGKILL)", ALL),
+        ("add(rows(at))", [2]),
+        ("add(rows(at), keep(value < 5), then=lambda both: both.sort('value'))", [2]),
+        ("add(rows(*[at, 9][:: -1 if has_died() else 1]))", [2, 9]),
+        ("dl.get(dl.remote(lambda at: add(rows(at))).remote(at))", [2]),
+        ("add(rows(at)), die_once(), add(rows(at))", [2, 2]),
     ],
 )
-def test_the_rows_of_lost_steps_are_appended_once(shared_cluster, tmp_path, each_epoch, values):
-    assert run(shared_cluster, tmp_path, each_epoch) == values
+def test_the_tables_last_append_is_not_repeated(shared_cluster, tmp_path, each_epoch, values):
+    assert run(shared_cluster, tmp_path, f"at == 2 and ({each_epoch})", FIRST) == [-1, *values]
 
 
 def test_an_append_that_is_killed_in_its_commit_happens_once(shared_cluster, tmp_path):
     set_up = (
-        "move = Destination.move; Destination.move = lambda *given: "
-        "(move(*given), at == 1 and 'part-' in given[-1] and die_once())[0]"
+        f"{FIRST}; move = Destination.move; Destination.move = lambda *given: "
+        "(move(*given), 'part-' in given[-1] and die_once())[0]"
     )
-    assert run(shared_cluster, tmp_path, "add(rows(at))", set_up) == ALL
+    assert run(shared_cluster, tmp_path, "add(rows(at))", set_up) == [-1, *ALL]
 
 
 def test_ranks_that_take_turns_each_append_once(shared_cluster, tmp_path):
-    steps = "[(gang.rank == turn and add(rows(at)), gang.barrier()) for turn in (0, 1)]"
-    assert run(shared_cluster, tmp_path, steps, workers=2) == sorted(ALL * 2)
+    steps = "[(at == 2 and gang.rank == turn and add(rows(at)), gang.barrier()) for turn in (0, 1)]"
+    assert run(shared_cluster, tmp_path, steps, f"gang.rank or {FIRST}", workers=2) == [-1, 2, 2]
+
+
+def test_a_repeated_step_reads_back_its_own_row_as_the_last(shared_cluster, tmp_path):
+    steps = "add(rows(at)); assert dl.read_parquet(TABLE).collect()['value'][-1] == at"
+    assert set(run(shared_cluster, tmp_path, steps)) == set(ALL)
 
 
 @pytest.mark.parametrize(
@@ -120,15 +122,13 @@ def test_other_rows_than_the_lost_steps_had_are_not_passed_over(shared_cluster, 
 
 @OPEN
 @pytest.mark.parametrize(
-    "each_epoch",
-    [
-        "add(rows(at).with_columns(time=time.time()))",
-        "add(rows(at), keep(value > at - 100))",
-        "add(rows(at), lambda old: old.with_columns(value.abs()))",
-    ],
+    "each_epoch, values",
+    [("add(rows(at))", ALL), ("at == 2 and add(rows(at).filter(value < time.time_ns()))", [2])],
 )
-def test_rows_are_appended_once_whatever_else_the_write_does(shared_cluster, tmp_path, each_epoch):
-    assert run(shared_cluster, tmp_path, each_epoch) == ALL
+def test_several_lost_appends_or_one_with_a_time_are_not_repeated(
+    shared_cluster, tmp_path, each_epoch, values
+):
+    assert run(shared_cluster, tmp_path, each_epoch, FIRST) == [-1, *values]
 
 
 BEGIN = "has_died() or rows(1).write_parquet(TABLE)"
