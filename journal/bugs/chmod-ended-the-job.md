@@ -12,4 +12,5 @@ leaves only the ctime, like such an overwrite, so it still ends the job, as in 0
 could tell the two apart. The old bug was worse than the new gap: any `chmod` cost a night, while the gap takes a writer that restores
 the old time, keeps the size and changes the mode, all during the job. A hard link opened the same gap before.
 
-**Test.** `tests/data/test_silent_changes.py`: `test_a_file_may_get_another_mode_after_it_was_listed`.
+**Test.** `tests/data/test_silent_changes.py`: `test_a_file_may_get_another_mode_after_it_was_listed`, and the test after it.
+`tests/data/test_unnoticed_damage.py`: `test_a_file_that_is_overwritten_in_place_and_also_changed_otherwise_is_refused`. The open cases are expected failures.

@@ -13,7 +13,9 @@ step is planned otherwise. It costs storing those rows. Comparing the copies' di
 harmless timestamp. Behind two such steps, one of which also uses its input, the copies are cut otherwise, and sharing them would give a
 dataset other first rows than it has alone. There `functions.Copies` runs it twice on its first frames, and shares one copy only if the
 values differ. A copy before a split never takes another's rows, since its sides would then depend on the query, so two splits can
-still see two values, as in 0.4.0. A function that leaves Python objects, which cannot be stored, runs for each use; refusing those
+still see two values, as in 0.4.0. Sharing them even so was tried: a function that only adds noise then ended its query with `DataLostError`, since one side's rows
+had other places than alone. Python objects cannot be stored. Columns of them that no later step reads are dropped, and the rest is shared.
+If a step reads them, the function runs for each use; refusing that
 broke programs that drop them in the next step. Undoing the separate planning would be worse: it moved rows across splits for
 deterministic programs, and this takes a function that breaks the manual's rule.
 

@@ -9,8 +9,10 @@ time with nanoseconds, by a folder `day=27-01-05`, or after a function on a larg
 for old models](sides-changed-since-0-4-0.md) knew of none of them.
 
 **Fix.** The guard counts keys in nanoseconds, and any function whose rows are then stored. `DRUMLINE_DATASET_VERSION=4` also
-guesses microseconds, so that it gives the sides of then. The date is still open: only reading it as the year 27 again would give
-its old side. That misreading was worse, since it changed values in every run.
+guesses microseconds, so that it gives the sides of then. Only reading the date as the year 27 again would give
+its old side. That misreading was worse, since it changed values in every run. So a reader notes such columns, the plan follows them through
+renames and `materialize`, and a split by one is refused beside an old run or in an old job, unless version 5 is named. A key that is computed
+from one under another name is not noticed: it may be the month, whose side has not moved.
 
 **Test.** `tests/data/test_old_sides.py`: `test_version_4_gives_a_guessed_time_its_side_of_then`, with an expected failure, and
-the test before it.
+the test before it. `test_a_model_of_0_4_is_not_scored_on_days_with_a_short_year`, with an expected failure, and the test after it.

@@ -9,6 +9,7 @@ rows were training rows.
 
 **Fix.** The program of a job that an earlier release began runs all its queries at version 4, which covers every other split that
 has changed too. That one job thus lacks the planner's later fixes. Writing the first side again would part it from a run that had
-begun on it. Queries within its tasks cannot tell how old the job is, and use the present version.
+begun on it. Its workers are told so when they start, and get `DRUMLINE_DATASET_VERSION` if the program had it as it connected.
+At first a task's split used the present version in both cases. A variable that is set after connecting still stays behind.
 
-**Test.** `tests/data/test_old_sides.py`: `test_a_job_that_0_4_began_keeps_the_sides_of_then`.
+**Test.** `tests/data/test_old_sides.py`: `test_a_job_that_0_4_began_keeps_the_sides_of_then`, and the two after it, of which one is an expected failure.
