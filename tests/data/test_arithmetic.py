@@ -379,7 +379,6 @@ def test_a_total_of_a_hundred_terms_is_as_in_polars():
     )
 
 
-@pytest.mark.xfail(strict=True, raises=dl.PlanError, reason="a long chain's later tests narrow no guard")
 def test_a_late_choice_need_not_fit_in_rows_that_an_earlier_one_takes():
     rows = pl.DataFrame({"n": [3, 2**30 + 11]}, {"n": pl.Int32})
     chosen = pl.when((c("n") + 1) % 16 == 0).then(0)
