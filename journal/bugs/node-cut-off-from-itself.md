@@ -20,3 +20,5 @@ exits, and an executor's task gets a backup attempt on another node.
 
 **Test.** `tests/faults/scenarios/test_links.py::test_a_gang_leaves_a_node_that_is_cut_off_from_itself`, and
 `tests/control/test_broken_links.py::test_a_node_that_cannot_talk_to_itself_is_left_out`.
+
+**What failed.** The first fix barred such a node from copies for the rest of the program, as an independent check (a model) found. It is now barred only while the link is down: `tests/control/test_moves.py::test_a_node_that_once_could_not_reach_itself_gets_copies_after_the_repair`.

@@ -11,5 +11,7 @@ it yield without.
 
 **Fix.** Such a gang is admitted as after a loss, and takes what is free. The leader does not record this, so that no
 stored format changes. If another leads before the gang has asked again, it waits as before.
+So does one of two gangs on that node if the free slots suffice for either, since both count them. Taking every such
+yield for a loss was not built: it would shrink a gang that could have kept its size, and so its bits.
 
-**Test.** `tests/control/test_draining.py::test_a_gang_that_a_stopping_node_leaves_without_room_takes_what_is_free`. Its case with a new leader is expected to fail.
+**Test.** `tests/control/test_draining.py::test_a_gang_that_a_stopping_node_leaves_without_room_takes_what_is_free`. Its case with a new leader is expected to fail, and so is `test_two_gangs_that_a_stopping_node_leaves_room_for_one_share_what_is_free`.

@@ -101,6 +101,28 @@ def test_a_gang_that_a_stopping_node_leaves_without_room_takes_what_is_free(lead
     assert again.done and len(again.result().leases) == 5
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both count the same free slots")
+def test_two_gangs_that_a_stopping_node_leaves_room_for_one_share_what_is_free():
+    bench, sizes = Bench(nodes=3, slots=4), (1, 5)
+    runs = {(program := bench.program()): program.open_run(5, terms={"seed": "0"}) for _ in range(2)}
+
+    def admit(after, **more):
+        return [
+            p.send(AdmitGang(p.caller, run.id, after, None, sizes=sizes, **more)) for p, run in runs.items()
+        ]
+
+    held = [[lease.node for lease in each.result().leases] for each in admit(-1)]
+    node = min(bench.nodes, key=lambda node: max(each.count(node) for each in held))
+    bench.send(Drain(node, "stopping"))
+    for program, run in runs.items():
+        answer(bench, program, staying={run.id: "no room"})
+    for program, run in runs.items():
+        program.send(AbortGeneration(program.caller, run.id, 0, "draining", has_yielded=True))
+    again = admit(0, has_yielded=True)
+    bench.wait(5)
+    assert [each.done for each in again] == [True, True]
+
+
 def test_a_slow_replacement_gives_way_to_a_checkpoint_when_the_node_is_stopping():
     bench = Bench(nodes=4, slots=4)
     program = bench.program()

@@ -96,6 +96,20 @@ def test_a_second_try_gets_the_node_of_the_first():
     assert second[0].node == first[0].node and gang.held() == {*gang.first, *second}
 
 
+def test_a_node_that_once_could_not_reach_itself_gets_copies_after_the_repair():
+    gang = Copied()
+    idle = min(set(gang.bench.nodes) - {lease.node for lease in gang.first})
+    others = sorted(set(gang.bench.nodes) - {idle})
+
+    def add(**links):
+        admission = messages.AdmitGang(gang.program.caller, gang.run.id, 0, None, [(idle, idle)], **links)
+        return gang.program.call(LeaseCopy(admission, 7, gang.ranks, others, None))
+
+    with pytest.raises(MoveRefusedError):
+        add(links_down=[(idle, idle)])
+    assert {lease.node for lease in add()} == {idle}
+
+
 def test_a_gang_with_nowhere_to_go_holds_nothing_more():
     gang = Copied(nodes=2)
     with pytest.raises(MoveRefusedError, match="too few free slots"):

@@ -123,7 +123,8 @@ class Moves:
         own, each = {held.lease.node for held in gang.leases if held.slots}, gang.record.slots_per_worker
         room = self._queue.room(each * members)
         slots = {node.id: count for node, count in room}
-        links = [*admission.links_down, *admission.avoid_pairs]
+        # A node is barred for its link to itself only while that is down.
+        links = [*admission.links_down, *(pair for pair in admission.avoid_pairs if pair[0] != pair[1])]
         barred = left_out([*shunned, *admission.avoid, *admission.unreachable], links, slots)
         barred |= {node for link in links for node in link if not own.isdisjoint(set(link) - {node})}
         whole = [(self._table.machines[id].info, 0) for id in sorted(own - slots.keys())]
