@@ -1,5 +1,7 @@
 """What a module fills for its own process stays there, and what the program puts into it travels."""
 
+from drumline.runtime.imports.unloaded import sources_behind
+
 MODULE = """
 import os
 
@@ -50,25 +52,17 @@ def test_caches_stay_and_settings_travel(shared_cluster):
     shared_cluster.run(PROGRAM)
 
 
-MANY_IMPORTS = """
-import importlib
-import drumline as dl
-import caches
-from drumline.runtime.imports import sources, unloaded
-
-readings, reach = [], sources.Reach
-sources.Reach = lambda *given: readings.append(1) or reach(*given)
-caches.OPTIONS["rate"] = 2
-for number in range(30):
-    importlib.import_module(f"part_{number}")
-assert len(readings) == 1, len(readings)
-assert not list(unloaded.sources_behind([("drumline", None)]))
-assert dl.get(dl.remote(lambda: importlib.import_module("part_29").RATE).remote()) == 2
-"""
+def test_imports_are_followed_into_the_programs_modules_but_not_into_drumline(tmp_path, monkeypatch):
+    (tmp_path / "uses_drumline.py").write_text("import drumline")
+    monkeypatch.syspath_prepend(tmp_path)
+    assert list(sources_behind([("uses_drumline", None)] * 2)) == [b"import drumline"]
 
 
-def test_a_programs_code_is_not_read_again_at_each_import(shared_cluster):
-    shared_cluster.write(MODULE, "caches.py")
-    for number in range(30):
-        shared_cluster.write("import caches\nRATE = caches.OPTIONS['rate']", f"part_{number}.py")
-    shared_cluster.run(MANY_IMPORTS)
+def test_a_setting_that_one_import_makes_is_there_for_the_next(shared_cluster):
+    shared_cluster.write("CONFIG = {'rate': 0}", "defaults.py")
+    shared_cluster.write("import defaults\ndefaults.CONFIG['rate'] = 5", "production.py")
+    shared_cluster.write("import defaults\nRATE = defaults.CONFIG['rate']", "model.py")
+    program = (
+        "import drumline as dl, production, model\nprint(dl.get(dl.remote(lambda: model.RATE).remote()))"
+    )
+    assert shared_cluster.run(program).stdout == "5\n"

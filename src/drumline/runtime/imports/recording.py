@@ -41,12 +41,10 @@ class Imported:
             self.source = file.read()
         self._codes = [(function, function.__code__) for function in variables.functions_of(self.module)]
 
-    def edits(self, within_import: bool, for_import: bool, sources: Sources) -> tuple[Edit, ...]:
+    def edits(self, within_import: bool, sources: Sources) -> tuple[Edit, ...]:
         if has_changed := not self._watch or self._watch.has_changed():
             self._compare(within_import)
-        # Each import is a new version of the sources, and reading them all at each would take minutes.
-        is_stale = self._version != sources.version and not (within_import or for_import)
-        if has_changed or (self._changes and is_stale):
+        if has_changed or (self._changes and not within_import and self._version != sources.version):
             kinds = [sources.kind(self.module, each) for each in self._changes]
             if has_changed or kinds != self._kinds:
                 chosen = {id(each.value) for each in self._changes}
@@ -99,7 +97,7 @@ class Record:
         sys.meta_path.insert(0, self)
         self.add_unwatched()
 
-    def edits(self, for_import: bool = False) -> Edits:
+    def edits(self) -> Edits:
         """What this process has changed in its modules since it imported them."""
         thread = self._thread
         if getattr(thread, "is_busy", False):  # Pickling has imported a module.
@@ -114,7 +112,7 @@ class Record:
                 each for each in self.modules.copy().items() if sys.modules.get(each[0]) is each[1].module
             ]
             self.sources.update(modules)
-            found = ((name, each.edits(within_import, for_import, self.sources)) for name, each in modules)
+            found = ((name, each.edits(within_import, self.sources)) for name, each in modules)
             return {name: edits for name, edits in found if edits}
         finally:
             thread.is_busy = False
@@ -134,7 +132,7 @@ class Record:
     def importing(self, module: ModuleType, source: bytes) -> Iterator[None]:
         self._seen.add(name := module.__name__)
         self.modules.pop(name, None)
-        before, depth = self.edits(for_import=True), getattr(self._thread, "depth", 0)
+        before, depth = self.edits(), getattr(self._thread, "depth", 0)
         self._thread.depth = depth + 1
         try:
             yield
