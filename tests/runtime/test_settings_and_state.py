@@ -386,6 +386,13 @@ def test_a_table_reaches_a_task_that_passes_over_its_loader(shared_cluster):
     assert answer(shared_cluster, module, program, "anew and m.load() or len(m.WORDS)") == "2\n"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker could import the module that loads")
+def test_a_table_that_another_modules_top_loads_reaches_workers(shared_cluster):
+    shared_cluster.write("import m\nm.load()", "loads_at_import.py")
+    module = "WORDS = []\ndef load(): WORDS or WORDS.extend('ab')"
+    assert answer(shared_cluster, module, "import loads_at_import", "len(m.WORDS)") == "2\n"
+
+
 def test_a_worker_may_look_into_a_cache_that_only_the_program_fills(shared_cluster):
     module = "CACHE = {}\ndef fill(key): return CACHE.setdefault(key, key)"
     program = "for key in range(10**5):\n    m.fill(key)"
