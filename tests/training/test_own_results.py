@@ -23,7 +23,7 @@ RATE = {rate}
 try:
     dl.train(fit, workers=1, name="night")
     answer(dl.load_checkpoint("night").state["w"].item())
-except dl.Error as error:
+except dl.ResumeError as error:
     answer("earlier run of this call" in str(error) and "refused")
 """
 ADD = "(top / 'history').write_text(json.dumps([*{}, w[0]]))"
@@ -87,10 +87,6 @@ MODELS = {
     "in the first epoch": {"first": f"if not epoch.index: {LOAD}", "below": SAVE},
     "blended below the loop": {"below": f"w += np.load(newest()); {SAVE}"},
     "not tracked": {"above": "bias = np.load(newest())", "below": f"w += bias; {SAVE}"},
-    "read by a task": {
-        "above": "w[:] = dl.get(dl.remote(lambda: np.load(newest())).remote())",
-        "below": SAVE,
-    },
     "saved by a child": {
         "above": LOAD,
         "below": "np.save(top / 'new.npy', w), os.system(f'mv {top}/new.npy {newest()}')",

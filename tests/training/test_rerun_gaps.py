@@ -95,6 +95,10 @@ def test_once_is_not_repeated_by_an_unfinished_key_on_a_new_cluster(make_cluster
 BLENDED = {"above": "", "first": "", "last": "", "below": f"w += np.load(newest()) + 0 * BEGAN; {SAVE}"}
 UNNAMED = "os.getcwd() + '/W.NPY'.lower()"
 UNNOTICED_STARTS = {
+    "read by a task": {
+        "above": "w[:] = dl.get(dl.remote(lambda: np.load(newest())).remote())",
+        "below": SAVE,
+    },
     "saved by a task": {"above": LOAD, "below": f"dl.get(dl.remote(lambda w: {SAVE}).remote(w))"},
     "read by a child": {
         "above": "w[:] = np.frombuffer(os.popen(f'cat {newest()}').buffer.read()[-8:])",

@@ -328,15 +328,16 @@ LABELS = {
         True,
         marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is not known for a time"),
     ),
+    "a fixed time and an id": ("dl.once('at', lambda: time.strftime('%H:%M:%S')), os.getpid()", True),
     "another time": ("time.ctime(time.time() - 7200)", False),
 }
 
 
 @pytest.mark.parametrize(("label", "goes_on"), LABELS.values(), ids=LABELS)
 def test_a_label_with_the_time_of_day_does_not_stop_a_restarted_run(cluster, label, goes_on):
-    program = f"""label, inner = {label}, summing()
+    program = f"""label, inner = ({label}), summing()
 fit = lambda gang: label and inner(gang)
-answer_refusals(), answer(*train_and_lose_machine(dl.range(100), fit, before_loss=lambda: time.sleep(1)))
+answer_refusals(), answer(*train_and_lose_machine(dl.range(100), fit, before_loss=lambda: time.sleep(2)))
 """
     found = answer_of(cluster, program)
     assert found == [4, 4950] if goes_on else "label is not the same" in found[0]

@@ -8,7 +8,7 @@ import re
 import socket
 import time
 import uuid
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 from drumline.data.logical.digests import CallDigester
@@ -36,8 +36,9 @@ class _MaskingDigester(CallDigester):
 
 
 class _SteadyDigester(ClockDigester):
-    def __init__(self, names: Iterable[str]) -> None:
+    def __init__(self, names: Iterable[str], masks_times_of_day: bool) -> None:
         super().__init__()
+        self._masks_times_of_day = masks_times_of_day
         host = rf"\b{re.escape(socket.gethostname())}\b"
         self._names = re.compile("|".join([_ID, *map(re.escape, sorted(names, key=len, reverse=True)), host]))
         self._attempt = attempt = Interval.until_now()
@@ -45,7 +46,9 @@ class _SteadyDigester(ClockDigester):
 
     def form(self, value: Any) -> str:
         if type(value) in (str, uuid.UUID):
-            return self._names.sub("\0", without_times_of_day(super().form(str(value)), self._attempt))
+            text = super().form(str(value))
+            text = without_times_of_day(text, self._attempt) if self._masks_times_of_day else text
+            return self._names.sub("\0", text)
         if type(value) is int and value == os.getpid():
             return "process"
         if type(value) is float and self._began <= value <= time.monotonic():
@@ -53,9 +56,16 @@ class _SteadyDigester(ClockDigester):
         return super().form(value)
 
 
-def steady_digest(names: Iterable[str], value: object) -> str:
-    """Without these names, times, timers' readings, long ids, and the ids of this host and this process."""
-    return _SteadyDigester(names).digest(value)
+def steady_digest(names: Sequence[str], value: object) -> str:
+    """Without these names, times, timers' readings, long ids, and the ids of this host and this process.
+
+    It has two words, since a time of day may be a reading, or a constant that one attempt ran through.
+    """
+    return " ".join(_SteadyDigester(names, masks).digest(value) for masks in (False, True))
+
+
+def is_as_steady(old: str, new: str) -> bool:
+    return not set(old.split()).isdisjoint(new.split())
 
 
 def fresh_names(texts: Iterable[str]) -> list[str]:

@@ -63,7 +63,6 @@ is_executor = False  # Of a submitted job.
 class TaskFiles(NamedTuple):
     read: set[str]
     written: set[str]
-    check_read: Callable[[str], None]  # It may refuse the task's read.
 
 
 used_by_tasks: dict[int, TaskFiles] = {}  # In the program, by the index of the run whose members call them.
@@ -241,9 +240,8 @@ def _report_for(run: int) -> None:
 def _note_for(run: int, path: str, is_input: bool) -> None:
     if files := used_by_tasks.get(run):
         if not is_input:
-            return files.written.add(path)
-        files.check_read(path)
-        if len(files.read) < MOST_FILES // 2:  # The members' own come first.
+            files.written.add(path)
+        elif len(files.read) < MOST_FILES // 2:  # The members' own come first.
             files.read.add(path)
 
 

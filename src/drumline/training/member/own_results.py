@@ -25,16 +25,6 @@ def own_result_error(path: str) -> ResumeError:
     )
 
 
-def check_read(earlier: Forerunner, path: str) -> None:
-    """Refuses a file that is still as that run left it. Any rank may have written it since."""
-    path = os.path.abspath(path)  # A native reader may be given a glob.
-    for each in earlier.barred.keys() & {path} or fnmatch.filter(earlier.barred, path):
-        if was_written(each, [(earlier.barred[each],) * 2]):
-            raise own_result_error(each)
-    if earlier.times and was_written(path, earlier.times):
-        raise own_result_error(path)
-
-
 class StartCheck:
     def __init__(
         self,
@@ -59,11 +49,8 @@ class StartCheck:
         self._files.discard(os.path.abspath(path))
 
     def on_read(self, path: str) -> None:
-        try:
-            if self._earlier.barred or self._earlier.times:
-                check_read(self._earlier, path)
-        except ResumeError as error:
-            self._halt_for(error)
+        if (self._earlier.barred or self._earlier.times) and (left := self._barred(path)):
+            self._halt_for(own_result_error(left))
         if not self._files or self._read or self._calls_at_start not in (None, self._group.calls):
             return
         path = os.path.abspath(path)  # A native reader may be given a glob.
@@ -72,6 +59,14 @@ class StartCheck:
             self._read and self._calls_at_start is not None
         ):  # Nothing has been trained, and it is too late to compare.
             self._halt_for(own_result_error(self._read))
+
+    def _barred(self, path: str) -> str:
+        """The file, if it is still as that run left it. Any rank may have written it since."""
+        barred, path = self._earlier.barred, os.path.abspath(path)  # A native reader may be given a glob.
+        for each in barred.keys() & {path} or fnmatch.filter(barred, path):
+            if was_written(each, [(barred[each], barred[each])]):
+                return each
+        return path if was_written(path, self._earlier.times) else ""
 
     def on_loop(self) -> str:
         """Returns a digest of the arrays with which the run starts, or nothing if they are not known."""

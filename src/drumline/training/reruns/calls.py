@@ -270,8 +270,7 @@ class _Call:
         session, began = self._log.session, time.time()
         if self._name and self._evidence.edited_call_loaded(self._name):
             loads_of(self._log).edited_calls.add(index)
-        forerunner = self._evidence.forerunner(self._name)
-        used = UsesWatch(self._log, index, have_functions(spec.plans.values()), forerunner)
+        used = UsesWatch(self._log, index, have_functions(spec.plans.values()))
         steps_at, steps = self._log.new_index(), list[StepRecord]()
 
         def note_first_step(record: StepRecord, workers: int) -> None:
@@ -297,7 +296,9 @@ class _Call:
 
         try:
             with used:
-                call = TrainCall(index, files_used=used.reports, forerunner=forerunner)
+                call = TrainCall(
+                    index, files_used=used.reports, forerunner=self._evidence.forerunner(self._name)
+                )
                 finished = session.run(_coordinate(session, call, spec, watch))
         except Error:
             self._note_end(index, note, used, began)

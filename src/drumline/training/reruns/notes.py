@@ -14,7 +14,7 @@ from drumline.data.reruns.description import (
     request_form,
     times_follow,
 )
-from drumline.data.reruns.fresh_names import digest_without, fresh_names, steady_digest
+from drumline.data.reruns.fresh_names import digest_without, fresh_names, is_as_steady, steady_digest
 from drumline.data.reruns.later_rounds import Site, current_site
 from drumline.data.reruns.rounds import Round, current_round
 from drumline.data.reruns.staged_rows import staged_digest
@@ -85,7 +85,8 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
 
     def may_be_restart_of(self, old: "TrainNote") -> bool:
         """Whether the functions differ only in what each process gets anew, and nobody can have edited."""
-        if old.precedes_retry or old.steady != self.steady or len(old.readings) != len(self.readings):
+        is_alike = is_as_steady(old.steady, self.steady) and len(old.readings) == len(self.readings)
+        if old.precedes_retry or not is_alike:
             return False
         return times_follow(old, self, old.on_main_thread and self.on_main_thread)
 

@@ -1,7 +1,6 @@
 """Notes what a run uses while it goes, since one that is cancelled or loses its program has no end."""
 
 import contextlib
-import functools
 import itertools
 import math
 import os
@@ -16,8 +15,7 @@ from drumline.data.reruns.program_code import Code
 from drumline.data.reruns.side_files import was_cleared
 from drumline.errors import Error
 from drumline.runtime.reruns.job_log import JobLog
-from drumline.training.member.own_results import check_read
-from drumline.training.messages import FilesUsed, Forerunner
+from drumline.training.messages import FilesUsed
 
 POLL_S = 0.05
 LOOKS_PER_SURVEY = 10
@@ -40,7 +38,7 @@ def uses_of(log: JobLog, run: int) -> tuple[int | None, UsesNote | None]:
 class UsesWatch:
     """A context manager. Its thread digests each file once a member or a query's function has opened it."""
 
-    def __init__(self, log: JobLog, run: int, has_functions: bool, forerunner: Forerunner) -> None:
+    def __init__(self, log: JobLog, run: int, has_functions: bool) -> None:
         self.reports: list[FilesUsed] = []  # The members add to it.
         self._log, self._run, self._has_functions = log, run, has_functions
         index, self._note = uses_of(log, run)
@@ -48,9 +46,7 @@ class UsesWatch:
         self._watching = loaded_models_of(log).watching(
             run, has_functions, self._note.loads if self._note else ()
         )
-        self._by_tasks = opened_files.used_by_tasks[run] = opened_files.TaskFiles(
-            set(), set(), functools.partial(check_read, forerunner)
-        )
+        self._by_tasks = opened_files.used_by_tasks[run] = opened_files.TaskFiles(set(), set())
         self._seen: set[str] = set()
         self._present: set[str] = set()  # Of the written files, at the last look.
         # Those that this attempt has cleared away, as a program does that empties a folder at its top.
