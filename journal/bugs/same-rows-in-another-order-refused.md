@@ -6,7 +6,9 @@
 
 **Cause.** [Other rows from memory](rewrite-of-rows-in-memory-runs-twice.md) over the job's own write are doubted. They were compared in order, and Polars gives groups in any.
 
-**Fix.** None. Comparing them in any order was tried, and undone. An independent check (a model) shuffled a table in place with Polars, and a restart shuffled it again, so the model was tested on rows that it had trained on.
-Polars reads in native code, so such rows cannot be told from a group's.
+**Fix.** A frame that a join only looks up, on its right side, is compared in any order, so the write is made again as in 0.4.0. It costs one more pass over that frame.
 
-**Test.** `tests/data/engine/test_replaced_writers.py`: `test_the_same_rows_in_another_order_are_written_again` is the expected failure, and the trial broke `test_a_shuffle_in_place_is_not_made_twice`.
+**Still open.** Any other frame is refused. Comparing all in any order was tried, and undone. An independent check (a model) shuffled a table in place with Polars, and a restart shuffled it again, so the model was tested on rows that it had trained on.
+Polars reads in native code, so such rows cannot be told from a group's. Passing over the write was rejected: a retry whose edit sorts the rows otherwise would keep the old order in silence.
+
+**Test.** `tests/data/engine/test_replaced_writers.py`: `test_the_same_rows_in_another_order_are_written_again` has the expected failure too, and the trial broke `test_a_shuffle_in_place_is_not_made_twice`.

@@ -149,15 +149,27 @@ die_once()
     assert pl.read_parquet(tmp_path / "*.parquet")["id"].to_list() == [2, 3, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they may be the table's own, shuffled")
-def test_the_same_rows_in_another_order_are_written_again(shared_cluster, tmp_path):
+SHUFFLED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="they may be the table's own")
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "dl.range(3).join(prices, left_on='id', right_on='price').select(price='id')",
+        "dl.range(3).join(prices.with_columns(id='price'), on='id', how='left').drop_nulls()",
+        pytest.param("prices", marks=SHUFFLED),
+    ],
+)
+def test_the_same_rows_in_another_order_are_written_again(shared_cluster, tmp_path, rows):
     program = f"""
 prices = pl.DataFrame({{"price": [1, 2]}}).sort("price", descending=not is_first("{tmp_path}/ran"))
-dl.from_polars(prices).write_parquet("{tmp_path}/out", overwrite=True)
+prices = dl.from_polars(prices)
+{rows}.write_parquet("{tmp_path}/out", overwrite=True)
 assert not is_first("{tmp_path}/failed")
 """
-    assert submit(shared_cluster, program, options=["--key=order"], check=False).returncode
-    submit(shared_cluster, program, options=["--key=order"])
+    options = [f"--key={tmp_path.name}"]
+    assert submit(shared_cluster, program, options=options, check=False).returncode
+    submit(shared_cluster, program, options=options)
     assert column(tmp_path / "out", "price") == [1, 2]
 
 

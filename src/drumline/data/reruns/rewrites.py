@@ -1,6 +1,7 @@
 """A write over its own input: which of the folder's files it has read, and which it would miss."""
 
 import contextlib
+from collections import Counter
 from collections.abc import Iterator
 
 from drumline.data.io.files import FileSource
@@ -8,9 +9,9 @@ from drumline.data.io.listing import decode_pins
 from drumline.data.io.storage import File
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.pinning import Pinned
-from drumline.data.logical.plan import Plan, Repartition, Scan, Sort, Unique
+from drumline.data.logical.plan import ByRow, Join, Plan, Repartition, Scan, Sort, Unique
 from drumline.data.output_folder import Folder
-from drumline.data.reruns.description import fixed_sources, nodes_of
+from drumline.data.reruns.description import fixed_sources, frame_sources, nodes_of
 from drumline.data.reruns.listings import FixedFiles
 from drumline.errors import InputError
 
@@ -27,6 +28,23 @@ def only_compacts(plan: Plan) -> bool:
     return all(
         isinstance(node, Scan | Repartition | Sort | Unique | Materialized) for node in nodes_of([plan])
     )
+
+
+def frame_digests(plan: Plan) -> list[object]:
+    """Of its rows in memory. Their order counts, since they may be the folder's own rows, shuffled.
+
+    But it does not for those that a join only looks up, and Polars gives groups in any order.
+    """
+    nodes = nodes_of([plan])
+    uses = Counter(child for node in nodes for child in node.inputs)
+    looked_up = set()
+    for join in (each for each in nodes if isinstance(each, Join) and each.how not in ("right", "full")):
+        node = join.inputs[1]
+        while isinstance(node, ByRow) and uses[node] == 1:
+            node = node.inputs[0]
+        if isinstance(node, Scan) and uses[node] == 1:
+            looked_up.add(node.source)
+    return [each.unordered_digest() if each in looked_up else each.pin() for each in frame_sources(plan)]
 
 
 def fixed_listings(plan: Plan) -> Listings:

@@ -19,7 +19,6 @@ from drumline.data.reruns import marks, opened_files, rewrites, side_files
 from drumline.data.reruns.description import (
     describe,
     digest_of,
-    frame_sources,
     have_functions,
     input_digests,
     is_same_version,
@@ -103,7 +102,7 @@ class _WriteCall:
         self._texts = parts_of(
             [settings_of(each) for each in nodes_of([plan]) if not isinstance(each, Scan)]
         ).texts
-        frames = [source.pin() for source in frame_sources(plan)]
+        frames = rewrites.frame_digests(plan)
         variables = variable_digests(log.session.key)
         self._replaced = [] if rewrites.only_compacts(plan) else rewrites.replaced_input(plan, folder)
         # Its scope is not that of the program's tasks, whose writes the job's log does not have.
