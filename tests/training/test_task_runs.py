@@ -87,6 +87,17 @@ def test_a_lost_task_is_refused_what_may_be_its_next_round_or_its_last(connected
     assert weight() < 102.5
 
 
+@pytest.mark.xfail(strict=True, raises=dl.ResumeError, reason="its next round looks like its last")
+def test_a_lost_task_goes_on_until_its_model_is_good(connected, tmp_path):
+    def until_good():
+        while weight() < 102:
+            tune_once(), lose_once(tmp_path)
+
+    dl.train(adding(100), workers=1, name="m")
+    dl.get(dl.remote(until_good).remote())
+    assert weight() == 102
+
+
 def test_a_lost_task_goes_on_through_a_queue_of_other_rows(connected, tmp_path):
     def days():
         while (day := len([*tmp_path.glob("day *")])) < 3:
