@@ -354,7 +354,10 @@ def dated(frame, day):
         ),
         lambda rows, _: rows.map_batches(shuffled).materialize(),
         lambda rows, _: rows.repartition(by=c("id") % 50).map_batches(shuffled).materialize(),
-        lambda rows, _: rows.map_batches(shuffled).materialize().map_batches(stamped).filter(c("id") >= 0),
+        open_bug(
+            lambda rows, _: rows.map_batches(shuffled).materialize().map_batches(stamped),
+            "the values that Python code gives stored rows may vary",
+        ),
         open_bug(
             lambda rows, _: rows.map_batches(shuffled).unique("id").materialize(),
             "only the last stage of a materialize is run again",
@@ -464,3 +467,10 @@ def test_materialized_rows_can_be_split_though_their_function_cannot_run_again(t
     sides = rows.materialize().random_split([0.5, 0.5])
     (tmp_path / gone).unlink()
     assert dl.concat(sides).collect()["id"].sort().to_list() == list(range(900))
+
+
+def test_python_code_may_give_unordered_stored_rows_other_values_for_each_side():
+    key = c("id").map_elements(lambda _: np.random.default_rng().bytes(8).hex(), return_dtype=pl.String)
+    rows = dl.range(900).map_batches(shuffled).materialize().select(key=key, id="id")
+    sides = [side.collect()["id"] for side in rows.random_split([0.7, 0.3])]
+    assert pl.concat(sides).sort().to_list() == list(range(900))

@@ -48,6 +48,7 @@ class Draw(Plan):
     seed: int
     origin: Plan  # The input as the user built it, which is the same object in every query.
     may_go_by_values: bool = False  # A function comes before it, and may order a frame's rows in any way.
+    has_unordered_store: bool = False  # Its materialized rows would have another order in another program.
 
     operator = "random_split"
 
@@ -77,11 +78,6 @@ class Materialized(Plan):
 
     def output_schema(self, *schemas: pl.Schema) -> pl.Schema:
         return self.columns
-
-
-def is_stored_unordered(node: Plan) -> bool:
-    """Whether a function is known to order these materialized rows otherwise in each program."""
-    return isinstance(node, Materialized) and node.result.order.is_unfixed
 
 
 def cut_loose(node: Node) -> Node:

@@ -17,7 +17,8 @@ from drumline.data.logical.arithmetic import with_checks
 from drumline.data.logical.determinism import made_deterministic, with_ordered_uniques
 from drumline.data.logical.expressions import column_names, conjuncts
 from drumline.data.logical.fences import share_functions, with_fences
-from drumline.data.logical.lowered import DRAW, Draw, Project, Read, is_stored_unordered
+from drumline.data.logical.fingerprint import calls_functions
+from drumline.data.logical.lowered import DRAW, Draw, Materialized, Project, Read
 from drumline.data.logical.nested_splits import refuse_if_renamed, with_own_draws
 from drumline.data.logical.overflow import with_wide_windows
 from drumline.data.logical.plan import Plan, consumers, walk
@@ -111,12 +112,14 @@ def _lower(plan: Plan, version: Version) -> Plan:
                 return Read((), node.source)
             case nodes.RandomSplit(inputs=(child,)):
                 if (child, node.seed) not in draws:
-                    by_values = version.draws_by_values and any(
-                        isinstance(each, nodes.MapBatches) or is_stored_unordered(each)
-                        for each in walk(child)
+                    is_unordered = any(each.result.order.is_unfixed for each in stored_before(old))
+                    stored = version.draws_by_values and is_unordered
+                    by_values = stored or (
+                        version.draws_by_values
+                        and any(isinstance(each, nodes.MapBatches) for each in walk(child))
                     )
                     origin = node.inputs_seen.origin or old.inputs[0]
-                    draws[child, node.seed] = Draw((set_apart(child),), node.seed, origin, by_values)
+                    draws[child, node.seed] = Draw((set_apart(child),), node.seed, origin, by_values, stored)
                 side = nodes.Filter(
                     (draws[child, node.seed],), pl.col(DRAW).is_between(node.low, node.high, "left")
                 )
@@ -143,6 +146,12 @@ def _lower(plan: Plan, version: Version) -> Plan:
 
     positions = itertools.count()
     return rebuild(plan, lower_and_number)
+
+
+def stored_before(split: Plan) -> list[Materialized]:
+    """The materialized rows whose order counts. None do if Python code follows, whose values may vary."""
+    stored = [node for node in walk(split) if isinstance(node, Materialized)]
+    return [] if stored and calls_functions(split) else stored
 
 
 def _with_checked_arithmetic(old: Plan, node: Plan) -> Plan:

@@ -24,7 +24,6 @@ from drumline.data.logical.lowered import (
     Read,
     cut_loose,
     function_label,
-    is_stored_unordered,
     operation,
 )
 from drumline.data.logical.optimizer import Wanted, node_keys, optimize
@@ -87,8 +86,7 @@ async def plan_last_stage(
     needs_types = _feeding_steps(plan) if query.version.learns_schemas else set()
     draws = [node for node in walk(plan) if isinstance(node, Draw) and node.may_go_by_values]
     before_draws = {each for draw in draws for each in walk(draw) if isinstance(each, nodes.MapBatches)}
-    unordered = {each for draw in draws for each in walk(draw) if is_stored_unordered(each)}
-    shown = dict[Plan, pl.Schema | None]()
+    unordered, shown = set[Plan](), dict[Plan, pl.Schema | None]()
     copies = functions.Copies(query, plan)
 
     async def build(node: Plan) -> Flow:
@@ -103,7 +101,7 @@ async def plan_last_stage(
                 types = await learn_schema(query, f"{keys[node]}.keys", inputs[0]) or pl.Schema()
             split_mixes.check_key_split(query, node, types)
         if isinstance(node, Draw):
-            by_values = not unordered.isdisjoint(walk(node))
+            by_values = node.has_unordered_store or not unordered.isdisjoint(walk(node))
             if by_values:
                 random_split.refuse_if_cut_by_order(node, unordered)
             flow = random_split.with_draws(query, node, keys[node], inputs[0], by_values)
@@ -139,7 +137,7 @@ async def plan_last_stage(
     for node in walk(plan):
         flows[node] = asyncio.create_task(build(node))
     flow = (await together(list(flows.values())))[-1]
-    split_mixes.check_splits(query, bool(unordered))
+    split_mixes.check_splits(query, bool(unordered) or any(draw.has_unordered_store for draw in draws))
     return flow if limit is None else flow.then(None, partial(steps.limit, limit))
 
 

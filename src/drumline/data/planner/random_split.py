@@ -13,7 +13,8 @@ from weakref import WeakKeyDictionary
 
 import xxhash
 
-from drumline.data.logical.lowered import DRAW, Draw, Fence, Materialized, Read
+from drumline.data.logical.lowered import DRAW, Draw, Fence, Read
+from drumline.data.logical.optimizer import stored_before
 from drumline.data.logical.plan import (
     ByRow,
     Concat,
@@ -78,21 +79,18 @@ class StoredOrder:
 async def learn_stored_orders(query: Query) -> None:
     """Of the materialized rows that the query splits by place."""
     splits = (node for node in walk(query.pinned.plan) if isinstance(node, RandomSplit))
-    for node in dict.fromkeys(each for split in splits for each in walk(split)):
-        if isinstance(node, Materialized) and node.result.query.engine is query.engine:
+    for node in dict.fromkeys(each for split in splits for each in stored_before(split)):
+        if node.result.query.engine is query.engine:
             await node.result.order.learn()
 
 
 def refuse_if_cut_by_order(draw: Draw, unordered: Set[Plan]) -> None:
-    """No draw can mend a step that has chosen, numbered or cut up the rows by such a function's order.
-
-    Materialized rows are not refused, since they have one order throughout a program.
-    """
+    """No draw can mend a step that has chosen, numbered or cut up the rows by such a function's order."""
     pending = [(draw.inputs[0], False)]
     seen = set(pending)
     while pending:
         node, is_cut = pending.pop()
-        if is_cut and node in unordered and isinstance(node, MapBatches):
+        if is_cut and node in unordered:
             raise PlanError(
                 "random_split: a map_batches before it orders its rows differently each time, and a limit, "
                 "sample, with_row_index or repartition goes by that order, so the sides would overlap. "
