@@ -7,15 +7,9 @@ limit returned the old result, or trained only the epochs that were added, witho
 
 **Cause.** The state at a `break` was dropped when its epoch ended.
 
-**Fix.** If the `break` lay above the uses of its batch, that state is kept until a step is trained. If the same statement then leaves a later epoch
-before its first step, and the loop ends with no further step, the final checkpoint holds that state and the loop's limits. Going back there needs no guess about
-the test: it runs again before anything is trained, so a reason that still holds gives the same result again.
+**Fix.** None. One was tried and undone: if the same `break`, above the uses of its batch, emptied the later epochs, the final checkpoint held the state at the
+first. That gave the bits of one longer run, but it ran the ends of those epochs again, and no checkpoint rewinds a file. A log had their lines twice, unnoticed,
+and a best model that was saved there failed the resumed run when it was read back. The other forms, such as a test that is last in the step, look like a cap on
+one epoch's batches. A refusal would hit resumes that lose only part of an epoch and reach their limit.
 
-**Cost.** That copy of the state stays in memory until the next step. A resume runs the ends of the emptied epochs again.
-
-**Still open.** The rest of the epoch is lost if the test is last in the step, if the batches are read with `next`, if the limit falls in the last epoch,
-if a test at the top of the next epoch ends the loop, or if the state at the `break` cannot be saved, as behind a `map`. In those, a limit looks like a cap on one epoch's
-batches. Going back for every such `break` would change the resumes of capped epochs, and would train one step too many where the limit is the same and is
-tested last. A refusal would hit resumes that lose only part of an epoch and reach their limit.
-
-**Test.** `tests/training/test_step_limits.py`, and what remains in `test_open_bugs.py`.
+**Test.** `test_a_limit_that_leaves_only_the_batch_loop_loses_no_rows_in_a_resume` in `tests/training/test_open_limit_bugs.py`, which is expected to fail.

@@ -8,7 +8,9 @@ changed". 0.4.0 was right.
 **Cause.** [An edit was sought](resumed-scheduler-at-rate-zero.md) in all that set-up had left in the scheduler, its count and rate included, and both
 versions were then stepped equally often.
 
-**Fix.** If the two set-ups left it at different counts, only its other attributes are compared. After a real edit, each version is stepped from
-its own count to the saved one. It costs nothing.
+**Fix.** If the two set-ups left it at different counts, only its other attributes are compared. It costs nothing.
+
+**Still open.** A real edit of a scheduler that set-up winds on is refused. One that is made with `last_epoch=gang.step - 1` goes on from its saved rate, as in 0.4.0.
+Stepping each version from its own count was tried and undone: PyTorch does not wind the rate for `last_epoch`, so the run went back to its first rate.
 
 **Test.** `tests/training/test_wound_schedulers.py`.

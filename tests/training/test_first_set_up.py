@@ -126,3 +126,47 @@ def test_it_comes_back_if_set_up_tells_a_new_run_by_a_file(tmp_path):
         return stats["mean"]
 
     assert train(fit, "file", 1).values == [2.5]
+
+
+@pytest.mark.parametrize("sizes", [(2, 3), (2, 1)])
+def test_a_resize_is_refused_if_set_up_may_have_assigned_the_placeholder_again(sizes):
+    def fit(gang, epochs):
+        gang.track(state=(state := {"is last": False, "size": 1}))
+        state["is last"], state["size"] = gang.rank == gang.size - 1, gang.size
+        print("from step", gang.step)
+        for _ in gang.epochs(epochs):
+            pass
+
+    train(lambda gang: fit(gang, 1), name := f"roles {sizes}", sizes[0])
+    with pytest.raises(dl.ResumeError, match=r"the tracked state\.(is last|size) had another value"):
+        train(lambda gang: fit(gang, 2), name, sizes[1], resume=True)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="to assign the placeholder again leaves no trace"
+)
+def test_a_restart_may_give_a_value_its_placeholder_again():
+    def fit(gang):
+        gang.track(state=(state := {"left": 0}))
+        state["left"] = max(0, 3 - gang.step)
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "left", 4)
+        return state["left"]
+
+    assert train(fit, "left").values == [0, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cache looks like any assignment")
+def test_a_cache_that_only_a_new_run_filled_follows_an_edit():
+    def fit(gang, epochs, rate):
+        gang.track(state=(state := {"rate": rate}))
+        if gang.step == 0:
+            state.setdefault("half", rate / 2)
+        for epoch in gang.epochs(epochs):
+            for _ in epoch.batches(10):
+                used = state.setdefault("half", rate / 2)
+        return used
+
+    train(lambda gang: fit(gang, 1, 2.0), "cache")
+    assert train(lambda gang: fit(gang, 2, 20.0), "cache", resume=True).values == [10, 10]

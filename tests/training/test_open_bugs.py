@@ -315,3 +315,20 @@ def test_an_old_boosting_run_gives_a_metric_all_rows():
         ours.train(gang, {}, rows, 2, evals=[(rows, "own")], custom_metric=highest)
 
     assert dl.train(fit, dl.range(120), workers=2).metrics["own-highest"][-1] == 1
+
+
+@known("a count that is the same on all ranks is taken for the gang's, and copied")
+def test_an_epochs_count_that_is_equal_on_all_ranks_survives_growing():
+    def fit(gang, epochs, limit):
+        totals = []
+        for epoch in gang.epochs(epochs):
+            rows = 0
+            for batch in epoch.batches(12 // gang.size):
+                if gang.step >= limit:
+                    return totals
+                rows += len(batch["id"])
+            totals.append(sum(gang.all_gather(rows)))
+        return totals
+
+    train(lambda gang: fit(gang, 2, 13), "equal counts")
+    or_refused(lambda: train(lambda gang: fit(gang, 2, 99), "equal counts", 3, resume=True), [120, 120])

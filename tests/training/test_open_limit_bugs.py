@@ -192,8 +192,8 @@ def test_a_count_in_a_dict_above_the_test_of_a_limit_is_not_advanced_twice():
     check_resume(counted, "counted")
 
 
-@known("an epoch that was left is over when it ends, unless the same test then empties the next one")
-@pytest.mark.parametrize("form", ["test last", "test at the top", "last epoch", "next", "map"])
+@known("an epoch whose batches were left counts as finished once it ends")
+@pytest.mark.parametrize("form", ["test first", "test last", "test at the top", "last epoch", "next", "map"])
 def test_a_limit_that_leaves_only_the_batch_loop_loses_no_rows_in_a_resume(form):
     def inner(gang, epochs, limit):
         seen, limit = [], limit + 6 * (form == "last epoch")

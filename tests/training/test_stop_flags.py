@@ -109,3 +109,28 @@ def test_a_flag_that_a_method_set_is_named():
 def test_a_target_that_still_holds_is_not_refused():
     train("loss <= limit", 1 / 16, 2, "holds")
     assert train("loss <= limit", 1 / 16, 5, "holds", resume=True).steps <= 9
+
+
+def test_a_bool_that_the_steps_assign_is_no_stop_flag():
+    def fit(gang, epochs, limit):
+        loss, is_warm = 1.0, False
+        for epoch in gang.epochs(epochs):
+            for batch in epoch.batches(10):
+                if gang.step >= limit:
+                    return gang.step
+                loss *= 8 / len(batch["id"])
+                is_warm = gang.step >= 7
+            if is_warm and loss < 0.1:
+                break
+        return gang.step
+
+    dl.train(lambda gang: fit(gang, 4, 9), dl.range(60), workers=1, name="warm")
+    assert dl.train(
+        lambda gang: fit(gang, 5, 99), dl.range(60), workers=1, name="warm", resume=True
+    ).values == [12]
+
+
+@pytest.mark.xfail(strict=True, raises=dl.ResumeError, reason="nothing shows that the test is the same")
+def test_a_flag_of_an_epochs_last_batch_keeps_its_result_under_the_same_limit():
+    first = train("len(seen) >= limit", 12.0, 2, "same")
+    assert train("len(seen) >= limit", 12.0, 5, "same", resume=True).values == first.values

@@ -14,7 +14,7 @@ def rates(gang, kind, epochs, length=50, limit=99, name=None):
     optimiser = torch.optim.SGD([torch.zeros(1, requires_grad=True)], lr=0.05)
     if kind == "given its count":
         optimiser.param_groups[0]["initial_lr"] = 0.05
-        scheduler = kinds.ExponentialLR(optimiser, 0.97, last_epoch=gang.step - 1)
+        scheduler = kinds.LinearLR(optimiser, 1.0, 0.0, length, last_epoch=gang.step - 1)
     elif kind == "sequence":
         parts = [kinds.LinearLR(optimiser, total_iters=3), kinds.ExponentialLR(optimiser, 0.97)]
         scheduler = kinds.SequentialLR(optimiser, parts, [3])
@@ -51,8 +51,22 @@ def test_a_restart_and_two_resumes_give_the_rates_of_one_run(kind):
     assert train(kind, 4, name=kind, resume=True) == train(kind, 4)
 
 
-@pytest.mark.parametrize("limit", [9, 99])
-def test_a_new_length_is_still_followed(limit):
-    train("cosine", 2, length=12, limit=limit, name=f"longer {limit}")
-    resumed = train("cosine", 4, length=24, limit=999, name=f"longer {limit}", resume=True)
-    assert resumed[12:] == train("cosine", 4, length=24)[12:]
+def test_a_new_length_is_refused_if_set_up_winds_it_on():
+    train("cosine", 2, length=12, name="longer")
+    with pytest.raises(dl.ResumeError, match="the constants of the scheduler"):
+        train("cosine", 4, length=24, name="longer", resume=True)
+
+
+def longer_and_given_its_count(name):
+    train("given its count", 2, length=16, name=name)
+    return train("given its count", 4, length=24, name=name, resume=True)
+
+
+def test_a_new_length_does_not_bring_back_the_first_rate_of_one_that_is_given_its_count():
+    seen = longer_and_given_its_count("no jump")
+    assert seen[12] < seen[11]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PyTorch does not wind the rate for last_epoch")
+def test_a_new_length_is_followed_by_one_that_is_given_its_count():
+    assert longer_and_given_its_count("given")[12:] == train("given its count", 4, length=24)[12:]

@@ -18,6 +18,7 @@ from drumline.training.repeats import some_of
 
 Place = tuple[Path, str | None]  # A container with a key or an attribute, or with None for all that it holds.
 Assignments = tuple[list[Place], bytes]  # With a pickle of the values, and of each container's order.
+_SHARED_TYPES = {bool, int, type(None)}  # To assign the value that is there leaves no trace.
 
 
 class _Seen(NamedTuple):
@@ -60,7 +61,7 @@ class FirstSetUp:
         data = self._pickled((found, orders)) if found else None
         return (list(found), data) if data else None
 
-    def make_up(self, saved: Assignments) -> list[str]:
+    def make_up(self, saved: Assignments, is_resized: bool = False) -> list[str]:
         """Make those of the saved assignments that this set-up has passed over, and name them."""
         own, (places, data) = self._assigned(), saved
         touched = {path for path, _ in own}
@@ -80,6 +81,19 @@ class FirstSetUp:
                 f"set-up gave the tracked {some_of(names)} values when the run was new, and those cannot be "
                 f"loaded now: {error!r}. Assign them in every generation. The checkpoint is kept"
             ) from None
+        if is_resized and (
+            unsure := [
+                name
+                for name, (path, key) in zip(names, missed, strict=True)
+                if key in self._seen[path].held and values[path, key] and key is not None
+                if {type(self._seen[path].held[key]), type(values[path, key][0])} <= _SHARED_TYPES
+            ]
+        ):
+            raise ResumeError(
+                f"the run's size has changed, and the tracked {some_of(unsure)} had another value at the old "
+                "size. Drumline cannot tell whether set-up has assigned it again. Assign it above `track`, "
+                "or resume at the old size. The checkpoint is kept"
+            )
         wanted = {path: self._now(path) for path in {path for path, _ in missed}}
         for path, key in missed:
             if key is None:

@@ -1,7 +1,5 @@
 """Keeps the state at which `break` or `return` left an epoch's batches, so that a resume can go on there."""
 
-from typing import NamedTuple
-
 from msgspec.structs import replace
 
 from drumline.training.checkpoints.format import LeftEpoch, Position, RankState
@@ -14,22 +12,8 @@ from drumline.training.member.tracking import Tracker
 NOT_SEEN = "no `break` or `return` was seen to close its batches"
 
 
-class _Earlier(NamedTuple):
-    """An epoch that has ended, after it was left above the uses of its batch."""
-
-    statement: object
-    left: LeftEpoch
-    pieces: Pieces
-    layouts: dict[str, object]
-    marks: dict[str, object]
-    is_repeated: bool = False  # Whether that statement has since left an epoch before its first step.
-
-
 class LeftEpochs:
-    """Owns that state until the epoch ends. If the loop ends first, it goes into the final checkpoint.
-
-    So it does if the same `break` has only emptied the later epochs, as a limit in the batch loop alone does.
-    """
+    """Owns that state until the epoch ends. If the loop ends first, it goes into the final checkpoint."""
 
     def __init__(self, tracker: Tracker, snapshots: Snapshots) -> None:
         self._tracker, self._snapshots, self._habits = tracker, snapshots, tracker.habits
@@ -38,12 +22,10 @@ class LeftEpochs:
         self._pieces: Pieces = {}
         self._layouts: dict[str, object] = {}
         self._marks: dict[str, object] = {}  # Of the tracked objects that the rest of the epoch left alone.
-        self._statement: object = None  # The one that left, if it was seen and left its batch untrained.
-        self._earlier: _Earlier | None = None  # Until a step is trained.
 
     def wants(self, position: Position) -> bool:
         """A loop that leaves each epoch at the same batch has finished this one."""
-        return position.batch != self._habits.cut_at or self._earlier is not None
+        return position.batch != self._habits.cut_at
 
     def on_break(self, position: Position, rows: tuple[int, int], has_called: bool, is_closing: bool) -> None:
         """`position` and the first of `rows` are from before the batch in hand, and the second is its length.
@@ -55,12 +37,6 @@ class LeftEpochs:
         way_out = carrier.way_out()
         is_unread = way_out.is_above_uses() if way_out else stops_above_uses(carrier.batch_calls)
         self._is_trained = is_trained = not is_unread and (has_called or not self._habits.steps_call)
-        self._statement = (way_out.frame.f_code, way_out.frame.f_lasti) if way_out and is_unread else None
-        if earlier := self._earlier:
-            is_repeated = self._statement == earlier.statement
-            self._earlier = earlier._replace(is_repeated=True) if is_repeated else None
-            if is_repeated or position.batch == self._habits.cut_at:
-                return
         position = replace(
             position, batch=(position.batch or 0) + is_trained, step=position.step + is_trained
         )
@@ -91,20 +67,12 @@ class LeftEpochs:
         return self._left is not None
 
     def forget(self) -> None:
-        if self._left or self._earlier:
-            self._left, self._pieces, self._earlier = None, {}, None
+        if self._left:
+            self._left, self._pieces = None, {}
 
     def on_epoch_end(self, batch: int | None) -> None:
-        if self._left and self._left.state and self._statement:
-            self._earlier = _Earlier(self._statement, self._left, self._pieces, self._layouts, self._marks)
-        self._left, self._pieces, self._habits.cut_at = None, {}, batch
-
-    def go_back(self) -> bool:
-        """Call as the loop ends. Returns whether a resume will take up an epoch that has ended."""
-        if not (self._earlier and self._earlier.is_repeated):
-            return False
-        _, self._left, self._pieces, self._layouts, self._marks, _ = self._earlier
-        return True
+        self.forget()
+        self._habits.cut_at = batch
 
     def on_loop_end(self, reading: Reading, is_late: bool) -> None:
         """Call if an epoch's batches are unfinished. If `is_late`, the code below the loop has run."""

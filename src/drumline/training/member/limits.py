@@ -39,7 +39,7 @@ class Limits:
         start, step, tested = self._start, position.step, self._tested()
         has_finished_its_epoch = epoch == start.epoch == position.epoch - 1
         if step <= start.step + 1 or has_finished_its_epoch:
-            self._check_stop(step)
+            self._check_stop(step, step > start.step + 1)
         if has_finished_its_epoch and self.old_flags:
             self._check_old_flags(epoch)
         leaves, baseline = self._tracker.leaves(), self._carrier.baseline
@@ -114,7 +114,7 @@ class Limits:
             name
             for name, value in self.old_flags.items()
             if name not in leaves or repr(leaves[name].value) == value
-            if _flag(name, value) in flags or _last_word(name) in tested
+            if _flag(name, value) in flags or (_last_word(name) in tested and not self._is_renewed(name))
         ]:
             raise ResumeError(
                 f"the loop stopped after epoch {epoch}, with {some_of(names)} still as the finished run had "
@@ -123,7 +123,7 @@ class Limits:
                 "epochs. The checkpoint is kept"
             )
 
-    def _check_stop(self, step: int) -> None:
+    def _check_stop(self, step: int, has_trained: bool) -> None:
         """The loop is left at the first test that a flag of the finished run could have decided."""
         if not (short := [name for name, value in self.raised.items() if step + 1 < value]):
             return
@@ -132,12 +132,18 @@ class Limits:
             name
             for name, value in self._set.items()
             if name in leaves and leaves[name].value == value and not tested.isdisjoint(name.split(".")[1:])
+            if not (has_trained and self._is_renewed(name))
         ]:
             raise ResumeError(
                 f"the limit in {some_of(short)} is higher now, but the loop stopped at step {step}, with "
                 f"{some_of(names)} still as the finished run had left it. Test the limit itself for the "
                 "`break`, or start a new run with init_from. The checkpoint is kept"
             )
+
+    def _is_renewed(self, name: str) -> bool:
+        """Say whether the steps assign it, so that it is no mark of the way out."""
+        place = _flag(name, "")[:2]
+        return any(place in exits_at(frame.f_code, site).stored for frame, site in self._carrier.batch_calls)
 
     def _tested(self) -> set[str | int]:
         calls = self._carrier.epoch_calls + self._carrier.batch_calls

@@ -133,11 +133,8 @@ def _follow_function(scheduler: Any) -> None:
 
 
 def _follow(scheduler: Any, name: str, then: State, now: State) -> None:
-    restored, steps = _state_of(scheduler), [_steps_since(scheduler, each) for each in (then, now)]
-    before, after = (
-        _stepped(scheduler, restored, then, steps[0]),
-        _stepped(scheduler, restored, now, steps[1]),
-    )
+    restored, steps = _state_of(scheduler), _steps_since(scheduler, now)
+    before, after = _stepped(scheduler, restored, then, steps), _stepped(scheduler, restored, now, steps)
     _load(scheduler, restored)
     if before and after and _rates(before) == _rates(after):
         return

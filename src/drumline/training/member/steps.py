@@ -427,8 +427,7 @@ class StepController:
             return
         if self._epoch and self._next_batch is not None and not self._left.has_seen_break:
             self._on_break(is_closing=False)
-        goes_back = self._left.go_back()
-        if (stage == "left" or goes_back) and not (is_late or self._is_open):
+        if stage == "left" and not (is_late or self._is_open):
             self.guarded(self._limits.on_stop, self._position(), self._index)
         self._stage, carrier = stage, self._tracker.carrier
         self._training_rows = None
@@ -437,10 +436,9 @@ class StepController:
         has_begun = self._next_batch is not None
         if "data" not in self.loaders:
             has_begun = self._group.calls != self._calls_before
-        is_unfinished = self._epoch and not self._is_open and has_begun
-        if goes_back or (is_unfinished and "data" in self.loaders):
-            self.guarded(self._left.on_loop_end, self._reading, is_late)
-        if is_unfinished:
+        if self._epoch and not self._is_open and has_begun:
+            if "data" in self.loaders:
+                self.guarded(self._left.on_loop_end, self._reading, is_late)
             self._next_epoch, self._next_batch = self._index + 1, None
         carrier.epochs_done, carrier.was_left_early = self._next_epoch - self._start.epoch, stage == "left"
         self.one_model.at_loop_end(is_late)

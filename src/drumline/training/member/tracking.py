@@ -194,7 +194,7 @@ class Tracker:
         """
         saved = self._saved
         earlier = unpack(saved.set_up, self._pieces).get("assignments") if saved and saved.set_up else None
-        names = self._first_set_up.make_up(earlier) if earlier else []
+        names = self._first_set_up.make_up(earlier, bool(self.resize)) if earlier else []
         self._assignments = self._first_set_up.assignments()
         return names
 

@@ -41,6 +41,7 @@ class Exits:
     reasons: int  # The jumps on those that leave. Each side of an `or` has one.
     statements: frozenset[int]  # Roughly, the lines of a round's assignments and bare calls.
     flags: frozenset[Flag]
+    stored: frozenset[tuple[str, bool]]  # What a round assigns, as the first two fields of a `Flag`.
     assigned: frozenset[str]  # The variables that a round assigns.
     uses: tuple[tuple[str, int], ...]  # Each variable that the item goes to, with a line that reads it.
 
@@ -99,6 +100,7 @@ def exits_at(code: CodeType, site: Site) -> Exits:
             for place in _stored(instructions, at) - in_rounds
             for value in _literals_on(instructions, line_of(instructions[at]))
         ),
+        frozenset(in_rounds),
         frozenset(name for at in cycle for name in reads_and_writes(instructions[at])[1]),
         tuple((name, line_of(instructions[at])) for at in cycle - is_empty for name in reads[at]),
     )
