@@ -6,6 +6,6 @@
 
 **Cause.** A query pickled the changed variables on Drumline's thread. Pickling a class waits for the import of its module, which was waiting for the query.
 
-**Fix.** The calling thread pickles them first, and Drumline's thread reuses that. It costs one more comparison of the variables for each query.
+**Fix.** A calling thread that is within an import pickles them first, and Drumline's thread reuses that. Doing so for every query led queries into [a race](threads-got-an-old-variable.md).
 
 **Test.** `test_a_module_can_set_a_variable_and_run_a_query_while_it_is_imported` in `tests/runtime/test_settings_and_state.py`.

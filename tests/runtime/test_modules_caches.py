@@ -1,5 +1,7 @@
 """What a module fills for its own process stays there, and what the program puts into it travels."""
 
+import pytest
+
 from drumline.runtime.imports.unloaded import sources_behind
 
 MODULE = """
@@ -66,3 +68,26 @@ def test_a_setting_that_one_import_makes_is_there_for_the_next(shared_cluster):
         "import drumline as dl, production, model\nprint(dl.get(dl.remote(lambda: model.RATE).remote()))"
     )
     assert shared_cluster.run(program).stdout == "5\n"
+
+
+IN_THREADS = """
+from concurrent.futures import ThreadPoolExecutor
+import drumline as dl, polars as pl, lookup
+
+def in_a_query(_):
+    return dl.range(1).map_batches(lambda rows: pl.DataFrame({"v": [lookup.first()]})).collect().item()
+
+def in_a_task(_):
+    return dl.get(dl.remote(lookup.first).remote())
+
+with dl.connect(), ThreadPoolExecutor(4) as pool:
+    for round in range(1, 5):
+        lookup.TABLE = dict.fromkeys(range(100_000), round)
+        assert list(pool.map(ASK, range(4))) == [round] * 4
+"""
+
+
+@pytest.mark.parametrize("ask", ["in_a_query", "in_a_task"])
+def test_calls_from_several_threads_all_get_a_new_value(shared_cluster, ask):
+    shared_cluster.write("TABLE = {}\ndef first(): return TABLE.get(0)", "lookup.py")
+    shared_cluster.run(IN_THREADS.replace("ASK", ask))

@@ -104,6 +104,7 @@ UNNOTICED_STARTS = {
         "above": "w[:] = np.frombuffer(os.popen(f'cat {newest()}').buffer.read()[-8:])",
         "below": SAVE,
     },
+    "opened for updating": {"above": "w[:] = np.load(open(newest(), 'r+b'))", "below": SAVE},
     "at a place that it does not name": {"below": f"w += np.load({UNNAMED}); np.save({UNNAMED}, w)"},
 }
 

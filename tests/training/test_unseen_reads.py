@@ -306,3 +306,13 @@ except dl.TaskError:
 """
     night(program), night(program)
     assert [run["run"] for run in cluster.status()["gangs"]] == ["r1"]
+
+
+def test_a_spilled_value_that_fn_reads_is_no_file_of_its_run(night):
+    program = """
+tables = [dl.remote(np.ones).remote(4_000_000) for _ in range(14)]  # More than all stores hold.
+dl.wait(tables, num_returns=len(tables))
+dl.train(lambda gang: sum(dl.get(each)[0] for each in tables), workers=1, name="night")
+answer(dl.load_checkpoint("night").run)
+"""
+    assert night(program) == night(program)

@@ -1,8 +1,10 @@
 """Records each of the user's modules as it is imported: its source, and its variables at that point."""
 
 import contextlib
+import importlib._bootstrap
 import sys
 import threading
+import traceback
 from collections.abc import Callable, Iterator, Sequence
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import ModuleType
@@ -42,8 +44,9 @@ class Imported:
         self._codes = [(function, function.__code__) for function in variables.functions_of(self.module)]
 
     def edits(self, within_import: bool, sources: Sources) -> tuple[Edit, ...]:
-        if has_changed := not self._watch or self._watch.has_changed():
-            self._compare(within_import)
+        watch = self._watch
+        if has_changed := not watch or watch.has_changed():
+            watch = self._compare(within_import)
         if has_changed or (self._changes and not within_import and self._version != sources.version):
             kinds = [sources.kind(self.module, each) for each in self._changes]
             if has_changed or kinds != self._kinds:
@@ -52,12 +55,14 @@ class Imported:
                 imported = {id(old.value): name for name, old in made if old.is_marker}
                 self._edits = edits_of(self.module.__name__, zip(self._changes, kinds, strict=True), imported)
             self._kinds, self._version = kinds, sources.version
+        if has_changed:
+            self._watch = watch  # Only now, or another thread would take the old edits for current.
         return self._edits
 
-    def _compare(self, within_import: bool) -> None:
+    def _compare(self, within_import: bool) -> Watch:
         if self._watch is None and self.before is None:
             self._doubt_literals()
-        self._watch, now = Watch(self.module), variables.variables_of(self.module)
+        watch, now = Watch(self.module), variables.variables_of(self.module)
         changes = list(variables.differences(self._baseline, now))
         if within_import:
             # An import has added its code to a registry. The same import does so in a worker.
@@ -71,6 +76,7 @@ class Imported:
             self._baseline |= {name: Snapshot(now[name]) for name in names}
             changes = [each for each in changes if each.path[0] not in names]
         self._changes = changes
+        return watch
 
     def _doubt_literals(self) -> None:
         """A value that is not what the source says may have been set before this record began."""
@@ -120,8 +126,11 @@ class Record:
     def prepare(self) -> None:
         """Pickles the edits for a thread that this one will wait for, and whose `edits` then has them.
 
-        To pickle a class there would wait for the import of its module, which this thread may be in.
+        To pickle a class there would wait for the import of its module, if this thread is in one.
         """
+        stack = traceback.walk_stack(sys._getframe())
+        if not any(frame.f_globals is vars(importlib._bootstrap) for frame, _ in stack):
+            return
         depth, self._thread.depth = getattr(self._thread, "depth", 0), 0
         try:
             self.edits()

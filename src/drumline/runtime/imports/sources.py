@@ -3,6 +3,7 @@
 import linecache
 import os
 import sys
+import threading
 from collections.abc import Iterator, Sequence
 from types import FrameType, ModuleType
 from typing import Protocol
@@ -34,12 +35,20 @@ class Sources:
         self._inherited: set[tuple[str, Path]] = set()
         self._reach: Reach | None = None
         self._running: set[tuple[str, int]] = set()
+        self._make_lock()
+        os.register_at_fork(after_in_child=self._make_lock)
+
+    def _make_lock(self) -> None:
+        """Nothing is imported or pickled under it, so its holder never waits for another thread's import."""
+        self._lock = threading.RLock()
 
     def update(self, modules: Sequence[tuple[str, _Module]]) -> None:
-        if self.version != (version := (len(modules), len(sent), present_cell())):
-            self.version, self._modules, self._program, self._found = version, modules, None, {}
-        if self._program:
-            self._program.forget_values()
+        version = len(modules), len(sent), present_cell()
+        with self._lock:
+            if self.version != version:
+                self.version, self._modules, self._program, self._found = version, modules, None, {}
+            if self._program:
+                self._program.forget_values()
 
     def inherit(self, edits: Edits) -> None:
         """A worker passes on what its caller found, which had the script's variables to go by."""
@@ -48,6 +57,10 @@ class Sources:
     def kind(self, module: ModuleType, change: Change) -> Kind:
         if (module.__name__, change.path) in self._inherited:
             return Kind.SETTING
+        with self._lock:
+            return self._find_kind(module, change)
+
+    def _find_kind(self, module: ModuleType, change: Change) -> Kind:
         if not (self._program and self._reach):
             self._running.update((each.f_code.co_filename, each.f_code.co_firstlineno) for each in _frames())
             self._program = Program([*self._of_modules(), *_scripts()])

@@ -9,12 +9,15 @@ from typing import Any
 from drumline.data.reruns import opened_files
 from drumline.data.reruns.side_files import MOST_FILES, UNSEEN
 from drumline.data.reruns.unseen_reads import is_unseen
+from drumline.storage import spill_files
 from drumline.training.member import own_files
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.own_results import StartCheck
 from drumline.training.messages import FilesUsed
 
 _SOME_FILE = "written://"  # Stands for what native code wrote and had not read, which counts only if named.
+# One digests files for checkpoints. The other's hold stored values, and go with the job.
+_NOT_FOR_THE_FUNCTION = own_files.__name__, spill_files.__name__
 member_of: int | None = None  # The index of the call whose member this process is, in a submitted job.
 
 
@@ -63,7 +66,7 @@ def watch_files(link: DriverLink, call: int | None, check: StartCheck) -> Callab
             on_read(arguments[0])
         elif event == "open" and not arguments[2] & os.O_APPEND:
             caller = sys._getframe().f_back
-            if not caller or caller.f_globals is not vars(own_files):  # It digests them for checkpoints.
+            if not caller or caller.f_globals.get("__name__") not in _NOT_FOR_THE_FUNCTION:
                 (on_read if opened_files.is_read(event, arguments) else on_write)(arguments[0])
         elif event in (opened_files.NATIVE_WRITE, own_files.WRITTEN_EARLIER):
             on_write(arguments[0], is_native=event == opened_files.NATIVE_WRITE)
