@@ -19,7 +19,8 @@ Refusing before the first step was rejected: a loss that is still below its targ
 right. Keeping the old result when no mark differs was rejected too, since no mark shows a literal or a stop file.
 
 A tester (a model) found that a bool such as `is_warm = gang.step >= 7` was taken for such a flag when the resumed run rightly stopped after its
-first epoch. What the batch loop's own rounds assign no longer counts there.
+first epoch. If an integer limit is higher, that resume is still refused. Sparing what the batch loop's own rounds assign was tried there and undone, since a
+step may also set the real flag. With any other limit those are spared, so such a flag still ends the run unnoticed.
 
 **Cost.** A new optional field. The refusal comes only after the rest of the epoch. A run that had converged by a noisy loss, and is
 given more epochs, is now refused where it trained to that epoch's end. So is one that converged in an epoch's last batch, whose

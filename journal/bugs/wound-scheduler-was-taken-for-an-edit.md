@@ -10,7 +10,7 @@ versions were then stepped equally often.
 
 **Fix.** If the two set-ups left it at different counts, only its other attributes are compared. It costs nothing.
 
-**Still open.** A real edit of a scheduler that set-up winds on is refused. One that is made with `last_epoch=gang.step - 1` goes on from its saved rate, as in 0.4.0.
+**Still open.** A real edit of a scheduler that set-up winds on is refused, but `OneCycleLR` then takes one step at its saved rate, and `CosineAnnealingWarmRestarts` keeps its saved cycle. One that is made with `last_epoch=gang.step - 1` goes on from its saved rate, as in 0.4.0.
 Stepping each version from its own count was tried and undone: PyTorch does not wind the rate for `last_epoch`, so the run went back to its first rate.
 
 **Test.** `tests/training/test_wound_schedulers.py`.

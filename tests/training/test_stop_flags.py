@@ -111,6 +111,7 @@ def test_a_target_that_still_holds_is_not_refused():
     assert train("loss <= limit", 1 / 16, 5, "holds", resume=True).steps <= 9
 
 
+@pytest.mark.xfail(strict=True, raises=dl.ResumeError, reason="it looks like a flag that a step has set")
 def test_a_bool_that_the_steps_assign_is_no_stop_flag():
     def fit(gang, epochs, limit):
         loss, is_warm = 1.0, False
@@ -134,3 +135,32 @@ def test_a_bool_that_the_steps_assign_is_no_stop_flag():
 def test_a_flag_of_an_epochs_last_batch_keeps_its_result_under_the_same_limit():
     first = train("len(seen) >= limit", 12.0, 2, "same")
     assert train("len(seen) >= limit", 12.0, 5, "same", resume=True).values == first.values
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        int,
+        pytest.param(
+            float, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no limit is seen")
+        ),
+    ],
+)
+def test_a_flag_that_a_step_set_before_the_break_is_named(kind):
+    def fit(gang, epochs, limit):
+        total, is_done = 0, False
+        for epoch in gang.epochs(epochs):
+            for batch in epoch.batches(10):
+                if gang.step >= limit:
+                    break
+                total += len(batch["id"])
+                if gang.step + 1 >= limit:
+                    is_done = True
+            if is_done:
+                break
+
+    options = {"workers": 1, "name": f"sticky {kind.__name__}"}
+    dl.train(lambda gang: fit(gang, 5, kind(8)), dl.range(60), **options)
+    with pytest.raises(dl.ResumeError, match=r"fit\.is_done"):
+        dl.train(lambda gang: fit(gang, 6, kind(27)), dl.range(60), resume=True, **options)
+        raise AssertionError("it was not named")

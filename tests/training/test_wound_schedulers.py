@@ -15,6 +15,12 @@ def rates(gang, kind, epochs, length=50, limit=99, name=None):
     if kind == "given its count":
         optimiser.param_groups[0]["initial_lr"] = 0.05
         scheduler = kinds.LinearLR(optimiser, 1.0, 0.0, length, last_epoch=gang.step - 1)
+    elif kind == "factor":
+        scheduler = kinds.MultiplicativeLR(optimiser, lambda _: 1 - 1 / length)
+    elif kind == "one cycle":
+        scheduler = kinds.OneCycleLR(optimiser, 0.1, length + 1, cycle_momentum=False)
+    elif kind == "restarts":
+        scheduler = kinds.CosineAnnealingWarmRestarts(optimiser, length // 4, 2)
     elif kind == "sequence":
         parts = [kinds.LinearLR(optimiser, total_iters=3), kinds.ExponentialLR(optimiser, 0.97)]
         scheduler = kinds.SequentialLR(optimiser, parts, [3])
@@ -44,17 +50,18 @@ def train(*arguments, name=None, resume=False, **keywords):
     return dl.train(fit, dl.range(60), workers=1, name=name, resume=resume, checkpoint_every=4).values[0]
 
 
-@pytest.mark.parametrize("kind", ["cosine", "below track", "sequence", "given its count"])
+@pytest.mark.parametrize("kind", ["cosine", "factor", "below track", "sequence", "given its count"])
 def test_a_restart_and_two_resumes_give_the_rates_of_one_run(kind):
     train(kind, 2, name=kind)
     train(kind, 3, limit=15, name=kind, resume=True)
     assert train(kind, 4, name=kind, resume=True) == train(kind, 4)
 
 
-def test_a_new_length_is_refused_if_set_up_winds_it_on():
-    train("cosine", 2, length=12, name="longer")
+@pytest.mark.parametrize("kind", ["cosine", "factor"])
+def test_a_new_length_is_refused_if_set_up_winds_it_on(kind):
+    train(kind, 2, length=12, name=f"longer {kind}")
     with pytest.raises(dl.ResumeError, match="the constants of the scheduler"):
-        train("cosine", 4, length=24, name="longer", resume=True)
+        train(kind, 4, length=24, name=f"longer {kind}", resume=True)
 
 
 def longer_and_given_its_count(name):
@@ -70,3 +77,10 @@ def test_a_new_length_does_not_bring_back_the_first_rate_of_one_that_is_given_it
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="PyTorch does not wind the rate for last_epoch")
 def test_a_new_length_is_followed_by_one_that_is_given_its_count():
     assert longer_and_given_its_count("given")[12:] == train("given its count", 4, length=24)[12:]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its saved state stays")
+@pytest.mark.parametrize("kind", ["one cycle", "restarts"])
+def test_a_new_length_is_followed_by_a_cycle_that_set_up_winds_on(kind):
+    train(kind, 2, length=12, name=kind)
+    assert train(kind, 4, length=24, name=kind, resume=True)[12:] == train(kind, 4, length=24)[12:]

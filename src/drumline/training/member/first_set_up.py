@@ -61,8 +61,11 @@ class FirstSetUp:
         data = self._pickled((found, orders)) if found else None
         return (list(found), data) if data else None
 
-    def make_up(self, saved: Assignments, is_resized: bool = False) -> list[str]:
-        """Make those of the saved assignments that this set-up has passed over, and name them."""
+    def make_up(self, saved: Assignments, of_rank_0: set[Place] | None = None) -> list[str]:
+        """Make those of the saved assignments that this set-up has passed over, and name them.
+
+        `of_rank_0` is given after a resize. What that rank had not assigned may be a role of the old size.
+        """
         own, (places, data) = self._assigned(), saved
         touched = {path for path, _ in own}
         missed = [
@@ -81,10 +84,11 @@ class FirstSetUp:
                 f"set-up gave the tracked {some_of(names)} values when the run was new, and those cannot be "
                 f"loaded now: {error!r}. Assign them in every generation. The checkpoint is kept"
             ) from None
-        if is_resized and (
+        if of_rank_0 is not None and (
             unsure := [
                 name
                 for name, (path, key) in zip(names, missed, strict=True)
+                if (path, key) not in of_rank_0
                 if key in self._seen[path].held and values[path, key] and key is not None
                 if {type(self._seen[path].held[key]), type(values[path, key][0])} <= _SHARED_TYPES
             ]

@@ -39,7 +39,7 @@ class Limits:
         start, step, tested = self._start, position.step, self._tested()
         has_finished_its_epoch = epoch == start.epoch == position.epoch - 1
         if step <= start.step + 1 or has_finished_its_epoch:
-            self._check_stop(step, step > start.step + 1)
+            self._check_stop(step)
         if has_finished_its_epoch and self.old_flags:
             self._check_old_flags(epoch)
         leaves, baseline = self._tracker.leaves(), self._carrier.baseline
@@ -123,7 +123,7 @@ class Limits:
                 "epochs. The checkpoint is kept"
             )
 
-    def _check_stop(self, step: int, has_trained: bool) -> None:
+    def _check_stop(self, step: int) -> None:
         """The loop is left at the first test that a flag of the finished run could have decided."""
         if not (short := [name for name, value in self.raised.items() if step + 1 < value]):
             return
@@ -132,7 +132,6 @@ class Limits:
             name
             for name, value in self._set.items()
             if name in leaves and leaves[name].value == value and not tested.isdisjoint(name.split(".")[1:])
-            if not (has_trained and self._is_renewed(name))
         ]:
             raise ResumeError(
                 f"the limit in {some_of(short)} is higher now, but the loop stopped at step {step}, with "

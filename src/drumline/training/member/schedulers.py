@@ -52,7 +52,8 @@ class Schedulers:
         """Call after each restore, with the checkpoint's `first` and `lambdas`."""
         for path, then in saved.items():
             now = self._first.get(id(scheduler := self._baseline.find(path)), then)
-            if _is_edited(then, now):
+            has_new_function = path in lambdas and lambdas[path] != self.lambdas.get(path)
+            if _is_edited(then, now, has_new_function):
                 _follow(scheduler, ".".join(map(str, path)), then, now)
         for path, marks in self.lambdas.items():
             if lambdas.get(path, marks) != marks:
@@ -73,12 +74,12 @@ class Schedulers:
                 _follow_function(scheduler)
 
 
-def _is_edited(then: State, now: State) -> bool:
+def _is_edited(then: State, now: State, has_new_function: bool) -> bool:
     """Set-up may have wound it on to `gang.step`, which is no edit."""
     if (now[0], _rates(now)) == (then[0], _rates(then)):
         return False
     counts = [[part.get("last_epoch") for part in state[0]] for state in (then, now)]
-    if len(counts[0]) != len(counts[1]) or counts[0] == counts[1]:
+    if has_new_function or len(counts[0]) != len(counts[1]) or counts[0] == counts[1]:
         return True
     constants = [
         [{key: each for key, each in part.items() if key not in _PROGRESS} for part in state[0]]

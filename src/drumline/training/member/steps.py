@@ -520,7 +520,8 @@ class StepController:
         tracker, was_saved_here = self._tracker, self._start.batch is None or self._start.epoch >= count
         self.is_in_set_up = False
         if self.has_shown_step or self.has_shown_generation:
-            kept = self.guarded(tracker.complete_set_up)
+            compared = self._resumption.compared if self._resumption else ()
+            kept = self.guarded(tracker.complete_set_up, compared[0] if compared else None)
             if kept and (self.is_resumed or self.resizer):
                 self._snapshots.tell(f"keeps the tracked {some_of(kept)}, which set-up did not assign again")
         if self.has_shown_step:  # A copy of the step itself says where this generation began.

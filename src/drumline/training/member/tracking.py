@@ -187,14 +187,18 @@ class Tracker:
         module.load_state_dict(saved, strict=False)
         (self._filled.discard if misfits or shapes.keys() - saved.keys() else self._filled.add)(name)
 
-    def complete_set_up(self) -> list[str]:
+    def complete_set_up(self, rank_0: RankState | None) -> list[str]:
         """Call before the loop begins, if set-up can tell a new run from a later generation.
 
         Returns the names of the tracked values that only an earlier set-up had assigned.
+        `rank_0` is given after a resize.
         """
-        saved = self._saved
-        earlier = unpack(saved.set_up, self._pieces).get("assignments") if saved and saved.set_up else None
-        names = self._first_set_up.make_up(earlier, bool(self.resize)) if earlier else []
+        earlier, shared = (
+            unpack(each.set_up, self._pieces).get("assignments") if each and each.set_up else None
+            for each in (self._saved, rank_0)
+        )
+        places = set(shared[0] if shared else ()) if rank_0 else None
+        names = self._first_set_up.make_up(earlier, places) if earlier else []
         self._assignments = self._first_set_up.assignments()
         return names
 
