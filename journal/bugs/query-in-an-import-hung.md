@@ -6,6 +6,8 @@
 
 **Cause.** A query pickled the changed variables on Drumline's thread. Pickling a class waits for the import of its module, which was waiting for the query.
 
-**Fix.** A calling thread that is within an import pickles them first, and Drumline's thread reuses that. Doing so for every query led queries into [a race](threads-got-an-old-variable.md).
+**Fix.** A calling thread that is within an import pickles them first, and Drumline's thread reuses that. Doing so for every query led queries into [a race](threads-got-an-old-variable.md). `train` does the same.
 
-**Test.** `test_a_module_can_set_a_variable_and_run_a_query_while_it_is_imported` in `tests/runtime/test_settings_and_state.py`.
+It is still open if a worker uses that object. The worker imports the module for its class, which runs the query again. A function of that module has the same effect, in 0.4.0 too. There was no time to try sending such a class by value.
+
+**Test.** `test_a_module_can_set_a_variable_and_run_a_query_while_it_is_imported` in `tests/runtime/test_settings_and_state.py`. `test_a_worker_can_read_an_object_of_the_module_whose_import_calls_it` is expected to fail; it stops the second import, where a real program would hang.

@@ -573,12 +573,28 @@ def test_asking_for_leases_does_not_settle_what_a_later_actor_gets(shared_cluste
 
 
 @pytest.mark.parametrize("top", ["", "import drumline"])
-@pytest.mark.parametrize("query", ["dl.range(2).count()", "dl.range(2).materialize().count()"])
+@pytest.mark.parametrize(
+    "query",
+    [
+        "dl.range(2).count()",
+        "dl.range(2).materialize().count()",
+        "dl.train(lambda gang: 2, workers=1).values[0]",
+    ],
+)
 def test_a_module_can_set_a_variable_and_run_a_query_while_it_is_imported(shared_cluster, top, query):
     shared_cluster.write("CONFIG = None", "m.py")
     module = f"import drumline as dl, m\nclass Config: pass\nm.CONFIG = Config()\nROWS = {query}"
     shared_cluster.write(module, "prepares.py")
     assert shared_cluster.run(f"{top}\nimport prepares\nprint(prepares.ROWS)").stdout == "2\n"
+
+
+@pytest.mark.xfail(strict=True, reason="the worker imports the module for its class, and so calls again")
+def test_a_worker_can_read_an_object_of_the_module_whose_import_calls_it(shared_cluster):
+    shared_cluster.write("CONFIG = None\ndef rows(): return CONFIG.rows", "m.py")
+    module = "import drumline as dl, m\nclass Config: rows = 2\nm.CONFIG = Config()\n"
+    module += "open('imports', 'x').close()\n"
+    shared_cluster.write(f"{module}ROWS = dl.get(dl.remote(m.rows).remote())", "calls.py")
+    assert shared_cluster.run("import drumline, calls\nprint(calls.ROWS)").stdout == "2\n"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a library's object is not looked into")

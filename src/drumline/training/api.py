@@ -14,6 +14,7 @@ from drumline.data.resuming import OldInputs, code_digest, note_old_model
 from drumline.errors import DataLostError, ResumeError
 from drumline.protocol.control_messages import Run, has_raised
 from drumline.runtime.arguments import seconds, whole_number
+from drumline.runtime.imports.recording import record as imports
 from drumline.runtime.serialization import dumps
 from drumline.training.checkpoints.format import Packed
 from drumline.training.checkpoints.old_inputs import old_inputs
@@ -148,6 +149,7 @@ def train(
     )
 
     with session_to_train(name, resume) as session:
+        imports.prepare()
         finished = run_call(session, fn, spec, _initial_state)
     values = [unpack(value, finished.pieces) for value in finished.values]
     table = finished.metrics.columns()
