@@ -6,7 +6,8 @@
 
 **Cause.** [Other rows from memory](rewrite-of-rows-in-memory-runs-twice.md) over the job's own write are doubted. They were compared in order, and Polars gives groups in any.
 
-**Fix.** A frame that a join only looks up, on its right side, is compared in any order, so the write is made again as in 0.4.0. It costs one more pass over that frame.
+**Fix.** A frame on a join's right side is compared in any order if its keys are unique, or the join only filters. Its order then cannot change the result, so the write is made again as in 0.4.0. It costs two more passes over that frame.
+Allowing repeated keys too let a shuffle in place through a join happen twice, as an independent check (a model) showed.
 
 **Still open.** Any other frame is refused. Comparing all in any order was tried, and undone. An independent check (a model) shuffled a table in place with Polars, and a restart shuffled it again, so the model was tested on rows that it had trained on.
 Polars reads in native code, so such rows cannot be told from a group's. Passing over the write was rejected: a retry whose edit sorts the rows otherwise would keep the old order in silence.

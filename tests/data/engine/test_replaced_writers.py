@@ -137,11 +137,13 @@ die_once()
     assert column(folder, "price") == [100]
 
 
-def test_a_shuffle_in_place_is_not_made_twice(shared_cluster, tmp_path):
-    pl.DataFrame({"id": [1, 2, 3]}).write_parquet(tmp_path / "first.parquet")
+@pytest.mark.parametrize("rows", ["rows", "dl.range(1).select(day=pl.col('id')).join(rows, on='day')"])
+def test_a_shuffle_in_place_is_not_made_twice(shared_cluster, tmp_path, rows):
+    pl.DataFrame({"day": [0, 0, 0], "id": [1, 2, 3]}).write_parquet(tmp_path / "first.parquet")
     program = f"""
 HERE = pathlib.Path("{tmp_path}")
-dl.from_polars(pl.read_parquet(HERE / "*.parquet")[[1, 2, 0]]).write_parquet(HERE, overwrite=True)
+rows = dl.from_polars(pl.read_parquet(HERE / "*.parquet")[[1, 2, 0]])
+{rows}.write_parquet(HERE, overwrite=True)
 die_once()
 """
     submit(shared_cluster, program, check=False)
@@ -156,7 +158,7 @@ SHUFFLED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="they ma
     "rows",
     [
         "dl.range(3).join(prices, left_on='id', right_on='price').select(price='id')",
-        "dl.range(3).join(prices.with_columns(id='price'), on='id', how='left').drop_nulls()",
+        "dl.range(3).join(prices.with_columns(id='price'), on='id', how='semi').select(price='id')",
         pytest.param("prices", marks=SHUFFLED),
     ],
 )

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 from drumline.data.io.files import FileSource
 from drumline.data.io.listing import decode_pins
+from drumline.data.io.memory import FrameSource
 from drumline.data.io.storage import File
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.pinning import Pinned
@@ -33,16 +34,18 @@ def only_compacts(plan: Plan) -> bool:
 def frame_digests(plan: Plan) -> list[object]:
     """Of its rows in memory. Their order counts, since they may be the folder's own rows, shuffled.
 
-    But it does not for those that a join only looks up, and Polars gives groups in any order.
+    But it does not where it cannot change a join's result, and Polars gives groups in any order.
     """
     nodes = nodes_of([plan])
     uses = Counter(child for node in nodes for child in node.inputs)
     looked_up = set()
     for join in (each for each in nodes if isinstance(each, Join) and each.how not in ("right", "full")):
-        node = join.inputs[1]
-        while isinstance(node, ByRow) and uses[node] == 1:
+        node, only_filters = join.inputs[1], join.how in ("semi", "anti")
+        while only_filters and isinstance(node, ByRow) and uses[node] == 1:
             node = node.inputs[0]
-        if isinstance(node, Scan) and uses[node] == 1:
+        if not isinstance(node, Scan) or not isinstance(node.source, FrameSource) or uses[node] > 1:
+            continue
+        if only_filters or (join.right_on and node.source.has_unique(join.right_on)):
             looked_up.add(node.source)
     return [each.unordered_digest() if each in looked_up else each.pin() for each in frame_sources(plan)]
 
