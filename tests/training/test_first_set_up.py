@@ -203,3 +203,19 @@ def test_a_resize_takes_no_value_that_only_the_old_size_gave(is_in_a_branch):
 
     train(lambda gang: fit(gang, 1), name := f"old size {is_in_a_branch}")
     assert train(lambda gang: fit(gang, 2), name, 1, resume=True).values == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like what only a new run assigns")
+def test_ranks_that_join_a_single_one_take_nothing_that_set_up_gives_only_to_rank_0():
+    def fit(gang, epochs):
+        gang.track(state=(state := {"log": ""}))
+        print("from step", gang.step)
+        if gang.rank == 0:
+            state["log"] = "log.txt"
+        for epoch in gang.epochs(epochs):
+            for _ in epoch.batches(10):
+                pass
+        return state["log"]
+
+    train(lambda gang: fit(gang, 1), "joined", 1)
+    assert train(lambda gang: fit(gang, 2), "joined", 2, resume=True).values == ["log.txt", ""]

@@ -232,3 +232,18 @@ def test_a_converged_run_takes_no_further_step_when_it_is_given_more_epochs():
         return steps
 
     check_resume(converges, "converges")
+
+
+@known("a flag that was set with no `break` from the batches looks like an early stop")
+def test_a_flag_that_lets_its_epoch_finish_is_cleared_or_named():
+    def fit(gang, epochs, limit):
+        is_done = False
+        for epoch in gang.epochs(epochs):
+            for _ in epoch.batches(10):
+                if gang.step >= limit:
+                    is_done = True
+            if is_done:
+                break
+        return gang.step
+
+    check_resume(fit, "no inner break")
