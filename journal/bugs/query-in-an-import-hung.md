@@ -6,7 +6,7 @@
 
 **Cause.** A query pickled the changed variables on Drumline's thread. Pickling a class waits for the import of its module, which was waiting for the query.
 
-**Fix.** A calling thread that is within an import pickles them first, and Drumline's thread reuses that. Doing so for every query led queries into [a race](threads-got-an-old-variable.md). `train` does the same.
+**Fix.** The calling thread pickles them first, and Drumline's thread reuses that. It costs one more comparison of the variables for each query. Doing so only within an import was tried, and left the hang to a query beside another thread's import. `train` does the same.
 
 It is still open if a worker uses that object. The worker imports the module for its class, which runs the query again. A function of that module has the same effect, in 0.4.0 too. There was no time to try sending such a class by value.
 

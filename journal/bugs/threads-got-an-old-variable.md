@@ -6,6 +6,8 @@
 
 **Cause.** The first thread marked the module as seen before it had pickled the change, so the others took the old pickle for current.
 
-**Fix.** The mark is set last, so each thread that comes meanwhile pickles the change itself. The reading of the source has a lock. A lock around the pickling could deadlock with an import.
+**Fix.** The mark and the pickle are stored together, so each thread that comes meanwhile pickles the change itself. Only setting the mark last was tried first, and threads then mixed up their lists of changes. The reading of the source has a lock. A lock around the pickling could deadlock with an import.
 
-**Test.** `test_calls_from_several_threads_all_get_a_new_value` in `tests/runtime/test_modules_caches.py`.
+**Cost.** 32 threads that each made a call just after a dict of 300,000 entries was assigned took 35 s and 2.2 GB, where the wrong answers took 1.6 s (one run on a busy host).
+
+**Test.** `test_calls_from_several_threads_all_get_a_new_value` and `test_threads_can_add_to_a_modules_dict_while_others_make_calls` in `tests/runtime/test_modules_caches.py`.

@@ -91,3 +91,20 @@ with dl.connect(), ThreadPoolExecutor(4) as pool:
 def test_calls_from_several_threads_all_get_a_new_value(shared_cluster, ask):
     shared_cluster.write("TABLE = {}\ndef first(): return TABLE.get(0)", "lookup.py")
     shared_cluster.run(IN_THREADS.replace("ASK", ask))
+
+
+def test_threads_can_add_to_a_modules_dict_while_others_make_calls(shared_cluster):
+    shared_cluster.write("ENTRIES = {}\ndef get(key): return ENTRIES.get(key)", "entries.py")
+    shared_cluster.run("""
+from concurrent.futures import ThreadPoolExecutor
+import sys, drumline as dl, entries
+
+def add(key):
+    entries.ENTRIES[key] = key
+    return get.remote(key)
+
+get = dl.remote(entries.get)
+sys.setswitchinterval(1e-4)
+with dl.connect(), ThreadPoolExecutor(8) as pool:
+    assert dl.get(list(pool.map(add, range(90)))) == list(range(90))
+""")

@@ -1,13 +1,12 @@
 """Records each of the user's modules as it is imported: its source, and its variables at that point."""
 
 import contextlib
-import importlib._bootstrap
 import sys
 import threading
-import traceback
 from collections.abc import Callable, Iterator, Sequence
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import ModuleType
+from typing import NamedTuple
 
 from drumline.runtime.imports import variables
 from drumline.runtime.imports.edits import Edit, Edits, edits_of
@@ -20,17 +19,23 @@ from drumline.runtime.ownership import is_installed
 _UNKNOWN = object()  # Differs from any value.
 
 
+class _Look(NamedTuple):
+    """It is replaced whole, so that no thread takes old edits for those of a newer watch."""
+
+    watch: Watch | None
+    changes: list[Change]
+    kinds: list[Kind]
+    version: object  # Of the sources that gave those kinds.
+    edits: tuple[Edit, ...]
+
+
 class Imported:
     """`before` has the edits that its import saw. If that is None, nobody watched its import."""
 
     def __init__(self, module: ModuleType, source: bytes, before: Edits | None) -> None:
         self.module, self.source, self.before = module, source, before
         self._baseline = variables.snapshot_of(module)
-        self._watch: Watch | None = None
-        self._edits: tuple[Edit, ...] = ()
-        self._changes: list[Change] = []
-        self._kinds: list[Kind] = []
-        self._version: object = None  # Of the sources that gave those kinds.
+        self._last = _Look(None, [], [], None, ())
         self._codes = [(function, function.__code__) for function in variables.functions_of(module)]
 
     def was_patched(self) -> bool:
@@ -44,30 +49,29 @@ class Imported:
         self._codes = [(function, function.__code__) for function in variables.functions_of(self.module)]
 
     def edits(self, within_import: bool, sources: Sources) -> tuple[Edit, ...]:
-        watch = self._watch
+        last = self._last
+        watch, changes, edits = last.watch, last.changes, last.edits
         if has_changed := not watch or watch.has_changed():
-            watch = self._compare(within_import)
-        if has_changed or (self._changes and not within_import and self._version != sources.version):
-            kinds = [sources.kind(self.module, each) for each in self._changes]
-            if has_changed or kinds != self._kinds:
-                chosen = {id(each.value) for each in self._changes}
+            watch, changes = self._compare(last, within_import)
+        if has_changed or (changes and not within_import and last.version != sources.version):
+            kinds = [sources.kind(self.module, each) for each in changes]
+            if has_changed or kinds != last.kinds:
+                chosen = {id(each.value) for each in changes}
                 made = ((name, old) for name, old in self._baseline.items() if id(old.value) in chosen)
                 imported = {id(old.value): name for name, old in made if old.is_marker}
-                self._edits = edits_of(self.module.__name__, zip(self._changes, kinds, strict=True), imported)
-            self._kinds, self._version = kinds, sources.version
-        if has_changed:
-            self._watch = watch  # Only now, or another thread would take the old edits for current.
-        return self._edits
+                edits = edits_of(self.module.__name__, zip(changes, kinds, strict=True), imported)
+            self._last = _Look(watch, changes, kinds, sources.version, edits)
+        return edits
 
-    def _compare(self, within_import: bool) -> Watch:
-        if self._watch is None and self.before is None:
+    def _compare(self, last: _Look, within_import: bool) -> tuple[Watch, list[Change]]:
+        if last.watch is None and self.before is None:
             self._doubt_literals()
         watch, now = Watch(self.module), variables.variables_of(self.module)
         changes = list(variables.differences(self._baseline, now))
         if within_import:
             # An import has added its code to a registry. The same import does so in a worker.
             added = [each for each in changes if len(each.path) > 1 or each.is_refill]
-            changed = {each.path[0] for each in self._changes}
+            changed = {each.path[0] for each in last.changes}
             added = [each for each in added if each.path[0] not in changed]
             is_code = not all(
                 each.value is variables.ABSENT or variables.is_plain(each.value) for each in added
@@ -75,8 +79,7 @@ class Imported:
             names = {each.path[0] for each in added if is_code}
             self._baseline |= {name: Snapshot(now[name]) for name in names}
             changes = [each for each in changes if each.path[0] not in names]
-        self._changes = changes
-        return watch
+        return watch, changes
 
     def _doubt_literals(self) -> None:
         """A value that is not what the source says may have been set before this record began."""
@@ -126,11 +129,8 @@ class Record:
     def prepare(self) -> None:
         """Pickles the edits for a thread that this one will wait for, and whose `edits` then has them.
 
-        To pickle a class there would wait for the import of its module, if this thread is in one.
+        To pickle a class there would wait for the import of its module, which this thread may be in.
         """
-        stack = traceback.walk_stack(sys._getframe())
-        if not any(frame.f_globals is vars(importlib._bootstrap) for frame, _ in stack):
-            return
         depth, self._thread.depth = getattr(self._thread, "depth", 0), 0
         try:
             self.edits()
