@@ -6,7 +6,7 @@
 
 **Cause.** The first thread marked the module as seen before it had pickled the change, so the others took the old pickle for current.
 
-**Fix.** The mark and the pickle are stored together, so each thread that comes meanwhile pickles the change itself. Only setting the mark last was tried first, and threads then mixed up their lists of changes. The reading of the source has a lock. A lock around the pickling could deadlock with an import.
+**Fix.** The mark and the pickle are stored together, so each thread that comes meanwhile pickles the change itself. Only setting the mark last was tried first, and threads then mixed up their lists of changes. The reading of the source has a lock. A lock around the pickling could deadlock with an import. The newest setting also moved from its class to a module variable. Threads sometimes met a half-freed one there, probably through Python 3.11's cache of class attributes.
 
 **Cost.** 32 threads that each made a call just after a dict of 300,000 entries was assigned took 35 s and 2.2 GB, where the wrong answers took 1.6 s (one run on a busy host).
 

@@ -97,8 +97,6 @@ class _Definable:
 class SentSetting:
     """A process's folder and the edits of its modules at one moment, for the calls that it made then."""
 
-    _newest: "SentSetting | None" = None
-
     def __init__(self, client: Client, setting: Setting, earlier: "SentSetting | None") -> None:
         """A large value is a definition of its own, which later settings share while it stays the same."""
         self._client, self._setting = client, setting
@@ -114,13 +112,18 @@ class SentSetting:
     @classmethod
     def present(cls, client: Client, *, is_thorough: bool = True) -> "SentSetting":
         """Keep it until the call has been posted. Only a thorough one reads all of large arrays."""
+        global _newest_setting
         if is_thorough:
             arrays.rehash()
         setting = follower.setting()
-        newest = newest if (newest := cls._newest) and newest._client is client else None
+        newest = newest if (newest := _newest_setting) and newest._client is client else None
         if not (newest and newest._setting == setting):
-            newest = cls._newest = cls(client, setting, newest)
+            newest = _newest_setting = cls(client, setting, newest)
         return newest
+
+
+# Not on its class, where another thread could find the old one in Python's cache while its refs are freed.
+_newest_setting: SentSetting | None = None
 
 
 def _new_call(
