@@ -1,6 +1,6 @@
 # A resize copies a count that is the same on all ranks
 
-**Found by** a tester of the fixes to the training loop (a model).
+**Found by** an independent check of the fixes to the training loop (a model).
 
 **How it showed.** Each rank counted its rows for an epoch, and `all_gather` added them up at its end. A resume in mid-epoch with three workers for two gave 138 rows
 of 120, without a word. 0.4.0 was wrong too.

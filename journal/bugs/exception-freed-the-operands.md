@@ -1,6 +1,6 @@
 # An exception in the loop crashed the member
 
-**Found by** a tester of upgrades and the operator's tools (a model).
+**Found by** an independent check of upgrades and the operator's tools (a model).
 
 **How it showed.** `w[:] = 0.9 * w - gradient(batch)`, where the call raised, ended the process with signal 11 in every generation. The user saw no
 traceback, and a function that caught the exception outside its loops failed too. 0.4.0 was right.

@@ -1,6 +1,6 @@
 # A resume with a higher limit of steps ended early
 
-**Found by** a tester of the fixes to the training loop (a model).
+**Found by** an independent check of the fixes to the training loop (a model).
 
 **How it showed.** With the same number of epochs it trained nothing. With more, it stopped at that epoch's end if its flag was an attribute, a
 text or `running = False`. `step += 1` above the test counted one step twice.

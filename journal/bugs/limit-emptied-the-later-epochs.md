@@ -1,6 +1,6 @@
 # A resume lost the epochs that a limit had only emptied
 
-**Found by** a tester of the fixes to the training loop (a model).
+**Found by** an independent check of the fixes to the training loop (a model).
 
 **How it showed.** `if gang.step >= limit: break` stood only in the batch loop, so the remaining epochs ran with no step. A resume with a higher
 limit returned the old result, or trained only the epochs that were added, without a word.

@@ -1,6 +1,6 @@
 # A restart took an integer back, but not the table that was made of it
 
-**Found by** a tester of programs that follow the manual of 0.4.0 (a model).
+**Found by** an independent check of programs that follow the manual of 0.4.0 (a model).
 
 **How it showed.** Set-up made `first = gang.step + 1` and `rates = schedule(np.arange(first, total))`. After one killed member, the rate dropped
 20 steps early, without a word. 0.4.0 was right.

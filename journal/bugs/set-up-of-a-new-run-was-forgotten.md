@@ -1,6 +1,6 @@
 # A restart forgot what only a new run's set-up had put into tracked state
 
-**Found by** a tester of programs that follow the manual of 0.4.0 (a model).
+**Found by** an independent check of programs that follow the manual of 0.4.0 (a model).
 
 **How it showed.** `gang.track(stats=stats)`, and then `if gang.step == 0: stats.update(mean=...)`. After one killed member, the result
 and the checkpoint had the placeholders, without a word. 0.4.0 had the figures.
@@ -20,7 +20,7 @@ set-up that reads the step was rejected too: a `print` of it would have undone e
 values with each checkpoint, as 0.4.0 did.
 
 **Still open.** An assignment of the very object that `track` saw, such as `False` or 1, leaves no trace. So in such a program an edit
-back to the placeholder, or a deleted assignment, is passed over, as in 0.4.0, and the resume names it. So is such a value that a restart computes, as in `max(0, 6 - gang.step)`, with no notice, and a cache that only the new run filled outlives an edit. A resize is refused for a bool or an integer that rank 0 had not assigned, since a tester (a model) showed that it kept the old size's roles. Refusing all of them was tried and undone: it hit `if gang.step == 0: model.eval()`. So what all ranks assigned only at the old size stays, with a notice, as in 0.4.0. A set-up that tells a new run by
+back to the placeholder, or a deleted assignment, is passed over, as in 0.4.0, and the resume names it. So is such a value that a restart computes, as in `max(0, 6 - gang.step)`, with no notice, and a cache that only the new run filled outlives an edit. A resize is refused for a bool or an integer that rank 0 had not assigned, since an independent check (a model) showed that it kept the old size's roles. Refusing all of them was tried and undone: it hit `if gang.step == 0: model.eval()`. So what all ranks assigned only at the old size stays, with a notice, as in 0.4.0. A set-up that tells a new run by
 something else, such as a file, gets nothing back.
 
 **Test.** `tests/training/test_first_set_up.py` and `tests/formats/test_assignments.py`.

@@ -18,7 +18,7 @@ restart, a move or a second try is refused too.
 Refusing before the first step was rejected: a loss that is still below its target stops the run again at once, which is nearly
 right. Keeping the old result when no mark differs was rejected too, since no mark shows a literal or a stop file.
 
-A tester (a model) found that a bool such as `is_warm = gang.step >= 7` was taken for such a flag when the resumed run rightly stopped after its
+An independent check (a model) found that a bool such as `is_warm = gang.step >= 7` was taken for such a flag when the resumed run rightly stopped after its
 first epoch. If an integer limit is higher, that resume is still refused. Sparing what the batch loop's own rounds assign was tried there and undone, since a
 step may also set the real flag. With any other limit those are spared, so such a flag still ends the run unnoticed.
 

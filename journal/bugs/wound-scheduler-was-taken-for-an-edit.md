@@ -1,6 +1,6 @@
 # A resume was refused if set-up wound its scheduler on
 
-**Found by** a tester of programs that follow the manual of 0.4.0 (a model).
+**Found by** an independent check of programs that follow the manual of 0.4.0 (a model).
 
 **How it showed.** With `for _ in range(gang.step): scheduler.step()` in set-up, a resume with more epochs raised "the constants of the scheduler have
 changed". 0.4.0 was right.
