@@ -13,3 +13,5 @@ Allowing repeated keys too let a shuffle in place through a join happen twice, a
 Polars reads in native code, so such rows cannot be told from a group's. Passing over the write was rejected: a retry whose edit sorts the rows otherwise would keep the old order in silence.
 
 **Test.** `tests/data/engine/test_replaced_writers.py`: `test_the_same_rows_in_another_order_are_written_again` has the expected failure too, and the trial broke `test_a_shuffle_in_place_is_not_made_twice`.
+
+An independent check (a model) found that unique keys are not seen behind a `rename`, a `filter` or a computed key. There was no time for that, and it is one more expected failure of the same test.

@@ -14,3 +14,5 @@ versions were then stepped equally often.
 Stepping each version from its own count was tried and undone: PyTorch does not wind the rate for `last_epoch`, so the run went back to its first rate.
 
 **Test.** `tests/training/test_wound_schedulers.py`.
+
+**Still open.** An independent check (a model) found that the function counts as edited if any part of an object that it reads has changed, such as `epochs` beside `warm_up`. There was no time for it. `test_more_epochs_are_no_edit_of_a_function_that_reads_another_setting_beside_them` is expected to fail.

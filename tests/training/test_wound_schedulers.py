@@ -1,5 +1,7 @@
 """Set-up may wind a PyTorch scheduler on to `gang.step`. A resume takes that for no edit."""
 
+from types import SimpleNamespace
+
 import pytest
 
 import drumline as dl
@@ -84,3 +86,21 @@ def test_a_new_length_is_followed_by_one_that_is_given_its_count():
 def test_a_new_length_is_followed_by_a_cycle_that_set_up_winds_on(kind):
     train(kind, 2, length=12, name=kind)
     assert train(kind, 4, length=24, name=kind, resume=True)[12:] == train(kind, 4, length=24)[12:]
+
+
+@pytest.mark.xfail(strict=True, raises=dl.ResumeError, reason="all of what its function reads is compared")
+def test_more_epochs_are_no_edit_of_a_function_that_reads_another_setting_beside_them():
+    def fit(gang, epochs):
+        settings = SimpleNamespace(epochs=epochs, factor=0.5)
+        optimiser = torch.optim.SGD([torch.zeros(1, requires_grad=True)], lr=1.0)
+        scheduler = torch.optim.lr_scheduler.MultiplicativeLR(optimiser, lambda _: settings.factor)
+        for _ in range(gang.step):
+            scheduler.step()
+        for epoch in gang.epochs(settings.epochs):
+            for _ in epoch.batches(10):
+                optimiser.step(), scheduler.step()
+        return optimiser.param_groups[0]["lr"]
+
+    options = {"data": dl.range(20), "workers": 1, "name": "beside"}
+    dl.train(lambda gang: fit(gang, 1), **options)
+    assert dl.train(lambda gang: fit(gang, 2), **options, resume=True).values == [0.5**4]

@@ -160,6 +160,9 @@ SHUFFLED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="they ma
         "dl.range(3).join(prices, left_on='id', right_on='price').select(price='id')",
         "dl.range(3).join(prices.with_columns(id='price'), on='id', how='semi').select(price='id')",
         pytest.param("prices", marks=SHUFFLED),
+        pytest.param(
+            "dl.range(3).join(prices.select(id='price'), on='id').select(price='id')", marks=SHUFFLED
+        ),
     ],
 )
 def test_the_same_rows_in_another_order_are_written_again(shared_cluster, tmp_path, rows):
