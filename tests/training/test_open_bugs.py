@@ -3,6 +3,7 @@
 import os
 import sys
 import time
+import weakref
 
 import numpy as np
 import polars as pl
@@ -332,3 +333,15 @@ def test_an_epochs_count_that_is_equal_on_all_ranks_survives_growing():
 
     train(lambda gang: fit(gang, 2, 13), "equal counts")
     or_refused(lambda: train(lambda gang: fit(gang, 2, 99), "equal counts", 3, resume=True), [120, 120])
+
+
+@known("asking for its class raises ReferenceError", raises=dl.TaskError)
+def test_tracked_state_may_hold_a_proxy_of_something_that_has_gone():
+    def fit(gang):
+        state = {"w": np.zeros(1), "owner": weakref.proxy(np.zeros(1))}
+        gang.track(state=state)
+        for _ in gang.epochs(2):
+            state["w"] += 1
+        return state["w"].item()
+
+    assert dl.train(fit, workers=1).values == [2]
