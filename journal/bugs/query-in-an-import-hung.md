@@ -6,7 +6,7 @@
 
 **Cause.** A query pickled the changed variables on Drumline's thread. Pickling a class waits for the import of its module, which was waiting for the query.
 
-**Fix.** The calling thread pickles them first, and Drumline's thread reuses that. It costs one more comparison of the variables for each query. Doing so only within an import was tried, and left the hang to a query beside another thread's import. `train` does the same.
+**Fix.** The calling thread pickles them first, and Drumline's thread reuses that. It costs one more comparison of the variables for each query, and threads that query at once each pickle a change: 16 of them took 10 to 13 s and 1 GB after a dict of 200,000 entries was assigned, where they had taken 1 s and 200 MB (two runs each). Doing so only within an import was tried, and left the hang to a query beside another thread's import. `train` does the same.
 
 It is still open if a worker uses that object. The worker imports the module for its class, which runs the query again. A function of that module has the same effect, in 0.4.0 too. There was no time to try sending such a class by value.
 
