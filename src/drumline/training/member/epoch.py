@@ -22,6 +22,7 @@ class Reading:
     batches: Iterator[tuple[Batch, int]] | None = None
     in_hand: tuple[int, int] | None = None  # The batch's rows, and the collective calls before it.
     is_over: bool = False
+    limit: int | None = None  # The most batches that the epoch has.
     ahead: tuple[Batch, int] | None = None
 
     def take(self) -> tuple[Batch, int] | None:
@@ -55,14 +56,16 @@ class Epoch:
         self._steps = steps
         self._batches: Callable[[], Iterator[Batch] | None] | None = None  # A weak reference.
 
-    def batches(self, size: int) -> "EpochBatches":
+    def batches(self, size: int, limit: int | None = None) -> "EpochBatches":
         """Yield this rank's remaining batches, as dicts of arrays by column that are the caller's to keep.
 
         Every rank gets the same number of batches. Each has at most `size` rows, and may have none.
+        With `limit`, the epoch ends after that many batches, and its other rows are passed over.
         """
         if "data" not in self._steps.loaders:
             raise RuntimeError("there are no batches, because dl.train was given no data")
-        return EpochBatches(self, whole_number(size, "the batch size", 1))
+        most = None if limit is None else whole_number(limit, "the limit of batches", 0)
+        return EpochBatches(self, whole_number(size, "the batch size", 1), most)
 
     def _check_unread(self) -> None:
         if self._batches is not None:
@@ -97,8 +100,8 @@ class Epochs(Iterator[Epoch]):
 class EpochBatches(Iterator[Batch]):
     """An epoch's batches. `len` counts those before a restart too, and waits until all rows are made."""
 
-    def __init__(self, epoch: Epoch, size: int) -> None:
-        self._epoch, self._size = epoch, size
+    def __init__(self, epoch: Epoch, size: int, limit: int | None) -> None:
+        self._epoch, self._size, self._limit = epoch, size, limit
         self._reading: Reading | None = None
         self._held: Iterator[Batch] | None = None
 
@@ -107,7 +110,7 @@ class EpochBatches(Iterator[Batch]):
         epoch = self._epoch
         if not self._reading:
             epoch._check_unread()
-            self._reading = Reading()
+            self._reading = Reading(limit=self._limit)
         if not (batches := epoch._batches and epoch._batches()):
             epoch._batches = weakref.ref(batches := epoch._steps.batches(epoch, self._size, self._reading))
         return batches
@@ -121,7 +124,8 @@ class EpochBatches(Iterator[Batch]):
         caller = sys._getframe(1)
         if (caller.f_globals.get("__name__"), caller.f_code.co_name) == ("tqdm.std", "__init__"):
             raise TypeError("the batches are not counted for a progress bar")
-        return self._epoch._steps.count_batches(self._epoch, self._size)
+        count = self._epoch._steps.count_batches(self._epoch, self._size)
+        return count if self._limit is None else min(count, self._limit)
 
     def __bool__(self) -> bool:
         return True
