@@ -144,7 +144,7 @@ class _LightGBMTrainer:
         for step in repeated:
             self._update(first_round + step, objective)
         steps = self._gang._steps
-        if repeated and steps.is_resumed and (is_edited or not steps.resizer):
+        if repeated and steps.is_resumed and (is_edited or not steps.is_resized):
             steps.guarded(self._check_regrown, saved.model)
         return first_round
 

@@ -75,17 +75,13 @@ class CheckpointReader:
 
     def resumption(self, rank: int, workers: int) -> Resumption:
         (position, ranks), inline = self._start, self.manifest.inline
-        # An added rank copies any other than rank 0, which often keeps things for the whole gang.
-        sources = ranks[1:] or ranks
-        state = ranks[rank] if rank < len(ranks) else sources[rank % len(sources)]
-        rows, compared = _rows(position, ranks), []
-        if workers != len(ranks):
-            rows, compared = [0] * workers, [ranks[0], *ranks[rank + workers :: workers]]
-        digests = (digest for each in (state, *compared) for digest in each.digests())
-        own = {digest: inline[digest] for digest in digests if digest in inline}
-        return Resumption(
-            self.saved, self.position_for(workers), state, own, len(ranks), rows[rank], sum(rows), compared
-        )
+        rows = _rows(position, ranks)
+        if workers == len(ranks):
+            share = Resumption(self.saved, position, ranks[rank], {}, rows[rank], sum(rows))
+        else:
+            other = ranks[-1] if rank == workers - 1 and len(ranks) > 1 else None
+            share = Resumption(self.saved, self.position_for(workers), ranks[0], {}, 0, 0, True, other)
+        return replace(share, inline={each: inline[each] for each in share.digests() if each in inline})
 
     @cached_property
     def _start(self) -> tuple[Position, list[RankState]]:

@@ -37,7 +37,6 @@ from drumline.training.failures import GenerationLostError, YieldedError
 from drumline.training.messages import Launch, MemberProgress, Sender, SnapshotTaken, StepSummary
 from drumline.training.move_messages import AwaitRelays, HandedOver, LeftLoop, StateDigested
 from drumline.training.relay_messages import FromRelay
-from drumline.training.repeats import RepeatAgainError, some_of
 
 OUTPUT_WAIT_S = 1.0
 
@@ -72,8 +71,6 @@ class Generation:
         self.lend = self._copies.lend
         self.saver = Saver(session, owner, nodes, self._snapshot_group, self._copies.node_of)
         self._yielding = Yielding(self._yield, self._is_checkable)
-        # A gang that may shrink surveys its state at its first snapshot, and hands none over before that.
-        self._awaits_survey = self._spec.may_shrink
         owner.after_saved, owner.check.after_record = self._yielding.on_saved, self._yielding.end_if_ready
         self._wait_shown = contextlib.ExitStack()
         self._recorder, self._check = owner.recorder, owner.check
@@ -124,7 +121,6 @@ class Generation:
         self._nodes[rank], member.node, member.pid = node, node, pid
 
     def save(self, taken: SnapshotTaken) -> None:
-        self._awaits_survey = False
         try:
             self.saver.add(taken)
         except GangFailedError as error:
@@ -206,8 +202,6 @@ class Generation:
         while True:
             self.handle(state.Ticked())
             self._recorder.tick()
-            if self._awaits_survey and self._copies.has_second_copy:
-                self._yielding.order_checkpoint()
             await asyncio.sleep(TICK_S)
 
     async def _stop(self, output_wait_s: float) -> None:
@@ -248,11 +242,6 @@ class Generation:
                 return self._copies.on_message(connection, message)
             case StepSummary() if not self._outcome.done():
                 self._on_summary(message)
-            case messages.OwnStateFound(differences=found):
-                self._owner.own_state |= found
-                again = RepeatAgainError(f"its ranks came to differ in {some_of(found.keys())}")
-                self.handle(state.DriverFailed(again))
-                return None
             case messages.FilesUsed() if (reports := self._owner.call.files_used) is not None:
                 reports.append(message)
             case messages.MemberHeartbeat(awaits_call=True):

@@ -156,7 +156,7 @@ class Copying:
         self.compared_at = position.step + self._steps_to_compare(position.step)
         assert isinstance(group.exchange, RelayExchange)
         return HandOver(
-            Resumption(unsaved, position, state, inline, group.size, rows, 0, []),
+            Resumption(unsaved, position, state, inline, rows, 0),
             self._store.address,
             prefix,
             self.compared_at,

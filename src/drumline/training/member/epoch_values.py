@@ -24,23 +24,16 @@ class EpochValues:
     def __init__(self, tracker: Tracker, snapshots: Snapshots, resumption: Resumption | None) -> None:
         self._tracker, self._snapshots = tracker, snapshots
         self.saved_marks = tracker.marks_in(resumption.state) if resumption else ()
-        self.remade: Marks = {}  # What that code changed, in the last epoch that was watched.
-        self._at_epoch_start: Marks | None = None
         self._choices: dict[int, tuple[str, Any]] = {}
-
-    def watch_epoch(self) -> None:
-        self._at_epoch_start, self.remade = marks_of(self._tracker.leaves()), {}
 
     def note(self, is_needed: bool = False) -> tuple[dict[str, Leaf], Marks]:
         """Call before an epoch's first batch. It costs nothing unless the epoch may be saved."""
-        snapshots, before, began = self._snapshots, self._at_epoch_start, monotonic()
-        if not (is_needed or snapshots.start or before is not None):
+        snapshots, began = self._snapshots, monotonic()
+        if not (is_needed or snapshots.start):
             return {}, {}
         marks = marks_of(leaves := self._tracker.leaves())
         self._choices = self._chosen()
-        if before is not None:
-            self.remade = {name: mark for name, mark in marks.items() if mark != before.get(name)}
-        self._at_epoch_start, snapshots.marks = None, [*marks.values(), *self._choices]
+        snapshots.marks = [*marks.values(), *self._choices]
         snapshots.start_cost_s += monotonic() - began
         return leaves, marks
 
@@ -115,8 +108,6 @@ class EpochValues:
                 is_replaced = _replace(leaves[name], *made[name]) or self._give_code(value, new)
                 if not is_replaced and is_resized:
                     _refuse(name, "cannot be replaced. Compute it inside the batch loop")
-            elif is_resized and type(value) is int is type(new) and value != new:
-                _refuse(name, "counts on from a number that depends on it. Count from 0 instead")
         carrier.assign(variables)
 
     def _give_code(self, value: Any, new: Any) -> bool:

@@ -18,7 +18,6 @@ from drumline.training.repeats import some_of
 
 Place = tuple[Path, str | None]  # A container with a key or an attribute, or with None for all that it holds.
 Assignments = tuple[list[Place], bytes]  # With a pickle of the values, and of each container's order.
-_SHARED_TYPES = {bool, int, type(None)}  # To assign the value that is there leaves no trace.
 
 
 class _Seen(NamedTuple):
@@ -61,11 +60,8 @@ class FirstSetUp:
         data = self._pickled((found, orders)) if found else None
         return (list(found), data) if data else None
 
-    def make_up(self, saved: Assignments, of_rank_0: set[Place] | None = None) -> list[str]:
-        """Make those of the saved assignments that this set-up has passed over, and name them.
-
-        `of_rank_0` is given after a resize. What that rank had not assigned may be a role of the old size.
-        """
+    def make_up(self, saved: Assignments) -> list[str]:
+        """Make those of the saved assignments that this set-up has passed over, and name them."""
         own, (places, data) = self._assigned(), saved
         touched = {path for path, _ in own}
         missed = [
@@ -84,20 +80,6 @@ class FirstSetUp:
                 f"set-up gave the tracked {some_of(names)} values when the run was new, and those cannot be "
                 f"loaded now: {error!r}. Assign them in every generation. The checkpoint is kept"
             ) from None
-        if of_rank_0 is not None and (
-            unsure := [
-                name
-                for name, (path, key) in zip(names, missed, strict=True)
-                if (path, key) not in of_rank_0
-                if key in self._seen[path].held and values[path, key] and key is not None
-                if {type(self._seen[path].held[key]), type(values[path, key][0])} <= _SHARED_TYPES
-            ]
-        ):
-            raise ResumeError(
-                f"the run's size has changed, and the tracked {some_of(unsure)} had another value at the old "
-                "size. Drumline cannot tell whether set-up has assigned it again. Assign it above `track`, "
-                "or resume at the old size. The checkpoint is kept"
-            )
         wanted = {path: self._now(path) for path in {path for path, _ in missed}}
         for path, key in missed:
             if key is None:

@@ -25,6 +25,7 @@ class Rows:
     def __init__(self, launch: Launch, link: DriverLink, group: CollectiveGroup, reporter: Reporter) -> None:
         self._link, self._group, self._reporter = link, group, reporter
         self._schemas, self._resumption = launch.spec.schemas, launch.resumption
+        self._changed = launch.spec.changed
         self._start = launch.resumption.position if launch.resumption else Position()
         self.loaders = {name: Loader(ticket, group.rank) for name, ticket in launch.spec.tickets.items()}
         self.validating: dict[object, int] = {}  # The rows in hand of each pass, the innermost last.
@@ -70,8 +71,14 @@ class Rows:
             return ()
         if size == start.batch_size or not start.batch:
             return start.resizes
-        if resumption.saved.artifact.owner == self._link.sender.run and not resumption.compared:
+        change = f"the batch size is {size}, but the checkpoint's epoch had {start.batch_size}"
+        if resumption.saved.artifact.owner == self._link.sender.run:
+            self._link.halt_for(ResumeError(f"{change} before the restart"))
+        if not (resumption.is_resized or "batch_size" in self._changed):
             self._link.halt_for(
-                ResumeError(f"the batch size is {size}, but before the restart it was {start.batch_size}")
+                ResumeError(
+                    f"{change}. To read its remaining rows in the new size, resume with "
+                    f"changed={[*self._changed, 'batch_size']}. The checkpoint is kept"
+                )
             )
         return start.resized(self._group.size, resumption.gang_rows).resizes

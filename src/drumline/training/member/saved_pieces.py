@@ -24,7 +24,7 @@ class SavedPieces(Mapping[str, bytes]):
         self._worker, self._link, self._artifact = worker, link, start.saved.artifact
         self._prefix = f"{launch.snapshot_group}/saved-"
         self._in_memory = dict(start.inline)
-        self._digests = {digest for state in (start.state, *start.compared) for digest in state.digests()}
+        self._digests = start.digests()
         # Ranks differ in their first holder and their order of pieces, which spreads the reads.
         first = launch.sender.rank % len(start.saved.holders)
         self._holders = start.saved.holders[first:] + start.saved.holders[:first]

@@ -77,7 +77,7 @@ class _Trial(Coordinator):
     """An unnamed run that ends with a verdict. It is restarted after a fault, as any run is."""
 
     def __init__(self, session: Session, spec: TrainSpec, inputs: Inputs | None = None) -> None:
-        member = structs.replace(spec.member, checkpoint_steps=NEVER, may_shrink=False)
+        member = structs.replace(spec.member, checkpoint_steps=NEVER)
         spec = replace(spec, member_class=TrialMember, member=member, name=None, resume=False)
         super().__init__(session, TrainCall(unlogged_index()), spec)
         self._inputs = self._state.inputs = inputs or self._inputs

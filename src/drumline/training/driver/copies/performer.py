@@ -109,10 +109,6 @@ class Copies:
     def leaders(self) -> list[ActorHandle]:
         return [each for team in self._state.teams for each in self._crews[team.leader.id].members]
 
-    @property
-    def has_second_copy(self) -> bool:
-        return any(crew.node and not self._leads(crew) for crew in self._crews.values())
-
     def node_of(self, sender: Sender) -> str:
         return self._nodes[sender.copy] if sender.copy else self._first_leases[sender.rank].node
 

@@ -1,1 +1,0 @@
-"""Going on from a checkpoint with another size. See docs/resizing.md."""
