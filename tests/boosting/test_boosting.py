@@ -118,7 +118,7 @@ def test_a_finished_model_gets_more_rounds_by_resume_or_init_from(connected, lib
 @each_library
 def test_a_gang_of_another_size_goes_on_with_the_model(connected, library):
     first, _ = run(library, train={"name": (name := f"resized-{library}")}, rounds=5)
-    found, facts = run(library, train={"name": name, "resume": True, "workers": 2})
+    found, facts = run(library, train={"name": name, "resume": True, "workers": 2, "changed": ["workers"]})
     assert (found["model"][0], facts["first"]) == (12, 5)
     assert found["metrics"]["held-own"][-1] < first["metrics"]["held-own"][-1]
 

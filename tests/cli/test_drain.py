@@ -107,12 +107,22 @@ def test_sigterm_moves_the_gang_before_the_node_stops(make_cluster):
 
 def test_a_drain_without_room_says_so_and_can_be_undone(make_cluster):
     c = make_cluster(nodes=3, slots=1)
-    run = training(c, "run", workers=3)
+    run = training(c, "run", workers=3, min_workers=3)
     refused = c.cli("drain", "n1", check=False)
     assert refused.returncode == 1 and "3 members, while the other nodes have room for 2" in refused.stderr
     assert "draining" in c.cli("status").stdout
     c.cli("drain", "--cancel", "n1")
     assert finish_with_clean_bits(c, run, 3)["gangs"][0]["generation"] == 0
+
+
+def test_a_drain_makes_a_gang_with_min_workers_share_the_other_slots(make_cluster):
+    c = make_cluster(nodes=3, slots=1)
+    run = training(c, "run", workers=3)
+    c.cli("drain", "n1")
+    run.wait_for_output("runs its 3 ranks on 2 of their 3 slots")
+    c.cli("drain", "--cancel", "n1")
+    run.wait_for_output("its ranks spread out")
+    finish_with_clean_bits(c, run, 3)
 
 
 def test_a_drain_outlasts_its_leader_but_not_its_node(make_cluster):

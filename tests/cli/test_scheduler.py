@@ -87,9 +87,8 @@ def test_a_lower_gang_saves_yields_and_goes_on_with_its_bits(cluster):
     low = c.start_cli("submit", "--env=SLOW=go", program, slots, never)
     newest_gang(c, lambda gang: gang["step"] >= 7)
     high = c.start_cli("submit", "--priority=1", "--env=SLOW=go", program, 2, never)
-    c.wait_for_status(lambda now: [gang["state"] for gang in now["gangs"]] == ["queued", "running"])
-    waiting = c.status()["gangs"][0]
-    assert waiting["saved_step"] >= 7 and waiting["slots_held"] == 0
+    c.wait_for_status(lambda now: [gang["slots_held"] for gang in now["gangs"]] == [slots - 2, 2])
+    assert c.status()["gangs"][0]["saved_step"] >= 7
     (c.work / "go").touch()
     assert "total" in high.wait().stdout and "gave its slots to job j2" in low.wait().stdout
     assert said(low, "total") == said(c.cli("submit", program, slots, never), "total")

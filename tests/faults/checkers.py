@@ -50,12 +50,6 @@ class Evidence:
         return {(entry.generation, entry.rank, entry.step): entry for entry in self.record[Stepped]}
 
     @cached_property
-    def sizes(self):
-        """By generation."""
-        resized = {began.generation: began.size for began in self.record[Began] if began.size}
-        return defaultdict(lambda: self.workers, resized)
-
-    @cached_property
     def starts(self):
         """The step at which each generation began."""
         return dict(sorted((began.generation, began.state.step) for began in self.record[Began]))
@@ -97,7 +91,7 @@ def exact_members(evidence):
             yield f"a copy of rank {copy.rank} began with a state that it never had: {copy.state}"
     for entry in evidence.record[Stepped]:
         what = f"step {entry.step} of generation {entry.generation} gave rank {entry.rank}"
-        ranks = range(evidence.sizes[entry.generation])
+        ranks = range(evidence.workers)
         if entry.tokens != (members := [tokens.get((entry.generation, rank)) for rank in ranks]):
             yield f"{what} the tokens {entry.tokens}, and its members' are {members}"
         elif entry.steps != [entry.step] * len(ranks):
@@ -120,7 +114,7 @@ def each_row_once(evidence):
         by_epoch = defaultdict(list)
         for last_rank, state in enumerate(trained.states):
             for generation, steps in _stretches(state):
-                ranks = range(last_rank, evidence.sizes[generation], len(trained.states))
+                ranks = range(last_rank, evidence.workers, len(trained.states))
                 for rank, step in product(ranks, steps):
                     if entry := evidence.steps.get((generation, rank, step)):
                         by_epoch[entry.epoch].append(entry.row_ids)
@@ -164,7 +158,7 @@ def saved_for_good(evidence):
 
     for where, rank, state in evidence.checkpoints:
         maker = state.lineage and state.lineage[-1][0]
-        made = maker and evidence.steps.get((maker, rank % evidence.sizes[maker], state.step - 1))
+        made = maker and evidence.steps.get((maker, rank, state.step - 1))
         if (state.step or state.lineage) and not (made and made.digest == state.digest):
             yield f"{where} gave rank {rank} a state that it never had after {state.step} steps"
     for trained in record[Trained][-1:]:
@@ -208,7 +202,7 @@ def _members_without_the_rest(evidence):
             )
             # Only a leader can tell silence from slowness, or settle a final commit. A death needs none.
             has_died = alive != set(rank_of.values()) and sample.at < done_at.get(generation, math.inf)
-            if not (held := len(reached)) or len(working) == evidence.sizes[generation]:
+            if not (held := len(reached)) or len(working) == evidence.workers:
                 partial_s[generation] = 0
                 seen_at.pop(generation, None)
             elif sample.at > admitted_at[generation]:

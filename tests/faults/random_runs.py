@@ -46,7 +46,7 @@ class Outcome:
     generations: int = 0
     takeovers: int = 0  # By a copy, with no restart.
     copies: int = 0  # Members that were added to a running generation.
-    sizes: list[int] = field(default_factory=list)  # Of each generation that took a step, with `RESIZING`.
+    has_shared: bool = False  # Whether ranks took a step on shared slots.
     longest_stall_s: float = 0  # From a step, fault or cure to the next step.
     recoveries_s: list[float] = field(default_factory=list)
     spilled: bool = False
@@ -97,8 +97,8 @@ def _count(record, cured_at, job, outcome):
             outcome.faults.append((f"{fault.kind}: {fault.target}", phase))
     outcome.generations = len({began.generation for began in record[Began]})
     outcome.copies = len(record[Copied])
-    stepped = {entry.generation for entry in record[Stepped]}  # One that refuses its size begins too.
-    outcome.sizes = [b.size for b in record[Began] if b.size and not b.rank and b.generation in stepped]
+    stepped = {entry.generation for entry in record[Stepped]}
+    outcome.has_shared = any(not b.has_slot and b.generation in stepped for b in record[Began])
     outcome.spilled = any(any(sample.spilled_bytes.values()) for sample in record[Sampled])
     steps = {entry.at for entry in record[Stepped] + record[Trained][:1]}
     times = sorted([*steps, *cured_at, *(entry.at for entry in record[Called][:1] + record[Injected])])
@@ -162,8 +162,8 @@ def _summarise(outcomes, schedules, seconds):
     print(f"{sum(outcome.generations for outcome in outcomes)} generations began.")
     print(f"{sum(outcome.copies for outcome in outcomes)} members were added to running ones.")
     print(f"{sum(outcome.takeovers for outcome in outcomes)} copies took over.")
-    if resized := [outcome.seed for outcome in outcomes if len(set(outcome.sizes)) > 1]:
-        print(f"The gang took steps at more than one size in {len(resized)} seeds: {sorted(resized)}")
+    if shared := [outcome.seed for outcome in outcomes if outcome.has_shared]:
+        print(f"The gang took steps on shared slots in {len(shared)} seeds: {sorted(shared)}")
     if recoveries := [s for outcome in outcomes for s in outcome.recoveries_s]:
         print(f"After {len(recoveries)} repairs of links, the job went on within {max(recoveries):.1f} s.")
     print(f"The longest stall was {max(outcome.longest_stall_s for outcome in outcomes):.1f} s.")
@@ -209,7 +209,7 @@ def main():
     parser.add_argument("--epochs", type=int, default=20, help="3 meets as many faults for half the CPU")
     parser.add_argument("--moves", action="store_true", help="throttle a node, and strike as the gang moves")
     parser.add_argument("--replicas", action="store_true", help="strike a gang that has replicas")
-    parser.add_argument("--resizes", action="store_true", help="a gang of 7 that may shrink to 2")
+    parser.add_argument("--resizes", action="store_true", help="a gang of 7 that may share 2 slots")
     parser.add_argument("--links", action="store_true", help="break only links, in every way and for longer")
     args = parser.parse_args()
     drawing = draw_with_move if args.moves else draw_with_links if args.links else draw

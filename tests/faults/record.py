@@ -40,7 +40,7 @@ class Began(Entry):
     pid: int
     token: int  # Random for each generation and rank. This process adds it to each all-reduce, in its lane.
     state: State
-    size: int = 0  # Of its generation, if the gang may be resized.
+    has_slot: bool = True  # Or it shares those of its node's other ranks.
 
 
 class Copied(Began):

@@ -51,8 +51,8 @@ def test_faults_among_replicas_break_no_promise(job, tmp_path):
     assert outcome.copies and outcome.faults
 
 
-def test_faults_that_resize_a_gang_break_no_promise(small_logs, tmp_path):
-    """The faults are written out, because whether a drawn one changes the size depends on timing."""
+def test_faults_that_crowd_a_gang_break_no_promise(small_logs, tmp_path):
+    """The faults are written out, because whether a drawn one makes ranks share slots depends on timing."""
     faults = (
         Fault("wipe", "node", point=50, delay_s=0, duration_s=6, for_good=False, pick=0),
         Fault("kill process", "worker", point=130, delay_s=0, duration_s=0, for_good=False, pick=0),
@@ -62,4 +62,4 @@ def test_faults_that_resize_a_gang_break_no_promise(small_logs, tmp_path):
     )
     outcome = run_seed(0, prepare(small_logs, tmp_path, epochs=3, **RESIZING), tmp_path, lambda *_: schedule)
     assert outcome.problems == {}
-    assert len(set(outcome.sizes)) > 1
+    assert outcome.has_shared

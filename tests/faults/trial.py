@@ -36,7 +36,7 @@ class Job:
     data: Path
     row_ids: np.ndarray
     workers: int = 4
-    min_workers: int | None = None  # A run that is resized has other bits than the clean one.
+    min_workers: int | None = None
     epochs: int = 20
     replicas: int = 1
     workload: str = "workload"  # A module under tests.faults, whose `main` is the program.
@@ -155,8 +155,7 @@ class Trial:
     def violations(self):
         job, node = self.job, next(iter(self._nodes.values()))
         sizes = job.workers, job.epochs, node["slots"], node["store_capacity"]
-        clean = None if job.min_workers else job.clean
-        found = violations(Evidence(self.record.refresh(), *sizes, job.row_ids, clean))
+        found = violations(Evidence(self.record.refresh(), *sizes, job.row_ids, job.clean))
         self._was_violated = bool(found)
         return found
 

@@ -14,6 +14,7 @@ from model import Model
 from nightly import feature_rows
 
 import drumline as dl
+from drumline.runtime.context import current_worker
 from drumline.training.checkpoints.packing import unpack
 from tests.faults.record import Began, Called, Copied, Failed, Recorder, State, Stepped, Trained
 from tests.support.waiting import wait_for
@@ -46,7 +47,7 @@ def hold(folder, point):
         time.sleep(0.002)
 
 
-def fit(gang, job, folder, epochs, holds, resizes=False, attempt_id=None):
+def fit(gang, job, folder, epochs, holds, attempt_id=None):
     if "DRUMLINE_TRIAL" in os.environ:  # Its steps are of another run, which saves nothing for this one.
         (folder := folder / "trials").mkdir(exist_ok=True)
         holds = ()
@@ -63,8 +64,9 @@ def fit(gang, job, folder, epochs, holds, resizes=False, attempt_id=None):
     tracked |= {"lineage": lineage, "last": last}
     gang.track(**tracked)
     first_state = state_of(gang.step, **saved_state(gang) or tracked)
+    has_slot = bool(current_worker().lease.slots)
     recorder.add(
-        (Copied if is_copy else Began)(generation, rank, os.getpid(), token, first_state, size * resizes)
+        (Copied if is_copy else Began)(generation, rank, os.getpid(), token, first_state, has_slot)
     )
     first_text = repr(first_state)  # Of what set-up makes, only numbers and strings may differ in a new copy.
     sent = np.zeros(2 * size + len(model.sums), np.float32)
@@ -76,12 +78,11 @@ def fit(gang, job, folder, epochs, holds, resizes=False, attempt_id=None):
             if not lineage or lineage[-1][0] != generation:
                 assert repr(state_of(gang.step, **tracked)) == first_text
                 lineage.append((generation, gang.step))
-            lanes = sent.copy() if resizes else sent  # No state may depend on the rank or the size then.
-            lanes[size + rank], lanes[2 * size :] = gang.step, model.backward(batch["x"], batch["y"])
-            got = gang.all_reduce(lanes)
+            sent[size + rank], sent[2 * size :] = gang.step, model.backward(batch["x"], batch["y"])
+            got = gang.all_reduce(sent)
             tokens, steps, sums = got[:size].tolist(), got[size : 2 * size].tolist(), got[2 * size :]
             last["loss"] = model.update(sums)
-            inputs = [sums] if resizes else [batch["row_id"], batch["x"], batch["y"]]
+            inputs = [batch["row_id"], batch["x"], batch["y"]]
             eaten[0] = int(digest_of(eaten, *inputs), 16)
             where, ids = (generation, rank, epoch.index, gang.step), batch["row_id"].tobytes()
             after = state_of(gang.step + 1, **tracked).digest
@@ -134,9 +135,8 @@ def main(rows=feature_rows, fit=fit):
     try:
         session = connect_when_up() if args.resume else dl.connect()
         job = int(session.caller.job.removeprefix("j"))
-        fit = partial(fit, resizes=True) if args.min_workers else fit
-        if "DRUMLINE_JOB" in os.environ:  # As a tracker's id. A smaller gang cannot show that it is harmless.
-            fit = partial(fit, attempt_id=dl.once("id", uuid.uuid4) if args.min_workers else uuid.uuid4())
+        if "DRUMLINE_JOB" in os.environ:  # As a tracker's id.
+            fit = partial(fit, attempt_id=uuid.uuid4())
         train = partial(
             dl.train,
             partial(fit, job=job, folder=args.record, epochs=args.epochs, holds=set(args.hold)),

@@ -25,15 +25,13 @@ def same_bits(record):
 
 
 def resizing_changes_no_step(record):
-    """The model is the one that its batches give, and each generation has an allowed size."""
+    """The model is the one that its batches give, and only a resume has changed its size."""
     for run in record["trained"]:
         if run["trainer"] == "elastic":
-            values, least = run["values"], run["min_workers"] or run["workers"]
+            values = run["values"]
             if not run["error"] < 1e-9 or any(value != values[0] for value in values):
                 yield f"{run['run']}: its ranks differ, or its weights are off by {run['error']}"
-            if not least <= len(values) <= run["workers"] or min(values[0]["sizes"]) < (
-                run["min_workers"] or 1
-            ):
+            if len(values) != run["workers"] or (run["min_workers"] and len(values[0]["sizes"]) > 1):
                 yield f"{run['run']} ended with {len(values)} members, after sizes of {values[0]['sizes']}"
 
 

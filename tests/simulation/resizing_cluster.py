@@ -1,4 +1,4 @@
-"""A seed's cluster once more, with gangs that may shrink, and a node that stays away until they finish."""
+"""A seed's cluster once more, with gangs that may share slots, and a node that stays away until they finish."""
 
 from drumline.protocol.control_messages import AdmitGang, RemoveNode
 from tests.simulation.checkers import Checkers
@@ -11,8 +11,8 @@ REMOVAL_S = 2 * FAULTS_END_S
 class ResizeCheckers(Checkers):
     def _on_reply(self, request, acknowledged_before, value):
         if type(request) is AdmitGang:
-            (fewest, most), ranks = request.sizes, [lease.rank for lease in value.leases]
-            is_whole = fewest <= len(ranks) <= most and ranks == list(range(len(ranks)))
+            (fewest, size), ranks = request.sizes, [lease.rank for lease in value.leases]
+            is_whole = ranks == list(range(size)) and sum(bool(each.slots) for each in value.leases) >= fewest
             self.require(is_whole, "gang size", f"{request.run} got the ranks {ranks}")
         super()._on_reply(request, acknowledged_before, value)
 

@@ -118,7 +118,7 @@ def excuse_every_difference(compare, judge, first, repeat, earlier):
 
 
 def never_shrink(add, queue, ticket):
-    ticket.workers = ticket.most_workers
+    ticket.workers = ticket.ranks
     add(queue, ticket)
 
 

@@ -158,33 +158,6 @@ def test_an_edited_function_above_the_batch_loop_takes_effect_in_mid_epoch():
     assert dl.train(lambda gang: fit(gang, True), dl.range(120), resume=True, **options).values == [2, 2]
 
 
-def test_each_ranks_own_arrow_table_refuses_a_resize():
-    def fit(gang, epochs):
-        scored = None
-        for epoch in gang.epochs(epochs):
-            for batch in epoch.batches(30 // gang.size):
-                new = pa.table({"id": batch["id"]})
-                scored = new if scored is None else pa.concat_tables([scored, new])
-
-    with pytest.raises(dl.ResumeError, match=r"own fit\.scored"):
-        resumed(fit, "arrow", (1,), (2,), (3, 2))
-
-
-def test_a_length_that_was_worked_out_beforehand_refuses_other_steps():
-    def fit(gang, length):
-        for epoch in gang.epochs(2):
-            for _ in epoch.batches(1):
-                if gang.size == 2:
-                    crash_once_saved(gang, "length", 10)
-                gang.report(rate=1 - gang.step / length)
-
-    options = {"name": "length", "checkpoint_every": 10, "max_restarts": 0}
-    with pytest.raises(dl.GangFailedError):
-        dl.train(lambda gang: fit(gang, 120), dl.range(120), workers=2, **options)
-    with pytest.raises(dl.ResumeError, match=r"the schedule in fit\.length"):
-        dl.train(lambda gang: fit(gang, 120), dl.range(120), workers=1, resume=True, **options)
-
-
 @pytest.mark.parametrize("workers", [(3, 2), (2, 3)])
 def test_shares_have_all_rows_after_a_resize_in_the_first_epoch(workers):
     def fit(gang):
@@ -346,29 +319,3 @@ def test_a_checkpoint_without_set_ups_constants_follows_a_longer_function():
         return rates[2:]
 
     assert resumed(fit, "old function", (2,), (4,))[0] == [0.5, 0.25]
-
-
-def test_a_schedule_that_a_smaller_gang_would_run_past_is_refused():
-    def fit(gang, stops, decay_steps):
-        def rate_at(step):
-            return 1 - step / decay_steps
-
-        rate, width = 1.0, 200
-        for epoch in gang.epochs(3):
-            for _ in epoch.batches(1):
-                rate = rate_at(gang.step) * width / width
-                if stops and gang.step == 10:
-                    raise SystemError("interrupted")
-        return rate
-
-    def resized(name, decay_steps):
-        with pytest.raises(dl.TaskError, match="interrupted"):
-            options = {"name": name, "checkpoint_every": 4}
-            dl.train(lambda gang: fit(gang, True, decay_steps), dl.range(120), workers=2, **options)
-        return dl.train(
-            lambda gang: fit(gang, False, decay_steps), dl.range(120), workers=1, name=name, resume=True
-        )
-
-    assert resized("far off", 1000).values[0] > 0
-    with pytest.raises(dl.ResumeError, match=r"the schedule in .*fit\.decay_steps.* would not end"):
-        resized("past the end", 190)

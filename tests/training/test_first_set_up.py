@@ -128,19 +128,6 @@ def test_it_comes_back_if_set_up_tells_a_new_run_by_a_file(tmp_path):
     assert train(fit, "file", 1).values == [2.5]
 
 
-def test_a_resize_is_refused_if_set_up_may_have_assigned_the_placeholder_again():
-    def fit(gang, epochs):
-        gang.track(state=(state := {"is last": False, "size": 1}))
-        state["is last"], state["size"] = gang.rank == gang.size - 1, gang.size
-        print("from step", gang.step)
-        for _ in gang.epochs(epochs):
-            pass
-
-    train(lambda gang: fit(gang, 1), name := "roles", 2)
-    with pytest.raises(dl.ResumeError, match=r"the tracked state\.is last had another value"):
-        train(lambda gang: fit(gang, 2), name, 3, resume=True)
-
-
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="to assign the placeholder again leaves no trace"
 )
@@ -169,40 +156,6 @@ def test_a_cache_that_only_a_new_run_filled_follows_an_edit():
 
     train(lambda gang: fit(gang, 1, 2.0), "cache")
     assert train(lambda gang: fit(gang, 2, 20.0), "cache", resume=True).values == [10, 10]
-
-
-@pytest.mark.parametrize("workers", [1, 3])
-def test_a_resize_keeps_a_bool_and_a_count_that_every_rank_of_a_new_run_assigned(workers):
-    def fit(gang, epochs):
-        gang.track(state=(state := {"is training": True, "rows": 0}))
-        if gang.step == 0:
-            state.update({"is training": False, "rows": 120})
-        for epoch in gang.epochs(epochs):
-            state["is training"] = True
-            for _ in epoch.batches(10):
-                pass
-        return state
-
-    train(lambda gang: fit(gang, 1), name := f"baseline {workers}")
-    resumed = train(lambda gang: fit(gang, 2), name, workers, resume=True)
-    assert resumed.values == [{"is training": True, "rows": 120}] * workers
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like what only a new run assigns")
-@pytest.mark.parametrize("is_in_a_branch", [False, True])
-def test_a_resize_takes_no_value_that_only_the_old_size_gave(is_in_a_branch):
-    def fit(gang, epochs):
-        gang.track(state=(state := {"size": 1}))
-        print("from step", gang.step)
-        if gang.size > 1 or not is_in_a_branch:
-            state["size"] = gang.size
-        for epoch in gang.epochs(epochs):
-            for _ in epoch.batches(10):
-                pass
-        return state["size"]
-
-    train(lambda gang: fit(gang, 1), name := f"old size {is_in_a_branch}")
-    assert train(lambda gang: fit(gang, 2), name, 1, resume=True).values == [1]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like what only a new run assigns")

@@ -71,29 +71,32 @@ def test_losing_a_machine_gives_the_same_bits(cluster, clean, fault):
     assert "restarts from step 20" in program.stderr
 
 
-SHRINKING = PROGRAM.replace("workers=4,", "workers=6, min_workers=3,").replace("range(800", "range(2400")
+SHARING = (
+    PROGRAM.replace("workers=4,", "workers=6, min_workers=3,")
+    .replace("range(800", "range(24000")
+    .replace(
+        "def hold(gang):",
+        """def hold(gang):
+        if gate and gang.step > 25 and not os.path.exists("fast"):
+            time.sleep(0.2)""",
+    )
+)
 
 
-def lose_a_machine(cluster, source):
-    program = cluster.start(source, gate := cluster.work / "go")
+def test_a_gang_shares_slots_and_spreads_out_again_with_the_same_bits(cluster):
+    clean = result_of(cluster.run(SHARING))
+    program = cluster.start(SHARING, gate := cluster.work / "go")
     program.wait_for_output("holding")
     cluster.wipe(held_gang(cluster)["members"][-1]["node"])
     gate.touch()
-    return program
-
-
-def test_a_gang_that_no_longer_fits_goes_on_smaller(cluster):
-    program = lose_a_machine(cluster, SHRINKING)
-    assert [value[0] for value in result_of(program)["values"]] == [3 * 2400] * 4
-    assert "goes on with 4 of its 6 workers" in program.stderr
-
-
-def test_a_gang_whose_ranks_have_their_own_state_waits_for_its_size(cluster):
-    own_state = "def hold(gang, steps=[]):\n        steps.append(gang.rank)"
-    program = lose_a_machine(cluster, SHRINKING.replace("def hold(gang):", own_state))
-    program.wait_for_output("waits for room for 6 workers")
+    program.wait_for_output("runs its 6 ranks on 4 of their 6 slots")
+    cluster.wait_for_status(lambda now: now["gangs"][-1]["saved_step"] >= 30)
     cluster.cli("up")
-    assert [value[0] for value in result_of(program)["values"]] == [3 * 2400] * 6
+    program.wait_for_output("its ranks spread out over more slots")
+    assert cluster.status()["gangs"][-1]["slots_held"] == 6
+    (cluster.work / "fast").touch()
+    result = result_of(program)
+    assert (result["values"], result["steps"]) == (clean["values"], clean["steps"])
 
 
 def test_a_silent_machine_is_blamed_however_late_its_death_is_recorded(cluster, clean):

@@ -59,19 +59,6 @@ def test_a_log_that_is_read_back_has_no_lines_of_lost_steps(tmp_path, first):
     assert train(fit, f"log {first}", workers=1) == [12 - first]
 
 
-@known("a count of steps is taken for a schedule only if it is the run's length")
-def test_a_warm_up_of_steps_covers_the_same_rows_after_a_resize():
-    def fit(gang, epochs):
-        warm_up, rows = 9, 0
-        for epoch in gang.epochs(epochs):
-            for batch in epoch.batches(10):
-                rows += sum(gang.all_gather(len(batch["id"]))) * (gang.step < warm_up)
-        return rows
-
-    train(lambda gang: fit(gang, 1), "warm-up")
-    or_refused(lambda: train(lambda gang: fit(gang, 2), "warm-up", 3, resume=True), 180)
-
-
 @known("map_reduce compares arrays only in its checks")
 def test_map_reduce_notices_an_array_that_comes_to_differ_in_mid_epoch():
     def fit(gang):
@@ -99,22 +86,6 @@ def test_boosting_notices_codes_that_differ_by_rank():
     assert train(fit)[0] < 0.1
 
 
-@known("a float that each rank adds up for one epoch is taken for an estimate")
-def test_an_epochs_sum_of_floats_survives_shrinking():
-    def fit(gang, stops):
-        for epoch in gang.epochs(1):
-            total = 0.0
-            for batch in epoch.batches(12 // gang.size):
-                total += float(batch["id"].sum())
-                if stops and gang.step == 9:  # The snapshot of step 8 has waited for that of step 4.
-                    raise SystemError("interrupted")
-        return sum(gang.all_gather(total))
-
-    with pytest.raises(dl.TaskError):
-        train(lambda gang: fit(gang, True), "floats", 3)
-    or_refused(lambda: train(lambda gang: fit(gang, False), "floats", resume=True), 7140)
-
-
 @known("only an integer that has moved just as the step has is taken back")
 def test_any_number_from_set_ups_step_is_the_same_after_a_restart():
     def fit(gang):
@@ -138,19 +109,6 @@ def test_a_warm_start_notices_other_codes_for_a_table_with_spare_rows():
 
     night("OOR", name="cities")
     or_refused(lambda: night("RRO", init_from="cities"), "refused")
-
-
-@known("a float of one epoch, or one that is not a plain variable, is taken for an estimate")
-def test_a_sum_of_floats_in_a_dict_survives_shrinking():
-    def fit(gang, epochs):
-        totals = {"ids": 0.0}
-        for epoch in gang.epochs(epochs):
-            for batch in epoch.batches(12 // gang.size):
-                totals["ids"] += float(batch["id"].sum())
-        return sum(gang.all_gather(totals["ids"]))
-
-    train(lambda gang: fit(gang, 1), "held floats", 3)
-    or_refused(lambda: train(lambda gang: fit(gang, 2), "held floats", resume=True), 2 * 7140)
 
 
 @known("a copy of gang.step itself says where this generation began")
@@ -251,35 +209,6 @@ def test_a_warm_start_notices_other_codes_in_rows_that_were_written_first(tmp_pa
     or_refused(lambda: night("RRO", init_from="written cities"), "refused")
 
 
-@known("a total is recognised only in the function that sums it over the ranks")
-def test_a_sum_of_floats_that_another_function_gathers_survives_shrinking():
-    def fit(gang, epochs):
-        def added_up(own):
-            return gang.all_reduce(np.array([own])).item()
-
-        total = 0.0
-        for epoch in gang.epochs(epochs):
-            for batch in epoch.batches(12 // gang.size):
-                total += float(batch["id"].sum())
-        return added_up(total)
-
-    train(lambda gang: fit(gang, 1), "gathered floats", 3)
-    or_refused(lambda: train(lambda gang: fit(gang, 2), "gathered floats", resume=True), 2 * 7140)
-
-
-@known("a rate that falls by a constant in each step names no length")
-def test_a_schedule_does_not_run_past_its_end_after_a_resize():
-    def fit(gang, epochs):
-        rate = 1.0
-        for epoch in gang.epochs(epochs):
-            for _ in epoch.batches(10):
-                rate -= 1 / 16
-        return rate > 0
-
-    train(lambda gang: fit(gang, 1), "past its end")
-    or_refused(lambda: train(lambda gang: fit(gang, 2), "past its end", 1, resume=True), True)
-
-
 @known("scales or gradients that each rank made from its own share are valid numbers")
 @pytest.mark.parametrize("what", ["scale", "objective"])
 def test_boosting_notices_other_figures_that_come_from_one_share(what):
@@ -316,23 +245,6 @@ def test_an_old_boosting_run_gives_a_metric_all_rows():
         ours.train(gang, {}, rows, 2, evals=[(rows, "own")], custom_metric=highest)
 
     assert dl.train(fit, dl.range(120), workers=2).metrics["own-highest"][-1] == 1
-
-
-@known("a count that is the same on all ranks is taken for the gang's, and copied")
-def test_an_epochs_count_that_is_equal_on_all_ranks_survives_growing():
-    def fit(gang, epochs, limit):
-        totals = []
-        for epoch in gang.epochs(epochs):
-            rows = 0
-            for batch in epoch.batches(12 // gang.size):
-                if gang.step >= limit:
-                    return totals
-                rows += len(batch["id"])
-            totals.append(sum(gang.all_gather(rows)))
-        return totals
-
-    train(lambda gang: fit(gang, 2, 13), "equal counts")
-    or_refused(lambda: train(lambda gang: fit(gang, 2, 99), "equal counts", 3, resume=True), [120, 120])
 
 
 @known("asking for its class raises ReferenceError", raises=dl.TaskError)

@@ -32,6 +32,8 @@ def stop_once_saved(gang, name, step):
 
 def train(fit, name, workers, data=None, **options):
     rows = data or dl.range(ROWS, blocks=7)
+    if options.get("resume"):
+        options.setdefault("changed", ["workers", "batch_size"])
     return dl.train(fit, rows, workers=workers, name=name, checkpoint_every=1, **options)
 
 
@@ -113,85 +115,27 @@ def test_scratch_values_and_generators_are_no_obstacle():
     assert len(set(draws)) == len(draws)
 
 
-def add_to_a_number(state, ids):
-    state.number += int(ids.sum())
-
-
-def add_to_floats(state, ids):
-    state.floats += ids.sum()
-
-
-def add_to_integers(state, ids):
-    state.integers += ids.sum()
-
-
-def append(state, ids):
-    state.history.append(int(ids[0]))
-
-
-def read_then_overwrite(state, ids):
-    state.mixed = state.gang.all_reduce(state.floats)
-    state.floats[:] = ids.sum()
-
-
-def assert_finite(state, ids):
-    assert np.isfinite(state.floats).all()
-    state.floats[:] = ids.sum()
-
-
 @pytest.mark.parametrize(
-    ("step", "named"),
+    ("workers", "size", "message"),
     [
-        (add_to_a_number, "number"),
-        (add_to_floats, "floats"),
-        (add_to_integers, "integers"),
-        (append, "history.0"),
-        (read_then_overwrite, "floats"),
-        (assert_finite, "floats"),
+        (3, 10, r"workers was 2 and is now 3.*changed=\['workers'\]"),
+        (2, 7, r"batch size is 7, but .* had 10.*changed=\['batch_size'\]"),
     ],
 )
-def test_state_that_differs_by_rank_is_refused_by_name_and_the_checkpoint_stays(step, named):
-    def make(stop):
-        def fit(gang):
-            state = SimpleNamespace(number=0, floats=np.zeros(2), integers=np.zeros(2, int), history=[])
-            state.gang = gang
-            for epoch in gang.epochs(1):
-                for batch in epoch.batches(50):
-                    stop_once_saved(gang, step.__name__, stop)
-                    step(state, batch["id"])
+def test_a_change_that_is_not_named_is_refused_and_the_checkpoint_stays(workers, size, message, tmp_path):
+    name, setting = f"unnamed {size}", tmp_path / "size"
 
-        return fit
-
-    stopped(make(2), step.__name__, 3)
-    with pytest.raises(dl.ResumeError, match=rf"own fit\.state\.{named}.*workers=3"):
-        train(make(None), step.__name__, 2, resume=True)
-    assert train(make(None), step.__name__, 3, resume=True).steps == 3
-
-
-def test_a_plain_variable_is_refused_too():
-    def make(stop):
-        def fit(gang):
-            for epoch in gang.epochs(1):
-                total = 0
-                for batch in epoch.batches(50):
-                    stop_once_saved(gang, "variable", stop)
-                    total += int(batch["id"].sum())
-                print(total)
-
-        return fit
-
-    stopped(make(2), "variable", 3)
-    with pytest.raises(dl.ResumeError, match=r"own fit\.total,"):
-        train(make(None), "variable", 4, resume=True)
-
-
-def test_a_run_without_a_loop_refuses_tracked_state_that_differs():
     def fit(gang):
-        gang.track(shared=np.zeros(1), own=np.full(1, gang.rank))
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(int(os.readlink(setting))):
+                stop_once_saved(gang, name, None if os.path.exists(tmp_path / "go") else 3)
 
-    dl.train(fit, workers=2, name="loopless")
-    with pytest.raises(dl.ResumeError, match="their own own,"):
-        dl.train(fit, workers=1, name="loopless", resume=True)
+    setting.symlink_to("10")
+    stopped(fit, name, 2)
+    (tmp_path / "go").touch(), setting.unlink(), setting.symlink_to(str(size))
+    with pytest.raises(dl.ResumeError, match=message):
+        train(fit, name, workers, resume=True, changed=[])
+    assert train(fit, name, workers, resume=True).steps == 3 + -(-(ROWS - 60) // (workers * size))
 
 
 def test_a_finished_run_takes_more_epochs_at_another_size():
@@ -364,9 +308,9 @@ def test_init_from_refuses_what_does_not_fit(source, tracked, message):
         dl.train(lambda gang: gang.track(**tracked), workers=1, init_from=source)
 
 
-def test_min_workers_starts_as_many_as_fit():
-    assert dl.train(lambda gang: gang.size, workers=999, min_workers=2).values == [6] * 6
+def test_min_workers_keeps_all_ranks_on_fewer_slots():
+    assert dl.train(lambda gang: gang.size, workers=8, min_workers=2).values == [8] * 8
     with pytest.raises(dl.GangRefusedError):
-        dl.train(lambda gang: None, workers=999, min_workers=998)
+        dl.train(lambda gang: None, workers=999, min_workers=2)
     with pytest.raises(ValueError, match="min_workers"):
         dl.train(lambda gang: None, workers=2, min_workers=3)

@@ -1,10 +1,13 @@
-"""What each rank keeps through a resize, and which schedules refuse one."""
+"""With other workers, every rank gets rank 0's state and seeds of its own."""
 
 import copy
+import random
+import re
 import time
 from functools import partial
 
 import numpy as np
+import polars as pl
 import pytest
 
 import drumline as dl
@@ -36,10 +39,8 @@ def test_a_running_loss_a_timer_and_the_best_model_are_no_obstacle(capsys):
         return history, int(best["1.num_batches_tracked"]), spent_s > 0
 
     stopped(partial(fit, stop=9), "running", 3)
-    assert train(fit, "running", 2, resume=True).values == [([1, 1], 7, True), ([2, 2], 7, True)]
-    assert (
-        "keeps each rank's own fit.last, fit.running, fit.spent_s, fit.history.0" in capsys.readouterr().err
-    )
+    assert train(fit, "running", 2, resume=True).values == [([1, 1], 7, True), ([1, 1.75], 7, True)]
+    assert re.search(r"every rank goes on with rank 0's .*fit\.running", capsys.readouterr().err)
 
 
 @pytest.mark.parametrize(("before", "after"), [(2, 1), (3, 2), (2, 4)])
@@ -62,22 +63,66 @@ def test_what_only_rank_0_keeps_is_no_obstacle(before, after, request):
     stopped(partial(fit, stop=7), name, before)
     result = train(fit, name, after, resume=True)
     first_epoch = -(-ROWS // (40 * before))
-    assert result.values == [(first_epoch, list(range(result.steps))), *[(False, [])] * (after - 1)]
+    assert result.values[0] == (first_epoch, list(range(result.steps)))
 
 
-def test_a_single_numbers_gradient_in_mid_accumulation_is_still_refused():
-    torch = pytest.importorskip("torch")
-
-    def fit(gang, stop=None):
-        weight = torch.ones((), requires_grad=True)
+@pytest.mark.parametrize(("before", "after"), [(3, 2), (1, 3), (2, 4)])
+def test_what_the_loop_changed_is_rank_0s_and_what_was_made_for_the_rank_is_its_own(before, after, request):
+    def fit(gang, name, stop=None):
+        me, count, sums, log = gang.rank, 0, np.zeros(1), [] if gang.rank == 0 else None
         for epoch in gang.epochs(1):
-            for batch in epoch.batches(20):
-                stop_once_saved(gang, "accumulated", stop)
-                (weight * float(batch["id"].sum())).backward()
+            label = f"{gang.rank} of {gang.size}"
+            for _ in epoch.batches(10):
+                stop_once_saved(gang, name, stop)
+                if gang.step < 3:
+                    count, sums[0] = count + 1 + gang.rank, sums[0] + 10 + gang.rank
+                    log is None or log.append(gang.step)
+        return me, label, count, sums[0], log
 
-    stopped(partial(fit, stop=2), "accumulated", 3)
-    with pytest.raises(dl.ResumeError, match=r"own fit\.weight\.grad"):
-        train(fit, "accumulated", 2, resume=True)
+    fit = partial(fit, name=(name := request.node.name))
+    stopped(partial(fit, stop=3), name, before)
+    expected = [(rank, f"{rank} of {after}", 3, 30, None if rank else [0, 1, 2]) for rank in range(after)]
+    assert train(fit, name, after, resume=True).values == expected
+
+
+@pytest.mark.parametrize(("before", "after"), [(3, 2), (1, 3), (2, 4)])
+def test_generators_that_differ_get_new_seeds_and_shared_ones_stay_shared(before, after, request):
+    def fit(gang, name, stop=None):
+        own = [np.random.default_rng(gang.rank), np.random.RandomState(gang.rank), random.Random(gang.rank)]
+        shared, late, draws = np.random.default_rng(5), None, []
+        pl.set_random_seed(gang.rank)
+        for epoch in gang.epochs(1):
+            of_epoch = np.random.default_rng([epoch.index, gang.rank, 1])
+            for _ in epoch.batches(20):
+                stop_once_saved(gang, name, stop)
+                late = late or np.random.default_rng([gang.rank, 2, 2])
+                generators = *own, of_epoch, random, np.random, *[late] * (before > 1)
+                dealt = tuple(pl.Series(range(20)).shuffle())
+                draws.append((shared.random(), dealt, *(each.random() for each in generators)))
+        return draws[3:]
+
+    fit = partial(fit, name=(name := request.node.name))
+    stopped(partial(fit, stop=3), name, before)
+    values = train(fit, name, after, resume=True).values
+    expected = np.random.default_rng(5).random(3 + len(values[0]))[3:].tolist()
+    assert [[step[0] for step in draws] for draws in values] == [expected] * after
+    for ranks in zip(*values, strict=True):
+        assert {len(set(each)) for each in list(zip(*ranks, strict=True))[1:]} == {after}
+
+
+def test_state_of_each_rank_refuses_other_workers_but_not_another_batch_size():
+    def fit(gang, size, stop=None):
+        gang.track_per_rank(shard=(shard := np.zeros(1)))
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(size):
+                stop_once_saved(gang, "shards", stop)
+                shard += gang.rank * (gang.step < 3)
+        return shard[0]
+
+    stopped(partial(fit, size=10, stop=3), "shards", 3)
+    with pytest.raises(dl.ResumeError, match="each rank has its own shard"):
+        train(partial(fit, size=10), "shards", 2, resume=True)
+    assert train(partial(fit, size=20), "shards", 3, resume=True).values == [0, 3, 6]
 
 
 def test_lightnings_logged_values_are_no_obstacle():
@@ -117,34 +162,21 @@ def scheduled(gang, name, kind, rows_in_step=None, stop=None):
     import torch
 
     optimiser, size = torch.optim.SGD([torch.zeros(1)], 1.0), (rows_in_step or 20 * gang.size) // gang.size
-    steps = 3 * -(-ROWS // (size * gang.size)) if kind in ("by step", "set-up") else None
+    steps = 3 * -(-ROWS // (size * gang.size))
     scheduler = torch.optim.lr_scheduler.CosineAnnealingLR(optimiser, steps if kind == "by step" else 3)
     for epoch in gang.epochs(3):
         batches = epoch.batches(size)
-        if kind == "each epoch" or (kind == "first epoch" and not epoch.index):
-            steps = 3 * len(batches)
         for index, _ in enumerate(batches, 1):
             stop_once_saved(gang, name, stop)
             optimiser.step()
             if kind == "by step":
                 scheduler.step()
             elif kind != "by epoch":
-                done = gang.step / steps if steps else (epoch.index + index / len(batches)) / 3
+                done = (epoch.index + index / len(batches)) / 3
                 optimiser.param_groups[0]["lr"] = 1 - done
         if kind == "by epoch":
             scheduler.step()
     return optimiser.param_groups[0]["lr"]
-
-
-@pytest.mark.parametrize(
-    ("kind", "named"),
-    [("by step", "scheduler"), ("set-up", "steps"), ("each epoch", "steps"), ("first epoch", "steps")],
-)
-def test_a_schedule_that_counts_steps_refuses_another_number_of_them(kind, named):
-    pytest.importorskip("torch")
-    stopped(partial(scheduled, name=kind, kind=kind, stop=13), kind, 2)
-    with pytest.raises(dl.ResumeError, match=rf"had 40 rows.* now have 20.* schedule in scheduled\.{named}"):
-        train(partial(scheduled, name=kind, kind=kind), kind, 1, resume=True)
 
 
 @pytest.mark.parametrize(("kind", "rows_in_step"), [("by step", 40), ("by epoch", None), ("by share", None)])
@@ -153,19 +185,6 @@ def test_other_schedules_end_with_the_run(kind, rows_in_step):
     fit = partial(scheduled, name=(name := f"ends {kind}"), kind=kind, rows_in_step=rows_in_step)
     stopped(partial(fit, stop=13), name, 2)
     assert train(fit, name, 1, resume=True).values == [pytest.approx(0)]
-
-
-def test_a_count_that_began_from_the_size_is_refused():
-    def fit(gang, stop=None):
-        for epoch in gang.epochs(1):
-            left = len(epoch.batches(10))
-            for _ in epoch.batches(10):
-                stop_once_saved(gang, "left", stop)
-                left -= 1
-
-    stopped(partial(fit, stop=3), "left", 2)
-    with pytest.raises(dl.ResumeError, match=r"fit\.left counts on from"):
-        train(fit, "left", 3, resume=True)
 
 
 def test_containers_that_the_epoch_makes_take_the_new_size():
@@ -181,19 +200,3 @@ def test_containers_that_the_epoch_makes_take_the_new_size():
     stopped(partial(fit, stop=3), "containers", 3)
     values = train(fit, "containers", 2, resume=True).values
     assert values == [({0: 0.5, 1: 0.5}, 4000, list(range(rank, 600, 2))) for rank in range(2)]
-
-
-@pytest.mark.parametrize("counts", [False, True])
-def test_with_min_workers_the_first_checkpoint_names_the_obstacles(counts, capsys):
-    def fit(gang):
-        me, running, even_rows = gang.rank, 0.0, 0
-        for epoch in gang.epochs(1):
-            host = f"rank {me}"
-            for batch in epoch.batches(50):
-                running += batch["id"].mean()
-                even_rows += counts * int(batch["id"].sum())
-            print(host, running, even_rows)
-
-    train(fit, None, 3, min_workers=2)
-    told = [line for line in capsys.readouterr().err.splitlines() if "on each rank" in line]
-    assert ["other values of fit.even_rows on each rank" in line for line in told] == [True] * counts

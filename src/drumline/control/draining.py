@@ -1,6 +1,5 @@
 """Moves work off draining nodes, and knows what remains on each. See journal/draining.md."""
 
-from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -169,9 +168,7 @@ class Draining:
 
     def _room_elsewhere(self, gang: GangRun) -> int:
         record, kinds = gang.record, self._membership.measurements.processors
-        own: Counter[Machine] = Counter()
-        for held in gang.leases:
-            own[held.machine] += held.slots
+        own = gang.slots_by_machine()
         return sum(
             max(machine.firm + own[machine], 0) // record.slots_per_worker
             for id, machine in self._machines.items()
@@ -179,9 +176,9 @@ class Draining:
         )
 
     def _lack_of_room(self, gang: GangRun, node: str) -> Remainder | None:
-        """With fewer members, or on another kind of processor, the run would not have the same bits."""
+        """On another kind of processor, the run would not have the same bits."""
         record, fitting = gang.record, self._room_elsewhere(gang)
-        if fitting >= record.size or self._is_stopping(node):
+        if fitting >= (record.fewest or record.size) or self._is_stopping(node):
             return None
         text = (
             f"run {record.id}, which has {record.size} members, while the other nodes have room for {fitting}"

@@ -9,7 +9,7 @@ from drumline.control.effects import RequestId
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
 from drumline.control.overtaking import coming_free
-from drumline.control.placement import GangNeeds, left_out, place
+from drumline.control.placement import GangNeeds, crowding, left_out, place
 from drumline.control.pools import TURN_S, ActorBar, Pools
 from drumline.control.slots import Machine, SlotTable
 from drumline.control.step_model import TYPICAL_LOAD
@@ -19,6 +19,7 @@ from drumline.protocol.types import NodeInfo
 GANG_GRACE_S = 1.0  # For batch work in a gang's way.
 ANSWER_WAIT_S = 5.0  # For a chosen node's sign of life. These two bound how long a reservation lasts.
 OVERTAKING_S = 15.0  # Smaller gangs may pass one that does not fit, until it has waited this long.
+WHOLE_WAIT_S = 30.0  # Before a new gang shares slots. Lower gangs save and yield meanwhile.
 PLACE_KEPT_S = 5.0
 SUCCESSOR_WAIT_S = 1.0
 LULL_S = 3.0  # A gang that has yielded does not start in a shorter one, as between a higher job's queries.
@@ -30,8 +31,8 @@ LINKS_NAMED = 4
 @dataclass(eq=False, slots=True)
 class Ticket:
     run: str
-    workers: int  # The fewest that it can start with.
-    most_workers: int
+    workers: int  # The fewest whose slots it can start with.
+    ranks: int  # If there is room for fewer, they share it.
     slots_per_worker: int
     restarting: bool
     since: float
@@ -39,7 +40,9 @@ class Ticket:
     processor: str | None = None
     previous: frozenset[str] = frozenset()  # The nodes of its last generation.
     calls: list[RequestId] = field(default_factory=list)
-    machines: list[Machine] = field(default_factory=list)  # By rank, while it is reserving.
+    # While it is reserving: by rank, and once for each worker's slots that it takes.
+    placed: list[Machine] = field(default_factory=list)
+    machines: list[Machine] = field(default_factory=list)
     lacking: str | None = None  # What dead nodes or broken links keep from it.
     lacking_since: float = 0
     awaited_workers: int = 0  # How many must fit before it starts.
@@ -151,6 +154,8 @@ class GangQueue:
         if any(map(self._is_unresponsive, self._uncleared)):
             self._release()
         for ticket in self.tickets.values():
+            if self._has_waited(ticket):
+                ticket.awaited_workers = ticket.workers
             if self._nodes_changed:
                 self._assess(ticket)
                 if ticket.lacking and (reason := ticket.misfit(self._membership.could_return())):
@@ -206,8 +211,8 @@ class GangQueue:
         kept = {node.id for node in self._membership.could_return()} - {node.id for node, _ in self.room(0)}
         return [node for id, node in away.items() if id in kept]
 
-    def next_ready(self) -> tuple[Ticket, list[Machine]] | None:
-        """A gang whose slots are all free now, and its machines by rank. It must take them at once."""
+    def next_ready(self) -> tuple[Ticket, Counter[Machine]] | None:
+        """A gang whose slots are all free now, and for how many workers on each node. It must take them."""
         if not self._reserving and self.tickets and self._examined_firm != self._table.firm:
             self._examined_firm = self._table.firm
             self._choose()
@@ -220,7 +225,7 @@ class GangQueue:
             self._uncleared.pop()
         if self._uncleared or self._may_have_members_left(ticket):
             return None
-        machines = ticket.machines
+        machines = Counter(ticket.machines)
         self.remove(ticket.run)
         return ticket, machines
 
@@ -272,14 +277,19 @@ class GangQueue:
     def _is_unresponsive(self, machine: Machine) -> bool:
         return machine.asked_at is not None and self._outbox.now - machine.asked_at > ANSWER_WAIT_S
 
+    def _has_waited(self, ticket: Ticket) -> bool:
+        timeout_s = math.inf if ticket.request.queue_timeout_s is None else ticket.request.queue_timeout_s
+        return self._outbox.now - ticket.since >= min(WHOLE_WAIT_S, timeout_s / 2)
+
     def _assess(self, ticket: Ticket) -> None:
         live, lacking = self._membership.infos(), None
         draining = self._membership.draining
         usable = [node for node, _ in ticket.in_reach([(node, node.slots) for node in live])]
         serving = [node for node in usable if node.id not in draining]
-        # A new gang waits until it can be as large as the live nodes allow. A restart takes what is free.
-        held = 0 if ticket.restarting else sum(node.slots // ticket.slots_per_worker for node in serving)
-        ticket.awaited_workers = max(ticket.workers, min(ticket.most_workers, held))
+        # A new gang waits a while for all that the live nodes allow. Any other takes what is free.
+        is_new = not (ticket.restarting or ticket.request.has_yielded or self._has_waited(ticket))
+        held = sum(node.slots // ticket.slots_per_worker for node in serving) if is_new else 0
+        ticket.awaited_workers = max(ticket.workers, min(ticket.ranks, held))
         if ticket.misfit(live):
             alive = sum(node.slots for node in live)
             lacking = f"dead nodes to return: the gang needs {ticket.slots} slots, and {alive} are alive"
@@ -359,19 +369,30 @@ class GangQueue:
         for held in spared:
             kept[held.machine] -= held.slots
         room = self._room_for(ticket, kept)
-        if (fitting := sum(slots // ticket.slots_per_worker for _, slots in room)) >= ticket.awaited_workers:
-            self._reserve(ticket, self._place(ticket, min(fitting, ticket.most_workers), room))
+        if sum(slots // ticket.slots_per_worker for _, slots in room) >= ticket.awaited_workers:
+            self._reserve(ticket, *self._place(ticket, room))
         else:
             self._pools.ask_back(spared)
             self._ahead = "long tasks, which were cut short before"
 
-    def _place(self, ticket: Ticket, workers: int, room: list[tuple[NodeInfo, int]]) -> list[Machine]:
+    def crowding_if_placed(self, ticket: Ticket, freed: Counter[Machine]) -> float:
+        """For a running gang, which would free those slots. It takes none that a waiting gang could use."""
+        ticket.awaited_workers = ticket.workers
+        if self._reserving or self.could_use(self._table.firm) or not self.would_fit(ticket, freed):
+            return math.inf
+        placed, machines = self._place(ticket, self._room_for(ticket, freed))
+        return crowding(Counter(placed), Counter(machines))
+
+    def _place(self, ticket: Ticket, room: list[tuple[NodeInfo, int]]) -> tuple[list[Machine], list[Machine]]:
+        """As the ticket's `placed` and `machines`."""
         request = ticket.request
         past = ticket.processor, ticket.previous, request.avoid, request.avoid_pairs
         troubled = {node.id for node, _ in room if self._membership.trouble(node.id)}
-        needs = GangNeeds(workers, TYPICAL_LOAD, *past, request.replicas, troubled)
+        needs = GangNeeds(ticket.ranks, TYPICAL_LOAD, *past, request.replicas, troubled, ticket.workers)
         candidates = self._membership.candidates(room, ticket.slots_per_worker)
-        return [self._table.machines[node.id] for node in place(needs, candidates)]
+        placed, machines = place(needs, candidates), self._table.machines
+        used = Counter({node: min(count, node.room) for node, count in Counter(placed).items()})
+        return [machines[node.id] for node in placed], [machines[node.id] for node in used.elements()]
 
     def _is_batch_turn(self, priority: int) -> bool:
         """Batch work that gangs have shut out gets the slots for half as long as it waited."""
@@ -385,8 +406,8 @@ class GangQueue:
             return True
         return False
 
-    def _reserve(self, ticket: Ticket, machines: list[Machine]) -> None:
-        self._reserving, ticket.machines = ticket, machines
+    def _reserve(self, ticket: Ticket, placed: list[Machine], machines: list[Machine]) -> None:
+        self._reserving, ticket.placed, ticket.machines = ticket, placed, machines
         for machine, count in Counter(machines).items():
             self._pools.drop_claims(machine)
             self._table.take(machine, count * ticket.slots_per_worker, firm=True)

@@ -1,5 +1,6 @@
 """Generations of a run: admitting a gang, granting its leases, and aborting it."""
 
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -60,6 +61,12 @@ class GangRun:
     def slots(self) -> int:
         return sum(held.slots for held in self.leases)
 
+    def slots_by_machine(self) -> Counter[Machine]:
+        slots: Counter[Machine] = Counter()
+        for held in self.leases:
+            slots[held.machine] += held.slots
+        return slots
+
     def leases_of(self, copy: int) -> list[HeldLease]:
         return [held for held in self.leases if held.lease.copy == copy]
 
@@ -100,18 +107,21 @@ class Generations:
         if record.ended_by == "yield":  # A program that has started again does not know.
             request = replace(request, has_yielded=True, queue_timeout_s=None)
         if not (ticket := self._queue.tickets.get(record.id)):
-            sizes = request.sizes or (record.workers, record.workers)
-            is_restarting = gang.is_displaced or (record.generations > 0 and record.ended_by == "loss")
-            shape = *sizes, record.slots_per_worker, is_restarting
-            ticket = Ticket(record.id, *shape, self._outbox.now, request, record.processor, gang.nodes)
-            ticket.starts_after = gang.starts_after
-            ticket.priority = self._jobs.priority_of(record.job)
+            ticket = self.ticket_for(gang, request, request.sizes or (record.workers, record.workers))
             ticket.is_nested = call.peer != self._jobs.running[record.job].driver
             if reason := ticket.misfit(self._membership.could_return()):
                 raise GangRefusedError(reason)
             self._queue.add(ticket)
         self._queue.update(ticket, request)
         ticket.calls.append(call)
+
+    def ticket_for(self, gang: GangRun, request: AdmitGang, sizes: tuple[int, int]) -> Ticket:
+        record = gang.record
+        is_restarting = gang.is_displaced or (record.generations > 0 and record.ended_by == "loss")
+        shape = *sizes, record.slots_per_worker, is_restarting
+        ticket = Ticket(record.id, *shape, self._outbox.now, request, record.processor, gang.nodes)
+        ticket.starts_after, ticket.priority = gang.starts_after, self._jobs.priority_of(record.job)
+        return ticket
 
     def hold_back(self, gang: GangRun, until: float) -> None:
         """Its members on a silent node may wake until then."""
@@ -120,7 +130,7 @@ class Generations:
             ticket.starts_after = gang.starts_after
 
     def note_yield(self, gang: GangRun) -> None:
-        """Its next generation waits for its full size, however long that takes."""
+        """Its next generation waits for its slots, however long that takes."""
         if gang.record.ended_by != "yield":
             gang.record.ended_by = "yield"
             self._outbox.save(gang.record)
@@ -139,19 +149,22 @@ class Generations:
             self.leave_queue(ticket.run, GangRefusedError(reason))
             self._events.add("gang refused", ticket.run, reason)
 
-    def _grant(self, gang: GangRun, machines: list[Machine], lent: bool) -> tuple[int, dict[int, HeldLease]]:
-        """Number a new generation and give it leases."""
+    def _grant(
+        self, gang: GangRun, ticket: Ticket, room: Counter[Machine]
+    ) -> tuple[int, dict[int, HeldLease]]:
+        """Number a new generation and give it leases. Ranks beyond a node's room get leases without slots."""
         record, generation, members = gang.record, gang.record.generations, {}
         record.generations += 1
         self._outbox.save(record)
-        caller, slots = self._jobs.running[record.job].record.caller, record.slots_per_worker
-        for rank, machine in enumerate(machines):
-            id = self._table.new_lease_id()
+        caller = self._jobs.running[record.job].record.caller
+        for rank, machine in enumerate(ticket.placed):
+            id, slots = self._table.new_lease_id(), record.slots_per_worker if room[machine] > 0 else 0
+            room[machine] -= 1
             lease = Lease(id, caller, record.id, machine.info.id, slots, "gang", generation, rank)
             lease = replace(lease, in_group=not record.terms)
             held = members[rank] = self._table.add(lease, self._outbox.now)
             held.visible = False
-            self._table.lend(held, lent)
+            self._table.lend(held, ticket.request.lent)
 
         def publish() -> None:
             for held in members.values():
@@ -230,16 +243,17 @@ class Generations:
 
         self._outbox.when_durable(reply)
 
-    def _start(self, gang: GangRun, ticket: Ticket, machines: list[Machine]) -> None:
-        record = gang.record
+    def _start(self, gang: GangRun, ticket: Ticket, room: Counter[Machine]) -> None:
+        record, machines = gang.record, ticket.placed
         record.live, record.running, record.ended_by = True, None, "loss"
         gang.is_displaced = False
         record.members = len(machines) if len(machines) != record.workers else None
+        record.fewest = ticket.workers if ticket.workers < ticket.ranks else None
         gang.nodes = frozenset(machine.info.id for machine in machines)
         kinds = {self._membership.measurements.processors[node] for node in gang.nodes}
         if record.processor is None and len(kinds) == 1:
             record.processor = kinds.pop()
-        generation, gang.members = self._grant(gang, machines, ticket.request.lent)
+        generation, gang.members = self._grant(gang, ticket, room)
         step = record.saved.step if record.saved else 0
         where = f"{len(machines)} members on {len(gang.nodes)} nodes"
         self._events.add(

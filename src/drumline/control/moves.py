@@ -1,15 +1,17 @@
 """Spare copies of a running gang's ranks, which replace a slow machine or stay as replicas."""
 
+from collections import Counter
 from collections.abc import Sequence
 from statistics import median
 
 from drumline.control.generations import GangRun
-from drumline.control.placement import left_out
+from drumline.control.placement import crowding, left_out
 from drumline.control.slots import Machine
 from drumline.control.state import ClusterState
 from drumline.control.step_model import TYPICAL_LOAD, Candidate, landmarks_of
 from drumline.protocol.control_messages import AdmitGang
 from drumline.protocol.move_messages import (
+    CouldSpread,
     EndCopy,
     FindIdleNodes,
     LeaseCopy,
@@ -22,6 +24,7 @@ from drumline.protocol.types import Lease
 # A driver knows which of a rank's copies it can do without, so it gets this long to end them itself.
 GIVE_BACK_S = 2.0
 FARTHEST_HUB = 1.5  # Its predicted turn, over that of the gang's worst node.
+WORTH_SPREADING = 1.05  # The step now, over that after a restart.
 WANTED = "another gang is waiting for the free slots"
 
 
@@ -70,6 +73,18 @@ class Moves:
         limit_s = FARTHEST_HUB * max(map(turns_s.__getitem__, own))
         idle = [node for node in idle if not node.taken and turns_s[node] <= limit_s]
         return [node.id for node in sorted(idle, key=turns_s.__getitem__)]
+
+    def could_spread(self, request: CouldSpread) -> bool:
+        admission = request.admission
+        record = (gang := self._runs.checked(admission.caller, admission.run)).record
+        if not (gang.is_live(admission.after) and record.fewest and len(gang.members) == record.size):
+            return False
+        members = gang.members.values()
+        now = crowding(
+            Counter(held.machine for held in members), Counter(h.machine for h in members if h.slots)
+        )
+        ticket = self._generations.ticket_for(gang, admission, (record.fewest, record.size))
+        return now > WORTH_SPREADING * self._queue.crowding_if_placed(ticket, gang.slots_by_machine())
 
     def note(self, request: NoteMove) -> None:
         self._runs.checked(request.caller, request.run)

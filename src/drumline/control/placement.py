@@ -9,7 +9,7 @@ import heapq
 from collections import Counter
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from drumline.control.step_model import (
     TYPICAL_LOAD,
@@ -20,6 +20,8 @@ from drumline.control.step_model import (
     step_around_s,
 )
 from drumline.protocol.sum_tree import Tree, ranks_in, sum_tree
+
+T = TypeVar("T")
 
 TIE = 1.05  # The model cannot tell steps apart that differ by less.
 STAYING = 0.9  # A node that had members may be this much worse than a new one, since it has their rows.
@@ -35,6 +37,7 @@ class GangNeeds:
     avoid_pairs: Collection[tuple[str, str]] = ()
     replicas: int = 1
     troubled: Collection[str] = ()  # Likewise, but before another kind of processor.
+    fewest: int | None = None  # If set, the ranks may share the room of so many.
 
 
 class _Option(NamedTuple):
@@ -44,13 +47,20 @@ class _Option(NamedTuple):
 
 
 def place(needs: GangNeeds, candidates: Sequence[Candidate]) -> list[Candidate]:
-    """A node for each rank, or none at all if the gang does not fit. Earlier candidates win ties."""
+    """A node for each rank, or none at all if the gang does not fit. Earlier candidates win ties.
+
+    A node gets more ranks than it has room for only if the gang may share.
+    """
     shunned = left_out(needs.avoid, needs.avoid_pairs, {node.id: node.room for node in candidates})
     reachable = [node for node in candidates if node.id not in shunned]
     sound = [node for node in reachable if node.id not in needs.troubled]
     own_kind = [node for node in reachable if node.processor == needs.processor]
     best = [node for node in sound if node.processor == needs.processor]
+    fewest = needs.fewest or needs.workers
     for usable in sound if _room(best) >= needs.workers else [], own_kind, sound, reachable, candidates:
+        # Ranks rather share slots than round otherwise, or use a link that has failed.
+        if fewest <= _room(usable) < needs.workers and usable is not sound:
+            return _by_rank(_shared(needs, usable))
         if _room(usable) >= needs.workers:
             options = [option for nodes in _alike(needs, usable) for option in _options(needs, nodes)]
             if needs.replicas > 1:
@@ -58,6 +68,27 @@ def place(needs: GangNeeds, candidates: Sequence[Candidate]) -> list[Candidate]:
             limit_s = TIE * min(option.step_s for option in options)
             return _by_rank(min((option for option in options if option.step_s <= limit_s), key=_preference))
     return []
+
+
+def crowding(ranks: Mapping[T, int], room: Mapping[T, int]) -> float:
+    """The most ranks for each one that a node has room for. The step takes about so many times as long."""
+    return max(1, *(count / max(1, room[node]) for node, count in ranks.items()))
+
+
+def _shared(needs: GangNeeds, nodes: Sequence[Candidate]) -> _Option:
+    """Each further rank goes where it crowds least, since the fullest node sets the pace."""
+    members = Counter({node: node.room for node in nodes if node.room})
+
+    def offer(index: int) -> tuple[float, int]:
+        return nodes[index].slowness * (members[nodes[index]] + 1) / nodes[index].room, index
+
+    heapq.heapify(offers := [offer(index) for index, node in enumerate(nodes) if node.room])
+    for _ in range(needs.workers - members.total()):
+        members[nodes[index := heapq.heappop(offers)[1]]] += 1
+        heapq.heappush(offers, offer(index))
+    steps_s = {each: step_around_s(needs.load, members, each) for each in landmarks_of(nodes)}
+    landmark = min(steps_s, key=steps_s.__getitem__)
+    return _Option(steps_s[landmark], members, landmark)
 
 
 def _preference(option: _Option) -> tuple[int, int, float]:

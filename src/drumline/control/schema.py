@@ -143,8 +143,9 @@ class RunRecord(Record):
     ended_at: float | None = None
     cancelled: bool = False  # Why it failed.
     members: int | None = None  # Of the current generation, if that has other than `workers`.
+    fewest: int | None = None  # The workers whose slots they may share, if that is fewer.
     restored: Restored | None = None
-    # Why its last generation is over. Only after a loss does the next one make do with the free slots.
+    # Why its last generation is over. Only after a loss does the next one go before other gangs.
     ended_by: Literal["loss", "yield", "retry"] = "loss"
 
     @property

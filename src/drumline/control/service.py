@@ -17,7 +17,14 @@ from drumline.protocol import status_messages as status
 from drumline.protocol.backup_messages import AwaitBackup, NextBackupOrder
 from drumline.protocol.call_messages import ListCalls, NoteCall, ReturnRun
 from drumline.protocol.drain_messages import Vacate
-from drumline.protocol.move_messages import EndCopy, FindIdleNodes, LeaseCopy, LeaseRelays, NoteMove
+from drumline.protocol.move_messages import (
+    CouldSpread,
+    EndCopy,
+    FindIdleNodes,
+    LeaseCopy,
+    LeaseRelays,
+    NoteMove,
+)
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.frames import FencedError
 
@@ -88,6 +95,7 @@ class ProgramService:
             LeaseRelays: answering(lambda request: generations.lease_relays(run_of(request), request)),
             LeaseCopy: answering(moves.lease_copy),
             EndCopy: answering(moves.end_copy),
+            CouldSpread: answering(moves.could_spread),
             FindIdleNodes: answering(moves.idle_nodes),
             NoteMove: answering(moves.note),
             NoteCall: answering(state.calls.note),

@@ -304,11 +304,11 @@ class AdmitGang(Request[Placement], id=116):
     avoid_pairs: list[tuple[str, str]] = []  # Nodes that once could not talk to each other.
     avoid: list[str] = []  # Nodes that have given trouble. Both are used only as a last resort.
     lent: bool = False  # Start with the slots lent, so that batch work in them need not end first.
-    sizes: tuple[int, int] | None = None  # The fewest and most members, if not the run's `workers`.
+    sizes: tuple[int, int] | None = None  # The fewest workers whose slots its ranks may share, and the ranks.
     # These two are never used. The driver asks again when they change.
     unreachable: list[str] = []
     links_down: list[tuple[str, str]] = []
-    has_yielded: bool = False  # It lost nothing, so it waits for its whole size, as a new gang does.
+    has_yielded: bool = False  # It lost nothing, so it has no claim to go first.
     replicas: int = 1  # It is placed so that this many copies of each node's members fit.
     crashing: list[str] = []  # Nodes on which its job's members keep dying.
     blocks_job: bool = False  # Nothing else in its job is running, so nothing can release what that holds.

@@ -59,6 +59,12 @@ class FindIdleNodes(Request[list[str]], id=310):
     admission: AdmitGang  # Its `after` is the running generation.
 
 
+class CouldSpread(Request[bool], id=319):
+    """Whether a gang whose ranks share slots would step faster if it started again now."""
+
+    admission: AdmitGang  # Its `after` is the running generation.
+
+
 class SparesWanted(Request[None], id=309):
     """To the driver: a gang is waiting for the slots of its spare copies, and will soon be given them."""
 

@@ -33,6 +33,10 @@ class YieldedError(GenerationLostError):
     """The gang has saved a checkpoint, and given its slots to a job of higher priority."""
 
 
+class SpreadError(GenerationLostError):
+    """The gang has saved a checkpoint, and starts again on more slots."""
+
+
 class AlreadyFinishedError(Exception):
     """The finished run that was to be continued has nothing left to do."""
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import time
+from functools import partial
 
 from drumline.errors import ActorDiedError, Error, GangFailedError
 from drumline.protocol.control_messages import (
@@ -33,7 +34,7 @@ from drumline.training.driver.copies.performer import Copies
 from drumline.training.driver.run_state import RunState
 from drumline.training.driver.stalls import TICK_S
 from drumline.training.driver.yielding import Yielding
-from drumline.training.failures import GenerationLostError, YieldedError
+from drumline.training.failures import GenerationLostError, SpreadError
 from drumline.training.messages import Launch, MemberProgress, Sender, SnapshotTaken, StepSummary
 from drumline.training.move_messages import AwaitRelays, HandedOver, LeftLoop, StateDigested
 from drumline.training.relay_messages import FromRelay
@@ -90,6 +91,9 @@ class Generation:
                 self._members.append(placed.remote(self.key))
                 self.tasks.spawn(self._follow_member(rank))
             self.tasks.spawn(self._tick())
+            if not all(lease.slots for lease in self._leases):
+                spread = partial(self._yielding.want_end, SpreadError("its ranks spread out over more slots"))
+                self.tasks.spawn(self._owner.spreading.watch(self._run, self.number, spread))
             with self._session.drains.moving(self._vacate):
                 return await self._outcome
         except GenerationLostError:
@@ -163,9 +167,9 @@ class Generation:
     def _is_checkable(self) -> bool:
         return not self._spec.deterministic or self._check.has_record_after(self._progress.saved_step or 0)
 
-    def _yield(self, reason: str) -> None:
+    def _yield(self, cause: GenerationLostError) -> None:
         if not self.saver.has_final:
-            self.handle(state.DriverFailed(YieldedError(reason)))
+            self.handle(state.DriverFailed(cause))
 
     async def _follow_member(self, rank: int) -> None:
         member = self._members[rank]

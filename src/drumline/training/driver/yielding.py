@@ -1,4 +1,4 @@
-"""Ends a generation that must give way to a higher job or a drain, once it has saved a checkpoint.
+"""Ends a generation after a checkpoint, to give way to a higher job or a drain, or to spread out.
 
 It first lets a later step be recorded, or the check of repeated steps would have nothing to compare.
 """
@@ -9,6 +9,7 @@ from collections.abc import Callable
 from time import monotonic
 
 from drumline.protocol.control_messages import YIELD_REPEAT_S, YieldWanted
+from drumline.training.failures import GenerationLostError, YieldedError
 
 STANDS_S = 4 * YIELD_REPEAT_S  # A request that has not been repeated for this long is withdrawn.
 ORDER_AGAIN_S = 30.0  # The checkpoint may have failed, or the state may be one that cannot be saved.
@@ -16,10 +17,11 @@ RECORD_WAIT_S = 10.0
 
 
 class Yielding:
-    def __init__(self, end: Callable[[str], None], is_checkable: Callable[[], bool]) -> None:
+    def __init__(self, end: Callable[[GenerationLostError], None], is_checkable: Callable[[], bool]) -> None:
         self._end, self._is_checkable = end, is_checkable
         self._saved_at: float | None = None  # Of the first checkpoint since it was asked.
-        self._for_job, self._heard_at, self._ordered_at = "", -math.inf, -math.inf
+        self._cause = GenerationLostError("")
+        self._heard_at = self._ordered_at = -math.inf
         self._order, self._is_awaited = asyncio.Event(), False
 
     async def await_order(self) -> None:
@@ -27,9 +29,13 @@ class Yielding:
         await self._order.wait()
 
     def on_wanted(self, notice: YieldWanted) -> None:
+        gave = f"it gave its slots to job {notice.for_job}, which has a higher priority"
+        self.want_end(YieldedError(gave if notice.for_job else "one of its nodes is draining"))
+
+    def want_end(self, cause: GenerationLostError) -> None:
         if monotonic() - self._heard_at > STANDS_S:
             self._ordered_at, self._saved_at = -math.inf, None
-        self._for_job, self._heard_at = notice.for_job, monotonic()
+        self._cause, self._heard_at = cause, monotonic()
         self.order_checkpoint()
         self.end_if_ready()
 
@@ -48,5 +54,4 @@ class Yielding:
         if not self._saved_at or monotonic() - self._heard_at >= STANDS_S:
             return
         if self._is_checkable() or monotonic() - self._saved_at > RECORD_WAIT_S:
-            gave = f"it gave its slots to job {self._for_job}, which has a higher priority"
-            self._end(gave if self._for_job else "one of its nodes is draining")
+            self._end(self._cause)

@@ -129,10 +129,13 @@ def _recut(held: deque[RowBatch], lengths: list[int], columns: Columns) -> Itera
 class Loader:
     """Owns one rank's reader for one dataset, and keeps it across epochs so that it can read ahead."""
 
-    def __init__(self, ticket: RowTicket, rank: int) -> None:
+    def __init__(self, ticket: RowTicket, rank: int, on_node: int = 1) -> None:
+        """`on_node` counts the node's ranks, which may be more than its slots."""
         worker = current_worker()
         self._recipient = Recipient(ticket, rank, worker.key, worker.store)
-        share_of_node = max(1, worker.lease.slots) / max(1, worker.node.slots)
+        share_of_node = max(1, worker.lease.slots) / max(
+            on_node * max(1, worker.lease.slots), worker.node.slots
+        )
         self._most_ahead_bytes = int(worker.node.store_capacity * share_of_node * READ_AHEAD_SHARE)
         self._reader: RowReader | None = None
         self._batches: Batches | None = None

@@ -27,7 +27,10 @@ class Rows:
         self._schemas, self._resumption = launch.spec.schemas, launch.resumption
         self._changed = launch.spec.changed
         self._start = launch.resumption.position if launch.resumption else Position()
-        self.loaders = {name: Loader(ticket, group.rank) for name, ticket in launch.spec.tickets.items()}
+        on_node = sum(peer.node == launch.peers[group.rank].node for peer in launch.peers)
+        self.loaders = {
+            name: Loader(ticket, group.rank, on_node) for name, ticket in launch.spec.tickets.items()
+        }
         self.validating: dict[object, int] = {}  # The rows in hand of each pass, the innermost last.
 
     def read(

@@ -1,0 +1,81 @@
+"""The rule for another number of workers: every rank gets old rank 0's state, and seeds of its own."""
+
+import random
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+from drumline.training.checkpoints.format import RankState
+from drumline.training.collectives.group import CollectiveGroup
+from drumline.training.member.carried import random_states
+from drumline.training.member.carried.kinds import kind_of
+from drumline.training.member.carried.marks import Leaf, Marks, leaves_of, marks_of
+from drumline.training.member.generators import global_generators
+from drumline.training.member.polars_seeds import polars_state, set_polars_state
+from drumline.training.member.tracking import Tracker
+from drumline.training.messages import Resumption
+from drumline.training.repeats import some_of
+
+POLARS = "polars.random"
+
+
+class Resizer:
+    """Restores in the tracker's place.
+
+    A generator that the ranks share, as for noise on the weights, keeps their models equal. So only those get
+    new seeds that differ: between the new ranks before the restore, or between the first and last old rank.
+    """
+
+    def __init__(
+        self, resumption: Resumption, group: CollectiveGroup, tracker: Tracker, tell: Callable[[str], None]
+    ) -> None:
+        self._resumption, self._group, self._tracker, self._tell = resumption, group, tracker, tell
+
+    def restore(self, state: RankState, restore: Callable[[RankState], None]) -> None:
+        """A collective call. `state` is the checkpoint's, or that of its epoch's start."""
+        group, is_last = self._group, state is self._resumption.state
+        made = self._seeds()
+        own = _differing(made, group.broadcast(made))
+        if other := self._resumption.other:
+            restore(other if is_last or not other.epoch_start else other.epoch_start.state)
+            others = marks_of(self._leaves())
+        restore(state)
+        if other:
+            own |= _differing(others, marks_of(self._leaves()))
+        own, leaves = set().union(*group.all_gather(own)), self._leaves()
+        seeds = self._seeds()
+        for name in sorted(own & seeds.keys()) if group.rank else ():
+            entropy = np.random.SeedSequence([seeds[name], group.rank])
+            _reseed(name, leaves[name].value, int(entropy.generate_state(1)[0]))
+        if is_last and (copied := own - seeds.keys()):
+            self._tell(f"has another size, so every rank goes on with rank 0's {some_of(copied)}")
+
+    def _seeds(self) -> Marks:
+        leaves = self._leaves().items()
+        return marks_of({n: leaf for n, leaf in leaves if n == POLARS or kind_of(leaf.value) == "generator"})
+
+    def _leaves(self) -> dict[str, Leaf]:
+        polars = {POLARS: Leaf(repr(state), None)} if (state := polars_state()) else {}
+        return self._tracker.leaves() | leaves_of({}, global_generators()) | polars
+
+
+def _differing(one: Marks, other: Marks) -> set[str]:
+    return {name for name in one.keys() & other.keys() if one[name] != other[name]}
+
+
+def _reseed(name: str, generator: Any, seed: int) -> None:
+    if name == POLARS:
+        set_polars_state((seed, 0))
+    elif isinstance(generator, np.random.Generator):
+        _reseed(name, generator.bit_generator, seed)
+    elif isinstance(generator, np.random.BitGenerator):
+        random_states.set_state(generator, random_states.state_of(type(generator)(seed)))
+    elif isinstance(generator, np.random.SeedSequence):
+        random_states.set_state(generator, np.random.SeedSequence(seed).state)
+    elif isinstance(generator, np.random.RandomState):
+        _reseed(name, generator._bit_generator, seed)
+    elif isinstance(generator, random.Random):
+        generator.seed(seed)
+    else:
+        generator.manual_seed(seed)
