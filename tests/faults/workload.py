@@ -65,9 +65,7 @@ def fit(gang, job, folder, epochs, holds, attempt_id=None):
     gang.track(**tracked)
     first_state = state_of(gang.step, **saved_state(gang) or tracked)
     has_slot = bool(current_worker().lease.slots)
-    recorder.add(
-        (Copied if is_copy else Began)(generation, rank, os.getpid(), token, first_state, has_slot)
-    )
+    recorder.add((Copied if is_copy else Began)(generation, rank, os.getpid(), token, first_state, has_slot))
     first_text = repr(first_state)  # Of what set-up makes, only numbers and strings may differ in a new copy.
     sent = np.zeros(2 * size + len(model.sums), np.float32)
     sent[rank] = token

@@ -1,4 +1,4 @@
-"""A seed's cluster once more, with gangs that may share slots, and a node that stays away until they finish."""
+"""A seed's cluster once more, with gangs that may share, and a node that stays away until they finish."""
 
 from drumline.protocol.control_messages import AdmitGang, RemoveNode
 from tests.simulation.checkers import Checkers

@@ -5,7 +5,6 @@ import random
 from functools import partial
 
 import numpy as np
-import pyarrow as pa
 import pytest
 
 import drumline as dl
@@ -16,7 +15,7 @@ pytestmark = pytest.mark.usefixtures("connected")
 
 def resumed(fit, name, first, second, workers=(2, 2)):
     dl.train(lambda gang: fit(gang, *first), dl.range(120), workers=workers[0], name=name)
-    options = {"workers": workers[1], "name": name, "resume": True}
+    options = {"workers": workers[1], "name": name, "resume": True, "changed": ["workers"]}
     return dl.train(lambda gang: fit(gang, *second), dl.range(120), **options).values
 
 
@@ -171,7 +170,9 @@ def test_shares_have_all_rows_after_a_resize_in_the_first_epoch(workers):
     options = {"name": f"share {workers}", "checkpoint_every": 3, "max_restarts": 0}
     with pytest.raises(dl.GangFailedError):
         dl.train(fit, dl.range(120), workers=workers[0], **options)
-    shares = dl.train(fit, dl.range(120), workers=workers[1], resume=True, **options).values
+    shares = dl.train(
+        fit, dl.range(120), workers=workers[1], resume=True, changed=["workers"], **options
+    ).values
     assert sorted(each for share in shares for each in share) == list(range(120))
 
 

@@ -391,7 +391,7 @@ def test_the_rest_of_an_epoch_survives_a_resize_and_a_restart():
         return sorted(seen)
 
     train(fit, 3, name="rest")
-    resumed = train(fit, 99, name="rest", resume=True, workers=3, checkpoint_every=2)
+    resumed = train(fit, 99, name="rest", resume=True, workers=3, changed=["workers"], checkpoint_every=2)
     assert resumed.generations == 2 and resumed.values[0] == sorted([*range(120)] * 2)
 
 

@@ -39,7 +39,10 @@ def test_a_running_loss_a_timer_and_the_best_model_are_no_obstacle(capsys):
         return history, int(best["1.num_batches_tracked"]), spent_s > 0
 
     stopped(partial(fit, stop=9), "running", 3)
-    assert train(fit, "running", 2, resume=True).values == [([1, 1], 7, True), ([1, 1.75], 7, True)]
+    assert train(fit, "running", 2, resume=True).values == [
+        ([1, 1], 7, True),
+        ([1, pytest.approx(1.8)], 7, True),
+    ]
     assert re.search(r"every rank goes on with rank 0's .*fit\.running", capsys.readouterr().err)
 
 

@@ -260,7 +260,10 @@ def counts_rows(gang, epochs, limit):
 
 def test_another_size_gets_the_rest_of_the_rows_and_what_the_code_below_the_loop_changed():
     assert train(counts_rows, 1, 3, name="resized").values[0] == 1030
-    assert train(counts_rows, 2, 999, name="resized", resume=True, workers=3, changed=["workers"]).values[0] == 2200
+    assert (
+        train(counts_rows, 2, 999, name="resized", resume=True, workers=3, changed=["workers"]).values[0]
+        == 2200
+    )
 
 
 def test_an_epoch_that_cannot_be_taken_up_exactly_is_named(capfd):

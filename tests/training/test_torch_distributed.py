@@ -193,7 +193,9 @@ def test_ddp_with_buffers_resumes_on_other_workers(connected):
         return int(model.module.num_batches_tracked)
 
     dl.train(partial(fit, epochs=1), dl.range(24), workers=2, name="resized")
-    resumed = dl.train(partial(fit, epochs=2), dl.range(24), workers=3, name="resized", resume=True, changed=["workers"])
+    resumed = dl.train(
+        partial(fit, epochs=2), dl.range(24), workers=3, name="resized", resume=True, changed=["workers"]
+    )
     assert resumed.values == [3 + 2] * 3
 
 
