@@ -21,9 +21,9 @@ def nodes_of(answer):
 
 
 @pytest.mark.parametrize("trouble", TROUBLES.values(), ids=TROUBLES)
-def test_a_gang_shrinks(trouble):
+def test_a_gang_shares_the_slots_that_it_can_reach(trouble):
     program = Bench(nodes=3).program()
-    assert nodes_of(admit(program, program.open_run(6), sizes=(2, 6), **trouble)) == ["n1", "n1", "n2", "n2"]
+    assert nodes_of(admit(program, program.open_run(6), sizes=(2, 6), **trouble)) == ["n1"] * 3 + ["n2"] * 3
 
 
 @pytest.mark.parametrize("named", TROUBLES)

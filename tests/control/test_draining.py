@@ -78,9 +78,24 @@ def test_a_gang_without_room_is_restarted_only_for_a_node_that_is_stopping():
     assert was_asked_to_yield(bench, program)
 
 
-@pytest.mark.parametrize(
-    "leader_changes", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="not recorded"))]
-)
+def slots_of(answer):
+    """Its ranks, and its slots."""
+    return len(leases := answer.result().leases), sum(lease.slots for lease in leases)
+
+
+@pytest.mark.parametrize("timeout_s", [None, 20])
+def test_a_new_gang_that_may_share_slots_waits_for_all_of_them_only_for_a_while(timeout_s):
+    program = (bench := Bench()).program()
+    program.want(2, kind="actor")
+    run = program.open_run(8, terms={"seed": "0"})
+    admission = program.send(AdmitGang(program.caller, run.id, -1, timeout_s, sizes=(4, 8)))
+    bench.wait(8)
+    assert not admission.done
+    bench.wait(25)
+    assert slots_of(admission) == (8, 6)
+
+
+@pytest.mark.parametrize("leader_changes", [False, True])
 def test_a_gang_that_a_stopping_node_leaves_without_room_takes_what_is_free(leader_changes):
     bench = Bench()
     program = bench.program()
@@ -98,10 +113,9 @@ def test_a_gang_that_a_stopping_node_leaves_without_room_takes_what_is_free(lead
         program.want(1, kind="actor")
     again = program.send(AdmitGang(program.caller, run.id, 0, None, [], sizes=sizes, has_yielded=True))
     bench.wait(5)
-    assert again.done and len(again.result().leases) == 5
+    assert again.done and slots_of(again) == (7, 5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both count the same free slots")
 def test_two_gangs_that_a_stopping_node_leaves_room_for_one_share_what_is_free():
     bench, sizes = Bench(nodes=3, slots=4), (1, 5)
     runs = {(program := bench.program()): program.open_run(5, terms={"seed": "0"}) for _ in range(2)}
@@ -143,12 +157,12 @@ def test_a_program_hears_of_a_drain_before_its_attach_is_answered():
 
 
 @pytest.mark.parametrize("how", ["its program is moved", "it is cancelled and retried"])
-def test_a_gang_that_gave_way_still_waits_for_its_full_size_after(how):
+def test_a_gang_that_gave_way_outwaits_its_queue_timeout_after(how):
     bench = Bench()
     low = bench.submitted(key="low")
     run = low.open_run(4, terms={"seed": "0"})
     low.call(NoteCall(low.caller, 0, b"train"))
-    asking = AdmitGang(low.caller, run.id, -1, 5, sizes=(1, 4))
+    asking = AdmitGang(low.caller, run.id, -1, 5, sizes=(4, 4))
     low.call(asking)
     low.call(AbortGeneration(low.caller, run.id, 0, "it gave its slots away", has_yielded=True))
     high = bench.submitted(priority=5)

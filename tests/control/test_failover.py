@@ -9,6 +9,7 @@ from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol import control_messages as messages
 from drumline.protocol.control_messages import NotLeaderError
 from drumline.protocol.drain_messages import Vacate
+from drumline.protocol.move_messages import CouldSpread
 from drumline.protocol.types import Artifact, Caller, Program
 from drumline.rpc.frames import FencedError
 from tests.control.harness import Bench
@@ -37,7 +38,7 @@ def drivers(bench):
     return [(id, order.caller.attempt) for id, node in bench.nodes.items() for order in node.drivers]
 
 
-def test_a_gang_that_has_shrunk_outlasts_its_leader_and_grows_at_a_restart():
+def test_a_gang_that_shares_slots_outlasts_its_leader_and_can_spread_out():
     def admit(after):
         answer = program.send(messages.AdmitGang(program.caller, run.id, after, None, sizes=(5, 8)))
         bench.wait(0.2)
@@ -45,11 +46,15 @@ def test_a_gang_that_has_shrunk_outlasts_its_leader_and_grows_at_a_restart():
 
     program, run, _ = train(bench := Bench(), workers=8)
     bench.kill("n3")
-    assert len((smaller := admit(0).result()).leases) == 6
+    smaller = admit(0).result()
+    assert sorted(lease.slots for lease in smaller.leases) == [0] * 2 + [1] * 6
+    asking = CouldSpread(messages.AdmitGang(program.caller, run.id, 1, None))
+    assert not program.call(asking)
     bench.restart_controller(reporting=["n0", "n1", "n2", "n3"])
     program.reconnect()
     assert admit(0).result() == smaller
-    assert len(admit(1).result().leases) == 8
+    assert program.call(asking)
+    assert [lease.slots for lease in admit(1).result().leases] == [1] * 8
     bench.kill("n2"), bench.kill("n3")
     assert not admit(2).done
 

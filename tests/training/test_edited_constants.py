@@ -116,19 +116,6 @@ def test_ranks_that_join_a_single_one_get_their_own_streams_and_constants():
     assert resumed(fit, "streams", (1,), (2,), (1, 3)) == expected
 
 
-def test_a_single_ranks_own_count_is_not_copied():
-    def fit(gang, epochs):
-        total = 0
-        for epoch in gang.epochs(epochs):
-            for batch in epoch.batches(30 // gang.size):
-                total += int(batch["id"].sum())
-        return gang.all_gather(total)
-
-    with pytest.raises(dl.ResumeError, match=r"each rank has its own fit\.total"):
-        resumed(fit, "count", (1,), (2,), (1, 3))
-    assert dl.load_checkpoint("count").step == 4
-
-
 def test_a_tracked_name_follows_its_array_into_a_scalar():
     def fit(gang):
         gang.track(bias=(bias := np.zeros(())))

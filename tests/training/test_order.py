@@ -65,7 +65,9 @@ def test_init_from_fills_every_generation_from_one_checkpoint_even_once_that_is_
         train(partial(warm, name="tuesday", stop=16), "tuesday", init_from="monday")
     assert Stop.__name__ in str(stopped.value)
     connected.cli("checkpoints", "delete", "monday")
-    assert train(partial(warm, name=None), "tuesday", resume=True, workers=1).values == [(20, 20 + 16 + 8)]
+    assert train(partial(warm, name=None), "tuesday", resume=True, changed=["workers"], workers=1).values == [
+        (20, 20 + 16 + 8)
+    ]
 
 
 def restructured(gang, name, how, tracks, stop=None):
