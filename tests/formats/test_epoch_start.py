@@ -73,7 +73,7 @@ def stopping(gang, step=6):
     def barrier():
         while step and gang.step == step:
             with contextlib.suppress(dl.ResumeError):
-                assert dl.load_checkpoint("second").step != step
+                assert dl.load_checkpoint("second", running=True).step != step
             time.sleep(0.05)
 
     gang.barrier = barrier

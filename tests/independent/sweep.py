@@ -48,7 +48,7 @@ def kill_me_in(part, name):
     def wait_and_die():
         while True:
             try:
-                saved = dl.load_checkpoint(name)
+                saved = dl.load_checkpoint(name, running=True)
             except dl.Error:
                 time.sleep(0.1)
                 continue

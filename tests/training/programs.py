@@ -17,7 +17,7 @@ def crash_once_saved(gang, name, step, at=None):
     if gang.generation == 0 and gang.step == (at or step) and gang.rank == gang.size - 1:
         while True:
             with contextlib.suppress(dl.ResumeError):
-                if dl.load_checkpoint(name).step == step:
+                if dl.load_checkpoint(name, running=True).step == step:
                     os._exit(1)
             time.sleep(0.02)
 

@@ -32,7 +32,7 @@ def train_and_lose_machine(rows, fit=None, name="held", before_loss=lambda: None
     def once_saved():
         while True:
             try:
-                dl.load_checkpoint(name or "r1")
+                dl.load_checkpoint(name or "r1", running=True)
                 break
             except dl.ResumeError:
                 time.sleep(0.02)

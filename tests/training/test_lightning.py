@@ -79,7 +79,7 @@ def train(name=None, resume=False, **options):
 
 def saved_step(name):
     with contextlib.suppress(dl.ResumeError):
-        return dl.load_checkpoint(name).step
+        return dl.load_checkpoint(name, running=True).step
 
 
 @pytest.fixture(scope="module")

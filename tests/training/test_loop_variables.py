@@ -59,7 +59,7 @@ def test_a_constant_from_the_step_is_the_same_after_restarts_and_new_in_a_resume
             for _ in epoch.batches(5):
                 crash_once_saved(gang, "constant", 4)
                 if gang.generation == 1 and gang.step == 8:
-                    while dl.load_checkpoint("constant").step < 8:
+                    while dl.load_checkpoint("constant", running=True).step < 8:
                         time.sleep(0.02)
                     os._exit(1)
                 early += (gang.step < decay_from) + 100 * (gang.step < ends["warm-up"])

@@ -90,7 +90,7 @@ def test_parameters_that_drift_apart_stop_the_run_before_they_are_saved(connecte
     with pytest.raises(dl.GangFailedError, match=r"parameters 0\.bias differ between ranks 0 and 1"):
         train(torch_fit(kind, drifts_from), name, deterministic=False)
     with contextlib.suppress(dl.ResumeError):  # The run may stop before its last sound snapshot is saved.
-        assert dl.load_checkpoint(name).step <= saved
+        assert dl.load_checkpoint(name, running=True).step <= saved
 
 
 @pytest.mark.parametrize("kind", ["ddp", "averaged"])

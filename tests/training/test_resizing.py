@@ -24,7 +24,7 @@ class Stop(Exception):
 def stop_once_saved(gang, name, step):
     while gang.step == step:
         try:
-            if dl.load_checkpoint(name).step == step:
+            if dl.load_checkpoint(name, running=True).step == step:
                 raise Stop
         except dl.ResumeError:
             pass

@@ -18,7 +18,7 @@ def fit(gang):
     for epoch in gang.epochs(1):
         for batch in epoch.batches(100_000):
             if gang.step == 24 and not resume:
-                while dl.load_checkpoint("model").step < 22:
+                while dl.load_checkpoint("model", running=True).step < 22:
                     time.sleep(0.02)
                 raise SystemError("interrupted")
             total += batch["x"].sum()

@@ -18,7 +18,7 @@ def fit(gang):
         late = int(LATE) * pl.read_csv(top / "late.csv").item() if epoch.index == 0 else 1
         for batch in epoch.batches(10):
             if gang.step == 15 and (top / "down").exists():
-                while dl.load_checkpoint("night").step < 12:
+                while dl.load_checkpoint("night", running=True).step < 12:
                     time.sleep(0.02)
                 raise RuntimeError("the database is down")
             total += len(batch["id"]) * factor * (late if gang.step > 5 else 1)

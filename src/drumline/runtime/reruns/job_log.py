@@ -62,6 +62,7 @@ class JobLog:
         # The runs of any attempt.
         self.unfinished = {call.index for call in self.earlier if call.state == "open"}
         self.finished = {call.index: call.run for call in self.earlier if call.state == "finished"}
+        self.returned: dict[str, str] = {}  # By name, the last run that `train` returned in this attempt.
         self.trained_by_workers: set[str] = set()  # Names, since the program's own last run of them.
         self._run_before: dict[int, int] = {}  # What `last_run` was until the program came to each run.
         self._decoded: dict[type, list[tuple[LoggedCall, Any]]] = {}

@@ -81,6 +81,7 @@ def stages_of(log: JobLog) -> Stages:
 
 def note_worker_run(name: str, run: str) -> None:
     """In the program, for a worker whose `train` has returned."""
-    if (log := job_log_of(answering_session.get())).is_kept:
+    (log := job_log_of(answering_session.get())).returned[name] = run
+    if log.is_kept:
         stages_of(log).overtaken.add(name)
         stages_of(log).worker_runs.append((name, run))

@@ -68,6 +68,8 @@ def run_call(
             finished = session.run(_coordinate(session, call, spec))
         if spec.name and in_worker() and not ended_run:
             call_in_session(None, note_worker_run, spec.name, finished.artifact.owner)
+        elif spec.name:
+            log.returned[spec.name] = finished.artifact.owner
         return finished
 
     if spec.name and (call := runner.running) and call.role == "task":
