@@ -41,7 +41,10 @@ def interfere(gang, options):
     if gang.generation == 0 and gang.step == options["crash_at"] and gang.rank == gang.size - 1:
         while True:
             with contextlib.suppress(dl.ResumeError):
-                if dl.load_checkpoint(options["train"]["name"], running=True).step == gang.step // EVERY * EVERY:
+                if (
+                    dl.load_checkpoint(options["train"]["name"], running=True).step
+                    == gang.step // EVERY * EVERY
+                ):
                     os._exit(1)
             time.sleep(0.02)
     if gang.step == options["hold_at"] and gang.rank == 0:
