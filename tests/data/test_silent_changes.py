@@ -260,12 +260,7 @@ def test_a_row_of_texts_that_equals_the_header_is_kept_or_refused(tmp_path):
         assert read(dl.read_csv(write(tmp_path / "a.csv", rows.write_csv()))).height == 3
 
 
-ONLY_THE_CTIME = pytest.mark.xfail(
-    strict=True, raises=dl.DataLostError, reason="only the ctime moves, as when the file is overwritten"
-)
-
-
-@pytest.mark.parametrize("change", [0o040, pytest.param(0, marks=ONLY_THE_CTIME)])
+@pytest.mark.parametrize("change", [0o040, 0])
 def test_a_file_may_get_another_mode_after_it_was_listed(tmp_path, change):
     source = dl.read_csv(path := write(tmp_path / "a.csv", "n\n1\n")).plan.source
     splits, listed = source.splits(source.pin(), 1 << 20), path.stat().st_ctime_ns
@@ -274,7 +269,6 @@ def test_a_file_may_get_another_mode_after_it_was_listed(tmp_path, change):
     assert pl.concat(source.read(splits, None, None, Tally())).height == 1
 
 
-@ONLY_THE_CTIME
 def test_a_file_may_be_given_to_its_own_owner_after_it_was_listed(tmp_path):
     source = dl.read_csv(path := write(tmp_path / "a.csv", "n\n1\n")).plan.source
     splits, old = source.splits(source.pin(), 1 << 20), path.stat()

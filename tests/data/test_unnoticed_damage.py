@@ -60,7 +60,6 @@ def test_a_swapped_object_on_a_store_without_etags_is_refused(s3_store, monkeypa
         list(source.for_executors().read(splits, None, None, Tally()))
 
 
-@not_refused("the mode or link explains the new ctime, which is the only sign of the overwrite")
 @pytest.mark.parametrize(
     "change",
     [lambda path: path.chmod(path.stat().st_mode ^ 0o040), lambda path: os.link(path, path.with_name("b"))],

@@ -127,8 +127,6 @@ class Listing:
             search.refuse_tables(found, root)
             files += sorted(found, key=lambda file: file.path)
             roots.add(root)
-        if isinstance(self.storage, LocalStorage):
-            self.storage.input_bytes = sum(file.size for file in files)
         return files, roots
 
     def pin(self) -> bytes:

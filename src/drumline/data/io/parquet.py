@@ -31,6 +31,7 @@ from drumline.data.io.parquet_types import times
 from drumline.data.io.ranges import RangeReader
 from drumline.data.io.source import FRAME_BYTES, Split
 from drumline.data.io.storage import File, Storage
+from drumline.data.io.watched import WatchedReads
 from drumline.data.logical.expressions import conjuncts
 from drumline.data.operators import codec
 from drumline.errors import DataLostError, InputError
@@ -253,7 +254,8 @@ class _Reader:
         limit_bytes, done = 2 * FRAME_BYTES if is_joined else FRAME_BYTES, 0
         while run := next(runs(islice(groups, done, None), limit_bytes), None):
             frame, done = None, done + len(run)
-            if footer.suits_polars and run[0].decoded_bytes <= GROUP_BYTES and _is_sound(footer, stream, run):
+            suits_polars = footer.suits_polars and run[0].decoded_bytes <= GROUP_BYTES
+            if suits_polars and self._is_sound(footer, stream, run):
                 scan = _local_scan(footer).select(cs.by_name(columns))
                 rows = scan.slice(run[0].first_row, sum(group.rows for group in run))
                 frame = self._by_polars(rows, footer.file, footer.columns, int96)
@@ -264,6 +266,14 @@ class _Reader:
                 keeps_little = 2 * codec.size_of(frame) < sum(group.decoded_bytes for group in run)
                 limit_bytes = GROUP_BYTES if keeps_little else FRAME_BYTES
             yield from codec.slices(frame, 2 * FRAME_BYTES) if is_joined else [frame]
+
+    def _is_sound(self, footer: Footer, stream: io.BufferedReader, groups: list[RowGroup]) -> bool:
+        """Checks what Polars is about to read by the file's path."""
+        used = self._may_pass(footer, groups)
+        with blamed(footer.file):
+            if isinstance(stream.raw, WatchedReads):
+                stream.raw.cover(each for group in used for each in group.ranges)
+            return all(pages_are_sound(stream, group.ranges) for group in groups)
 
     def _read_remote(
         self, footer: Footer, stream: io.BufferedReader, groups: list[RowGroup], columns: list[str]
@@ -375,16 +385,6 @@ def _are_alike(one: Columns, other: Columns) -> bool:
     if one is other or one.keys or other.keys:
         return one is other
     return list(one.schema.items()) == list(other.schema.items())
-
-
-def _is_sound(footer: Footer, stream: io.BufferedReader, groups: list[RowGroup]) -> bool:
-    """Checks what Polars is about to read by the file's path."""
-    with blamed(footer.file):
-        if not isinstance(stream.raw, io.FileIO):  # A stream that compares hosts' copies must see the bytes.
-            for start, stop in (each for group in groups for each in group.ranges):
-                stream.seek(start)
-                stream.read(stop - start)
-        return all(pages_are_sound(stream, group.ranges) for group in groups)
 
 
 def _is_saturated(column: pl.Series) -> bool:

@@ -19,9 +19,8 @@ class Inode(NamedTuple):
 
     number: int
     changed_ns: int  # The ctime, which no program can set.
-    links: int
-    seen_ns: int  # When this was read, by the reading host's clock.
-    access: tuple[int, ...] = ()  # Its mode, owner and group, if they were read.
+    shared_device: int | None  # Its device, if it has other hard links.
+    seen_ns: int  # Tells listings apart, so that nothing that was cached for one serves the next.
 
 
 class File(NamedTuple):
@@ -74,10 +73,7 @@ def changed(file: File, now: File | None) -> DataLostError:
     elif now.modified_ns != file.modified_ns or isinstance(now.version, str):
         how = "has changed since the job listed it"
     else:
-        how = (
-            "has its old size and time, but since the job listed it, it has been replaced or overwritten, "
-            "or its owner or mode was set to what it had been"
-        )
+        how = "has its old size and time, but it has been replaced or overwritten since the job listed it"
     return DataLostError(
         f"The input file {file.path} {how}. "
         "Input must stay as it is, and be readable at the same path on every node, while a job runs. "
