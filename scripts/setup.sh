@@ -10,7 +10,9 @@ install_python() {
     stamp=".venv/installed-$({ echo "$@"; cat pyproject.toml requirements-dev.txt $(find src -name "*.c" | sort) examples/nightly/*.py; } | cksum | tr ' ' -)"
     [ -e "$stamp" ] && return
     echo "Installing into .venv: $*" >&2
-    pip install --quiet --disable-pip-version-check "$@"
+    pip install --quiet --disable-pip-version-check --no-compile "$@"
+    # On every core, where pip would use one. Some packages ship files that are not meant to compile.
+    python -m compileall -qq -j 0 .venv/lib src || true
     touch "$stamp"
 }
 

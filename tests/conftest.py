@@ -8,6 +8,7 @@ import pytest
 from tests.support import fake_s3, network
 from tests.support.cluster import Cluster
 from tests.support.no_skips import NoSkips
+from tests.support.order import SlowestFirst
 from tests.support.quick import QuickRun
 
 SMALL = {"nodes": 3, "slots": 2, "memory": "128MB"}
@@ -16,9 +17,13 @@ SMALL = {"nodes": 3, "slots": 2, "memory": "128MB"}
 def pytest_addoption(parser):
     parser.addoption("--quick", action="store_true", help="skip every test that starts a process")
     parser.addoption("--no-skips", action="store_true", help="fail every test that lacks a tool or a right")
+    parser.addoption("--save-durations", action="store_true", help="record which test files are slowest")
 
 
 def pytest_configure(config):
+    # OpenBLAS's idle threads would spin for a second or two of CPU in each process that imports NumPy.
+    os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "4")
+    config.pluginmanager.register(SlowestFirst(config.getoption("save_durations")))
     if config.getoption("quick"):
         config.pluginmanager.register(QuickRun())
     if config.getoption("no_skips"):

@@ -44,6 +44,7 @@ class Background:
 
     def finish(self) -> None:
         """Wait for every call."""
+        _refuse_own_thread()  # The first call can get here before `start` has noted it.
         if self._last:
             self.wait(self._last)
         self.is_busy, self._last = False, None
