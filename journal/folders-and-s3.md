@@ -49,10 +49,8 @@ above a partition or a `data` folder, because users point at those.
 | A digest of every file at listing | The driver would read all the input before the job starts |
 | **Inode and ctime, or the ETag** | They come with the listing, and no copying tool can set a ctime |
 
-An inode means nothing on a host with its own copy. A worker that sees another inode asks the listing process whether
-its file is unchanged, and compares bytes only if its copy has another time or is newer than the listing. These
-versions are not saved in checkpoints, since a run must resume from a restored copy. So the pin format is unchanged,
-and a swap between two runs is still caught only by the digests of blocks. A `chmod` during a job is a false alarm.
+An inode means nothing on a host with its own copy, and a ctime also moves for `chmod`. [Digests of what is read](input-digests.md) settle both.
+These versions are not saved in checkpoints, since a run must resume from a restored copy. So a swap between two runs is caught only by the digests of blocks.
 
 ## The S3 client
 

@@ -7,8 +7,7 @@ of a file passed if it differed only between the sampled ranges.
 
 **Cause.** The listing has only what the store says of a file, and a newer copy is compared by samples.
 
-**Fix.** None stands. Only a digest of every input, taken at the listing, would show it, and that has one process read all the
-data before each query.
+**Fix.** [Every byte that is read of a copy is compared](../input-digests.md), and a store must give ETags.
 
-**Test.** `tests/data/test_unnoticed_damage.py`: `test_a_swapped_object_on_a_store_without_etags_is_refused`, and
-`test_a_newer_copy_that_differs_only_between_the_samples_is_refused` in `tests/data/test_copies.py`. Both are expected failures.
+**Test.** `tests/data/test_copies.py`: `test_a_copy_that_differs_in_any_byte_is_refused_whichever_is_newer`. The test of a store without
+ETags is in `tests/data/test_unnoticed_damage.py`.
