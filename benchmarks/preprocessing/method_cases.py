@@ -24,7 +24,7 @@ def method_cases(pl, dl, folder: Path) -> dict:
 
     def split(data, is_ours):
         if is_ours:
-            return data.random_split([0.99, 0.01], by="key")[1].collect()
+            return data.split([0.99, 0.01], by="key", name="held out")[1].collect()
         return data.filter(pl.col("key").hash() % 100 == 0).collect()
 
     def write(key):
@@ -62,7 +62,7 @@ def method_cases(pl, dl, folder: Path) -> dict:
         "method describe": case(lambda data, _: data.describe()),
         "method describe hot": case(lambda data, _: data.select(hot=hot, value=value).describe()),
         "method sample": case(sample, lambda rows: pl.select(rows["id"].n_unique())),
-        "method random_split by": case(split, lambda rows: rows.select(pl.len() > 0)),
+        "method split": case(split, lambda rows: rows.select(pl.len() > 0)),
         "method write 3 partitions": write(group % 3),
         "method write hot partitions": write(hot),
         "method scaler": case(scale),

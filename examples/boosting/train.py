@@ -53,7 +53,7 @@ def main() -> None:
     arguments = parser.parse_args()
 
     fit, rounds = trainers[arguments.library], arguments.rounds
-    rows, held_out = trips(200_000).random_split([0.95, 0.05])
+    rows, held_out = trips(200_000).split([0.95, 0.05], by="x", name="held out")
     result = dl.train(lambda gang: fit(gang, rounds), rows, validation=held_out, workers=3, name="trips")
     digest = hashlib.sha256(np.concatenate(result.values).tobytes()).hexdigest()[:16]
     print(f"generations {result.generations}")

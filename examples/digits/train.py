@@ -43,7 +43,7 @@ def main() -> None:
     rows = images.select(
         "digit", x=pl.concat_arr(*(pl.col(name) / 16 for name in names), pl.lit(1.0, pl.Float64))
     )
-    training, held_out = rows.random_split([0.8, 0.2], seed=0)
+    training, held_out = rows.split([0.8, 0.2], by="x", name="held out")
 
     result = dl.train(fit, training, validation=held_out, workers=2, name="digits")
     weights = dl.load_checkpoint("digits").state["weights"]

@@ -92,7 +92,7 @@ def train(
     arrived = rows.filter(pl.col("arr_delay").is_not_null())
     training, held_out = (
         encode(part, encoders).select("x", "arr_delay")
-        for part in arrived.random_split([0.9, 0.1], by=["month", "day"])
+        for part in arrived.split([0.9, 0.1], by=["month", "day"], name="held out")
     )
     return dl.train(fit, training, validation=held_out, workers=2, name=name, init_from=init_from)
 

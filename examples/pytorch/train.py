@@ -73,7 +73,7 @@ def main() -> None:
     parser.add_argument("--crash-at", type=int, metavar="STEP", help="end one member's process at this step")
     crash_at = parser.parse_args().crash_at
 
-    rows, held_out = spirals(9000).random_split([0.9, 0.1], seed=0)
+    rows, held_out = spirals(9000).split([0.9, 0.1], by="x", name="held out")
     result = dl.train(
         lambda gang: fit(gang, crash_at),
         rows,

@@ -46,7 +46,7 @@ def fit(gang: dl.Gang) -> float:
 
 if __name__ == "__main__":
     x = (pl.col("id") / 2000 - 2.5).cast(pl.Float32)
-    rows, held_out = dl.range(10_000).select(x=x, y=x.sin()).random_split([0.9, 0.1], seed=0)
+    rows, held_out = dl.range(10_000).select(x=x, y=x.sin()).split([0.9, 0.1], by="x", name="held out")
     result = dl.train(fit, rows, validation=held_out, workers=3, name="wave", checkpoint_every=10)
     weights = dl.load_checkpoint("wave").state["model"].values()
     digest = hashlib.sha256(b"".join(tensor.numpy().tobytes() for tensor in weights)).hexdigest()

@@ -284,8 +284,8 @@ def concat(rng, twin):
 def split_and_rejoin(rng, twin):
     seed = rng.randrange(9)
     return twin.then(
-        f"concat(random_split(seed={seed}))",
-        lambda rows: dl.concat(rows.random_split([0.5, 0.3, 0.2], seed=seed)),
+        f"concat(split(name={seed}))",
+        lambda rows: dl.concat(rows.split([0.5, 0.3, 0.2], by=rows.columns, name=str(seed))),
         lambda rows: rows,
         is_ordered=False,
     )

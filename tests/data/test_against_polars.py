@@ -52,7 +52,8 @@ def test_row_order_is_the_same_in_other_processes_on_another_cluster(shared_clus
         dl.connect()
         for seed in range(1000, 1025):
             rows = generate(seed).dataset
-            print(ascii([rows.collect().rows(), rows.random_split([0.5, 0.5])[0].collect().rows()]))
+            half = rows.split([0.5, 0.5], by=rows.columns, name="a")[0]
+            print(ascii([rows.collect().rows(), half.collect().rows()]))
     """
     runs = [cluster.start(program) for cluster in (shared_cluster, make_cluster(nodes=1, slots=1))]
     one, other = (run.wait().stdout.splitlines() for run in runs)

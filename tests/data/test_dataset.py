@@ -109,18 +109,8 @@ def test_the_schema_after_a_function_is_found_by_running_it():
         mapped.select("id").collect()
 
 
-def test_a_split_is_whole_disjoint_and_unmoved_by_later_steps():
-    rows = dl.range(20_000, blocks=7).with_columns(text=pl.col("id").cast(pl.String)).unique("text")
-    train, test = rows.random_split([0.9, 0.1], seed=3)
-    ids = [set(part.collect()["id"]) for part in (train, test)]
-    assert ids[0] | ids[1] == set(range(20_000))
-    assert not ids[0] & ids[1]
-    assert 1_800 < len(ids[1]) < 2_200
-    assert set(test.select("id").filter(pl.col("id") > 99).collect()["id"]) == ids[1] - set(range(100))
-    assert set(rows.random_split([0.9, 0.1], seed=4)[1].collect()["id"]) != ids[1]
-
-
-def test_sides_that_a_function_would_make_overlap_are_refused():
+def test_sides_that_a_function_would_make_overlap_are_refused(monkeypatch):
+    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")
     shuffled = dl.range(900, 3).map_batches(lambda frame: frame[np.random.default_rng().permutation(300)])
     later = dl.range(900, 3).map_batches(
         lambda frame: frame[np.random.default_rng().permutation(300)] if frame["id"][0] else frame
@@ -174,7 +164,7 @@ def test_an_executors_input_error_reaches_the_program(tmp_path, capsys):
 
 def test_training_and_validation_sides_after_a_function_are_disjoint():
     rows = dl.range(600, 3).map_batches(lambda frame: frame.with_columns(x=pl.col("id") / 2))
-    training, validation = rows.random_split([0.8, 0.2])
+    training, validation = rows.split([0.8, 0.2], by="x", name="held out")
 
     def fit(gang):
         seen = [batch["id"] for epoch in gang.epochs(1) for batch in epoch.batches(64)]

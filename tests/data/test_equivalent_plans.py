@@ -8,7 +8,6 @@ from polars.testing import assert_frame_equal
 
 import drumline as dl
 from drumline.data.planner import sizes
-from drumline.data.planner.split_mixes import _may_be_cut_otherwise as may_be_cut_otherwise
 
 pytestmark = pytest.mark.usefixtures("connected")
 c = pl.col
@@ -47,7 +46,7 @@ IN_ANY_ORDER = [
     lambda one, other, draw, detours: one.filter(c("id_right") % 9 != draw % 9),
     lambda one, other, draw, detours: one.materialize() if detours else one,
     lambda one, other, draw, detours: trade_names(one, detours),
-    lambda one, other, draw, detours: one.random_split([0.9, 0.1], seed=draw, by="id")[0],
+    lambda one, other, draw, detours: one.split([0.9, 0.1], by="id", name=str(draw))[0],
 ]
 BY_ORDER = [
     lambda one, other, draw, detours: one.unique("key"),
@@ -55,7 +54,7 @@ BY_ORDER = [
     lambda one, other, draw, detours: one.filter(c("id").cum_count().over("key") <= 2),
     lambda one, other, draw, detours: one.sort(c("key") % 3).limit(3000),
     lambda one, other, draw, detours: one.join(one.sample(fraction=0.1, seed=draw), on="id", how="anti"),
-    lambda one, other, draw, detours: one.random_split([0.8, 0.2], seed=draw % 2)[0],
+    lambda one, other, draw, detours: one.sample(fraction=0.8, seed=draw % 2),
     lambda one, other, draw, detours: one.with_row_index().filter(c("index") % 5 > 0).drop("index"),
     lambda one, other, draw, detours: one.repartition(by="key").map_batches(first_of_keys),
 ]
@@ -102,20 +101,3 @@ def test_a_function_that_several_datasets_use_changes_the_rows_of_none(seed):
     together = dl.concat(rows.select("id", part=at) for at, rows in enumerate(made)).collect()
     for at in (3, 5, 6):
         same(together.filter(part=at).select("id"), made[at].collect().select("id"))
-
-
-@pytest.mark.parametrize("seed", range(15))
-def test_a_split_has_the_sides_of_0_4_or_is_known_not_to(seed, monkeypatch):
-    def held_out():
-        steps = [*IN_ANY_ORDER[:5], *BY_ORDER[3:], *[through_a_function] * 2]
-        return [rows.random_split([0.8, 0.2])[1] for rows in datasets(seed, steps)[1:5]]
-
-    kept = {
-        at: side.collect()
-        for at, side in enumerate(held_out())
-        if not may_be_cut_otherwise(side.plan.inputs[0])
-    }
-    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "4")
-    for at, side in enumerate(held_out()):
-        if at in kept:
-            same(kept[at], side.collect())

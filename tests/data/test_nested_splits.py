@@ -1,6 +1,4 @@
-"""A split or sample of another's result has the fractions that were asked for."""
-
-import contextlib
+"""A `random_split` or sample of another's result has the fractions that were asked for."""
 
 import polars as pl
 import pytest
@@ -61,7 +59,8 @@ def test_a_side_that_the_plan_does_not_show_is_refused_until_it_gets_another_see
         assert rows.random_split([0.9, 0.1], seed=1, by=key)[1].count() == pytest.approx(1600, rel=0.2)
 
 
-def test_tiny_blocks_can_be_split_again():
+def test_tiny_blocks_can_be_split_again(monkeypatch):
+    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")
     training = dl.range(600, blocks=300).random_split([0.5, 0.5])[0]
     assert training.random_split([0.5, 0.5])[1].count() / training.count() == pytest.approx(0.5, abs=0.1)
 
@@ -87,15 +86,6 @@ def test_a_side_with_few_keys_that_was_written_and_read_back_is_refused(tmp_path
         assert both.random_split([0.8, 0.2], by="shop")[1].count() == test.count()
     dl.concat([rest, test]).write_parquet(tmp_path / "all")
     assert dl.read_parquet(tmp_path / "all").random_split([0.8, 0.2], by="shop")[1].count() == test.count()
-
-
-@pytest.mark.xfail(strict=True, reason="nothing shows that a few collected keys are one side of a split")
-@pytest.mark.parametrize("is_written", [False, True], ids=["in memory", "written by Polars"])
-def test_a_side_with_few_keys_that_was_collected_can_be_split_again(tmp_path, is_written):
-    (side := shops()[0].collect()).write_parquet(tmp_path / "a.parquet")
-    rows = dl.read_parquet(tmp_path) if is_written else dl.from_polars(side)
-    with contextlib.suppress(dl.PlanError):
-        assert rows.random_split([0.8, 0.2], by="shop")[1].count()
 
 
 RENAMES = [

@@ -1,17 +1,14 @@
-"""A split keeps the sides that it had in 0.4.0. Where it cannot, a model of then is not scored on it."""
+"""`random_split` keeps the sides of the release that is named. Most of these tests name 0.5.0."""
 
 import datetime as dt
 from functools import partial
-from weakref import WeakKeyDictionary
 
 import numpy as np
 import polars as pl
 import pytest
 
 import drumline as dl
-from drumline.data.planner import split_mixes
-from drumline.protocol.types import NONCE_VARIABLE
-from tests.training.programs import order_sensitive
+from drumline.protocol.types import NONCE_VARIABLE, RELEASE_VARIABLE
 
 pytestmark = pytest.mark.usefixtures("connected")
 c = pl.col
@@ -19,9 +16,8 @@ VERSION = "DRUMLINE_DATASET_VERSION"
 
 
 @pytest.fixture(autouse=True)
-def new_program(monkeypatch):
-    """Forgets the models and splits of other tests."""
-    monkeypatch.setattr(split_mixes, "_used", WeakKeyDictionary())
+def version_5(monkeypatch):
+    monkeypatch.setenv(VERSION, "5")
 
 
 def shuffled(frame):
@@ -125,8 +121,9 @@ def test_equal_keys_get_one_side_whatever_their_types(kind):
         "dl.get(dl.remote(lambda: dl.get(dl.remote(side).remote())).remote())",
     ],
 )
-def test_a_job_that_0_4_began_keeps_the_sides_of_then(connected, call):
+def test_a_job_that_0_4_began_keeps_the_sides_of_then(connected, call, monkeypatch):
     """One side may be in a write that has finished."""
+    monkeypatch.delenv(VERSION)
     program = f"""
         import os, polars as pl, drumline as dl
         del os.environ["{NONCE_VARIABLE}"]  # That release gave none.
@@ -137,6 +134,23 @@ def test_a_job_that_0_4_began_keeps_the_sides_of_then(connected, call):
         print({call})
     """
     assert "[1, 8, 10, 12, 13, 15, 18]" in connected.cli("submit", connected.write(program)).stdout
+
+
+def test_a_job_that_0_5_began_keeps_its_sides_by_place(connected, monkeypatch):
+    expected = dl.range(20).random_split([0.5, 0.5])[0].collect()["id"].to_list()
+    monkeypatch.delenv(VERSION)
+    program = f"""
+        import os, sys, drumline as dl
+        if sys.argv[1] == "old":
+            os.environ.pop("{RELEASE_VARIABLE}", None)  # That release gave none.
+        def side():
+            return dl.range(20).random_split([0.5, 0.5])[0].collect()["id"].to_list()
+        print(side(), dl.get(dl.remote(side).remote()))
+    """
+    assert f"{expected} {expected}" in connected.cli("submit", connected.write(program), "--", "old").stdout
+    assert (
+        "write split(" in connected.cli("submit", connected.write(program), "--", "new", check=False).output
+    )
 
 
 def test_the_version_that_a_program_names_holds_in_its_tasks(connected):
@@ -151,24 +165,10 @@ def test_the_version_that_a_program_names_holds_in_its_tasks(connected):
     assert "[1, 8, 10, 12, 13, 15, 18]" in connected.run(program, env={VERSION: "4"}).stdout
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="workers get the variable as the program connects"
-)
 def test_a_version_that_is_named_after_connecting_holds_in_tasks(monkeypatch):
     monkeypatch.setenv(VERSION, "4")
     side = held_out(EQUAL["ns"][1])
     assert dl.get(dl.remote(lambda: side.collect()).remote()).equals(side.collect())
-
-
-def test_a_model_of_0_4_may_stand_beside_keys_whose_type_shows_only_in_their_rows(monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setenv(VERSION, "4")
-        dl.train(order_sensitive(1, 50), dl.range(100), workers=1, name="unknown keys")
-    dl.load_checkpoint("unknown keys")
-    rows = dl.range(100).with_columns(x=c("id") / 2).map_batches(lambda frame: frame).repartition(3)
-    assert sum(side.count() for side in rows.random_split([0.5, 0.5], by="id")) == 100
-    with pytest.raises(dl.PlanError, match=f"set {VERSION} to 4"):
-        rows.random_split([0.5, 0.5], by="x")[0].count()
 
 
 def test_version_4_gives_nanoseconds_their_sides_of_then(monkeypatch):
@@ -179,103 +179,23 @@ def test_version_4_gives_nanoseconds_their_sides_of_then(monkeypatch):
 
 @pytest.mark.parametrize("after_a_function", [False, True])
 @pytest.mark.parametrize("kind", ["ns", "ms", "float", "nested"])
-def test_a_model_of_0_4_is_not_scored_on_keys_that_have_moved(kind, after_a_function, monkeypatch):
-    """On any files, since a key's side outlasts them."""
-
+def test_keys_that_have_moved_need_a_version(kind, after_a_function, monkeypatch):
     def count(key):
         rows = dl.range(100).map_batches(lambda frame: frame) if after_a_function else dl.range(100)
         return rows.with_columns(key=key).random_split([0.5, 0.5], by="key")[1].count()
 
-    with monkeypatch.context() as patch:
-        patch.setenv(VERSION, "4")
-        name = f"old keys {kind} {after_a_function}"
-        dl.train(order_sensitive(1, 50), dl.range(200), workers=1, name=name)
-    dl.load_checkpoint(name)
+    monkeypatch.delenv(VERSION)
     assert count(EQUAL[kind][0])
-    with pytest.raises(dl.PlanError, match=f"set {VERSION} to 4"):
+    with pytest.raises(dl.PlanError, match=f"set {VERSION} to 5"):
         count(EQUAL[kind][1])
 
 
-@pytest.mark.parametrize("loads", ["first", "last", "in a function", "to start from"])
-def test_a_model_of_0_4_is_not_scored_on_sides_that_have_changed(tmp_path, monkeypatch, loads):
-    def sides(step=lambda rows: joined(rows).unique("id"), folder="old"):
-        return step(dl.read_parquet(tmp_path / folder)).select("id").random_split([0.8, 0.2])
-
-    for folder in ("old", "new"):
-        pl.select(id=pl.int_range(1000)).write_parquet(tmp_path / folder / "a.parquet", mkdir=True)
-    with monkeypatch.context() as patch:
-        patch.setenv(VERSION, "4")
-        dl.train(order_sensitive(1, 50), sides()[0], workers=1, name=(name := f"old sides {loads}"))
-    steps = [lambda: sides()[1].count(), lambda: dl.load_checkpoint(name)][:: -1 if loads == "first" else 1]
-    if loads == "in a function":
-        steps[1] = sides()[1].map_batches(lambda frame: dl.load_checkpoint(name) and frame).count
-    if loads == "to start from":
-        steps[1] = lambda: dl.train(order_sensitive(1, 50), dl.range(100), workers=1, init_from=name)
-    steps[0]()
-    assert sides(lambda rows: rows.unique("id"))[1].count() and sides(folder="new")[1].count()
-    with pytest.raises((dl.PlanError, dl.TaskError), match=f"set {VERSION} to 4"):
-        steps[1]()
-    for version in "45":
-        monkeypatch.setenv(VERSION, version)
-        assert all(step() for step in steps)
-
-
-@pytest.mark.parametrize(
-    "stored",
-    [
-        lambda rows: rows.unique(),
-        lambda rows: rows.group_by("id").agg(c("tip").max()),
-        lambda rows: rows.filter(c("id") >= 0).materialize(),
-    ],
-)
-def test_a_model_of_0_4_is_not_scored_on_sides_that_a_null_frame_may_have_moved(stored, monkeypatch):
-    def with_tips(frame):
-        return frame.with_columns(tip=pl.Series([n if n < 10 else None for n in frame["id"]]))
-
-    rows = dl.range(3000).map_batches(with_tips)
-    with monkeypatch.context() as patch:
-        patch.setenv(VERSION, "4")
-        training = stored(rows).random_split([0.8, 0.2])[0].select("id")
-        dl.train(order_sensitive(1, 500), training, workers=1, name="null frames")
-    dl.load_checkpoint("null frames")
-    for same in (rows.filter(c("id") > 0), rows.materialize()):
-        assert same.random_split([0.8, 0.2])[1].count()
-    with pytest.raises(dl.PlanError, match=f"set {VERSION} to 4"):
-        stored(rows).random_split([0.8, 0.2])[1].count()
-
-
-def test_a_model_of_0_4_is_not_scored_on_sides_that_a_functions_whole_block_may_have_moved(monkeypatch):
-    rows = dl.range(100).repartition(1).map_batches(lambda frame: frame, schema={"id": pl.Int64}).sort("id")
-    with monkeypatch.context() as patch:
-        patch.setenv(VERSION, "4")
-        dl.train(order_sensitive(1, 50), rows.random_split([0.8, 0.2])[0], workers=1, name="whole block")
-    dl.load_checkpoint("whole block")
-    with pytest.raises(dl.PlanError, match=f"set {VERSION} to 4"):
-        rows.random_split([0.8, 0.2])[1].count()
-
-
-@pytest.mark.parametrize(
-    ("time", "then"),
-    [
-        pytest.param(
-            "2027-01-{:02}T10:00:00.000001001",
-            "2027-01-{:02}T10:00:00.000001",
-        ),
-        pytest.param(
-            "27-01-{:02}",
-            "0027-01-{:02}",
-            marks=pytest.mark.xfail(
-                strict=True, reason="0.4.0 misread the key as a date, and now it is text"
-            ),
-        ),
-    ],
-)
-def test_version_4_gives_a_guessed_time_its_side_of_then(tmp_path, monkeypatch, time, then):
+def test_version_4_gives_a_guessed_time_its_side_of_then(tmp_path, monkeypatch):
     monkeypatch.setenv(VERSION, "4")
     days = pl.DataFrame({"id": range(1, 29)})
-    days.with_columns(at=pl.Series(map(time.format, days["id"]))).write_csv(tmp_path / "a.csv")
-    old = pl.Series(map(then.format, days["id"]))
-    old = days.with_columns(at=old.str.to_datetime(time_unit="us") if "T" in then else old.str.to_date())
+    time = "2027-01-{:02}T10:00:00.000001"
+    days.with_columns(at=pl.Series(map(f"{time}001".format, days["id"]))).write_csv(tmp_path / "a.csv")
+    old = days.with_columns(at=pl.Series(map(time.format, days["id"])).str.to_datetime(time_unit="us"))
     both = dl.read_csv(tmp_path, try_parse_dates=True), dl.from_polars(old)
     one, other = (rows.random_split([0.5, 0.5], by="at")[0].collect()["id"] for rows in both)
     assert one.equals(other)
@@ -292,38 +212,29 @@ def short_years(folder, place):
 
 
 @pytest.mark.parametrize("place", ["folder", "file"])
-@pytest.mark.parametrize("loads_first", [False, True])
 @pytest.mark.parametrize(
     "split",
     [
         lambda rows: rows.random_split([0.5, 0.5], by="day"),
         lambda rows: rows.rename({"day": "at"}).materialize().random_split([0.5, 0.5], by=["id", "at"]),
         lambda rows: rows.with_columns(c("day").str.to_date("%y-%m-%d")).random_split([0.5, 0.5], by="day"),
-        pytest.param(
-            lambda rows: rows.random_split([0.5, 0.5], by=c("day").str.to_date("%y-%m-%d").alias("at")),
-            marks=pytest.mark.xfail(strict=True, reason="a computed key may never have had the year in it"),
-        ),
+        lambda rows: rows.random_split([0.5, 0.5], by=c("day").str.to_date("%y-%m-%d").alias("at")),
     ],
     ids=["as read", "renamed", "parsed", "computed"],
 )
-def test_a_model_of_0_4_is_not_scored_on_days_with_a_short_year(
-    tmp_path, monkeypatch, place, loads_first, split
-):
-    monkeypatch.setenv(VERSION, "4")
-    dl.train(order_sensitive(1, 50), dl.range(100), workers=1, name="short years")
-    rows = short_years(tmp_path, place)
-    steps = [split(rows)[1].count, lambda: dl.load_checkpoint("short years")][:: -1 if loads_first else 1]
-    steps[0]()
-    assert rows.random_split([0.5, 0.5], by="shop")[1].count()
+def test_days_with_a_short_year_have_only_the_sides_of_0_5(tmp_path, monkeypatch, place, split):
     for named in ("4", ""):
         monkeypatch.setenv(VERSION, named)
+        rows = short_years(tmp_path, place)
+        assert rows.random_split([0.5, 0.5], by="shop")[1].count()
         with pytest.raises(dl.PlanError, match="year of two digits"):
-            steps[1]()
+            split(rows)[1].count()
     monkeypatch.setenv(VERSION, "5")
-    assert all(step() for step in steps)
+    assert split(rows)[1].count()
 
 
-def test_a_job_that_0_4_began_does_not_split_by_days_with_a_short_year(connected, tmp_path):
+def test_a_job_that_0_4_began_does_not_split_by_days_with_a_short_year(connected, tmp_path, monkeypatch):
+    monkeypatch.delenv(VERSION)
     short_years(tmp_path, "folder")
     program = f"""
         import os, drumline as dl
@@ -335,10 +246,6 @@ def test_a_job_that_0_4_began_does_not_split_by_days_with_a_short_year(connected
     assert "year of two digits" in ended.stdout + ended.stderr
 
 
-def open_bug(before, reason):
-    return pytest.param(before, marks=pytest.mark.xfail(strict=True, reason=reason))
-
-
 def dated(frame, day):
     return shuffled(frame).select(pl.lit(day).alias("first"), "id", last=pl.lit(day))
 
@@ -348,37 +255,17 @@ def dated(frame, day):
     [
         lambda rows, _: rows.map_batches(lambda frame: stamped(shuffled(frame))),
         lambda rows, at: rows.map_batches(partial(dated, day=at)),
-        open_bug(
-            lambda rows, _: rows.map_batches(lambda frame: shuffled(frame) if frame["id"][0] else frame),
-            "only the first frames are compared",
-        ),
         lambda rows, _: rows.map_batches(shuffled).materialize(),
         lambda rows, _: rows.repartition(by=c("id") % 50).map_batches(shuffled).materialize(),
-        open_bug(
-            lambda rows, _: rows.map_batches(shuffled).materialize().map_batches(stamped),
-            "the values that Python code gives stored rows may vary",
-        ),
-        open_bug(
-            lambda rows, _: rows.map_batches(shuffled).unique("id").materialize(),
-            "only the last stage of a materialize is run again",
-        ),
-        open_bug(
-            lambda rows, _: rows.map_batches(shuffled).materialize().repartition(4),
-            "stored frames are cut by their order",
-        ),
     ],
     ids=[
         "stamped",
         "stamped by the day",
-        "only in later blocks",
         "materialized",
         "materialized by key",
-        "materialized before a function",
-        "shuffled and materialized",
-        "materialized and cut",
     ],
 )
-def test_two_programs_get_disjoint_sides_after_any_unordered_function(before):
+def test_two_programs_get_disjoint_sides_after_an_unordered_function(before):
     def side(at):  # Each is of a dataset of its own, as in two programs.
         return before(dl.range(900, 3), at).random_split([0.5, 0.5])[at].collect()["id"]
 
@@ -402,15 +289,6 @@ def test_a_split_is_refused_if_a_step_has_gone_by_an_unordered_functions_order(c
         assert sum(side.count() for side in sound.random_split([0.5, 0.5])) == sound.count()
 
 
-@pytest.mark.xfail(strict=True, reason="a step that goes by a shuffle's order is now planned alone")
-def test_a_split_of_first_rows_after_a_join_has_the_sides_of_0_4(monkeypatch):
-    """A model in a file of the user's own has nothing else to go by."""
-    side = joined(dl.range(2_000_000)).unique("id").select("id").random_split([0.99, 0.01])[1]
-    now = side.collect()["id"].sort()
-    monkeypatch.setenv(VERSION, "4")
-    assert now.equals(side.collect()["id"].sort())
-
-
 def with_rare_tips(frame):
     return frame.with_columns(tip=pl.Series([1.5 if n % 4000 == 7 else None for n in frame["id"]]))
 
@@ -424,16 +302,8 @@ def widened(frame):
     [
         lambda rows: rows.map_batches(lambda frame: frame),
         lambda rows: rows.map_batches(with_rare_tips).map_batches(lambda frame: frame.iter_slices(100)),
-        open_bug(lambda rows: rows.map_batches(widened), "a result of over 64 MiB stays in its parts"),
-        open_bug(lambda rows: rows.with_columns(wide=c("id").repeat_by(1200)), "a large result is cut"),
-        open_bug(
-            lambda rows: rows.map_batches(
-                lambda frame: frame.with_columns(wide=c("id").repeat_by(200))
-            ).materialize(),
-            "a frame of over 8 MiB is stored in parts",
-        ),
     ],
-    ids=["another", "two more", "one that expands it", "an expression that expands it", "a store"],
+    ids=["another", "two more"],
 )
 def test_two_programs_get_disjoint_sides_after_an_unordered_function_and_another(then):
     def side(at):
@@ -443,7 +313,7 @@ def test_two_programs_get_disjoint_sides_after_an_unordered_function_and_another
     assert pl.concat([side(0), side(1)])["id"].sort().to_list() == list(range(9000))
 
 
-def test_a_split_calls_a_materialized_function_again_only_once_and_keeps_its_sides(tmp_path, monkeypatch):
+def test_a_split_calls_a_materialized_function_again_only_once_and_keeps_its_sides(tmp_path):
     def noted(frame):
         with open(tmp_path / "calls", "a") as calls:
             calls.write(".")
@@ -452,7 +322,6 @@ def test_a_split_calls_a_materialized_function_again_only_once_and_keeps_its_sid
     sides = (stored := dl.range(900, 3).map_batches(noted).materialize()).random_split([0.5, 0.5])
     now, calls = sides[0].collect(), (tmp_path / "calls").read_text()
     assert sides[1].count() == 900 - now.height
-    monkeypatch.setenv(VERSION, "4")
     assert stored.random_split([0.5, 0.5])[0].collect().equals(now)
     assert (tmp_path / "calls").read_text() == calls
 

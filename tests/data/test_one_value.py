@@ -6,7 +6,6 @@ import pickle
 import random
 
 import numpy as np
-import pandas as pd
 import polars as pl
 import polars.selectors as cs
 import pytest
@@ -53,7 +52,9 @@ BY_ORDER = {
 
 
 @pytest.mark.parametrize("choice", BY_ORDER)
-def test_rows_that_go_by_a_shuffles_order_are_the_same_in_every_query(choice):
+def test_rows_that_go_by_a_shuffles_order_are_the_same_in_every_query(choice, monkeypatch):
+    if choice == "split":
+        monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")
     shuffled = SHUFFLES[random.Random(choice).choice(list(SHUFFLES))](events())
     rows = BY_ORDER[choice](shuffled)
     alone = rows.collect()
@@ -61,12 +62,14 @@ def test_rows_that_go_by_a_shuffles_order_are_the_same_in_every_query(choice):
     same(rows.filter(c("user") < 500).collect(), alone.filter(c("user") < 500))
     same(rows.materialize().collect(), alone)
     assert rows.join(rows.sample(2000), on="id", how="anti").count() == alone.height - 2000
-    for other in (shuffled.sample(10), shuffled.random_split([0.001, 0.999], seed=2)[0]):
+    few = shuffled.random_split([0.001, 0.999], seed=2, by=None if choice == "split" else "id")[0]
+    for other in (shuffled.sample(10, seed=0), few):
         both = dl.concat([rows.select("id", own=True), other.select("id", own=False)]).collect()
         same(both.filter("own").select("id"), alone.select("id"))
 
 
-def test_a_second_split_moves_no_row_across_the_first(tmp_path):
+def test_a_second_split_moves_no_row_across_the_first(tmp_path, monkeypatch):
+    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")
     table = pl.select(id=pl.int_range(1_000_000)).with_columns(km=c("id") % 50, fare=c("id") / 7)
     table.write_parquet(tmp_path / "trips.parquet", row_group_size=50_000)
     trips = dl.read_parquet(tmp_path).with_columns(rate=c("fare") / (c("km") + 1))
@@ -89,7 +92,9 @@ def test_limits_in_a_loop_do_not_double_the_work(tmp_path):
 
 
 @pytest.mark.parametrize("first_use", [dl.Dataset.count, pickle.dumps])
-def test_the_sides_of_a_split_see_the_same_files(tmp_path, first_use):
+def test_the_sides_of_a_split_see_the_same_files(tmp_path, first_use, monkeypatch):
+    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")
+
     def arrive(day):
         pl.select(trip=pl.int_range(day * 500, day * 500 + 500)).write_parquet(tmp_path / f"{day}.parquet")
 
@@ -105,7 +110,9 @@ def test_the_sides_of_a_split_see_the_same_files(tmp_path, first_use):
 
 
 @pytest.mark.parametrize("columns", [["id", "x"], ["label", "x"], ["x"]])
-def test_a_split_does_not_go_by_the_order_of_a_functions_frame(columns):
+def test_a_split_does_not_go_by_the_order_of_a_functions_frame(columns, monkeypatch):
+    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")
+
     def side(at):  # Each is of a split of its own, as in two programs.
         rows = dl.range(900, 3).with_columns(x=c("id") / 7, label=c("id") % 2).select(columns)
         shuffled = rows.map_batches(lambda frame: frame[np.random.default_rng().permutation(300)])
@@ -116,7 +123,8 @@ def test_a_split_does_not_go_by_the_order_of_a_functions_frame(columns):
     assert pl.concat([one, other]).n_unique() == len(one) + len(other) == 900
 
 
-def test_equal_rows_after_a_function_fall_on_both_sides():
+def test_equal_rows_after_a_function_fall_on_both_sides(monkeypatch):
+    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")
     rows = dl.range(9000).map_batches(lambda frame: frame.select(c("id") * 0))
     assert 4200 < rows.random_split([0.5, 0.5])[0].count() < 4800
 
@@ -324,17 +332,6 @@ def test_rare_types_pass_through_a_shuffle(column):
     assert_frame_equal(dl.from_polars(rows).unique("id").sort("id").collect(), rows)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a row's side goes by its place among the files that its own split found"
-)
-def test_two_programs_get_the_same_sides_though_a_file_arrives_between_them(tmp_path):
-    sides = []
-    for side, day in enumerate((1, 0)):
-        pl.select(trip=pl.int_range(day * 500, day * 500 + 500)).write_parquet(tmp_path / f"{day}.parquet")
-        sides.append(dl.read_parquet(tmp_path).random_split([0.8, 0.2])[side].collect())
-    assert sides[0].join(sides[1], on="trip").is_empty()
-
-
 @pytest.mark.parametrize("blocks", [None, 10])
 def test_a_functions_frames_may_differ_beside_a_null_column_until_they_are_stored(blocks):
     def unpack(frame):
@@ -388,21 +385,6 @@ def test_fill_null_leaves_no_null_in_half_floats_as_in_0_4():
     assert rows.fill_null(0).collect()["half"].to_list() == [0, 1]
 
 
-@pytest.mark.xfail(strict=True, reason="to leave them would give programs of 0.4.0 nulls to train on")
-@pytest.mark.parametrize("dtype", [pl.Float16, pl.UInt128])
-def test_fill_null_fills_the_columns_that_polars_does(dtype):
-    rows = pl.DataFrame({"value": [None, 1]}).cast(dtype)
-    assert_frame_equal(dl.from_polars(rows).fill_null(0).collect(), rows.fill_null(0))
-
-
-@pytest.mark.xfail(strict=True, reason="PyArrow cannot read the standard name of a null partition for pandas")
-def test_pandas_reads_a_partition_whose_key_is_null(tmp_path):
-    dl.from_polars(pl.DataFrame({"city": ["Oslo", None], "n": 1})).write_parquet(
-        tmp_path, partition_by="city"
-    )
-    assert len(pd.read_parquet(tmp_path)) == 2
-
-
 def test_a_partitions_folder_has_the_whole_time_of_day(tmp_path):
     rows = pl.DataFrame({"at": [dt.time(1, 2, 3, 500_000)], "n": 1})
     dl.from_polars(rows).write_parquet(tmp_path, partition_by="at")
@@ -412,7 +394,8 @@ def test_a_partitions_folder_has_the_whole_time_of_day(tmp_path):
     assert_frame_equal(dl.read_parquet(tmp_path).collect(), rows)
 
 
-def test_a_reader_beside_a_side_of_its_split_sees_later_files(tmp_path):
+def test_a_reader_beside_a_side_of_its_split_sees_later_files(tmp_path, monkeypatch):
+    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")
     pl.DataFrame({"n": [1, 2]}).write_parquet(tmp_path / "a.parquet")
     side = (rows := dl.read_parquet(tmp_path)).random_split([0.5, 0.5])[0]
     side.count()
@@ -420,7 +403,9 @@ def test_a_reader_beside_a_side_of_its_split_sees_later_files(tmp_path):
     assert rows.join(side, on="n", how="left").count() == 3
 
 
-def test_a_run_on_a_reader_and_its_earlier_split_keeps_both_listings(tmp_path):
+def test_a_run_on_a_reader_and_its_earlier_split_keeps_both_listings(tmp_path, monkeypatch):
+    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")
+
     def arrive(day):
         pl.select(id=pl.int_range(day * 100, day * 100 + 100)).write_parquet(tmp_path / f"{day}.parquet")
 
@@ -441,6 +426,11 @@ def with_ids(frame):
     return frame.with_columns(u=np.random.default_rng().integers(2**62, size=frame.height))
 
 
+def rejoined(rows):
+    """Through two steps that go by order."""
+    return dl.concat([firsts(rows).select("id", "u").limit(1000), firsts(rows).select("id", "u").limit(0)])
+
+
 def firsts(rows):
     return rows.group_by("id", "u").len().unique("u")
 
@@ -451,7 +441,7 @@ def firsts(rows):
         lambda source, rows: (rows, firsts(rows)),
         lambda source, rows: (firsts(rows), firsts(rows.filter(c("id") >= 0))),
         lambda source, rows: (rows.join(source, on="id"), firsts(rows.join(source, on="id"))),
-        lambda source, rows: (rows, dl.concat(rows.random_split([0.5, 0.5]))),
+        lambda source, rows: (rows, dl.concat(rows.split([0.5, 0.5], by="u", name="a"))),
     ],
     ids=["one behind a fence", "both behind fences", "beside its input", "beside its split"],
 )
@@ -469,36 +459,41 @@ def with_noise(frame):
 
 
 @pytest.mark.parametrize("function", [with_ids, with_noise])
-@pytest.mark.parametrize("other", [firsts, lambda rows: dl.concat(rows.random_split([0.5, 0.5]))])
+@pytest.mark.parametrize("other", [firsts, rejoined])
 def test_a_function_has_one_value_behind_two_fences_beside_its_input(function, other):
     rows = (source := dl.range(100).with_columns(n=1)).map_batches(function)
     assert firsts(rows.join(source, on="id")).join(other(rows), on="u", how="semi").count() == 100
 
 
-@pytest.mark.xfail(strict=True, reason="to share its rows would move those of one split")
 def test_a_function_has_one_value_before_two_splits_beside_its_input():
     rows = (source := dl.range(100).with_columns(n=1)).map_batches(with_noise)
-    one, other = (dl.concat(each.random_split([0.5, 0.5])) for each in (rows, rows.join(source, on="id")))
+    one, other = (
+        dl.concat(each.split([0.5, 0.5], by="id", name="a")) for each in (rows, rows.join(source, on="id"))
+    )
     assert one.join(other, on="u", how="semi").count() == 100
 
 
-@pytest.mark.parametrize(
-    "then",
-    [
-        lambda rows: rows.select("id", "u"),
-        pytest.param(
-            lambda rows: rows.filter(c("shape").is_not_null()).select("id", "u"),
-            marks=pytest.mark.xfail(strict=True, reason="Python objects cannot be stored"),
-        ),
-    ],
-    ids=["unused", "used"],
-)
-def test_a_function_that_leaves_objects_has_one_value(then):
+def test_a_function_whose_later_frames_alone_vary_has_one_value():
+    def later(frame):
+        return with_ids(frame) if frame["id"][0] else frame.with_columns(u="id")
+
+    rows = (source := dl.range(3000, 3).with_columns(n=1)).map_batches(later)
+    assert firsts(rows.join(source, on="id")).join(firsts(rows), on="u", how="semi").count() == 3000
+
+
+def test_a_function_that_leaves_objects_has_one_value_or_is_refused():
     def parse(frame):
         return with_ids(frame).with_columns(shape=pl.Series([object()] * frame.height, dtype=pl.Object))
 
-    rows = then(dl.range(100).map_batches(parse))
-    assert rows.join(firsts(rows), on="u", how="semi").count() == 100
+    def matches(rows):
+        return rows.join(firsts(rows), on="u", how="semi").count()
+
+    parsed = dl.range(100).map_batches(parse)
+    used = parsed.filter(c("shape").is_not_null()).select("id", "u")
+    assert matches(parsed.select("id", "u")) == matches(used.materialize()) == 100
+    assert used.join(used, on="u").count() == 100
+    with pytest.raises(dl.PlanError, match="column of Python objects"):
+        matches(used)
 
 
 @pytest.mark.xfail(strict=True, reason="a whole block is held whatever its size, and merging it takes a copy")
@@ -514,5 +509,5 @@ def test_a_function_that_leaves_objects_can_be_used_beside_its_split(schema, kep
         return frame.with_columns(shape=pl.Series([object()] * frame.height, dtype=pl.Object)).filter(kept)
 
     rows = dl.range(3000, 3).map_batches(parse, schema=schema).select("id")
-    one, other = rows.random_split([0.5, 0.5])
+    one, other = rows.split([0.5, 0.5], by="id", name="a")
     assert rows.join(one, on="id", how="anti").count() == other.count()

@@ -5,13 +5,12 @@
 
 from functools import partial
 from pathlib import Path
-from weakref import WeakKeyDictionary
 
 import polars as pl
 import pytest
 
 import drumline as dl
-from drumline.data.planner import query, record, split_mixes
+from drumline.data.planner import query, record
 from tests.formats.test_dataset_record import record_of
 from tests.training.programs import order_sensitive
 
@@ -43,13 +42,27 @@ def test_a_record_gets_its_own_blocks(version):
     assert record.decode(record_of(rows().plan, saved)).outputs == record.decode(saved).outputs
 
 
-def test_the_other_side_of_an_old_runs_split_is_not_drawn_the_new_way(monkeypatch):
-    train, held_out = dl.range(1000).unique().unique("id").random_split([0.8, 0.2])
-    record_of(train.plan, record.encode_piece(4, [], record.QueryRecord(4, pins=[b""])))
-    with pytest.raises(dl.ResumeError, match="set DRUMLINE_DATASET_VERSION to 4"):
-        held_out.count()
-    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "4")
-    assert train.count() + held_out.count() == 1000
+@pytest.mark.parametrize("version", [4, 5])
+def test_the_other_side_of_an_old_runs_split_follows_that_run(monkeypatch, version):
+    def sides():
+        return dl.range(1000).unique().unique("id").random_split([0.8, 0.2])
+
+    saved = record.encode_piece(version, [], record.QueryRecord(version, pins=[b""]))
+    train, held_out = sides()
+    record_of(train.plan, saved)
+    found = held_out.collect()
+    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", str(version))
+    assert found.equals(sides()[1].collect())
+    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "3")
+    with pytest.raises(dl.ResumeError, match="could overlap"):
+        record_of(sides()[0].plan, saved)
+
+
+def test_a_side_is_not_drawn_from_rows_that_another_version_materialized(monkeypatch):
+    rows = dl.range(1000).unique().materialize()
+    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")
+    with pytest.raises(dl.ResumeError, match="could overlap"):
+        rows.random_split([0.8, 0.2])[1].count()
 
 
 def test_an_old_run_on_a_sum_that_wrapped_round_is_refused(monkeypatch):
@@ -67,9 +80,8 @@ def test_an_old_run_on_a_sum_that_wrapped_round_is_refused(monkeypatch):
         train(1_500_000_000, 2)
 
 
-def test_the_other_side_of_an_old_runs_split_by_nanoseconds_is_not_drawn_the_new_way(monkeypatch):
-    monkeypatch.setattr(split_mixes, "_used", WeakKeyDictionary())
+def test_the_other_side_of_an_old_runs_split_by_nanoseconds_is_not_drawn_the_new_way():
     train, held_out = dl.range(1000).random_split([0.8, 0.2], by=(c("id") * 1000).cast(pl.Datetime("ns")))
     record_of(train.plan, record.encode_piece(4, [], record.QueryRecord(4, pins=[b""])))
-    with pytest.raises(dl.ResumeError, match="set DRUMLINE_DATASET_VERSION to 4"):
+    with pytest.raises(dl.PlanError, match="DRUMLINE_DATASET_VERSION to 5"):
         held_out.count()

@@ -39,6 +39,7 @@ answer(*result, dl.read_parquet(lake).count())
 
 def test_a_side_that_was_sent_to_a_task_has_the_files_of_the_unfinished_run(cluster):
     program = f"""{LAKE}
+import os; os.environ["DRUMLINE_DATASET_VERSION"] = "5"
 training, held_out = rows.random_split([0.5, 0.5])
 unseen = dl.get(dl.remote(lambda side: side.collect()["id"].sum()).remote(held_out))
 began_at, seen = train_and_lose_machine(training, before_loss=lambda: land("early", [5000]))
@@ -302,6 +303,7 @@ def test_a_run_on_an_included_table_goes_on(cluster):
 def test_a_retry_keeps_its_run_on_an_included_table_until_that_is_edited(cluster):
     program = """
 rows = dl.read_csv(pathlib.Path(__file__).with_name("table.csv"))
+import os; os.environ["DRUMLINE_DATASET_VERSION"] = "5"
 part, rest = rows.random_split([0.5, 0.5])
 count = part.count() + dl.get(dl.remote(lambda: rest.count()).remote())
 result = dl.train(summing(), rows, workers=1, name="night")

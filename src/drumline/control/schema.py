@@ -83,6 +83,7 @@ class JobRecord(Record):
     timed_out: bool = False
     first_attempt: int = 0  # Of its last retry.
     nonce: str = ""  # Random, and the same in all attempts. Only jobs submitted after release 0.4.0 have one.
+    release: int = 0  # That began it, as 6 for 0.6.0. Earlier ones noted none.
 
     @property
     def may_go_on(self) -> bool:

@@ -21,7 +21,7 @@ from polars._typing import (
 
 from drumline.data import actions as engine
 from drumline.data import advice, summary
-from drumline.data.logical import nested_splits, regrouping, subsets, windows
+from drumline.data.logical import nested_splits, regrouping, subsets, unseeded, windows
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.expressions import parse_expressions, plan_errors
 from drumline.data.logical.fills import columns_to_fill
@@ -38,6 +38,8 @@ from drumline.data.logical.subsets import Validation
 from drumline.data.logical.window_nodes import AsofStrategy, JoinAsof
 from drumline.data.operators.codec import map_leaves
 from drumline.data.operators.steps import Constructor
+from drumline.data.planner.record import stated_version, version_of_new_queries
+from drumline.data.versions import Version
 from drumline.errors import PlanError
 
 Expressions = IntoExpr | Iterable[IntoExpr]
@@ -209,19 +211,24 @@ class Dataset:
         shuffle: bool | None = None,
         seed: int | None = None,
     ) -> "Dataset":
-        """Exactly `n` rows, or that `fraction` of them, in their order unless `shuffle`. No seed means 0."""
+        """Exactly `n` rows, or that `fraction` of them, in their order unless `shuffle`.
+
+        No seed means 0, and is allowed only for the program's first sample of a dataset.
+        """
         if with_replacement:
             raise PlanError(
                 "sample: with_replacement is not supported. Use with_row_index(), and join it to "
                 "dl.range(n).select(index=pl.col('id').hash(seed) % rows)."
             )
-        check_count("sample", "seed", seed := seed or 0, least=0)
+        check_count("sample", "seed", seed or 0, least=0)
         if fraction is None:
             check_count("sample", "n", n := 1 if n is None else n, least=0)
         elif n is not None or not 0 <= fraction <= 1:
             raise PlanError("sample: pass either n, or a fraction from 0 to 1.")
+        if seed is None and version_of_new_queries() >= Version.V0_6:
+            unseeded.refuse_unless_first(self.plan)
         rank = "__drumline_rank" if shuffle else None
-        chosen = Dataset(subsets.Sample((self.plan,), n, fraction, int(seed), rank))
+        chosen = Dataset(subsets.Sample((self.plan,), n, fraction, int(seed or 0), rank))
         return chosen.sort(rank).drop(rank) if rank else chosen
 
     def group_by(self, *by: Expressions, maintain_order: bool = False, **named_by: IntoExpr) -> "GroupBy":
@@ -334,26 +341,44 @@ class Dataset:
         directions = for_each_key("descending", descending), for_each_key("nulls_last", nulls_last)
         return Dataset(without_computed(nodes.Sort((keys.plan,), keys.columns, *directions), keys))
 
+    def split(self, fractions: Sequence[float], *, by: Expressions, name: str) -> list["Dataset"]:
+        """Puts each key in exactly one part, with these chances. `by=pl.all()` takes whole rows for keys.
+
+        A key's part depends only on its values and the split's `name`, in every dataset and every release.
+        To split a part again, pass another name.
+        """
+        bounds = _bounds("split", fractions)
+        if not isinstance(name, str):
+            raise PlanError(f'split: name must be a text, such as "held out", not {name!r}.')
+        if by is None or isinstance(by, set | frozenset):
+            raise PlanError("split: by must be a column, or a list of columns, since their order counts.")
+        keys = resolve_keys("split", self.plan, by)
+        columns = tuple(dict.fromkeys(keys.columns))
+        parts = [subsets.Split((keys.plan,), columns, low, high, name) for low, high in bounds]
+        if not keys.computed:
+            parts[0].refuse_if_repeated()
+        return [Dataset(without_computed(part, keys)) for part in parts]
+
     def random_split(
         self, fractions: Sequence[float], seed: int = 0, *, by: Expressions = None
     ) -> list["Dataset"]:
-        """Puts each row in exactly one part, with these chances. A seed always gives the same parts.
+        """The split of releases up to 0.5.0, for the models that were trained on its sides. See `split`.
 
-        With `by`, all rows of a key go to one part, which depends only on the key and the seed. A part can
-        be split again with the same seed.
+        Where those sides depend on the release, as they do without `by`, a query raises `PlanError` unless
+        DRUMLINE_DATASET_VERSION, a resumed run or the job names one.
         """
-        if not all(fraction >= 0 for fraction in fractions) or not math.isclose(sum(fractions), 1):
-            raise PlanError(f"random_split: the fractions {fractions} must be at least 0 and add up to 1.")
+        bounds, version = _bounds("random_split", fractions), stated_version()
         check_count("random_split", "seed", seed, least=0)
-        sums = list(accumulate(fractions, initial=0.0))
-        bounds = pairwise(part / sums[-1] for part in sums)
         if by is not None:
             keys = resolve_keys("random_split", self.plan, by)
             columns = tuple(dict.fromkeys(keys.columns))
-            sides = [subsets.KeySplit((keys.plan,), columns, low, high, int(seed)) for low, high in bounds]
+            sides = [
+                subsets.KeySplit((keys.plan,), columns, low, high, int(seed), stated=version)
+                for low, high in bounds
+            ]
             nested_splits.refuse_if_read_back(sides[0])
             return [Dataset(without_computed(side, keys)) for side in sides]
-        seen = nodes.SplitInputs(self.plan)
+        seen = nodes.SplitInputs(self.plan, version)
         return [Dataset(nodes.RandomSplit((self.plan,), low, high, seed, seen)) for low, high in bounds]
 
     # Results
@@ -490,6 +515,13 @@ def concat(items: Iterable[Dataset], *, how: ConcatKind = "vertical") -> Dataset
             for each in datasets
         ]
     return Dataset(nodes.Concat(tuple(dataset.plan for dataset in datasets)))
+
+
+def _bounds(operator: str, fractions: Sequence[float]) -> list[tuple[float, float]]:
+    if not all(fraction >= 0 for fraction in fractions) or not math.isclose(sum(fractions), 1):
+        raise PlanError(f"{operator}: the fractions {fractions} must be at least 0 and add up to 1.")
+    sums = list(accumulate(fractions, initial=0.0))
+    return list(pairwise(part / sums[-1] for part in sums))
 
 
 def _widened(name: str, old: pl.DataType, new: pl.DataType) -> pl.Expr:

@@ -15,6 +15,7 @@ class Version(IntEnum):
     V0_3 = 3
     V0_4 = 4
     V0_5 = 5
+    V0_6 = 6
 
     @property
     def is_old(self) -> bool:
@@ -60,6 +61,16 @@ class Version(IntEnum):
     def learns_schemas(self) -> bool:
         """Whether the frames of a function without a schema are given one set of types before later steps."""
         return self >= Version.V0_5
+
+    @property
+    def splits_by_place(self) -> bool:
+        """Whether `random_split` may run where its sides depend on the release, as they do without keys."""
+        return self < Version.V0_6
+
+    @property
+    def calls_functions_once(self) -> bool:
+        """Whether every function is planned alone, so that all its uses in a query take the same rows."""
+        return self >= Version.V0_6
 
     @property
     def draws_by_values(self) -> bool:

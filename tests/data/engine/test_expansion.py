@@ -112,7 +112,9 @@ def test_no_key_is_cut_before_a_function(plan):
 
 @pytest.mark.parametrize("before", [unchanged, lambda rows: rows.map_batches(unchanged)])
 @pytest.mark.parametrize("after", [unchanged, lambda rows: rows.with_row_index()])
-def test_the_sides_of_a_split_agree_though_only_one_goes_to_a_function(before, after):
+def test_the_sides_of_a_split_agree_though_only_one_goes_to_a_function(before, after, monkeypatch):
+    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")
+
     def total(frame):
         return frame.select((c("id") * 400 + c("n").fill_null(0)).sum()).item()
 

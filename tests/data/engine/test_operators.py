@@ -381,7 +381,7 @@ def test_a_shared_subplan_runs_once(tmp_path):
 def test_split_sides_do_not_depend_on_the_rest_of_the_query():
     base = dl.range(400_000, 5).with_columns(k=c("id") % 150_000, pad=wide(c("id")))
     groups = base.group_by("k").agg(c("pad").max(), c("id").sum())
-    small, large = groups.random_split([0.1, 0.9], seed=3)
+    small, large = groups.split([0.1, 0.9], by="k", name="small")
     alone = small.select("k").collect()["k"]
     assert abs(len(alone) - 15_000) < 600
     assert sorted([*alone, *large.collect()["k"]]) == list(range(150_000))

@@ -67,6 +67,7 @@ def table(tmp_path):
     "rows",
     [
         "rows = dl.read_parquet(TABLE).materialize()",
+        "import os; os.environ['DRUMLINE_DATASET_VERSION'] = '5'; "
         "rows, rest = dl.read_parquet(TABLE).random_split([0.5, 0.5]); rest.count()",
     ],
 )

@@ -147,7 +147,7 @@ def _refuse_draws(is_repeatable: bool, may_draw: bool) -> None:
     if not is_repeatable:
         raise RefusedError(
             "its random draws would differ each time that a block is made. "
-            + ("Sample the group's rows with seed=, or " if may_draw else "Use random_split(), or ")
+            + ("Sample the group's rows with seed=, or " if may_draw else "Use split(), or ")
             + "hash a key: pl.col('id').hash(seed)."
         )
 

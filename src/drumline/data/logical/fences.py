@@ -16,28 +16,32 @@ from drumline.data.logical.properties import shuffles_by_hash
 from drumline.data.logical.subsets import ByPlace, Validated
 from drumline.data.logical.window_nodes import GroupWindow, JoinAsof, OrderedWindow, Totals
 from drumline.data.logical.windows import ignores_order
+from drumline.data.versions import Version
 
 
-def with_fences(plan: Plan) -> Plan:
+def with_fences(plan: Plan, version: Version) -> Plan:
     """`plan` is lowered. Each fenced node is still there once, however many parts of the query use it."""
     apart: dict[Plan, Plan] = {}
-    for node in fenced_nodes(plan):
+    for node in _fenced_nodes(plan, version):
         apart[node] = _own_copy(node, apart)
     return _own_copy(plan, apart) if apart else plan
 
 
-def fenced_nodes(plan: Plan) -> Iterator[Plan]:
+def _fenced_nodes(plan: Plan, version: Version) -> Iterator[Plan]:
     loose: set[Plan] = set()  # The nodes whose order depends on the rest of the query.
     for node in walk(plan):
-        # A draw goes by partitions too, which depend on whether its input is shared.
-        if isinstance(node, Draw) or (not loose.isdisjoint(node.inputs) and _goes_by_order(node, loose)):
+        # Draws and functions go by partitions too, which depend on whether their input is shared.
+        is_apart = isinstance(node, Draw) or (
+            version.calls_functions_once and isinstance(node, nodes.MapBatches)
+        )
+        if is_apart or (not loose.isdisjoint(node.inputs) and _goes_by_order(node, loose)):
             yield node
         elif shuffles_by_hash(node) or not loose.isdisjoint(_giving_order(node)):
             loose.add(node)
 
 
 def share_functions(optimised: Plan) -> None:
-    """Puts fences around one copy of a function in the place of all that can take its rows, so it runs once.
+    """For version 5: puts fences around one copy of a function in the place of all that can take its rows.
 
     Behind a fence, a copy must be planned like that one, as it is if nothing else uses what leads to either.
     """

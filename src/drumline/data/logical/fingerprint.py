@@ -13,7 +13,7 @@ from drumline.data.logical.digests import Digester
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.plan import Plan, walk
 from drumline.data.logical.recode import Recode
-from drumline.data.logical.subsets import KeySplit, Limit, Sample, Validated
+from drumline.data.logical.subsets import KeySplit, Limit, Sample, Split, Validated
 from drumline.data.logical.window_nodes import GroupWindow, JoinAsof, OrderedWindow, Totals
 
 # Saved runs hold fingerprints, so a change to any form below or in `digests` needs a new version.
@@ -49,6 +49,7 @@ NODE_FORMS: dict[type[Plan], tuple[str, tuple[str, ...]]] = {
     Limit: ("limit", ("rows",)),
     Recode: ("recode", ("column", "table")),
     Sample: ("sample", ("rows", "fraction", "seed", "rank")),
+    Split: ("split", ("by", "low", "high", "name")),
     Validated: ("validated", ("side", "validate")),
     Materialized: ("materialized", ("columns", "version")),
 }

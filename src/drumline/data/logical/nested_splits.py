@@ -26,7 +26,7 @@ def with_own_draws(given: Plan, node: Plan) -> Plan:
     depth, is_rejoined = _nesting(given)
     seed = node.seed + depth * _SEED_STEP
     if isinstance(node, KeySplit) and not is_rejoined:
-        return CheckedKeySplit(node.inputs, node.by, node.low, node.high, seed)
+        return CheckedKeySplit(node.inputs, node.by, node.low, node.high, seed, stated=node.stated)
     return replace(node, seed=seed) if depth else node
 
 

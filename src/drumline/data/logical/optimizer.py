@@ -25,7 +25,7 @@ from drumline.data.logical.plan import Plan, consumers, walk
 from drumline.data.logical.predicates import all_of, cannot_fail, implied
 from drumline.data.logical.properties import expressions_by_output, leaves_alone, order_depends_on_sizes
 from drumline.data.logical.recode import Recode
-from drumline.data.logical.subsets import ByPlace, KeySplit
+from drumline.data.logical.subsets import ByPlace, KeySplit, Split
 from drumline.data.logical.time_comparisons import mend_times
 from drumline.data.logical.window_nodes import AcrossRows, GroupWindow, Totals
 from drumline.data.versions import CURRENT, Version
@@ -41,11 +41,11 @@ def optimize(plan: Plan, wanted: Wanted = None, version: Version = CURRENT) -> P
     plan, splits_filters = _lower(plan, version), not version.is_old
     plan = with_wide_windows(plan) if version.checks_overflow else plan
     plan = rebuild(plan, _with_checked_arithmetic) if version.checks_arithmetic else plan
-    plan = with_fences(plan) if version.has_one_value else plan
+    plan = with_fences(plan, version) if version.has_one_value else plan
     plan = _prune(_push_filters(_scan_apart(plan) if splits_filters else plan, version), wanted)
     for node in walk(plan) if version.checks_arithmetic else ():
         mend_times(node, node.source.schema if isinstance(node, Read) else node.schema)
-    if version.has_one_value:
+    if version.has_one_value and not version.calls_functions_once:
         share_functions(plan)
     return plan
 
@@ -248,7 +248,7 @@ def _implied_for_sides(predicate: pl.Expr, join: nodes.Join) -> list[pl.Expr]:
 def _sides_that_decide(node: Plan, names: frozenset[str]) -> Sequence[int]:
     """The inputs to filter instead of the node's output, given the columns that the filter reads."""
     match node:
-        case nodes.Filter() | nodes.Sort() | nodes.Concat():
+        case nodes.Filter() | nodes.Sort() | nodes.Concat() | Split():
             return range(len(node.inputs))
         case nodes.Repartition(partitions=None):
             return [0]
@@ -331,7 +331,7 @@ def _narrow(node: Plan, wanted: Wanted) -> tuple[dict[str, Any], list[Wanted]]:
             pass  # The wanted names may be made later, and without a column there would be no rows.
         case nodes.Reshape():
             return {}, [_union(wanted, _named_columns(node.arguments))]
-        case nodes.Repartition(by=keys) | nodes.Sort(by=keys) | KeySplit(by=keys):
+        case nodes.Repartition(by=keys) | nodes.Sort(by=keys) | KeySplit(by=keys) | Split(by=keys):
             return {}, [_union(wanted, keys)]
         case Recode():
             return {}, [_union(wanted, [node.column])]

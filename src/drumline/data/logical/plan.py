@@ -313,18 +313,22 @@ class Concat(Plan):
 class SplitInputs:
     """The files that a split's first side to be used was made from. A late one would move the rows."""
 
-    def __init__(self, origin: Plan) -> None:
+    version: int | None = None  # Of the release whose sides it has, once the program or a run has named one.
+    _stated: int | None = None
+
+    def __init__(self, origin: Plan, version: int | None) -> None:
         self.pins: list[bytes] | None = None  # Of the sources that no other split lies above.
         self.origin: Plan | None = origin  # Its input, as one object for all queries.
-        self.ways: set[tuple[float, bool]] = set()  # Sides that version 5 may draw otherwise, and if it did.
+        self.version = self._stated = version
 
     def __getstate__(self) -> dict[str, Any]:
-        """Without the ways, which would make the digest of a function that refers to a side change."""
-        return {"pins": self.pins, "origin": None, "ways": set()}
+        """As in 0.5.0 unless a version is named, so that a function that uses a side keeps its digest."""
+        stated = dict.fromkeys(["version", "_stated"], self._stated) if self._stated else {}
+        return {"pins": self.pins, "origin": None, "ways": set(), **stated}
 
 
 class RandomSplit(Plan):
-    """One side of a split: the rows whose draw in [0, 1) is at least `low` and below `high`.
+    """One side of a `random_split` without keys: the rows whose draw is from `low` to below `high`.
 
     A row's draw depends only on the seed and its place in the input, so all sides agree on it,
     whatever is selected or filtered after them.

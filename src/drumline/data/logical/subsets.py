@@ -9,8 +9,9 @@ from drumline.data.logical import plan as nodes
 from drumline.data.logical.plan import ByRow, Plan
 from drumline.data.logical.properties import order_depends_on_sizes
 from drumline.data.logical.window_nodes import AcrossRows, Names
+from drumline.data.operators import key_draws
 from drumline.data.operators.sampling import are_from_one_side, draws_by_key
-from drumline.data.versions import CURRENT, Version
+from drumline.data.versions import Version
 from drumline.errors import PlanError
 
 Validation = Literal["m:m", "m:1", "1:m", "1:1"]
@@ -44,17 +45,55 @@ class Sample(ByPlace):
         return frames[0].with_columns(pl.lit(0, pl.UInt64).alias(self.rank)) if self.rank else frames[0]
 
 
+class Split(ByRow):
+    """One part of a `split`: the rows whose key's draw in [0, 1) is at least `low` and below `high`."""
+
+    by: tuple[str, ...]
+    low: float
+    high: float
+    name: str
+
+    def check(self, schema: pl.Schema | None) -> None:
+        if schema is not None:
+            for name in self.by:
+                key_draws.check_key_type(schema[name])
+
+    def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
+        keys = pl.struct(pl.selectors.by_name(self.by))
+        return frames[0].filter(keys.map_batches(self._is_inside, pl.Boolean, is_elementwise=True))
+
+    def _is_inside(self, keys: pl.Series) -> pl.Series:
+        draws = key_draws.draws(keys.struct.unnest().select(pl.selectors.by_name(self.by)), self.name)
+        return pl.Series((self.low <= draws) & (draws < self.high))
+
+    def refuse_if_repeated(self) -> None:
+        """The same name is the same split, so all keys of one of its parts would stay together."""
+        node = self.inputs[0]
+        while len(node.inputs) == 1:
+            if isinstance(node, Split) and (node.name, node.by) == (self.name, self.by):
+                raise PlanError(
+                    f"split: these rows are one part of the split {self.name!r} already. To split them "
+                    "again, pass another name."
+                )
+            node = node.inputs[0]
+
+
 class KeySplit(ByRow):
-    """One side of a split: the rows whose key's draw in [0, 1) is at least `low` and below `high`."""
+    """One side of a `random_split` by keys: the rows whose key's draw is from `low` to below `high`."""
 
     by: tuple[str, ...]
     low: float
     high: float
     seed: int
-    version: Version = field(default=CURRENT, kw_only=True)  # In an optimised plan, its query's.
+    version: Version = field(default=Version.V0_5, kw_only=True)  # In an optimised plan, its query's.
     by_value: bool = field(default=True, kw_only=True)  # Earlier runs drew by a key's stored form.
+    stated: int | None = field(default=None, kw_only=True)  # The version that its program had named.
 
     operator = "random_split"
+
+    def __getstate__(self) -> dict[str, Any]:
+        """As in 0.5.0 unless a version is named, so that a function that refers to it keeps its digest."""
+        return {name: value for name, value in vars(self).items() if name != "stated" or value}
 
     def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
         keys = pl.struct(pl.selectors.by_name(self.by))

@@ -1,4 +1,4 @@
-"""The random number by which `random_split` puts a row on a side."""
+"""The random number by which releases up to 0.5.0 put a row on a side of a `random_split` without keys."""
 
 import numpy as np
 import polars as pl

@@ -27,19 +27,19 @@ def _hash_wide_integers(column: pl.Series) -> Hashes:
     """A value that fits in 64 bits is its own hash, so that it matches the narrower types."""
     is_wide = column.cast(pl.Int64, strict=False).is_null() & column.cast(pl.UInt64, strict=False).is_null()
     if is_wide.sum() == column.null_count():
-        return _words(column)
+        return low_words(column)
     high = column // pl.Series([2**64], dtype=column.dtype)
-    return _words(column) + np.where(is_wide.to_numpy(), scramble(_words(high)), np.uint64(0))
+    return low_words(column) + np.where(is_wide.to_numpy(), scramble(low_words(high)), np.uint64(0))
 
 
-def _words(integers: pl.Series) -> Hashes:
+def low_words(integers: pl.Series) -> Hashes:
     """The low 64 bits of each, and 0 for a null."""
     if integers.dtype != pl.UInt64:
         integers = integers.cast(pl.Int64, strict=False, wrap_numerical=True)
     return (integers.fill_null(0) if integers.has_nulls() else integers).to_numpy().view(np.uint64)
 
 
-def _decimal_texts(column: pl.Series) -> pl.Series:
+def decimal_texts(column: pl.Series) -> pl.Series:
     """Without trailing zeros, so that no scale changes them."""
     assert isinstance(column.dtype, pl.Decimal)
     texts = column.cast(pl.String)
@@ -50,10 +50,10 @@ def _hash_values(column: pl.Series, version: Version) -> Hashes:
     if column.dtype in (pl.Int128, pl.UInt128) and version.hashes_wide_keys:
         return _hash_wide_integers(column)
     if column.dtype.is_integer():
-        return _words(column)
+        return low_words(column)
     if isinstance(column.dtype, pl.Decimal):
-        column = _decimal_texts(column)
-    return _words(column.cast(_widest(column.dtype), strict=False).hash(1))
+        column = decimal_texts(column)
+    return low_words(column.cast(_widest(column.dtype), strict=False).hash(1))
 
 
 def has_other_forms(dtype: DataType) -> bool:
@@ -81,7 +81,7 @@ def hash_by_value(column: pl.Series, version: Version) -> Hashes:
         usual = floats.cast(pl.Int128, strict=False)
         is_exact = usual.cast(pl.Float64) == floats
     else:
-        usual = _decimal_texts(column).cast(pl.Int128, strict=False)
+        usual = decimal_texts(column).cast(pl.Int128, strict=False)
         is_exact = usual.is_not_null()
     return np.where(is_exact.fill_null(False).to_numpy(), _hash_values(usual, version), hashes)
 

@@ -17,6 +17,8 @@ from drumline.data.operators.work import Part
 from drumline.data.planner.flow import Flow, Input, schema_of
 from drumline.data.planner.query import Query, together
 from drumline.data.planner.subsets import GROWTH, first_partitions
+from drumline.data.versions import Version
+from drumline.errors import PlanError
 from drumline.protocol.store_messages import Keep
 
 ENOUGH_ROWS = 200  # Chance gives so many in the same order twice only if each frame has one or two.
@@ -43,7 +45,7 @@ async def runs_differ(query: Query, key: str, noting: Flow, choice: str, what: s
 
 
 class Copies:
-    """The copies of a function that `share_functions` left apart, since they cut their rows otherwise.
+    """For version 5: the copies of a function that `share_functions` left apart, which cut rows otherwise.
 
     If its values differ from run to run, they all take one copy's rows even so. Only a copy before a split
     never does, since that would move rows between its sides.
@@ -54,7 +56,7 @@ class Copies:
         self._leaders: dict[Plan, Plan] = {}
         self._flows: dict[Plan, asyncio.Future[Flow | None]] = {}
         copies = defaultdict[int | None, list[Plan]](list)
-        for node in walk(plan) if query.version.has_one_value else ():
+        for node in walk(plan) if query.version == Version.V0_5 else ():
             if isinstance(node, MapBatches):
                 copies[node.position].append(node)
         several = [each for each in copies.values() if len(each) > 1]
@@ -94,7 +96,7 @@ def columns_used(plan: Plan, function: Plan) -> Wanted:
 
 
 def _unless_objects(used: Wanted, context: Context, frames: Frames) -> Frames:
-    """Python objects cannot be stored, though later steps may use and drop them. Each use then calls anew."""
+    """Python objects cannot be stored, though later steps may use and drop them."""
     for frame in frames:
         if objects := {name for name, dtype in frame.schema.items() if dtype == pl.Object}:
             if used is None or objects & used or len(objects) == frame.width:
@@ -111,7 +113,13 @@ async def stored_as_it_is(query: Query, key: str, flow: Flow, used: Wanted) -> F
     storable = flow.then(None, partial(_unless_objects, used))
     await query.measure(stage := await query.add_stage(f"{key}.once", storable, sink, "store", pack=False))
     if any(part.layout == _HAS_OBJECTS for part in stage.parts):
-        return flow
+        if query.version.calls_functions_once:
+            raise PlanError(
+                "map_batches: several parts of this query use the function's rows, which must then be "
+                "stored, and a column of Python objects cannot be. Drop it inside the function, or call "
+                "materialize() after the last step that reads it."
+            )
+        return flow  # Each use calls the function anew.
     refs: list[list[BlockRef]] = [[] for _ in range(flow.partitions)]
     for task, name, part in stage.objects():
         refs[task].append(BlockRef(task, name, part))

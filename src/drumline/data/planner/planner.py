@@ -30,14 +30,14 @@ from drumline.data.logical.optimizer import Wanted, node_keys, optimize
 from drumline.data.logical.plan import Plan, consumers, walk
 from drumline.data.logical.properties import may_widen, order_depends_on_sizes, properties
 from drumline.data.logical.selectors import columns_of
-from drumline.data.logical.subsets import ByPlace, KeySplit, Limit, Sample, Validated
+from drumline.data.logical.subsets import ByPlace, KeySplit, Limit, Sample, Split, Validated
 from drumline.data.logical.window_nodes import AcrossRows
 from drumline.data.old_records import OldJoinPlanner, old_node_keys
 from drumline.data.operators import blocks, exchange, expansion, groups, sorting, steps
 from drumline.data.operators.context import Reader, Step
 from drumline.data.operators.joins import RIGHT
 from drumline.data.operators.sums import Sums
-from drumline.data.planner import aggregates, functions, random_split, sizes, split_mixes, subsets
+from drumline.data.planner import aggregates, functions, old_draws, old_splits, sizes, subsets
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks
 from drumline.data.planner.joins import JoinPlanner
 from drumline.data.planner.node import NodePlanner
@@ -70,8 +70,10 @@ async def plan_last_stage(
     query: Query, wanted: Wanted = None, limit: int | None = None, is_kept: bool = False
 ) -> Flow:
     """Runs all that must come before the last stage. With `limit`, only that many first rows matter."""
+    old_splits.check_splits_by_place(query)
+    old_splits.check_short_years(query)
     if query.version.draws_by_values:
-        await random_split.learn_stored_orders(query)
+        await old_draws.learn_stored_orders(query)
     plan = await _in_thread(optimize, query.pinned.plan, wanted, query.version)
     keys = old_node_keys(plan) if query.version.is_old else node_keys(plan)
     uses, flows = consumers(plan), dict[Plan, asyncio.Task[Flow]]()
@@ -99,12 +101,12 @@ async def plan_last_stage(
             types = likely_schema(node.inputs[0], shown)
             if types is None and query.version.learns_schemas:
                 types = await learn_schema(query, f"{keys[node]}.keys", inputs[0]) or pl.Schema()
-            split_mixes.check_key_split(query, node, types)
+            old_splits.check_key_split(query, node, types)
         if isinstance(node, Draw):
             by_values = node.has_unordered_store or not unordered.isdisjoint(walk(node))
             if by_values:
-                random_split.refuse_if_cut_by_order(node, unordered)
-            flow = random_split.with_draws(query, node, keys[node], inputs[0], by_values)
+                old_draws.refuse_if_cut_by_order(node, unordered)
+            flow = old_draws.with_draws(query, node, keys[node], inputs[0], by_values)
         elif isinstance(node, nodes.MapBatches):
             # Slices of a frame with no fixed order have other rows each time, and draws go by frames.
             flow = _call(
@@ -114,7 +116,7 @@ async def plan_last_stage(
             flow = await planner.build(inputs, schema)
         flow = replace(flow, schema=schema, properties=known[node])
         flow = flow if flow.keep_frames else flow.as_blocks(False)
-        if node in before_draws and await random_split.has_no_fixed_order(query, keys[node], flow):
+        if node in before_draws and await old_draws.has_no_fixed_order(query, keys[node], flow):
             unordered.add(node)
         flow = await copies.with_one_value(node, keys[node], flow)
         is_unknown = isinstance(node, nodes.MapBatches) and schema is None and node in needs_types
@@ -137,7 +139,6 @@ async def plan_last_stage(
     for node in walk(plan):
         flows[node] = asyncio.create_task(build(node))
     flow = (await together(list(flows.values())))[-1]
-    split_mixes.check_splits(query, bool(unordered) or any(draw.has_unordered_store for draw in draws))
     return flow if limit is None else flow.then(None, partial(steps.limit, limit))
 
 
@@ -426,12 +427,14 @@ def _call(node: nodes.MapBatches, flow: Flow, rejoins: bool) -> Flow:
 def _by_row(node: Plan, flow: Flow, after: pl.Schema | None, step: Step) -> Flow:
     before = flow.schema
     estimate = flow.estimated_bytes * len(after) // len(before) if before and after else flow.estimated_bytes
+    if isinstance(node, Split):
+        estimate = int(estimate * (node.high - node.low))
     if node.operator == "explode" or (before and after and expansion.adds_lists(before, after)):
         flow = flow.as_blocks(False)  # They may grow without bound, so they are cut.
     return flow.then(
         None if isinstance(node, Project) else node.operator,
         step,
-        unchanged=(after or ()) if isinstance(node, Project | nodes.Filter) else (),
+        unchanged=(after or ()) if isinstance(node, Project | nodes.Filter | Split) else (),
         estimated_bytes=estimate // FILTER_GUESS if isinstance(node, nodes.Filter) else estimate,
         may_grow=flow.may_grow or node.operator in ("explode", "with_columns", "select"),
     )

@@ -7,7 +7,7 @@ import os
 from collections.abc import Callable
 from pathlib import Path
 
-from drumline.protocol.types import LAST_END_VARIABLE, NONCE_VARIABLE, SENT_VARIABLES
+from drumline.protocol.types import LAST_END_VARIABLE, NONCE_VARIABLE, RELEASE_VARIABLE, SENT_VARIABLES
 
 _INCLUDED_VARIABLE = "DRUMLINE_INCLUDED"
 
@@ -36,7 +36,11 @@ def last_end() -> float:
 
 def variable_digests(key: bytes | None = None) -> dict[str, str]:
     """Of those from `submit --env`. A job of release 0.4.0 has no nonce, and the token as their key."""
-    names = set(os.environ.get(SENT_VARIABLES, "").split()) - {LAST_END_VARIABLE, NONCE_VARIABLE}
+    names = set(os.environ.get(SENT_VARIABLES, "").split()) - {
+        LAST_END_VARIABLE,
+        NONCE_VARIABLE,
+        RELEASE_VARIABLE,
+    }
     values = {name: os.fsencode(os.getenv(name, "")) for name in names}
     if key and not os.environ.get(NONCE_VARIABLE):
         return {name: hmac.digest(key, value, "sha256")[:8].hex() for name, value in values.items()}

@@ -1,4 +1,4 @@
-"""Keeps the sides of a `random_split` disjoint when each is made by a query of its own.
+"""Draws a `random_split` without keys as releases up to 0.5.0 did, for their runs and models.
 
 A row's side goes by its place, so a function that gives other rows in each query would put some on both
 sides. Tasks therefore note the rows that they saw, and the driver compares the queries' notes.
