@@ -23,6 +23,7 @@ LEFTOVERS = [
     "_temporary/0/b.csv",
     "_staging/day=1/b.csv",
     ".spark-staging-1/b.csv",
+    "_SUCCESS",
 ]
 LOGS = {
     "_delta_log/0.json": "Delta Lake",

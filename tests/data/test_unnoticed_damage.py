@@ -49,15 +49,11 @@ def test_a_changed_bit_in_a_parquet_file_without_checksums_is_refused(tmp_path):
         read(dl.read_parquet(write(path, damaged)))
 
 
-@not_refused("without ETags, only the size and time are compared")
-def test_a_swapped_object_on_a_store_without_etags_is_refused(s3_store, monkeypatch):
+def test_a_store_without_etags_is_refused(s3_store, monkeypatch):
     monkeypatch.setattr(fake_s3, "_etag", lambda _: "")
     s3_store.objects["a.csv"] = b"n\n1\n"
-    source = dl.read_csv("s3://bucket/a.csv", storage_options=s3_store.options()).plan.source
-    splits = source.splits(source.pin(), 1 << 25)
-    s3_store.objects["a.csv"] = b"n\n2\n"
-    with pytest.raises(dl.DataLostError):
-        list(source.for_executors().read(splits, None, None, Tally()))
+    with pytest.raises(dl.InputError, match="no ETag"):
+        dl.read_csv("s3://bucket/a.csv", storage_options=s3_store.options())
 
 
 @pytest.mark.parametrize(

@@ -4,16 +4,16 @@ import contextlib
 import functools
 import os
 import time
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import Any
 
 from drumline.data.io.destination import Destination, Entry
-from drumline.data.io.folders import is_leftover, is_partition
+from drumline.data.io.folders import is_leftover, may_lie_in_a_table, table_with_log
 from drumline.data.io.s3_client import SCHEME, S3Client
 from drumline.data.io.s3_errors import BadKeysError
 from drumline.data.io.staging import CLOSING, OPEN, VERDICT, Staging, finish_marked
 from drumline.data.io.storage import absolute_path
-from drumline.data.io.written_names import STAGING, marked_by, tag_in, writes_among
+from drumline.data.io.written_names import STAGING, is_partition, marked_by, tag_in, writes_among
 from drumline.errors import Error, PlanError
 from drumline.runtime.context import goes_with_the_job
 
@@ -84,11 +84,8 @@ class Folder:
             for entry in self.destination.entries(self.path, recursive=True)
             if (at := entry.path.find(f"/{STAGING}", len(self.path))) >= 0 and "/" in entry.path[at + 1 :]
         }
-        folder = self.path
-        with contextlib.suppress(PermissionError, BadKeysError):
-            while is_partition(os.path.basename(folder)):
-                above = self.destination.entries(folder := os.path.dirname(folder))
-                found |= {each.path for each in above if os.path.basename(each.path).startswith(STAGING)}
+        above = (each.path for each in self._above(is_partition))
+        found |= {path for path in above if os.path.basename(path).startswith(STAGING)}
         return [Staging(self.destination, path) for path in sorted(found)]
 
     def rivals(self, stagings: list[Staging], own: Staging | None = None) -> list[Staging]:
@@ -102,6 +99,7 @@ class Folder:
 
     def replaced(self, overwrite: bool, own_tags: Collection[str]) -> list[Entry]:
         """The files that the write is to delete. `own_tags` are those of the call's earlier attempts."""
+        self._refuse_table_formats(self.before)
         old = _parquet_files(self.before)
         if not overwrite and (
             len(old) < len(self.before) or any(tag_in(e.path) not in own_tags for e in old)
@@ -111,6 +109,34 @@ class Folder:
             )
         self._refuse_rows_that_stay(self.before)
         return old
+
+    def _refuse_table_formats(self, entries: Iterable[Entry]) -> None:
+        """Their logs would name deleted files, and none of the new ones."""
+        folders = {os.path.dirname(entry.path) for entry in entries}
+        logs = {each for folder in folders for each in self._up_to_this(folder)}
+        logs |= {each.path for each in self._above(may_lie_in_a_table) if each.is_folder}
+        for log in sorted(logs):
+            if table := table_with_log(os.path.basename(log), functools.partial(self._paths_in, log)):
+                raise PlanError(
+                    f"write_parquet: {os.path.dirname(log)} is {table[0]}, as {log} shows, and a write to "
+                    f"{self.name} would damage it. Nothing was written. Write to another folder, and load "
+                    "that with the table's own library."
+                )
+
+    def _up_to_this(self, folder: str) -> Iterator[str]:
+        while len(folder) > len(self.path):
+            yield folder
+            folder = os.path.dirname(folder)
+
+    def _paths_in(self, folder: str) -> list[str]:
+        return [entry.path for entry in self.destination.entries(folder)]
+
+    def _above(self, is_part_of_parent: Callable[[str], bool]) -> Iterator[Entry]:
+        """What lies in the folders above, as far as the user may list them. A link may lead into a table."""
+        for folder in dict.fromkeys([self.path, self.path if self.destination.s3 else self._real(self.path)]):
+            with contextlib.suppress(PermissionError, BadKeysError):
+                while is_part_of_parent(os.path.basename(folder)) and "/" in folder:
+                    yield from self.destination.entries(folder := os.path.dirname(folder))
 
     def _refuse_rows_that_stay(self, entries: Iterable[Entry]) -> None:
         for entry in filter(self._is_read, entries):
@@ -132,6 +158,7 @@ class Folder:
                 f"write_parquet: {self.name} has changed since this write began, as {changed[0]} shows. "
                 "Another program may be writing there. Nothing was written."
             )
+        self._refuse_table_formats(now - before)
         self._refuse_rows_that_stay(now - before)
 
     def _is_read(self, entry: Entry) -> bool:

@@ -2,13 +2,16 @@
 
 import contextlib
 import re
-from collections.abc import Collection, Iterable
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable
 from fnmatch import translate
+from functools import partial
 from posixpath import basename, splitext
 from typing import Literal
 
+from drumline.data.io.s3 import S3Storage
 from drumline.data.io.storage import Contents, DeniedError, File, Storage
-from drumline.data.io.written_names import STAGING, marked_by
+from drumline.data.io.written_names import MARKER, PART, STAGING, is_part, is_partition, marked_by
 from drumline.errors import InputError
 
 Leftovers = Literal["auto", "skip", "read"]  # What to do with data files under doubtful names.
@@ -41,6 +44,7 @@ _TABLES = {
     "_spark_metadata": ("the output of a Spark stream", "Spark"),
     "metadata": ("an Iceberg table", "pl.scan_iceberg(table).sink_parquet(...)"),
 }
+_SIGNS = ".", "_", "metadata", MARKER  # How the names begin that say what state a folder is in.
 
 
 def is_leftover(name: str) -> bool:
@@ -76,8 +80,16 @@ def _is_left_out(folder: str, siblings: Collection[str]) -> bool:
     return False
 
 
-def is_partition(name: str) -> bool:
-    return "=" in name[1:] and not name.startswith(".")
+def table_with_log(name: str, names_in_it: Callable[[], Iterable[str]]) -> tuple[str, str] | None:
+    """The kind of table that keeps its log in a folder of this name, and the tool that exports it."""
+    if name == "metadata" and not any(".metadata.json" in each for each in names_in_it()):
+        return None
+    return _TABLES.get(name)
+
+
+def may_lie_in_a_table(name: str) -> bool:
+    """Whether a folder is a partition, or Iceberg's `data`."""
+    return "=" in name or name == "data"
 
 
 class FolderSearch:
@@ -86,7 +98,9 @@ class FolderSearch:
     def __init__(self, storage: Storage) -> None:
         self._storage = storage
         self._listed: dict[str, Contents] = {}
-        self.markers: list[str] = []  # Of unfinished writes, in the folders that `refuse_tables` has seen.
+        self._narrowed: dict[str, dict[str, Contents]] = defaultdict(dict)  # By how the names begin.
+        self.parts: set[str] = set()  # Of `write_parquet`, in the folders that `refuse_tables` has seen.
+        self.markers: list[str] = []  # Of unfinished writes, likewise.
         self.stagings: list[str] = []  # Likewise.
         self._takes_doubtful = self._met_doubtful = False
 
@@ -140,7 +154,10 @@ class FolderSearch:
         def matches(path: str) -> bool:
             return fits(basename(path)) is not None and (wants_leftovers or self._takes(path))
 
-        files, folders = self._list(folder, is_tree_wanted=part == "**")
+        start = WILDCARD.split(part)[0]
+        # A write's files are counted, so all or none of them are listed.
+        start = PART if start.startswith(PART) else start
+        files, folders = self._list_starting(folder, start) if start else self._list(folder, part == "**")
         if part == "**":
             found, rest = self.matching(folder, rest), pattern
         else:
@@ -150,42 +167,75 @@ class FolderSearch:
                 found += self.matching(below, rest)
         return found
 
-    def refuse_tables(self, files: Iterable[File], root: str) -> None:
+    def refuse_tables(self, files: Iterable[File], root: str, leftovers: Leftovers) -> None:
         """A table's folder keeps replaced and uncommitted files, which only its log tells from live ones."""
         checked: set[str] = set()
         for folder in sorted({_parent(file.path) for file in files}):
             while folder not in checked and (is_partition(name := basename(folder)) or not is_leftover(name)):
                 checked.add(folder)
-                self._refuse_table(folder)
-                # The search may have begun inside the table: in a partition, or in Iceberg's `data`.
-                if len(folder) <= len(root) and "=" not in name and name != "data":
+                self._note_writes(signs := self._signs_in(folder))
+                self._refuse_table(folder, signs)
+                if leftovers != "skip":
+                    self._refuse_unfinished_job(folder, signs)
+                # The search may have begun inside the table.
+                if len(folder) <= len(root) and not may_lie_in_a_table(name):
                     break
                 if (folder := _parent(folder)).endswith(":/"):  # It was a bucket.
                     break
 
     def note_writes_to(self, folder: str) -> None:
         """Or to a table of which it is a partition. The search has found no file there."""
-        self._note_writes(self._list_if_allowed(folder))
+        self._note_writes(self._signs_in(folder))
         if is_partition(basename(folder)):
             self.note_writes_to(_parent(folder))
 
     def _note_writes(self, contents: Contents) -> None:
+        self.parts |= {file.path for file in contents.files if is_part(file.path)}
         self.markers += [file.path for file in contents.files if marked_by(file.path)]
         self.stagings += [path for path in contents.folders if basename(path).startswith(STAGING)]
 
-    def _refuse_table(self, folder: str) -> None:
-        self._note_writes(contents := self._list_if_allowed(folder))
-        for log in contents.folders:
-            if (name := basename(log)) not in _TABLES:
-                continue
-            if name != "metadata" or any(
-                ".metadata.json" in f.path for f in self._list_if_allowed(log).files
-            ):
-                kind, tool = _TABLES[name]
+    def _refuse_table(self, folder: str, signs: Contents) -> None:
+        for log in signs.folders:
+            if table := table_with_log(name := basename(log), partial(self._paths_in, log)):
                 raise InputError(
-                    f"{folder} is {kind}, as its folder {name} shows. Not all of its files hold live rows. "
-                    f"Export the table with {tool}, or pass a list of the files to read."
+                    f"{folder} is {table[0]}, as its folder {name} shows. Not all of its files hold live "
+                    f"rows. Export the table with {table[1]}, or pass a list of the files to read."
                 )
+
+    def _refuse_unfinished_job(self, folder: str, signs: Contents) -> None:
+        """Spark and Hadoop move a job's files out of `_temporary`, and then write `_SUCCESS`."""
+        if (staged := f"{folder}/_temporary") not in signs.folders:
+            return
+        ends = (file.modified_ns for file in signs.files if basename(file.path) == "_SUCCESS")
+        ended_ns, pending = max(ends, default=-1), [staged]
+        while pending:
+            found = self._list_if_allowed(pending.pop())
+            pending += found.folders
+            if late := [file.path for file in found.files if file.modified_ns > ended_ns]:
+                raise InputError(
+                    f"{folder} may lack rows: a Spark or Hadoop job is still writing there, or has failed, "
+                    f"as {late[0]} shows. Wait for the job, or run it again. To read the other files as they "
+                    "are, pass leftovers='skip'."
+                )
+
+    def _paths_in(self, folder: str) -> list[str]:
+        return [file.path for file in self._list_if_allowed(folder).files]
+
+    def _signs_in(self, folder: str) -> Contents:
+        """At least the names that begin with one of `_SIGNS`, and any that the search has listed there."""
+        if folder in self._listed:
+            return self._listed[folder]
+        with contextlib.suppress(DeniedError):
+            return self._list_starting(folder, next(iter(self._narrowed[folder]), MARKER))
+        return Contents([], [])
+
+    def _list_starting(self, folder: str, start: str) -> Contents:
+        """An S3 folder may hold years of files, which come a thousand at a time."""
+        if folder in self._listed or not isinstance(self._storage, S3Storage):
+            return self._list(folder, is_tree_wanted=False)
+        if start not in (known := self._narrowed[folder]):
+            known[start] = self._storage.list_starting(folder, {start, *_SIGNS})
+        return known[start]
 
     def _list_if_allowed(self, folder: str) -> Contents:
         """A user may have no rights to the folders above the input."""

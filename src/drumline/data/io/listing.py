@@ -15,7 +15,7 @@ from drumline.data.io.s3_client import SCHEME
 from drumline.data.io.source import Split
 from drumline.data.io.staging import finish_committed, finish_marked
 from drumline.data.io.storage import File, Inode, Storage, absolute_path
-from drumline.data.io.written_names import incomplete_writes
+from drumline.data.io.written_names import incomplete_writes, shortfalls
 from drumline.errors import InputError, PlanError, ResumeError
 
 Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
@@ -90,6 +90,11 @@ class Listing:
             elif not any(self._finish_write(finish_committed, path) for path in search.stagings):
                 # Part of a write's files may be what was asked for, or what a commit had moved in by then.
                 doubts = incomplete_writes(file.path for file in files if roots)
+                if doubts == last and (lacking := shortfalls(search.parts)):
+                    raise InputError(
+                        f"{lacking[0]}, so it lacks rows. Copy or write the table again. To read only the "
+                        "files that are left, pass a list of them."
+                    )
                 if not doubts or doubts == last:
                     return files, roots
             last = doubts
@@ -124,7 +129,7 @@ class Listing:
             if not found:
                 search.note_writes_to(root)
                 raise _NoFilesError(f"{path}: no file matches." if is_pattern else f"{path}: no such file.")
-            search.refuse_tables(found, root)
+            search.refuse_tables(found, root, self._leftovers)
             files += sorted(found, key=lambda file: file.path)
             roots.add(root)
         return files, roots

@@ -2,9 +2,11 @@
 
 import io
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
+from itertools import chain
 from typing import Any
 
 from drumline.data.io.ranges import RangeReader
@@ -47,6 +49,16 @@ class S3Storage:
                 add(parent).files.extend([item] if name else [])
         return tree
 
+    def list_starting(self, folder: str, starts: Collection[str]) -> Contents:
+        """The folder's own files and folders whose names begin with one of these texts."""
+        with _blamed(folder), ThreadPoolExecutor(len(starts)) as threads:
+            pages = threads.map(lambda start: [*self.client.list(folder, False, start)], starts)
+            items = dict.fromkeys(chain.from_iterable(pages))
+        return Contents(
+            [item for item in items if isinstance(item, File)],
+            [item for item in items if isinstance(item, str)],
+        )
+
     @contextmanager
     def open(self, file: File) -> Iterator[io.BufferedReader]:
         yield io.BufferedReader(RangeReader(partial(self.read, file), file.size), BUFFER_BYTES)
@@ -63,8 +75,13 @@ class S3Storage:
                 if type(error) is S3Error and (found := self.client.find(file.path)) != file:
                     raise changed(file, found) from None
                 raise
-        has_etags = file.version and now.version
-        if now.size != file.size or (now.version != file.version if has_etags else now[:3] != file[:3]):
+        if not now.version:
+            raise InputError(
+                f"{file.path}: the store sends no ETag, so a replaced object could not be told from the "
+                "listed one. Use a store or gateway that sends ETags."
+            )
+        # A file from a saved run's list may have gone since, and has no version then.
+        if now.size != file.size or (now.version != file.version if file.version else now[:3] != file[:3]):
             raise changed(file, now)
         return data
 

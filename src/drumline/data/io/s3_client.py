@@ -22,6 +22,7 @@ SCHEME = "s3://"
 REQUESTS_AT_ONCE = 16
 OUTAGE_S = 15 * 60  # S3 throttles a prefix for minutes while it divides it.
 FIRST_CONTACT_S = 8  # An endpoint that has never answered is probably mistyped.
+FIRST_RETRIES = 3  # However long they take, since one stalled connection outlasts that time.
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.1, 20
 _TELL_AFTER_S = 10
 _SILENCE_S = 10
@@ -51,10 +52,14 @@ class S3Client:
             return None
         return reply and _file(place["Bucket"], place["Key"], reply["ContentLength"], reply)
 
-    def list(self, folder: str, recursive: bool) -> Iterator[File | str]:
-        """Objects, and folders' paths unless `recursive`. A folder's marker is a file that ends in `/`."""
+    def list(self, folder: str, recursive: bool, start: str = "") -> Iterator[File | str]:
+        """Objects whose names begin with `start`, and such folders' paths unless `recursive`.
+
+        A folder's marker is a file that ends in `/`.
+        """
         bucket, key = _place(folder).values()
-        query = {"Bucket": bucket, "Prefix": key and f"{key}/"} | ({} if recursive else {"Delimiter": "/"})
+        prefix = f"{key}/{start}" if key else start
+        query = {"Bucket": bucket, "Prefix": prefix} | ({} if recursive else {"Delimiter": "/"})
         while True:
             page = self._request(lambda s3: s3.list_objects_v2(**query))
             yield from (_file(bucket, item["Key"], item["Size"], item) for item in page.get("Contents", ()))
@@ -124,7 +129,11 @@ class S3Client:
     def _may_retry(self, retries: int, waited_s: float) -> bool:
         if self._settings.max_retries is not None:
             return retries < self._settings.max_retries
-        return waited_s < (OUTAGE_S if self._has_answered and not self._has_given_up else FIRST_CONTACT_S)
+        if self._has_given_up:
+            return waited_s < FIRST_CONTACT_S
+        if self._has_answered:
+            return waited_s < OUTAGE_S
+        return waited_s < FIRST_CONTACT_S or retries < FIRST_RETRIES
 
 
 @lru_cache(maxsize=8)

@@ -1,14 +1,20 @@
-"""The names of the files that `write_parquet` leaves. Each ends with its write's attempt and tag."""
+"""The names of the files that `write_parquet` leaves. Each has its write's attempt and tag."""
 
 import re
 from collections import Counter
 from collections.abc import Iterable
+from posixpath import basename, dirname
 from typing import NamedTuple
 
 STAGING = ".drumline-staging-"
+MARKER = "unfinished-write-"
+PART = "part-"
 MARK_DIGITS = _TAG_DIGITS = 16  # Any marks come before a tag. Before 0.5.0, tags were shorter.
-_MARKER = re.compile(r"/unfinished-write-(\d+)-(\w+)\.parquet$")
-_PART = re.compile(r"/part-\d+-(\d+)(?:-(\d+))?-([0-9a-f]+)\.parquet$")
+_MARKER = re.compile(rf"/{MARKER}(\d+)-(\w+)\.parquet$")
+# Release 0.5.0 added the count of the write's files, and 0.6.0 the count of those in the same folder.
+_PART = re.compile(
+    rf"/{PART}\d+-(?P<attempt>\d+)(?:-(?P<all>\d+)(?:-(?P<here>\d+))?)?-(?P<tag>[0-9a-f]+)\.parquet$"
+)
 
 
 class WriteId(NamedTuple):
@@ -23,10 +29,11 @@ class WriteId(NamedTuple):
 
     @property
     def marker(self) -> str:
-        return f"unfinished-write-{self.attempt}-{self.tag}.parquet"
+        return f"{MARKER}{self.attempt}-{self.tag}.parquet"
 
-    def part(self, index: int, parts: int) -> str:
-        return f"part-{index:0{max(len(str(parts)), 5)}}-{self.attempt}-{parts}-{self.tag}.parquet"
+    def part(self, index: int, parts: int, in_folder: int) -> str:
+        number = f"{index:0{max(len(str(parts)), 5)}}"
+        return f"{PART}{number}-{self.attempt}-{parts}-{in_folder}-{self.tag}.parquet"
 
 
 def marked_by(path: str) -> WriteId | None:
@@ -38,18 +45,22 @@ def is_part(path: str) -> bool:
     return _PART.search(path) is not None
 
 
+def is_partition(name: str) -> bool:
+    return "=" in name[1:] and not name.startswith(".")
+
+
 def tag_in(path: str) -> str:
     return path.removesuffix(".parquet").rpartition("-")[2][-_TAG_DIGITS:]
 
 
 def marks_in(path: str) -> str:
     found = _PART.search(path)
-    return found[3][:-_TAG_DIGITS] if found and len(found[3]) % MARK_DIGITS == 0 else ""
+    return found["tag"][:-_TAG_DIGITS] if found and len(found["tag"]) % MARK_DIGITS == 0 else ""
 
 
 def writes_among(paths: Iterable[str]) -> dict[WriteId, int]:
-    """How many of each write's files are missing from these. Before 0.5.0, names had no count."""
-    counts = Counter(found.groups() for found in map(_PART.search, paths) if found)
+    """How many of each write's files are missing from these."""
+    counts = Counter(found.group("attempt", "all", "tag") for found in map(_PART.search, paths) if found)
     return {
         WriteId(tag, int(attempt)): int(parts or count) - count
         for (attempt, parts, tag), count in counts.items()
@@ -58,3 +69,17 @@ def writes_among(paths: Iterable[str]) -> dict[WriteId, int]:
 
 def incomplete_writes(paths: Iterable[str]) -> dict[WriteId, int]:
     return {write: missing for write, missing in writes_among(paths).items() if missing}
+
+
+def shortfalls(paths: Iterable[str]) -> list[str]:
+    """Says of each folder that lacks some of a write's files how many. A whole partition may be dropped."""
+    counts = Counter[tuple[str, str, int]]()
+    for found in filter(None, map(_PART.search, paths)):
+        folder = dirname(found.string)
+        if wanted := found["here"] or (not is_partition(basename(folder)) and found["all"]):
+            counts[folder, found["tag"], int(wanted)] += 1
+    return [
+        f"{folder} has {count:,} of the {wanted:,} files that write_parquet put there"
+        for (folder, _, wanted), count in sorted(counts.items())
+        if count < wanted
+    ]

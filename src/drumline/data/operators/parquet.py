@@ -4,6 +4,7 @@ import io
 import uuid
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 import polars as pl
 
@@ -11,7 +12,7 @@ from drumline.data.io import parquet_keys
 from drumline.data.io.destination import Destination
 from drumline.data.io.parquet_checksums import with_checksums
 from drumline.data.operators import codec
-from drumline.data.operators.batching import rebatched
+from drumline.data.operators.batching import flat_map, rebatched
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.partitions import by_folder
 from drumline.data.operators.work import Part
@@ -19,6 +20,7 @@ from drumline.data.planner import sizes
 from drumline.errors import Error
 
 GROUP_ROWS = 2**17
+LARGEST_FILE_BYTES = 128 << 20  # Of rows in memory. S3 takes at most 5 GB in one request.
 _SAMPLED_ROWS = 4096
 
 
@@ -68,9 +70,13 @@ class WriteParquet:
     keep_frames: bool
     partition_by: tuple[str, ...] = ()
     notes: Mapping[str, str] | None = None  # Further entries for each footer.
+    may_cut: bool = True  # False for the rows of files that have been cut already.
 
     def __call__(self, context: Context, frames: Frames) -> None:
-        frames = frames if self.keep_frames else rebatched(frames, 2 * sizes.FRAME_BYTES)
+        if not self.keep_frames:
+            frames = rebatched(frames, 2 * sizes.FRAME_BYTES)
+        elif self.may_cut:
+            frames = flat_map(partial(codec.slices, limit_bytes=LARGEST_FILE_BYTES), frames)
         for folder, frame in (each for whole in frames for each in by_folder(whole, self.partition_by)):
             name = f"{uuid.uuid4().hex}.staged"
             try:

@@ -1,0 +1,102 @@
+"""A table that lacks rows is not read, and another format's table is not written over."""
+
+import os
+import shutil
+
+import polars as pl
+import pytest
+
+import drumline as dl
+from drumline.data.io import s3_client
+from drumline.data.operators import parquet
+from tests.data.reading import read, write
+from tests.data.test_folders import LOGS
+
+pytestmark = pytest.mark.usefixtures("connected")
+
+
+@pytest.mark.parametrize("log", LOGS)
+@pytest.mark.parametrize("target", [".", "table", "table/data", "table/data/day=1", "link"])
+def test_another_formats_table_is_not_overwritten(tmp_path, log, target):
+    write(tmp_path / "table" / log, "{}")
+    pl.DataFrame({"n": [1]}).write_parquet(live := tmp_path / "table/data/day=1/a.parquet", mkdir=True)
+    if target == "link":
+        (tmp_path / "link").symlink_to(live.parent)
+    with pytest.raises(dl.PlanError, match=f"table is .*{LOGS[log]}"):
+        dl.range(5).write_parquet(tmp_path / target, overwrite=True)
+    assert os.listdir(live.parent) == ["a.parquet"]
+
+
+def test_a_delta_table_in_s3_is_not_overwritten(s3_store):
+    s3_store.objects |= (table := {"t/_delta_log/0.json": b"{}", "t/day=1/a.parquet": b"PAR1"})
+    for target in "t", "t/day=1":
+        with pytest.raises(dl.PlanError, match="Delta Lake"):
+            dl.range(5).write_parquet(f"s3://b/{target}", overwrite=True, storage_options=s3_store.options())
+    assert s3_store.objects == table
+
+
+@pytest.mark.parametrize("source", ["", "*.parquet", "part-0000*"])
+def test_a_table_that_lacks_a_file_is_refused(tmp_path, source):
+    dl.range(40, blocks=4).write_parquet(tmp_path)
+    assert dl.read_parquet(tmp_path / "part-0000[01]*").count() == 20
+    (files := sorted(tmp_path.glob("*.parquet"))).pop(1).unlink()
+    with pytest.raises(dl.InputError, match="3 of the 4 files"):
+        dl.read_parquet(tmp_path / source)
+    assert dl.read_parquet(files).count() == 30
+
+
+def test_files_are_counted_by_partition(tmp_path):
+    dl.range(60, blocks=2).with_columns(day=pl.col("id") % 3).write_parquet(tmp_path, partition_by="day")
+    shutil.rmtree(tmp_path / "day=0")
+    dl.range(5).write_parquet(tmp_path / "day=1", overwrite=True)
+    assert dl.read_parquet(tmp_path).count() == 25
+    next(tmp_path.glob("day=2/*.parquet")).unlink()
+    with pytest.raises(dl.InputError, match="day=2 has 1 of the 2 files"):
+        dl.read_parquet(tmp_path)
+    assert dl.read_parquet(tmp_path / "day=1").count() == 5
+
+
+def test_a_table_of_0_5_0_is_counted_unless_it_has_partitions(tmp_path):
+    for folder in "plain", "days/day=1":
+        pl.select(n=1).write_parquet(
+            tmp_path / folder / "part-00000-0-2-0123456789abcdef.parquet", mkdir=True
+        )
+    assert dl.read_parquet(tmp_path / "days").count() == 1
+    with pytest.raises(dl.InputError, match="1 of the 2 files"):
+        dl.read_parquet(tmp_path / "plain")
+
+
+@pytest.mark.parametrize("source", ["", "day=1", "*/*.csv"])
+@pytest.mark.parametrize("is_an_append", [False, True])
+def test_unfinished_spark_output_is_refused(tmp_path, source, is_an_append):
+    write(tmp_path / "day=1/part-0.csv", "n\n1\n")
+    write(tmp_path / "_temporary/0/_temporary/attempt_1/day=1/part-1.csv", "n\n2\n")
+    if is_an_append:
+        os.utime(write(tmp_path / "_SUCCESS", ""), (1000, 1000))
+    with pytest.raises(dl.InputError, match="Spark or Hadoop job"):
+        dl.read_csv(tmp_path / source)
+    assert read(dl.read_csv(tmp_path / source, leftovers="skip")).height == 1
+
+
+def test_a_glob_lists_only_its_prefix_and_still_sees_a_tables_log(s3_store):
+    s3_store.objects |= {f"logs/{day}-{n}.csv": b"n\n1\n" for day in ("mon", "tue") for n in range(2)}
+    assert dl.read_csv("s3://b/logs/tue-*.csv", storage_options=s3_store.options()).count() == 2
+    assert not any("logs/mon-".startswith(each.key) for each in s3_store.requests if each.action == "LIST")
+    s3_store.objects["logs/_delta_log/0.json"] = b"{}"
+    with pytest.raises(dl.InputError, match="Delta Lake"):
+        dl.read_csv("s3://b/logs/tue-*.csv", storage_options=s3_store.options())
+
+
+def test_the_first_request_is_repeated_though_it_has_used_up_the_time(s3_store, monkeypatch):
+    monkeypatch.setattr(s3_client, "FIRST_CONTACT_S", 0)
+    monkeypatch.setattr(s3_client, "_answered", set())
+    s3_store.objects["a.csv"] = b"n\n1\n"
+    s3_store.refuse = lambda request: (404, "") if len(s3_store.requests) == 1 else None
+    assert dl.read_csv("s3://b/*.csv", storage_options=s3_store.options()).columns == ["n"]
+
+
+def test_a_functions_large_block_is_cut_into_files(tmp_path):
+    rows = parquet.LARGEST_FILE_BYTES // 8 + 1000
+    dl.range(1).map_batches(lambda _: pl.select(id=pl.int_range(rows))).write_parquet(tmp_path)
+    assert len(list(tmp_path.glob("*.parquet"))) == 2
+    assert dl.read_parquet(tmp_path).count() == rows
