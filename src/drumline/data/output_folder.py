@@ -8,12 +8,12 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import Any
 
 from drumline.data.io.destination import Destination, Entry
-from drumline.data.io.folders import is_leftover, may_lie_in_a_table, table_with_log
+from drumline.data.io.folders import is_leftover, is_partition, may_lie_in_a_table, table_with_log
 from drumline.data.io.s3_client import SCHEME, S3Client
 from drumline.data.io.s3_errors import BadKeysError
 from drumline.data.io.staging import CLOSING, OPEN, VERDICT, Staging, finish_marked
 from drumline.data.io.storage import absolute_path
-from drumline.data.io.written_names import STAGING, is_partition, marked_by, tag_in, writes_among
+from drumline.data.io.written_names import STAGING, marked_by, tag_in, writes_among
 from drumline.errors import Error, PlanError
 from drumline.runtime.context import goes_with_the_job
 

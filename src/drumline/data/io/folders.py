@@ -11,7 +11,7 @@ from typing import Literal
 
 from drumline.data.io.s3 import S3Storage
 from drumline.data.io.storage import Contents, DeniedError, File, Storage
-from drumline.data.io.written_names import MARKER, PART, STAGING, is_part, is_partition, marked_by
+from drumline.data.io.written_names import MARKER, PART, STAGING, is_part, marked_by
 from drumline.errors import InputError
 
 Leftovers = Literal["auto", "skip", "read"]  # What to do with data files under doubtful names.
@@ -78,6 +78,10 @@ def _is_left_out(folder: str, siblings: Collection[str]) -> bool:
             "list of the folders to read, with hive_partitioning=True."
         )
     return False
+
+
+def is_partition(name: str) -> bool:
+    return "=" in name[1:] and not name.startswith(".")
 
 
 def table_with_log(name: str, names_in_it: Callable[[], Iterable[str]]) -> tuple[str, str] | None:

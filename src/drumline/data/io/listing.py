@@ -7,7 +7,7 @@ from typing import Any, NamedTuple, get_args
 import msgspec
 
 from drumline.data.io.destination import Destination
-from drumline.data.io.folders import WILDCARD, FolderSearch, Leftovers
+from drumline.data.io.folders import WILDCARD, FolderSearch, Leftovers, is_partition
 from drumline.data.io.included import as_found, as_pinned
 from drumline.data.io.local import LocalStorage
 from drumline.data.io.s3 import S3Storage
@@ -90,7 +90,7 @@ class Listing:
             elif not any(self._finish_write(finish_committed, path) for path in search.stagings):
                 # Part of a write's files may be what was asked for, or what a commit had moved in by then.
                 doubts = incomplete_writes(file.path for file in files if roots)
-                if doubts == last and (lacking := shortfalls(search.parts)):
+                if doubts == last and (lacking := shortfalls(search.parts, is_partition)):
                     raise InputError(
                         f"{lacking[0]}, so it lacks rows. Copy or write the table again. To read only the "
                         "files that are left, pass a list of them."

@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from posixpath import basename, dirname
 from typing import NamedTuple
 
@@ -45,10 +45,6 @@ def is_part(path: str) -> bool:
     return _PART.search(path) is not None
 
 
-def is_partition(name: str) -> bool:
-    return "=" in name[1:] and not name.startswith(".")
-
-
 def tag_in(path: str) -> str:
     return path.removesuffix(".parquet").rpartition("-")[2][-_TAG_DIGITS:]
 
@@ -71,7 +67,7 @@ def incomplete_writes(paths: Iterable[str]) -> dict[WriteId, int]:
     return {write: missing for write, missing in writes_among(paths).items() if missing}
 
 
-def shortfalls(paths: Iterable[str]) -> list[str]:
+def shortfalls(paths: Iterable[str], is_partition: Callable[[str], bool]) -> list[str]:
     """Says of each folder that lacks some of a write's files how many. A whole partition may be dropped."""
     counts = Counter[tuple[str, str, int]]()
     for found in filter(None, map(_PART.search, paths)):
