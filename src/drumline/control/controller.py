@@ -22,6 +22,7 @@ from drumline.protocol import control_messages as messages
 from drumline.protocol.build import BUILD
 from drumline.protocol.control_messages import Leader, NotLeaderError, Register
 from drumline.protocol.drain_messages import Drain, Vacating
+from drumline.protocol.health_messages import NoteHealth, StillAlive
 from drumline.protocol.node_messages import Assign, CopyArtifact, NoteCommit
 from drumline.protocol.status_messages import GetStatus
 from drumline.rpc.frames import FencedError
@@ -65,6 +66,7 @@ class Controller:
             GetStatus: lambda call, _: outbox.reply(call, self.board.status(self._awaited())),
             Drain: lambda call, request: outbox.reply(call, self._draining.drain(request)),
             Vacating: self._draining.report,
+            NoteHealth: lambda _, note: state.membership.note_health(note),
             messages.ConfirmRecords: self._confirm_records,
         }
         self.backups = Backups(state, stored)
@@ -126,6 +128,9 @@ class Controller:
         """Pings and heartbeats are most of the traffic, and lead to nothing else."""
         if isinstance(request, messages.Heartbeat) and (member := self._membership.by_peer.get(call.peer)):
             return Reply(call, self._membership.hear(member, request))
+        if isinstance(request, StillAlive):
+            self._membership.hear_pulse(request)
+            return Reply(call, None)
         if isinstance(request, messages.FindLeader) and self._is_announced:
             return Reply(call, self._leader())
         return None

@@ -26,6 +26,7 @@ from drumline.protocol import (
     call_messages,
     control_messages,
     drain_messages,
+    health_messages,
     move_messages,
     node_messages,
     status_messages,
@@ -46,6 +47,7 @@ _MESSAGE_MODULES = (
     call_messages,
     control_messages,
     drain_messages,
+    health_messages,
     move_messages,
     status_messages,
 )

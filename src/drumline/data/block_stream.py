@@ -183,6 +183,7 @@ class BlockStream(Query):
             partitions = sum(len(branch.inputs) for branch in flow.branches)
             sink = self._make_sink(flow.keep_frames, self._raw_bytes() // max(1, partitions))
             self._stage = await self.add_stage(LAST, flow, sink, "rows", pack=False)
+            self._stage.is_urgent = True
         except Exception as error:
             self.fail(error)
             raise

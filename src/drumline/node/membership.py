@@ -10,6 +10,7 @@ from typing import Any, Protocol
 
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.node.folder import NodeFolder
+from drumline.node.pulse import Pulse
 from drumline.protocol.control_messages import Heard, Heartbeat, Leader, NotLeaderError, Register
 from drumline.protocol.drain_messages import Drain
 from drumline.protocol.leader_link import LeaderLink
@@ -32,6 +33,7 @@ class Registrant(Protocol):
     def on_registered(self, request: Register, incarnation: int) -> None: ...
     def heartbeat(self) -> Heartbeat: ...
     def on_heartbeat_answered(self, heard: Heard) -> None: ...
+    def on_pulse(self) -> None: ...
 
 
 class Joins:
@@ -61,6 +63,7 @@ class LeaderSession:
         self._has_joined = False
         self._last_refusal = ""
         self._joins, self._tasks = Joins(), BackgroundTasks()
+        self._pulse = Pulse(key, node.on_pulse)
 
     def obey(self, order_type: type[Request[Any]], handler: Callable[[Any], object]) -> None:
         """Handle an order if it comes from the leader that the node follows, in its highest term."""
@@ -99,6 +102,10 @@ class LeaderSession:
 
     async def keep(self) -> None:
         """Runs until cancelled, unless the token or the build is wrong from the start."""
+        with contextlib.closing(self._pulse):
+            await self._keep_linked()
+
+    async def _keep_linked(self) -> None:
         while True:
             self._link = link = LeaderLink(
                 self._controllers, self._key, self._orders, self._register, self._beat
@@ -146,9 +153,11 @@ class LeaderSession:
         self._has_joined, self._last_refusal = True, ""
         self._joins.note(leader.term, time.monotonic())
         self._node.on_registered(request, incarnation)
+        self._pulse.follow(connection.peer_address, request.node.id, incarnation)
 
     async def _beat(self, connection: Connection) -> float:
         """The heartbeat doubles as the link's ping, which halves the idle load on the leader."""
+        self._pulse.note_heartbeat()
         try:
             heard = await connection.call(self._node.heartbeat())
         except (ConnectionLostError, NotLeaderError):
@@ -157,6 +166,7 @@ class LeaderSession:
             log.warning("registering again: %s", error)
             raise ConnectionLostError(str(error)) from None
         self._node.on_heartbeat_answered(heard)
+        self._pulse.rest(heard.rest_s)
         return heard.rest_s
 
     async def _wait_out(self, refusal: str) -> None:

@@ -5,6 +5,7 @@ import contextlib
 import os
 import socket
 import sys
+import threading
 from collections.abc import Sequence
 
 from drumline import linux
@@ -25,6 +26,7 @@ class Wards:
         self._warden: tuple[Process, socket.socket] | None = None
         self._wards: set[Process] = set()
         self._needed_at, self._turn = 0.0, asyncio.Lock()
+        self._closing = threading.Lock()  # So that `renew` never sends on a descriptor that has been reused.
 
     async def prepare(self) -> None:
         """Returns once a warden's timer runs, so that `guard` takes effect at once. Raises `OSError`."""
@@ -55,6 +57,12 @@ class Wards:
         finally:
             os.close(theirs)  # If it was not sent, this kills the process.
 
+    def renew(self) -> None:
+        """From any thread, for a loop that is too busy to do it."""
+        with self._closing, contextlib.suppress(OSError):
+            if warden := self._warden:
+                self._renew(warden[1])
+
     def _release(self, process: Process, lifeline: int) -> None:
         os.close(lifeline)
         self._wards.discard(process)
@@ -64,7 +72,8 @@ class Wards:
         if warden.ended.done() or (not self._wards and self._loop.time() > self._needed_at + IDLE_WARDEN_S):
             if self._warden == (warden, link):
                 self._warden = None
-            return link.close()
+            with self._closing:
+                return link.close()
         with contextlib.suppress(OSError):  # It has just ended.
             self._renew(link)
         self._loop.call_later(WARD_RENEWAL_S, self._keep, warden, link)

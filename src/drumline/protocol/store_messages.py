@@ -4,6 +4,7 @@ An object's name is `job/group/key`. A group is listed, summed or deleted as a w
 objects are deleted when the job ends.
 """
 
+import struct
 from collections.abc import Iterable
 from enum import IntEnum
 from typing import TypeVar
@@ -16,7 +17,8 @@ from drumline.rpc.frames import ConnectionLostError, FencedError, Request
 
 T = TypeVar("T")
 
-SILENT_SOURCE_S = 3.0
+# A store that has a read in its queue says so this often, so a read that only waits is never silent.
+QUEUED_EVERY_S, SILENT_SOURCE_S = 1.0, 3.0
 FULL_DISK_TIMEOUT_S, FULL_DISK_RETRY_S = 20.0, 0.25
 
 
@@ -111,6 +113,14 @@ class CopyObjects(Request[int], id=616):
     is_paced: bool = False  # There is no hurry, and a gang's steps come first.
 
 
+class LostSource(Request[bool], id=618):
+    """From an executor to its program, if a store is silent or hangs up. Returns whether to ask again."""
+
+    source: str
+    reader: str  # The executor's node.
+    failures: int  # Of this read, in a row.
+
+
 # From a `Store` client. Its handles last until it releases them or its first connection closes.
 
 
@@ -193,7 +203,14 @@ class ReadPlace(Request[bytes], id=613):
     length: int
 
 
-# To a store address. The raw bytes follow the reply.
+# To a store address. Any number of `Queued` notices come before the reply. The raw bytes follow it in runs,
+# each after its length. A run of no bytes means that the rest is still queued.
+
+RUN = struct.Struct("<Q")
+
+
+class Queued(Request[None], id=617):
+    """From a store, whose reader should go on waiting."""
 
 
 class ReadRanges(Request[list[int]], id=614):

@@ -8,7 +8,7 @@ from drumline.errors import Error
 from drumline.rpc import frames
 from drumline.rpc.auth import DIAL_TIMEOUT_S, dial
 from drumline.rpc.frames import ConnectionLostError, Header, R, Request
-from drumline.rpc.sockets import receive_exactly
+from drumline.rpc.sockets import receive_frame
 
 
 class Channel:
@@ -62,7 +62,6 @@ class Channel:
 
     def _read_frame(self) -> tuple[Header, bytearray]:
         try:
-            header = frames.parse_header(receive_exactly(self.sock, frames.HEADER.size))
-            return header, receive_exactly(self.sock, header.body_bytes)
+            return receive_frame(self.sock)
         except OSError as error:
             raise ConnectionLostError(str(error)) from None

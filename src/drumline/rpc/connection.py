@@ -90,6 +90,7 @@ class Connection(asyncio.Protocol):
     def __init__(self, routes: Routes | None) -> None:
         self.closed = False
         self.received_bytes = 0
+        self.peer_address = ""  # As it was dialled, if this end did that.
         self._routes = routes or Routes()
         self._cipher: Cipher | None = None
         self._unparsed = bytearray()
@@ -232,7 +233,9 @@ async def adopt(sock: socket.socket, routes: Routes | None = None) -> Connection
 async def connect(
     address: str, key: bytes, routes: Routes | None = None, timeout_s: float | None = DIAL_TIMEOUT_S
 ) -> Connection:
-    return await adopt(await dial_async(address, key, timeout_s), routes)
+    connection = await adopt(await dial_async(address, key, timeout_s), routes)
+    connection.peer_address = address
+    return connection
 
 
 class Server:

@@ -7,6 +7,7 @@ from collections import deque
 
 from drumline.rpc.channel import Channel
 from drumline.rpc.frames import R, Request
+from drumline.rpc.sockets import is_ready_now
 
 MAX_IDLE_SOCKETS = 128
 
@@ -76,6 +77,4 @@ class IdleSockets:
 
 
 def is_readable(sock: socket.socket) -> bool:
-    poller = select.poll()
-    poller.register(sock, select.POLLIN)
-    return bool(poller.poll(0))
+    return is_ready_now(sock, is_sending=False)

@@ -81,6 +81,17 @@ def listen(host: str, port: int) -> socket.socket:
     return tune(listener)
 
 
+async def refuses(address: str, timeout_s: float) -> bool:
+    """Whether it is certain that nothing listens there. A paused process still takes connections."""
+    try:
+        async with asyncio.timeout(timeout_s):
+            _, writer = await asyncio.open_connection(*split_address(address))
+    except (OSError, ValueError) as error:
+        return not isinstance(error, TimeoutError)
+    writer.close()
+    return False
+
+
 def receive_into(sock: socket.socket, target: memoryview) -> None:
     while target:
         if not (count := sock.recv_into(target)):
@@ -92,6 +103,11 @@ def receive_exactly(sock: socket.socket, count: int) -> bytearray:
     data = bytearray(count)
     receive_into(sock, memoryview(data))
     return data
+
+
+def receive_frame(sock: socket.socket) -> tuple[Header, bytearray]:
+    header = parse_header(receive_exactly(sock, HEADER.size))
+    return header, receive_exactly(sock, header.body_bytes)
 
 
 async def scatter_async(
@@ -164,13 +180,19 @@ def _settle(is_ready: asyncio.Future[bool], outcome: bool) -> None:
         is_ready.set_result(outcome)
 
 
+def is_ready_now(sock: socket.socket, is_sending: bool) -> bool:
+    (poller := select.poll()).register(sock, select.POLLOUT if is_sending else select.POLLIN)
+    return bool(poller.poll(0))
+
+
 async def _until_ready(sock: socket.socket, silence_s: float | None, is_sending: bool) -> None:
     loop, fd = asyncio.get_running_loop(), sock.fileno()
     waits = _waits.get(loop) or _waits.setdefault(loop, _Waits(loop))
     waits.add(fd, is_sending, is_ready := loop.create_future())
     timer = None if silence_s is None else loop.call_later(silence_s, _settle, is_ready, False)
     try:
-        if not await is_ready:
+        # A loop that is behind runs its timers first, and must not take its own delay for the peer's silence.
+        if not await is_ready and not is_ready_now(sock, is_sending):
             raise TimeoutError
     finally:
         waits.discard(fd, is_ready)

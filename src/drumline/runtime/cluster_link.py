@@ -13,7 +13,7 @@ from drumline.rpc.connection import Connection, Routes
 from drumline.rpc.frames import ConnectionLostError, Request
 from drumline.rpc.pool import ConnectionPool
 from drumline.rpc.retry import every
-from drumline.rpc.sockets import LOOPBACK, own_host_towards, split_address
+from drumline.rpc.sockets import LOOPBACK, own_host_towards, refuses, split_address
 from drumline.runtime.loop_thread import LoopThread
 
 CONNECT_TIMEOUT_S = 15.0  # Long enough for an election. Refused connections fail sooner.
@@ -79,7 +79,7 @@ class ClusterLink:
             try:
                 await self.leader.wait(REFUSED_TIMEOUT_S)
             except ClusterUnavailableError:
-                if all(await asyncio.gather(*map(_refuses, addresses))):
+                if all(await asyncio.gather(*(refuses(each, REFUSED_TIMEOUT_S) for each in addresses))):
                     raise
         connection = await self.leader.wait(CONNECT_TIMEOUT_S if is_new else None)
         self.spawn(self._watch_cluster(LEADER_TIMEOUT_S if is_new else None))
@@ -132,13 +132,3 @@ class ClusterLink:
                 await self.leader.wait(patience_s)
         except Error as error:
             self.thread.fail(error)
-
-
-async def _refuses(address: str) -> bool:
-    try:
-        async with asyncio.timeout(REFUSED_TIMEOUT_S):
-            _, writer = await asyncio.open_connection(*split_address(address))
-    except (OSError, ValueError) as error:
-        return not isinstance(error, TimeoutError)
-    writer.close()
-    return False

@@ -1,14 +1,36 @@
 """A program's one record of trouble with nodes that the controller counts as alive. No I/O."""
 
+import math
+from collections import Counter
 from collections.abc import Callable, Collection
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 T = TypeVar("T")
 
 # A read may fail once: a pause just short of being declared dead looks the same as a broken link.
 SAME_FAILURE_S = 1.0
-MEMORY_S = 120.0
+MEMORY_S = 30.0  # Of a failed read that has not failed again.
 CRASHES_TO_PASS_OVER, CRASH_MEMORY_S = 2, 600.0
+# Each shunned node adds to the others' load. Past this many, one more is shunned in each `ONE_MORE_S`.
+SHUNNED_SHARE, FEW_SHUNNED, ONE_MORE_S = 0.1, 2, 10.0
+SHUN_S, LONGEST_SHUN_S = 30.0, 480.0  # It doubles each time, so that sick nodes do not just take turns.
+# How long a lost node's outputs are waited for. Nobody waits for a while after one has stayed away.
+RETURN_S, STAYED_AWAY_MEMORY_S = 4.0, 60.0
+
+
+class Trouble(NamedTuple):
+    """Why a node gets no work for now."""
+
+    node: str
+    cause: str  # For the event log.
+    is_unreadable: bool  # Its outputs then count as lost. Otherwise they are read as before.
+    is_silent: bool = False  # It is taken back as soon as it answers.
+    source: str | None = None  # The node that it could not read.
+
+
+class _Failures(NamedTuple):
+    first_at: float
+    last_at: float
 
 
 class NodeHealth:
@@ -20,16 +42,22 @@ class NodeHealth:
 
     def __init__(self) -> None:
         self.unreachable: set[str] = set()  # From this program.
-        self.shunned: set[str] = set()  # Their objects cannot be read, so they are treated as lost for now.
+        self.shunned: dict[str, Trouble] = {}
         self.broken_links: list[tuple[str, str]] = []  # Pairs whose workers could not talk once.
         self.links_down: set[tuple[str, str]] = set()  # Those of them whose nodes still cannot.
         self.on_change: list[Callable[[], None]] = []  # Of the avoided nodes, or of the links that are down.
         self._crashed_at: dict[str, list[float]] = {}
-        self._read_failed_at: dict[tuple[str | None, str], float] = {}
+        self._failed_reads: dict[str, dict[str | None, _Failures]] = {}  # By source, and then by reader.
+        self._times_shunned: Counter[str] = Counter()
+        self._shunned_at = self._stayed_away_at = -math.inf
 
     @property
     def avoided(self) -> set[str]:
-        return self.unreachable | self.shunned | {one for one, other in self.links_down if one == other}
+        cut_off = {one for one, other in self.links_down if one == other}
+        return self.unreachable | set(self.shunned) | cut_off
+
+    def is_unreadable(self, node: str) -> bool:
+        return node in self.shunned and self.shunned[node].is_unreadable
 
     def note_crash(self, node: str, now: float) -> None:
         self._crashed_at[node] = [*self._crashed_at.get(node, ()), now][-CRASHES_TO_PASS_OVER:]
@@ -44,9 +72,6 @@ class NodeHealth:
     def set_reachable(self, node: str, is_reachable: bool) -> None:
         self._set(self.unreachable, node, not is_reachable)
 
-    def set_shunned(self, node: str, is_shunned: bool) -> None:
-        self._set(self.shunned, node, is_shunned)
-
     def set_link_down(self, pair: tuple[str, str], is_down: bool) -> None:
         self._set(self.links_down, pair, is_down)
 
@@ -57,24 +82,71 @@ class NodeHealth:
     def note_death(self, node: str) -> None:
         """A node that returns starts with a clean record."""
         self.set_reachable(node, True)
-        self.set_shunned(node, False)
+        self.take_back(node)
         self._crashed_at.pop(node, None)
+        self._times_shunned.pop(node, None)
 
-    def blame(self, reader: str | None, source: str, shunned: Collection[str], now: float) -> str | None:
-        """Note a failed read, and return the node to avoid, if any. Only executors count as readers."""
-        failed_at = {pair: at for pair, at in self._read_failed_at.items() if now - at < MEMORY_S}
-        self._read_failed_at = failed_at
-        if now - failed_at.setdefault((reader, source), now) < SAME_FAILURE_S:
+    def note_stayed_away(self, now: float) -> None:
+        self._stayed_away_at = now
+
+    def expects_returns(self, now: float) -> bool:
+        """Where machines are being taken away, each wait for one would be lost time."""
+        return now - self._stayed_away_at > STAYED_AWAY_MEMORY_S
+
+    def blame(self, reader: str | None, source: str, now: float) -> Trouble | None:
+        """Note a failed read of a store that this program has just read. Only executors count as readers.
+
+        A read that waits in a store's queue has not failed.
+        """
+        if self.is_unreadable(source) or reader in self.shunned:
             return None
-        if reader is not None and (source in shunned or self._failures(reader) > self._failures(source)):
-            return reader
-        return source
+        known = self._failed_reads.get(source, {}).items()
+        readers = {each: failures for each, failures in known if now - failures.last_at < MEMORY_S}
+        readers[reader] = _Failures(readers[reader].first_at if reader in readers else now, now)
+        self._failed_reads[source] = readers
+        if now - readers[reader].first_at < SAME_FAILURE_S:
+            return None
+        failed = (each[reader] for each in self._failed_reads.values() if reader in each)
+        sources = sum(now - failures.last_at < MEMORY_S for failures in failed)
+        # If one link is cut, the reader's end is given up first, since that loses no output.
+        if reader is not None and reader != source and source not in self.shunned and sources >= len(readers):
+            return Trouble(
+                reader, f"it cannot read node {source}, which the program can", False, source=source
+            )
+        return Trouble(source, "its store answers the program, but its readers keep failing", True)
 
-    def _failures(self, node: str) -> int:
-        return sum(node in pair for pair in self._read_failed_at)
+    def shun(self, trouble: Trouble, nodes: Collection[str], now: float) -> float | None:
+        """Returns for how long, or None if the live `nodes` cannot spare it now."""
+        node = trouble.node
+        if node not in nodes or self.is_unreadable(node):
+            return None
+        if node not in self.shunned:
+            is_many = len(self.shunned) >= max(FEW_SHUNNED, int(len(nodes) * SHUNNED_SHARE))
+            if len(self.shunned) + 1 >= len(nodes) or (is_many and now - self._shunned_at < ONE_MORE_S):
+                return None
+        self.shunned[node], self._shunned_at = trouble, now
+        self._changed()
+        if trouble.is_silent:
+            return 0
+        self._times_shunned[node] += 1
+        return float(min(SHUN_S * 2 ** (self._times_shunned[node] - 1), LONGEST_SHUN_S))
+
+    def cleared_by(self, source: str) -> list[str]:
+        """The nodes that were shunned for failing to read one that has turned out to be at fault."""
+        return [node for node, trouble in self.shunned.items() if trouble.source == source]
+
+    def take_back(self, node: str) -> None:
+        self._failed_reads.pop(node, None)
+        for readers in self._failed_reads.values():
+            readers.pop(node, None)
+        if self.shunned.pop(node, None):
+            self._changed()
 
     def _set(self, among: set[T], item: T, is_in: bool) -> None:
         if is_in != (item in among):
             among ^= {item}
-            for callback in self.on_change:
-                callback()
+            self._changed()
+
+    def _changed(self) -> None:
+        for callback in self.on_change:
+            callback()

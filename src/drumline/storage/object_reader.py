@@ -4,7 +4,7 @@ import contextlib
 import random
 import socket
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from itertools import accumulate
@@ -22,11 +22,10 @@ from drumline.protocol.store_messages import (
     by_source,
 )
 from drumline.rpc.auth import dial
-from drumline.rpc.channel import Channel
-from drumline.rpc.frames import R, Request
+from drumline.rpc.frames import R, Request, request_frame
 from drumline.rpc.idle import IdleSockets
-from drumline.rpc.sockets import receive_into
 from drumline.storage import buckets
+from drumline.storage.answers import receive_bytes, receive_reply
 from drumline.storage.pieces import unpack
 
 K = TypeVar("K")
@@ -35,7 +34,7 @@ Keys = Mapping[str, Sequence[str]]
 REQUESTS_AHEAD = 8
 # Takes an object's name, and gives a way to read it and its size.
 PinObject = Callable[[str], contextlib.AbstractContextManager[tuple[buckets.Read, int]]]
-Asked = tuple[Channel, Callable[[], R]]  # With what waits for the reply.
+Asked = Future[socket.socket]  # Done once the request has been sent.
 
 
 class Found(Struct, gc=False):
@@ -45,19 +44,16 @@ class Found(Struct, gc=False):
     pieces: list[memoryview]
 
 
-@contextlib.contextmanager
-def _blaming(source: str) -> Iterator[None]:
-    try:
-        yield
-    except OSError as error:
-        raise UnreadableError(f"{source} cannot be read: {error}") from None
-
-
 class ObjectReader:
-    """Each read sends one request to each source, and raises `UnreadableError` if one of them fails."""
+    """Each read sends one request to each source, and waits for as long as that has it in its queue.
+
+    It raises `UnreadableError` if a source refuses, or if it is lost and `should_retry` says no.
+    """
 
     def __init__(self, key: bytes) -> None:
         self._key, self._sources, self._random = key, IdleSockets(), random.Random()
+        # Given a source, and how often in a row this read has lost it. What the others have sent is kept.
+        self.should_retry: Callable[[str, int], bool] = lambda source, failures: False
 
     def close(self) -> None:
         self._sources.close()
@@ -94,7 +90,7 @@ class ObjectReader:
         self,
         wanted: Mapping[str, Sequence[K]],
         request_for: Callable[[list[K]], Request[R]],
-        receive: Callable[[Channel, R], list[T]],
+        receive: Callable[[socket.socket, R], list[T]],
         in_place: Callable[[PinObject, K], T] | None = None,
     ) -> dict[K, T]:
         found: dict[K, T] = {}
@@ -105,52 +101,65 @@ class ObjectReader:
             elif keys:
                 sources.append(source)
         self._random.shuffle(sources)  # Otherwise all reducers would ask the same node at the same time.
-        asked: deque[tuple[str, Future[Asked[R]]]] = deque()
+        asked: deque[tuple[str, Request[R], Asked]] = deque()
         dialers = ThreadPoolExecutor(REQUESTS_AHEAD)  # It starts threads only if there is a store to dial.
+        failures = 0
         try:
             while sources or asked:
                 while sources and len(asked) < REQUESTS_AHEAD:
-                    source = sources.pop()
-                    asked.append((source, self._ask(source, request_for(list(wanted[source])), dialers)))
-                source, asking = asked[0]
-                with _blaming(source):
-                    channel, reply = asking.result()
-                    values = receive(channel, reply())
+                    request = request_for(list(wanted[source := sources.pop()]))
+                    asked.append((source, request, self._ask(source, request, dialers)))
+                source, request, asking = asked[0]
+                try:
+                    values = receive(sock := asking.result(), receive_reply(sock, request))
+                except OSError as error:
+                    _hang_up(asking)  # So the store drops the request.
+                    if not self.should_retry(source, failures := failures + 1):
+                        raise UnreadableError(f"{source} cannot be read: {error}") from None
+                    asked[0] = source, request, self._ask(source, request, dialers)
+                    continue
                 found.update(zip(wanted[source], values, strict=True))
                 asked.popleft()
-                self._sources.give(source, channel.sock)
+                self._sources.give(source, sock)
+                failures = 0
         finally:
             dialers.shutdown(wait=False)
-            for _, asking in asked:
+            for _, _, asking in asked:
                 asking.add_done_callback(_hang_up)
         return found
 
-    def _ask(self, source: str, request: Request[R], dialers: ThreadPoolExecutor) -> Future[Asked[R]]:
+    def _ask(self, source: str, request: Request[R], dialers: ThreadPoolExecutor) -> Asked:
         """A dial takes three round trips, so dials overlap as requests do."""
         if (sock := self._sources.take(source)) is None:
             return dialers.submit(lambda: _begin(dial(source, self._key, SILENT_SOURCE_S), request))
-        asking: Future[Asked[R]] = Future()
-        with _blaming(source):
+        asking: Asked = Future()
+        try:
             asking.set_result(_begin(sock, request))
+        except OSError as error:
+            asking.set_exception(error)
         return asking
 
 
-def _begin(sock: socket.socket, request: Request[R]) -> Asked[R]:
-    sock.settimeout(SILENT_SOURCE_S)
-    channel = Channel(sock)
-    return channel, partial(channel.finish, type(request), channel.begin(request))
+def _begin(sock: socket.socket, request: Request[R]) -> socket.socket:
+    try:
+        sock.settimeout(SILENT_SOURCE_S)
+        sock.sendall(request_frame(request, 1))
+    except OSError:
+        sock.close()
+        raise
+    return sock
 
 
-def _hang_up(asking: Future[Asked[R]]) -> None:
+def _hang_up(asking: Asked) -> None:
     if not asking.exception():
-        asking.result()[0].close()
+        asking.result().close()
 
 
-def _receive(channel: Channel, lengths: list[int]) -> list[memoryview]:
-    receive_into(channel.sock, data := np.empty(sum(lengths), np.uint8).data)
+def _receive(sock: socket.socket, lengths: list[int]) -> list[memoryview]:
+    receive_bytes(sock, data := np.empty(sum(lengths), np.uint8).data)
     return [data[end - length : end] for end, length in zip(accumulate(lengths), lengths, strict=True)]
 
 
-def _receive_pieces(channel: Channel, indexes: list[bytes]) -> list[Found]:
-    data = _receive(channel, [buckets.data_range(entries)[1] for entries in indexes])
+def _receive_pieces(sock: socket.socket, indexes: list[bytes]) -> list[Found]:
+    data = _receive(sock, [buckets.data_range(entries)[1] for entries in indexes])
     return list(map(Found, indexes, map(unpack, indexes, data)))

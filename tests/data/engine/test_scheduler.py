@@ -11,7 +11,6 @@ from drumline.data.scheduler import scheduler as s
 from drumline.data.scheduler.stage import Needs, Stage
 from drumline.data.scheduler.stragglers import OVERDUE_S
 from drumline.errors import DataLostError, WorkerCrashedError
-from drumline.runtime.node_health import NodeHealth
 
 
 def output(digest="same"):
@@ -233,19 +232,6 @@ def test_any_faults_end_with_the_demand_met_and_no_slot_held(seed):
     scheduler.tick(world.now + 2 * s.IDLE_S)
     world.decide()
     assert scheduler.executors_wanted == 0 and not world.node_of
-
-
-def test_a_reader_that_is_cut_off_is_blamed_rather_than_all_its_sources():
-    suspicion = NodeHealth()
-    assert suspicion.blame("reader", "a", set(), now=0) is None
-    assert suspicion.blame("reader", "b", set(), now=0) is None
-    assert suspicion.blame("reader", "a", set(), now=3) == "reader"
-
-
-def test_a_source_that_nobody_can_read_is_blamed():
-    suspicion = NodeHealth()
-    assert [suspicion.blame(reader, "source", set(), now=0) for reader in "ab"] == [None, None]
-    assert suspicion.blame("a", "source", set(), now=3) == "source"
 
 
 def time_to_finish(seconds_on, width=128):

@@ -20,7 +20,7 @@ from drumline.data.operators.steps import Fused, Operation, aggregate
 from drumline.data.planner import sizes
 from drumline.data.planner.aggregates import recombining
 from drumline.data.scheduler.locations import ShuffleLocations
-from drumline.data.scheduler.stage import Stage
+from drumline.data.scheduler.stage import Span, Stage
 from drumline.data.versions import CURRENT
 from drumline.storage.object_reader import Found
 from tests.data.engine.test_recovery import COLLECTED, PRELUDE, TRAINED, go, scans
@@ -60,7 +60,9 @@ def test_no_table_is_left_behind_by_a_query_that_ends_before_it_is_stored():
         calls.append(arguments)
 
     async def publish():
-        table = tables.of_table(stage, SimpleNamespace(store_table=SimpleNamespace(remote=call)), "a")
+        table = tables.of_table(
+            Span(stage, range(0)), SimpleNamespace(store_table=SimpleNamespace(remote=call)), "a"
+        )
         tables.forget_stage(stage)
         return await table
 

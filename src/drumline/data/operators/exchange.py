@@ -164,6 +164,12 @@ class BucketRange(Struct, frozen=True, array_like=True, gc=False):
     share: int = 0  # A hot range can be shared out by map.
     shares: int = 1
 
+    @property
+    def own_maps(self) -> tuple[int, int]:
+        """The start and stop of those that this share reads."""
+        first, count = self.maps[0], self.maps[1] - self.maps[0]
+        return first + count * self.share // self.shares, first + count * (self.share + 1) // self.shares
+
     def shared_out(self, shares: int) -> "list[BucketRange]":
         return [BucketRange(self.start, self.stop, self.size, self.maps, at, shares) for at in range(shares)]
 
@@ -223,9 +229,7 @@ class Shuffled:
 
     def share(self, context: Context, wanted: BucketRange) -> ReducerInput:
         locations = context.shared(self.group, partial(Locations.load, self.group))
-        first, last = wanted.maps
-        maps = (first + (last - first) * (wanted.share + end) // wanted.shares for end in (0, 1))
-        outputs, is_partial = locations.cut(*maps), wanted.shares > 1
+        outputs, is_partial = locations.cut(*wanted.own_maps), wanted.shares > 1
         return ReducerInput(context, self.schema, outputs, wanted.start, wanted.stop, wanted.size, is_partial)
 
     def read(self, context: Context, wanted: BucketRange) -> Frames:

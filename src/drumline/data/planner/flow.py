@@ -16,7 +16,7 @@ from drumline.data.operators.context import Reader, Step
 from drumline.data.operators.expansion import Expand
 from drumline.data.operators.steps import Fused, Operation
 from drumline.data.planner import sizes
-from drumline.data.scheduler.stage import Site, Stage, TaskId
+from drumline.data.scheduler.stage import Site, Span, Stage, TaskId
 
 WIDENING = 8  # Times a block's own size.
 
@@ -28,6 +28,7 @@ class Input(NamedTuple):
     size: int
     tasks: Sequence[TaskId] = ()
     site: Site | None = None
+    spans: Sequence[Span] = ()  # For some of its branch's `whole` stages: all that it reads of them.
 
 
 @dataclass(frozen=True)

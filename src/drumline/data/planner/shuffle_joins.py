@@ -65,7 +65,11 @@ class _Reducers:
             branches = [self._pairs(skewed, task_bytes), *self._by_presence(list(skewed), counts)]
         # Without any run, an empty one gives the columns.
         plain = [run for run in runs if run not in skewed] or [range(0)]
-        inputs = [Input(pair, _bytes_of(*pair)) for run in plain for pair in self._shared_out(run)]
+        inputs = [
+            Input(pair, _bytes_of(*pair), spans=list(map(Shuffle.span_of, self.shuffles, pair)))
+            for run in plain
+            for pair in self._shared_out(run)
+        ]
         branches.append(
             Branch(joins.ShuffleJoin(self.spec, self.sides), inputs, whole=_stages(self.shuffles))
         )

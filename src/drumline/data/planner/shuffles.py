@@ -4,6 +4,7 @@ One pass makes a piece for each map and reducer. With two, maps write at most `M
 each task of the second pass splits one bucket of a run of maps. Rows keep their order in both.
 """
 
+import bisect
 import itertools
 import statistics
 from collections.abc import Iterable, Sequence
@@ -19,7 +20,7 @@ from drumline.data.operators.exchange import BucketRange, Route, Shuffled
 from drumline.data.planner import sizes
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks, schema_of
 from drumline.data.planner.query import Query, together
-from drumline.data.scheduler.stage import Site, Stage
+from drumline.data.scheduler.stage import Site, Span, Stage
 
 
 @dataclass(frozen=True)
@@ -32,6 +33,7 @@ class Shuffle:
     # Each run of `span` buckets lies only in the map outputs between two of these positions.
     map_bounds: list[int]
     span: int
+    task_bounds: list[int]  # The position of each task's first map output, and then their count.
     sites: Sequence[Site] = ()  # After a second pass: where each such run was written.
 
     @property
@@ -47,16 +49,25 @@ class Shuffle:
         maps = self.map_bounds[run.start // self.span], self.map_bounds[sizes.ceil_div(run.stop, self.span)]
         return BucketRange(run.start, run.stop, sum(self.bucket_sizes[run.start : run.stop]), maps)
 
+    def span_of(self, wanted: BucketRange) -> Span:
+        """The tasks whose outputs a reader of the range asks for."""
+        first, last = wanted.own_maps
+        start = bisect.bisect_right(self.task_bounds, first) - 1
+        return Span(self.stage, range(start, bisect.bisect_left(self.task_bounds, last)))
+
     def reduce(self, runs: Iterable[range], keys: exchange.Keys, reader_of: Any) -> Flow:
         """A partition for each run of buckets."""
         if self.schema is None:
             return StoredBlocks(self.stage, None, keep_frames=False).as_one()
         reader: Reader = reader_of(Shuffled(self.stage.group, self.schema, keys))
         inputs = [
-            Input(wanted, wanted.size, site=self.sites[wanted.start // self.span] if self.sites else None)
+            Input(wanted, wanted.size, site=self._site_of(wanted), spans=[self.span_of(wanted)])
             for wanted in map(self.range_of, runs)
         ]
         return Flow((Branch(reader, inputs, whole=(self.stage,)),), (), self.size)
+
+    def _site_of(self, wanted: BucketRange) -> Site | None:
+        return self.sites[wanted.start // self.span] if self.sites else None
 
 
 @dataclass(frozen=True)
@@ -125,7 +136,7 @@ class ShufflePlanner:
         # One node splits a bucket and then reduces it, so that the rows cross the network only once.
         sites = [Site() for _ in tasks]
         inputs = [
-            Input(part, part.size // shares, site=sites[bucket])
+            Input(part, part.size // shares, site=sites[bucket], spans=[first.span_of(part)])
             for bucket, shares in enumerate(tasks)
             for part in first.range_of(range(bucket, bucket + 1)).shared_out(shares)
         ]
@@ -149,7 +160,7 @@ class ShufflePlanner:
         self.query.release_inputs(stage)
         objects = [0, *itertools.accumulate(sum(part.size > 0 for part in each.parts) for each in outputs)]
         bounds = [objects[task] for task in itertools.accumulate(tasks, initial=0)]
-        return Shuffle(stage, schema_of(stage), bucket_sizes, bounds, span)
+        return Shuffle(stage, schema_of(stage), bucket_sizes, bounds, span, objects)
 
 
 def total_sizes(shuffles: Sequence[Shuffle]) -> list[int]:

@@ -193,7 +193,7 @@ class Engine:
         """Runs an executor on the lease, until it ends."""
         started_on = await self.session.live_node(lease.node)
         try:
-            actor = _Executor.options(lease=lease).remote()
+            actor = _Executor.options(lease=lease).remote(self.session.address)
             await actor.ready.remote()
         except Error as error:
             self._starting.pop(lease.id, None)
@@ -205,7 +205,7 @@ class Engine:
         self._failed_starts = 0
         node = self.session.nodes.get(lease.node)
         is_wanted = self._starting.pop(lease.id, None) is not None
-        if not (is_wanted and node and node == started_on) or not self.stores.is_in_use(node.id):
+        if not (is_wanted and node and node == started_on) or node.id in self.session.health.shunned:
             return self._leases.release(lease)
         self._workers[lease.id] = _Worker(actor, lease, node)
         self.scheduler.executor_started(lease.id, lease.node, time.monotonic())
@@ -236,9 +236,9 @@ class Engine:
             if side.is_broadcast
         }
         tables = {
-            side.group: self._locations.of_table(side, worker.actor, worker.node.store_address)
-            for side in needs.whole
-            if not side.is_broadcast
+            span.stage.group: self._locations.of_table(span, worker.actor, worker.node.store_address)
+            for span in needs.all_spans()
+            if not span.stage.is_broadcast
         }
         return Task(work.stage.group, index, work.partitions[index], holders, shared), tables
 
@@ -250,9 +250,7 @@ class Engine:
             for task, tables in located:
                 for group, table in tables.items():
                     if (location := await asyncio.shield(table)) is None:
-                        raise ConnectionLostError(
-                            "a location table was lost or outdated before it was stored"
-                        )
+                        raise ConnectionLostError("a location table was lost before it was stored")
                     task.shared[group] = location
             forget = [group for group in worker.programs if group not in self._work]
             program = None if worker.programs.get(own) is work.program else work.program

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import msgspec
 
 from drumline.data.operators.work import SharedObject, Table
-from drumline.data.scheduler.stage import Stage
+from drumline.data.scheduler.stage import Span, Stage
 from drumline.data.scheduler.stores import Stores
 from drumline.errors import ActorDiedError
 from drumline.rpc.background import BackgroundTasks
@@ -25,7 +25,7 @@ class _Published(NamedTuple):
 
 
 class ShuffleLocations:
-    """Tells each task where to fetch these objects, and stores a new table whenever map outputs move."""
+    """Tells each task where to fetch these objects, and stores a new table when its inputs have moved."""
 
     def __init__(self, stores: Stores, attempt: int) -> None:
         self._stores, self._attempt, self._tasks = stores, attempt, BackgroundTasks()
@@ -52,14 +52,14 @@ class ShuffleLocations:
                 nodes.insert(0, told[at])
         return SharedObject(f"{side.group}/{key}", tuple(map(self._stores.address, nodes)))
 
-    def of_table(self, stage: Stage, reader: ActorHandle, source: str) -> asyncio.Task[SharedObject | None]:
+    def of_table(self, span: Span, reader: ActorHandle, source: str) -> asyncio.Task[SharedObject | None]:
         """The first executor to need a version stores it on its own node. None means to ask again."""
-        table = self._tables.get(stage)
-        if table is None or table.version != stage.version or _has_failed(table.location):
+        table = self._tables.get(stage := span.stage)
+        if table is None or _has_moved(span, table.version) or _has_failed(table.location):
             name = f"{stage.group}/table.{self._attempt}.{next(self._serials)}"
             location = SharedObject(name, (source,))
             storing = self._tasks.spawn(
-                self._publish(stage, stage.version, reader, location), is_awaited=True
+                self._publish(stage, self._encode(stage), reader, location), is_awaited=True
             )
             table = self._tables[stage] = _Published(stage.version, source, storing)
         return table.location
@@ -72,26 +72,35 @@ class ShuffleLocations:
         self._told.pop(stage, None)
 
     async def _publish(
-        self, stage: Stage, version: int, executor: ActorHandle, location: SharedObject
+        self, stage: Stage, table: bytes, executor: ActorHandle, location: SharedObject
     ) -> SharedObject | None:
-        if stage.version != version or stage not in self._tables:  # If closed, nobody would delete it.
+        if stage not in self._tables:  # If closed, nobody would delete it.
             return None
         try:
-            await executor.store_table.remote(location.name, self._encode(stage))
+            await executor.store_table.remote(location.name, table)
         except (ActorDiedError, ConnectionLostError):
             return None
         return location
 
     def _encode(self, stage: Stage) -> bytes:
-        sources: dict[str, int] = {}
+        """A lost output keeps its place, since tasks find theirs by position. None that runs reads it."""
+        sources: dict[str | None, int] = {}
         schemas: dict[bytes, int] = {}
         objects = [
-            (key, sources.setdefault(holder, len(sources)), schemas.setdefault(part.schema, len(schemas)))
+            (
+                key,
+                sources.setdefault(stage.holders[task], len(sources)),
+                schemas.setdefault(part.schema, len(schemas)),
+            )
             for task, key, part in stage.objects()
-            if (holder := stage.holders[task])
         ]
-        addresses = list(map(self._stores.address, sources))
+        addresses = [self._stores.address(holder) if holder else "" for holder in sources]
         return msgspec.msgpack.encode(Table(addresses, list(schemas), objects))
+
+
+def _has_moved(span: Span, version: int) -> bool:
+    stage, tasks = span
+    return stage.version > version and max(stage.moved_at[tasks.start : tasks.stop], default=0) > version
 
 
 def _has_failed(storing: asyncio.Task[SharedObject | None]) -> bool:

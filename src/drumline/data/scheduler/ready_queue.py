@@ -6,7 +6,7 @@ from collections import defaultdict, deque
 from collections.abc import Container, Hashable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
-from drumline.data.scheduler.stage import Site, Stage, TaskId
+from drumline.data.scheduler.stage import Site, Span, Stage, TaskId
 
 
 @dataclass(order=True, slots=True)
@@ -25,14 +25,20 @@ class ReadyQueue:
     """
 
     def __init__(
-        self, demands: Mapping[Hashable, tuple[Stage, Sequence[int]]], running: Container[TaskId], window: int
+        self,
+        demands: Mapping[Hashable, tuple[Stage, Sequence[int]]],
+        running: Container[TaskId],
+        window: int,
+        awaited: Container[TaskId] = (),
     ) -> None:
+        """The `awaited` outputs may yet come back, so neither they nor their inputs are made."""
         self.failed: dict[Hashable, BaseException] = {}  # Demands that need a stage which has failed.
         self.waiting = 0  # Tasks that have not started, ready or not.
-        self._running, self._window = running, window
+        self._running, self._awaited, self._window = running, awaited, window
         self._cursors = deque((owner, stage, iter(tasks)) for owner, (stage, tasks) in demands.items())
-        self._seen: set[TaskId | Stage] = set()
-        self._blocked: dict[TaskId | Stage, list[_Entry]] = defaultdict(list)
+        self._seen: set[TaskId | Span] = set()
+        self._blocked: dict[TaskId | Span, list[_Entry]] = defaultdict(list)
+        self._gaps: dict[Stage, dict[Span, int]] = defaultdict(dict)  # How many outputs each blocker lacks.
         self._ranks = itertools.count()
         self._ready_count = 0
         self._ready: list[_Entry] = []
@@ -80,8 +86,12 @@ class ReadyQueue:
 
     def made(self, stage: Stage, task: int) -> None:
         unblocked = self._blocked.pop((stage, task), [])
-        if not stage.missing:
-            unblocked += self._blocked.pop(stage, [])
+        gaps = self._gaps.get(stage, {})
+        for span in [span for span in gaps if task in span.tasks]:
+            gaps[span] -= 1
+            if not gaps[span]:
+                del gaps[span]
+                unblocked += self._blocked.pop(span)
         for entry in unblocked:
             entry.blockers -= 1
             if not entry.blockers:
@@ -104,24 +114,26 @@ class ReadyQueue:
                     self._add(task)
             elif needed[0].failure is not None:
                 return needed[0].failure
-            elif needed not in self._seen and needed not in self._running:
+            elif needed not in self._seen and needed not in self._running and needed not in self._awaited:
                 self._seen.add(needed)
                 stack.append((needed, self._missing_inputs(needed)))
         return None
 
     def _missing_inputs(self, task: TaskId) -> Iterator[TaskId]:
         for blocker in blockers_of(task):
-            if not isinstance(blocker, Stage):
+            if not isinstance(blocker, Span):
                 yield blocker
             elif blocker not in self._seen:
                 self._seen.add(blocker)
-                yield from ((blocker, index) for index in sorted(blocker.missing))
+                yield from ((blocker.stage, index) for index in sorted(blocker.missing()))
 
     def _add(self, task: TaskId) -> None:
         blockers = blockers_of(task)
         entry = _Entry(next(self._ranks), task, len(blockers))
         self.waiting += 1
         for blocker in blockers:
+            if isinstance(blocker, Span) and blocker not in self._blocked:
+                self._gaps[blocker.stage][blocker] = len(list(blocker.missing()))
             self._blocked[blocker].append(entry)
         if not blockers:
             self._queue(entry)
@@ -137,9 +149,10 @@ class ReadyQueue:
         heapq.heappush(self._ready_near[near], entry)
 
 
-def blockers_of(task: TaskId) -> list[TaskId | Stage]:
+def blockers_of(task: TaskId) -> list[TaskId | Span]:
     needs = task[0].needs[task[1]]
+    spans = needs.all_spans() if any(stage.missing for stage in needs.whole) else ()
     return [
         *(needed for needed in needs.tasks if needed[1] in needed[0].missing),
-        *(stage for stage in needs.whole if stage.missing),
+        *(span for span in spans if next(span.missing(), None) is not None),
     ]

@@ -90,6 +90,7 @@ class Scheduler:
         self._running: Counter[str] = Counter()  # Attempts, by node.
         self._held_back = 0  # Idle executors whose nodes have no room.
         self._overdue: list[TaskId] = []
+        self._awaited: dict[str, set[TaskId]] = {}  # By lost node: the outputs that it may bring back.
         self._changed: dict[Stage, list[int]] = defaultdict(list)
         self._effects: list[Effect] = []
 
@@ -224,16 +225,26 @@ class Scheduler:
             (stage, task) for stage in stages for task, holder in enumerate(stage.holders) if holder == node
         ]
 
-    def node_lost(self, node: str) -> None:
+    def node_lost(self, node: str, is_awaited: bool = False) -> None:
+        """If it `is_awaited`, its outputs are made again only after `stop_awaiting`, or for a gang."""
         self._stragglers.forget(node)
         for stage in self._stages:
             if node in stage.copies:
                 stage.copies.remove(node)
         self.seconds_lost(node)
-        self.outputs_lost(node, self.held_by(node))
+        self.outputs_lost(node, held := self.held_by(node))
+        if is_awaited and held:
+            self._awaited.setdefault(node, set()).update(held)
+        self.stop_executors_on(node)
+        self._queue = None
+
+    def stop_awaiting(self, node: str) -> None:
+        if self._awaited.pop(node, None):
+            self._queue = None
+
+    def stop_executors_on(self, node: str) -> None:
         for executor in [name for name, state in self._executors.items() if state.node == node]:
             self._stop(executor)
-        self._queue = None
 
     def seconds_lost(self, node: str, unless_held_by: Collection[str] = ()) -> None:
         for stage in self._stages:
@@ -280,7 +291,7 @@ class Scheduler:
     @property
     def is_idle(self) -> bool:
         """As of the last `decide`."""
-        return not self._attempts and self._queue is not None and not self._queue.waiting
+        return not (self._attempts or self._awaited) and self._queue is not None and not self._queue.waiting
 
     @property
     def has_executors(self) -> bool:
@@ -359,13 +370,18 @@ class Scheduler:
 
     def _current_queue(self) -> ReadyQueue:
         while True:
-            self._queue = queue = self._queue or ReadyQueue(self._demands, self._attempts, 2 * self.slots)
+            self._queue = queue = self._queue or self._new_queue()
             queue.fill()
             if not queue.failed:
                 return queue
             for owner, error in queue.failed.items():
                 self._effects.append(Failed(owner, error))
                 self.withdraw(owner)
+
+    def _new_queue(self) -> ReadyQueue:
+        is_urgent = any(stage.is_urgent for stage, _ in self._demands.values())
+        awaited = () if is_urgent else set().union(*self._awaited.values())
+        return ReadyQueue(self._demands, self._attempts, 2 * self.slots, awaited)
 
     def _policy_in_force(self) -> PlacementPolicy | None:
         """A policy leaves executors idle, so it applies only while no other demand has work for them."""

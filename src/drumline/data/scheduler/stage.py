@@ -21,10 +21,30 @@ class Site:
     node: str | None = None
 
 
+class Span(NamedTuple):
+    """The outputs of a run of a stage's tasks."""
+
+    stage: "Stage"
+    tasks: range
+
+    def missing(self) -> Iterator[int]:
+        """In no order."""
+        missing = self.stage.missing
+        if len(missing) < len(self.tasks):
+            return filter(self.tasks.__contains__, missing)
+        return filter(missing.__contains__, self.tasks)
+
+
 class Needs(NamedTuple):
     whole: Sequence["Stage"] = ()  # Shuffles and broadcast sides.
     tasks: Sequence[tuple["Stage", int]] = ()
     site: Site | None = None
+    spans: Sequence[Span] = ()  # For some of `whole`: the only outputs that can have the task's buckets.
+
+    def all_spans(self) -> list[Span]:
+        """One for each of `whole`."""
+        known = {span.stage: span for span in self.spans}
+        return [known.get(stage) or Span(stage, range(len(stage.needs))) for stage in self.whole]
 
 
 class Stage:
@@ -46,6 +66,8 @@ class Stage:
         self.seconds: dict[int, str] = {}  # By task: another node that has its objects.
         self.visited: set[str] = set()  # Nodes that may hold objects of the group.
         self.version = 0  # Rises whenever a holder changes.
+        self.moved_at = array("q", [0]) * len(needs)  # By task: the version since which it has its holder.
+        self.is_urgent = False  # A gang reads it, and cannot wait to see whether a lost node returns.
         self.failure: BaseException | None = None
         self.durations: deque[float] = deque(maxlen=31)
         self.crashes: dict[int, int] = {}
@@ -90,7 +112,7 @@ class Stage:
             self.bytes_on[self.holders[task] or NOWHERE] -= output.size
             self.bytes_on[holder or NOWHERE] += output.size
         self.holders[task] = holder
-        self.version += 1
+        self.version = self.moved_at[task] = self.version + 1
         if holder is None:
             self.missing.add(task)
         else:

@@ -2,41 +2,41 @@
 
 import asyncio
 import contextlib
-import math
-import time
 from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Any
 
 import msgspec
 
 from drumline.data.operators.work import Output, Receipt
+from drumline.data.scheduler.absences import Absences
 from drumline.data.scheduler.scheduler import Scheduler
 from drumline.data.scheduler.stage import Stage
 from drumline.errors import Error
+from drumline.protocol.node_messages import Echo
 from drumline.protocol.store_messages import (
     SILENT_SOURCE_S,
     CopyObjects,
     DeleteObjects,
     ListObjects,
+    LostSource,
     ObjectInfo,
 )
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.frames import ConnectionLostError, R, Request
-from drumline.rpc.retry import attempts_async
 from drumline.runtime.context import is_submitted
+from drumline.runtime.node_health import Trouble
 from drumline.runtime.session import Session
 
 GROUP_PREFIX = "data-"
-SHUN_S = 30.0
-# How soon a node that did not answer the driver is asked again.
-RETRY_S = 1.0
-AUDIT_GAP_S = 0.05
+PROMPT_ANSWER_S = 0.5  # After this, a node is asked whether it is still there.
+FIRST_RETRY_S, LONGEST_RETRY_S = 0.05, 2.0
 
 
 class Stores:
-    """Turns failed reads and returning nodes into the scheduler's events, and decides which nodes to avoid.
+    """Turns failed reads and returning nodes into the scheduler's events.
 
-    It asks a node what it holds before it declares an output lost, and never avoids the last node.
+    A store that answers is waited for, however slow it is. It is asked what it holds before an output of it
+    is declared lost.
     """
 
     def __init__(
@@ -45,7 +45,9 @@ class Stores:
         self._session, self._scheduler, self._stages, self._changed = session, scheduler, stages, changed
         self._health = session.health
         self._addresses = {node.id: node.store_address for node in session.nodes.values()}
-        self._audits: dict[str, asyncio.Task[bool | None]] = {}
+        self._audits: dict[str, asyncio.Task[bool]] = {}
+        self._absences = Absences(session, scheduler, self._list_objects, self._offer, changed)
+        session.routes.add(LostSource, lambda _, request: self._should_retry(request))
         self._prefix = f"{session.caller.job}/{GROUP_PREFIX}"
         if session.caller.attempt and is_submitted():
             for node in session.nodes:
@@ -55,13 +57,20 @@ class Stores:
         return self._addresses[node]
 
     def is_in_use(self, node: str) -> bool:
-        return node in self._session.nodes and node not in self._health.shunned
+        return node in self._session.nodes and not self._health.is_unreadable(node)
 
     async def ask(self, node: str, request: Request[R]) -> R:
         """Raises `ConnectionLostError` if the node is gone or silent."""
         if node not in self._session.nodes:
             raise ConnectionLostError(f"node {node} is gone")
-        return await self._session.pool.ask(self._session.nodes[node].address, request, SILENT_SOURCE_S)
+        pool, address = self._session.pool, self._session.nodes[node].address
+        answer = self._session.spawn_unchecked(pool.call(address, request))
+        try:
+            while not (await asyncio.wait([answer], timeout=PROMPT_ANSWER_S))[0]:
+                await pool.ask(address, Echo(), SILENT_SOURCE_S)
+            return answer.result()
+        finally:
+            answer.cancel()
 
     def tell(self, nodes: Iterable[str], request: Request[Any]) -> None:
         """Sends without waiting or retrying. Objects that a node fails to delete go when the job ends."""
@@ -89,11 +98,10 @@ class Stores:
 
     def on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
         for node in died:
-            self._scheduler.node_lost(node.id)
+            self._absences.on_death(node)
         self._addresses |= {node.id: node.store_address for node in joined}
-        if self._stages:
-            for node in joined:
-                self._session.spawn(self._adopt_from(node.id, self._prefix))
+        for node in joined:
+            self._session.spawn_unchecked(self._absences.on_return(node.id))
         self._changed()
 
     async def adopt(self, group: str) -> None:
@@ -104,56 +112,54 @@ class Stores:
 
     async def unreadable(self, source: str, reader: str | None = None) -> None:
         """Find out what a failed read means. Returns once the scheduler knows."""
-        node = next((n.id for n in self._session.nodes.values() if n.store_address == source), None)
-        if node is None:
+        if (node := self._node_at(source)) is None:
             return
-        if node not in self._audits:
-            self._audits[node] = self._session.spawn(self._audit(node), is_awaited=True)
-        is_whole = await asyncio.shield(self._audits[node])
-        if is_whole is None:
-            self._shun(node, RETRY_S)
-        elif is_whole and (
-            culprit := self._health.blame(reader, node, self._health.shunned, time.monotonic())
-        ):
-            self._shun(culprit, SHUN_S)
-        else:
-            await asyncio.sleep(AUDIT_GAP_S if is_whole else 0)
+        if node.id not in self._audits:
+            self._audits[node.id] = audit = self._session.spawn(self._audit(node), is_awaited=True)
+            audit.add_done_callback(lambda _: self._audits.pop(node.id))
+        if await asyncio.shield(self._audits[node.id]):
+            self._absences.blame(reader, node.id)
+        if self.is_in_use(node.id):
+            await asyncio.sleep(FIRST_RETRY_S)
 
-    async def _audit(self, node: str) -> bool | None:
-        """Whether the node holds all that it should, or None if it does not answer."""
-        expected = self._scheduler.held_by(node)
+    async def _should_retry(self, lost: LostSource) -> bool:
+        """The store has given no answer, so nothing suggests that it lacks an object."""
+        if (node := self._node_at(lost.source)) is None:
+            return False
+        if await self._absences.check(node) and lost.failures > 1:
+            self._absences.blame(lost.reader, node.id)
+        if not self._node_at(lost.source):
+            return False
+        await asyncio.sleep(min(FIRST_RETRY_S * 2 ** min(lost.failures, 16), LONGEST_RETRY_S))
+        return True
+
+    def _node_at(self, source: str) -> NodeInfo | None:
+        """Unless its outputs count as lost already."""
+        nodes = self._session.nodes.values()
+        return next(
+            (each for each in nodes if each.store_address == source and self.is_in_use(each.id)), None
+        )
+
+    async def _audit(self, node: NodeInfo) -> bool:
+        """Whether the node answers, and holds all that it should."""
+        if not await self._absences.check(node):
+            return False
+        expected = self._scheduler.held_by(node.id)
         try:
-            names = {info.name for info in await self.ask(node, ListObjects(self._prefix))}
-        except Error:
-            return None
-        finally:
-            del self._audits[node]
+            names = {info.name for info in await self._list_objects(node.id)}
+        except Error as error:
+            if self._session.nodes.get(node.id) == node:
+                is_silent = isinstance(error, ConnectionLostError)
+                self._absences.shun(Trouble(node.id, f"it cannot list its objects: {error}", True, is_silent))
+            return False
         lost = [
             (stage, task)
             for stage, task in expected
             if (output := stage.outputs[task]) and not _is_all_there(stage.group, task, output, names)
         ]
-        self._scheduler.outputs_lost(node, lost)
+        self._scheduler.outputs_lost(node.id, lost)
         self._changed()
         return not lost
-
-    def _shun(self, node: str, duration_s: float) -> None:
-        others = self._session.nodes.keys() - self._health.shunned - {node}
-        if self.is_in_use(node) and others:
-            self._health.set_shunned(node, True)
-            self._scheduler.node_lost(node)
-            self._changed()
-            self._session.spawn(self._readmit(self._session.nodes[node], duration_s))
-
-    async def _readmit(self, node: NodeInfo, after_s: float) -> None:
-        await asyncio.sleep(after_s)
-        async for _ in attempts_async(math.inf, RETRY_S):
-            if self._session.nodes.get(node.id) != node:
-                return
-            with contextlib.suppress(Error):
-                listed = await self.ask(node.id, ListObjects(self._prefix))
-                self._health.set_shunned(node.id, False)
-                return self._offer(node.id, listed)
 
     async def _drop_leftovers(self, node: str) -> None:
         """Those that only an earlier attempt could use."""
@@ -166,6 +172,9 @@ class Stores:
     async def _adopt_from(self, node: str, prefix: str) -> None:
         with contextlib.suppress(Error):
             self._offer(node, await self.ask(node, ListObjects(prefix)))
+
+    async def _list_objects(self, node: str) -> list[ObjectInfo]:
+        return await self.ask(node, ListObjects(self._prefix)) if self._stages else []
 
     def _offer(self, node: str, listed: list[ObjectInfo]) -> None:
         if not self.is_in_use(node):

@@ -3,12 +3,13 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import AsyncIterator, Collection, Iterable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from drumline.node.store.budget import Extent
+from drumline.node.store.lanes import Read
 from drumline.node.store.space import Space
 from drumline.protocol.store_messages import Keep, MissingObjectError, ObjectInfo
 
@@ -53,15 +54,30 @@ class Catalog:
         return stored.extent if stored else self._copies.get(name)
 
     @contextlib.contextmanager
-    def reading(self, names: Iterable[str]) -> Iterator[list[Extent]]:
-        """Pin these objects. Raises `MissingObjectError` if one is missing."""
-        extents = []
-        try:
+    def pinned(self, names: Iterable[str]) -> Iterator[list[Extent]]:
+        """Pin these objects at once. Raises `MissingObjectError` if one is missing."""
+        with self._pins() as extents:
             for name in names:
-                if (extent := self.find(name)) is None:
-                    raise MissingObjectError(f"{self.address} does not hold {name}")
-                self.space.budget.pin(extent)
-                extents.append(extent)
+                self._pin(extents, name)
+            yield extents
+
+    @contextlib.asynccontextmanager
+    async def reading(self, names: Sequence[str], read: Read) -> AsyncIterator[list[Extent]]:
+        """The same, in the read's turn."""
+        with self._pins() as extents:
+            await self.space.in_memory.map(partial(self._pin, extents), names, read)
+            yield extents
+
+    def _pin(self, extents: list[Extent], name: str) -> None:
+        if (extent := self.find(name)) is None:
+            raise MissingObjectError(f"{self.address} does not hold {name}")
+        self.space.budget.pin(extent)
+        extents.append(extent)
+
+    @contextlib.contextmanager
+    def _pins(self) -> Iterator[list[Extent]]:
+        extents: list[Extent] = []
+        try:
             yield extents
         finally:
             for extent in extents:
@@ -75,8 +91,10 @@ class Catalog:
             return (stored for objects in groups for stored in objects.values())
 
         spilled = [extent for _, extent in matching() if extent.offset is None]
-        for extent in await self.space.off_loop(spilled, partial(self.space.damaged, spilled)):
-            self._discard(extent)
+        are_whole = await self.space.map(self.space.is_whole, spilled, spilled, Read())
+        for extent, is_whole in zip(spilled, are_whole, strict=True):
+            if not is_whole:
+                self._discard(extent)
         return [stored.info for stored in matching()]
 
     def annotate(self, name: str, note: bytes) -> None:

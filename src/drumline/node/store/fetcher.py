@@ -12,15 +12,15 @@ from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
-from drumline.errors import Error
 from drumline.node.store.catalog import Catalog
 from drumline.node.store.pacing import REQUEST_S, Pacer, Spread, Want
-from drumline.node.store.sender import copy_pieces, pieces_of
+from drumline.node.store.sender import pieces_of
 from drumline.protocol.store_messages import SILENT_SOURCE_S, Range, ReadRanges, UnreadableError, by_source
 from drumline.rpc import frames
 from drumline.rpc.auth import HANDSHAKES_AT_ONCE, dial_async
 from drumline.rpc.idle import IdleSockets
-from drumline.rpc.sockets import await_bytes, receive_frame_async, scatter_async, send_async
+from drumline.rpc.sockets import await_bytes, send_async
+from drumline.storage.answers import Answer
 
 # Reads that wait for their turn share a request, so a node that is behind spends less on each byte.
 REQUESTS_AT_ONCE, SHARED_REQUEST_BYTES = 32, 4 * 2**20
@@ -104,8 +104,8 @@ class Fetcher:
     @contextlib.asynccontextmanager
     async def stream(
         self, source: str, request: ReadRanges, is_patient: bool = True, size: int = 0
-    ) -> AsyncIterator[tuple[socket.socket, list[int]]]:
-        """Yield a socket that is about to deliver the ranges, and their lengths.
+    ) -> AsyncIterator[tuple[Answer, list[int]]]:
+        """Yield an answer that is about to deliver the ranges, and their lengths.
 
         Given the `size` of a paced answer, it first waits for about as long as all of that should take.
         """
@@ -115,10 +115,8 @@ class Fetcher:
             await send_async(sock, [frames.request_frame(request, 1)], silence_s)
             if size and request.bytes_per_s:
                 await await_bytes(sock, size, size / request.bytes_per_s + REQUEST_S)
-            lengths = frames.decode_reply(*await receive_frame_async(sock, silence_s), ReadRanges)
-            if isinstance(lengths, Error):
-                raise lengths
-            yield sock, lengths
+            answer = Answer(sock, silence_s)
+            yield answer, await answer.reply(request)
             self._idle.give(source, sock)
             sock = None
         except OSError as error:
@@ -200,11 +198,15 @@ class Fetcher:
         is_patient, asked = request.is_patient, ReadRanges(list(ranges), bytes_per_s=request.bytes_per_s)
         if turns.outage or (not is_patient and self._is_passed_over(source)):
             raise UnreadableError(turns.outage or f"{source} was silent a moment ago")
-        async with self.stream(source, asked, is_patient, request.bytes) as (sock, _):
-            await scatter_async(sock, targets, SILENT_SOURCE_S if is_patient else PATIENCE_S)
+        async with self.stream(source, asked, is_patient, request.bytes) as (answer, _):
+            await answer.fill(targets)
 
     async def _copy_own(self, wants: list[Want]) -> None:
-        ranges, targets = [wanted for wanted, _ in wants], [view for _, view in wants]
-        with self._catalog.reading(wanted.name for wanted in ranges) as extents:
+        def copy() -> None:
+            for (extent, offset, _), (_, target) in zip(pieces, wants, strict=True):
+                self._catalog.space.read_into(extent, offset, target)
+
+        ranges = [wanted for wanted, _ in wants]
+        with self._catalog.pinned(wanted.name for wanted in ranges) as extents:
             pieces = pieces_of(self._catalog, ranges, extents)
-            await self._catalog.space.off_loop(extents, partial(copy_pieces, self._catalog, pieces, targets))
+            await self._catalog.space.off_loop(extents, copy)

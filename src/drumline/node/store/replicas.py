@@ -31,7 +31,7 @@ class Replicas:
     def redirected(self, ranges: Sequence[Range]) -> Iterator[list[Range]]:
         """The same bytes, from copies where there are any. Those are pinned meanwhile."""
         copies = [self._find(wanted) for wanted in ranges]
-        with self._catalog.reading({copy.name for copy in copies if copy}):
+        with self._catalog.pinned({copy.name for copy in copies if copy}):
             yield [copy or wanted for copy, wanted in zip(copies, ranges, strict=True)]
 
     def keep(self, ranges: Sequence[Range], kept: Sequence[int], gathered: Extent) -> None:

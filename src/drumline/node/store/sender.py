@@ -1,17 +1,26 @@
-"""Serves the bytes of objects on the store's own port, apart from the node's calls and heartbeats."""
+"""Serves the bytes of objects on the store's own port, apart from the node's calls."""
 
+import select
 import socket
+import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
-from functools import partial
-from itertools import starmap
 
 from drumline.node.store.budget import Extent
 from drumline.node.store.catalog import Catalog
 from drumline.node.store.indexes import entries_in
+from drumline.node.store.lanes import Read
 from drumline.node.store.space import STAGING_BYTES
-from drumline.protocol.store_messages import Range, ReadBuckets, ReadRanges, UnreadableError
+from drumline.protocol.store_messages import (
+    QUEUED_EVERY_S,
+    RUN,
+    Queued,
+    Range,
+    ReadBuckets,
+    ReadRanges,
+    UnreadableError,
+)
 from drumline.rpc import frames
-from drumline.rpc.sockets import limit_rate, receive_frame_async, send_async
+from drumline.rpc.sockets import MAX_WRITE_BUFFERS, limit_rate, receive_frame_async, send_async
 from drumline.storage import buckets
 
 # A paused reader must not keep its pins for ever.
@@ -23,83 +32,85 @@ AwaitArrival = Callable[[list[Range]], Awaitable[None]]
 
 
 def pieces_of(catalog: Catalog, ranges: Sequence[Range], extents: Sequence[Extent]) -> list[Piece]:
-    pieces = [
-        (e, r.offset, e.size if r.length < 0 else r.length) for r, e in zip(ranges, extents, strict=True)
+    return [
+        _checked(catalog, extent, wanted.offset, extent.size if wanted.length < 0 else wanted.length)
+        for wanted, extent in zip(ranges, extents, strict=True)
     ]
-    return _checked(catalog, pieces)
 
 
-def _checked(catalog: Catalog, pieces: list[Piece]) -> list[Piece]:
-    for extent, offset, length in pieces:
-        if offset < 0 or length < 0 or offset + length > extent.size:
-            raise UnreadableError(f"{catalog.address} was asked for bytes beyond the end of an object")
-    return pieces
+def _checked(catalog: Catalog, extent: Extent, offset: int, length: int) -> Piece:
+    if offset < 0 or length < 0 or offset + length > extent.size:
+        raise UnreadableError(f"{catalog.address} was asked for bytes beyond the end of an object")
+    return extent, offset, length
 
 
-def copy_pieces(catalog: Catalog, pieces: Sequence[Piece], targets: Sequence[memoryview]) -> None:
-    """Copy from pinned extents. May wait for the disk."""
-    for (extent, offset, _), target in zip(pieces, targets, strict=True):
-        catalog.space.read_into(extent, offset, target)
-
-
-async def read_pieces(catalog: Catalog, pieces: Sequence[Piece]) -> list[memoryview]:
-    """In place, but for those on disk."""
-    spilled = [(e, offset, length) for e, offset, length in pieces if e.offset is None]
-    copies = [memoryview(bytearray(length)) for _, _, length in spilled]
-    await catalog.space.off_loop((e for e, _, _ in spilled), partial(copy_pieces, catalog, spilled, copies))
-    copy, in_arena = iter(copies), catalog.space.in_arena
-    return [next(copy) if e.offset is None else in_arena(e, offset, length) for e, offset, length in pieces]
-
-
-def _sends(pieces: Sequence[Piece]) -> Iterator[list[Piece]]:
-    """Groups that each take a bounded amount from disk. There is at least one."""
-    group: list[Piece] = []
+def _runs(pieces: Sequence[Piece]) -> Iterator[list[Piece]]:
+    """Groups that each have a bounded number of pieces, and of bytes from disk. There is at least one."""
+    run: list[Piece] = []
     room = STAGING_BYTES
     for extent, offset, length in pieces:
+        if len(run) == MAX_WRITE_BUFFERS:
+            yield run
+            run, room = [], STAGING_BYTES
         if extent.offset is None:
             while length > room:
-                yield [*group, (extent, offset, room)]
+                yield [*run, (extent, offset, room)]
                 offset, length = offset + room, length - room
-                group, room = [], STAGING_BYTES
+                run, room = [], STAGING_BYTES
             room -= length
-        group.append((extent, offset, length))
-    yield group
+        run.append((extent, offset, length))
+    yield run
 
 
-async def _send(catalog: Catalog, sock: socket.socket, reply: bytes, pieces: Sequence[Piece]) -> None:
-    if all(extent.offset is not None for extent, _, _ in pieces):
-        return await send_async(sock, [reply, *starmap(catalog.space.in_arena, pieces)], STALLED_READER_S)
-    for group in _sends(pieces):
-        try:
-            views = await read_pieces(catalog, group)
-        except UnreadableError as error:
-            if reply:
-                raise
-            # Too late for an error reply: hanging up is all that the reader can understand.
-            raise frames.ConnectionLostError(str(error)) from None
-        await send_async(sock, [reply, *views], STALLED_READER_S)
-        reply = b""
+class _Answer(Read):
+    """To one request. While it waits for the store, it says so, and it ends if its reader hangs up."""
 
+    def __init__(self, catalog: Catalog, sock: socket.socket, call_id: int) -> None:
+        self._catalog, self._sock, self._call_id = catalog, sock, call_id
+        self.asked_at = self._spoke_at = time.monotonic()
+        self._has_replied = False
 
-async def _answer(
-    catalog: Catalog, await_arrival: AwaitArrival, sock: socket.socket, header: frames.Header, body: bytearray
-) -> None:
-    request = frames.decode_request(header, body, (ReadRanges, ReadBuckets))
-    limit_rate(sock, request.bytes_per_s if isinstance(request, ReadRanges) else 0)
-    if isinstance(request, ReadRanges):
-        ranges = request.ranges
-        if request.may_wait:
-            await await_arrival(ranges)
-        with catalog.reading(wanted.name for wanted in ranges) as extents:
-            pieces = pieces_of(catalog, ranges, extents)
-            reply = frames.reply_frame(header.call_id, [length for _, _, length in pieces])
-            await _send(catalog, sock, reply, pieces)
-    else:
-        with catalog.reading(f"{request.group}/{key}" for key in request.keys) as extents:
-            entries = await entries_in(catalog.space, extents, request.start, request.stop)
-            ranges_of = zip(extents, map(buckets.data_range, entries), strict=True)
-            pieces = [] if request.index_only else [(e, at, size) for e, (at, size) in ranges_of if size]
-            await _send(catalog, sock, frames.reply_frame(header.call_id, entries), _checked(catalog, pieces))
+    async def wait_on(self) -> None:
+        (poller := select.poll()).register(self._sock, select.POLLIN | select.POLLOUT)
+        events = sum(events for _, events in poller.poll(0))
+        if events & ~select.POLLOUT:  # A reader sends nothing while it waits.
+            raise frames.ConnectionLostError("the reader has gone")
+        # If the socket is full, the reader has something to read anyway.
+        if events and time.monotonic() - self._spoke_at >= QUEUED_EVERY_S:
+            await self._say([RUN.pack(0) if self._has_replied else frames.request_frame(Queued())])
+
+    async def ranges(self, request: ReadRanges) -> None:
+        async with self._catalog.reading([wanted.name for wanted in request.ranges], self) as extents:
+            pieces = pieces_of(self._catalog, request.ranges, extents)
+            await self._send([length for _, _, length in pieces], pieces)
+
+    async def buckets(self, request: ReadBuckets) -> None:
+        catalog = self._catalog
+
+        def piece_at(at: int) -> Piece:
+            return _checked(catalog, extents[at], *buckets.data_range(entries[at]))
+
+        async with catalog.reading([f"{request.group}/{key}" for key in request.keys], self) as extents:
+            entries = await entries_in(catalog.space, extents, request.start, request.stop, self)
+            wanted = [] if request.index_only else [at for at, each in enumerate(entries) if each]
+            await self._send(entries, await catalog.space.in_memory.map(piece_at, wanted, self))
+
+    async def refuse(self, error: UnreadableError) -> None:
+        if self._has_replied:  # Hanging up is all that the reader can still understand.
+            raise frames.ConnectionLostError(str(error))
+        await self._say([frames.failure_frame(self._call_id, error)])
+
+    async def _send(self, reply: object, pieces: Sequence[Piece]) -> None:
+        space, head = self._catalog.space, frames.reply_frame(self._call_id, reply)
+        for run in _runs(pieces):
+            views = await space.map(lambda piece: space.view(*piece), run, [each[0] for each in run], self)
+            self._has_replied, size = True, sum(map(len, views))
+            await self._say([head + RUN.pack(size) if size else head, *views])
+            head = b""
+
+    async def _say(self, buffers: list[bytes | memoryview]) -> None:
+        await send_async(self._sock, buffers, STALLED_READER_S)
+        self._spoke_at = time.monotonic()
 
 
 async def serve_reader(catalog: Catalog, await_arrival: AwaitArrival, sock: socket.socket) -> None:
@@ -108,9 +119,17 @@ async def serve_reader(catalog: Catalog, await_arrival: AwaitArrival, sock: sock
         try:
             while True:
                 header, body = await receive_frame_async(sock)
+                request = frames.decode_request(header, body, (ReadRanges, ReadBuckets))
+                answer = _Answer(catalog, sock, header.call_id)
+                limit_rate(sock, request.bytes_per_s if isinstance(request, ReadRanges) else 0)
                 try:
-                    await _answer(catalog, await_arrival, sock, header, body)
+                    if isinstance(request, ReadBuckets):
+                        await answer.buckets(request)
+                        continue
+                    if request.may_wait:
+                        await await_arrival(request.ranges)
+                    await answer.ranges(request)
                 except UnreadableError as error:
-                    await send_async(sock, [frames.failure_frame(header.call_id, error)], STALLED_READER_S)
+                    await answer.refuse(error)
         except OSError:
             return

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import itertools
 import shutil
-import socket
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass, field
 from functools import partial
@@ -16,6 +15,7 @@ from drumline.node.store.budget import Extent
 from drumline.node.store.catalog import Catalog
 from drumline.node.store.fetcher import Fetcher, part_of
 from drumline.node.store.indexes import sum_buckets
+from drumline.node.store.lanes import Read
 from drumline.node.store.pacing import Pace
 from drumline.node.store.replicas import Replicas
 from drumline.node.store.sender import serve_reader
@@ -24,7 +24,7 @@ from drumline.protocol import store_messages as m
 from drumline.protocol.types import Caller
 from drumline.rpc.auth import Gate
 from drumline.rpc.connection import Connection, Routes, Server
-from drumline.rpc.sockets import scatter_async
+from drumline.storage.answers import Answer
 
 # Well below a reader's timeout, so that it gets a refusal and does not blame this store.
 ARRIVAL_S = m.SILENT_SOURCE_S / 3
@@ -42,8 +42,8 @@ class _Client:
     pace: Pace = field(default_factory=Pace)
 
 
-def _receive_next(sock: socket.socket, _offset: int, target: memoryview) -> Awaitable[None]:
-    return scatter_async(sock, [target], m.SILENT_SOURCE_S)
+def _receive_next(answer: Answer, _offset: int, target: memoryview) -> Awaitable[None]:
+    return answer.fill([target])
 
 
 class StoreService:
@@ -188,8 +188,8 @@ class StoreService:
         for source in (source for source in sources if source != self.address):
             whole, may_wait = m.Range(source, name, 0, -1), source != sources[-1]
             try:
-                async with self._fetcher.stream(source, m.ReadRanges([whole], may_wait)) as (sock, [size]):
-                    extent = await self._space.fill(size, keep, partial(_receive_next, sock))
+                async with self._fetcher.stream(source, m.ReadRanges([whole], may_wait)) as (answer, [size]):
+                    extent = await self._space.fill(size, keep, partial(_receive_next, answer))
             except m.UnreadableError as error:
                 failure = error
             else:
@@ -209,11 +209,11 @@ class StoreService:
         feeds_gang = any(client.pace.is_reading for client in self._clients.values())
         rate = (COPY_BYTES_PER_S_IN_GANG if feeds_gang else COPY_BYTES_PER_S) if request.is_paced else 0
         async with self._fetcher.stream(request.source, m.ReadRanges(wanted, bytes_per_s=rate)) as (
-            sock,
+            answer,
             sizes,
         ):
             for name, size in zip(request.names, sizes, strict=True):
-                extent = await self._space.fill(size, m.Keep.RECOVERY, partial(_receive_next, sock))
+                extent = await self._space.fill(size, m.Keep.RECOVERY, partial(_receive_next, answer))
                 stored = self._catalog.add(m.ObjectInfo(name, size, b""), extent)
                 self._space.unpin(extent)
                 if stored.size != size:  # A name stands for the bytes before compression.
@@ -252,7 +252,8 @@ class StoreService:
         )
 
     async def _sum_buckets(self, _: Connection, request: m.SumBuckets) -> list[int]:
-        with self._catalog.reading(f"{request.group}/{key}" for key in request.keys) as extents:
+        names = [f"{request.group}/{key}" for key in request.keys]
+        async with self._catalog.reading(names, Read()) as extents:
             return await sum_buckets(self._space, extents, request.count)
 
     def _delete(self, _: Connection, request: m.DeleteObjects) -> None:

@@ -6,7 +6,7 @@ import itertools
 import mmap
 import os
 import shutil
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -15,11 +15,13 @@ from typing import TypeVar
 from drumline import linux
 from drumline.errors import OutOfSpaceError
 from drumline.node.store.budget import Budget, Do, Effect, Extent
+from drumline.node.store.lanes import DiskLane, Lane, Read
 from drumline.protocol.store_messages import FULL_DISK_RETRY_S, FULL_DISK_TIMEOUT_S, Keep, UnreadableError
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.retry import attempts_async
 from drumline.storage import spill_files
 
+K = TypeVar("K")
 T = TypeVar("T")
 DISK_THREADS = 4
 STAGING_BYTES = 2**20  # The most that one transfer to or from the disk holds in memory.
@@ -51,10 +53,12 @@ class Space:
         self._arena = memoryview(mmap.mmap(self._fd, capacity))
         self._ids = itertools.count(1)
         self._requests: dict[Extent, asyncio.Future[bool]] = {}
-        self._disk = ThreadPoolExecutor(DISK_THREADS, "disk")
+        self._disk = ThreadPoolExecutor(DISK_THREADS, "disk")  # Spills do not queue behind others' reads.
+        self.in_memory, self._on_disk = Lane(), DiskLane(address)
 
     def close(self) -> None:
         self.tasks.cancel()
+        self._on_disk.close()
         self._disk.shutdown(wait=False, cancel_futures=True)
         shutil.rmtree(self.folder, ignore_errors=True)
 
@@ -106,9 +110,15 @@ class Space:
                 self._loop.call_soon_threadsafe(self._on_damage, extent)
             raise UnreadableError(f"{self.address} cannot read a spill file: {error}") from None
 
+    def view(self, extent: Extent, offset: int, length: int) -> memoryview:
+        """Of a pinned extent, in place if it is in memory. May wait for the disk."""
+        if extent.offset is not None:
+            return self.in_arena(extent, offset, length)
+        self.read_into(extent, offset, copy := memoryview(bytearray(length)))
+        return copy
+
     def read(self, extent: Extent, offset: int, length: int) -> bytes:
-        self.read_into(extent, offset, memoryview(data := bytearray(length)))
-        return bytes(data)
+        return bytes(self.view(extent, offset, length))
 
     def write(self, extent: Extent, offset: int, data: bytes | memoryview) -> None:
         if extent.offset is not None:
@@ -117,19 +127,27 @@ class Space:
             return
         spill_files.write(self.file_of(extent), extent.size, offset, [memoryview(data)])
 
-    def damaged(self, spilled: Iterable[Extent]) -> list[Extent]:
+    def is_whole(self, spilled: Extent) -> bool:
         """May wait for the disk."""
+        try:
+            return os.stat(self.file_of(spilled)).st_size >= spilled.size
+        except OSError:
+            return False
 
-        def is_whole(extent: Extent) -> bool:
-            try:
-                return os.stat(self.file_of(extent)).st_size >= extent.size
-            except OSError:
-                return False
-
-        return [extent for extent in spilled if not is_whole(extent)]
+    async def map(
+        self, step: Callable[[K], T], items: Sequence[K], extents: Sequence[Extent], read: Read
+    ) -> list[T]:
+        """Take a step for each item, in the lane for where its pinned extent is."""
+        is_spilled = [extent.offset is None for extent in extents]
+        if not any(is_spilled):
+            return await self.in_memory.map(step, items, read)
+        near = [item for item, is_far in zip(items, is_spilled, strict=True) if not is_far]
+        from_disk = iter(await self._on_disk.map(step, list(itertools.compress(items, is_spilled)), read))
+        from_memory = iter(await self.in_memory.map(step, near, read))
+        return [next(from_disk if is_far else from_memory) for is_far in is_spilled]
 
     async def off_loop(self, extents: Iterable[Extent], work: Callable[[], T]) -> T:
-        """Run `work`, on a thread if it touches the disk: a slow disk must not delay heartbeats."""
+        """Run `work`, on a thread if it touches the disk: a slow disk must not hold up the loop."""
         if all(extent.offset is not None for extent in extents):
             return work()
         return await self._loop.run_in_executor(self._disk, work)

@@ -1,0 +1,69 @@
+"""Who is blamed for a failed read, and how many nodes may be shunned."""
+
+from drumline.runtime import node_health
+from drumline.runtime.node_health import NodeHealth, Trouble
+
+NODES = [f"n{at}" for at in range(50)]
+
+
+def blamed(trouble):
+    return trouble and (trouble.node, "unreadable" if trouble.is_unreadable else "still read")
+
+
+def test_a_reader_that_is_cut_off_is_blamed_rather_than_all_its_sources_and_loses_no_output():
+    health = NodeHealth()
+    assert [health.blame("reader", source, now=0) for source in "ab"] == [None, None]
+    assert blamed(health.blame("reader", "a", now=3)) == ("reader", "still read")
+
+
+def test_a_source_that_nobody_can_read_is_blamed_and_then_none_of_its_readers():
+    health = NodeHealth()
+    assert [health.blame(reader, "n0", now=0) for reader in NODES[1:]] == [None] * 49
+    trouble = health.blame("n1", "n0", now=3)
+    assert blamed(trouble) == ("n0", "unreadable")
+    health.shun(trouble, NODES, now=3)
+    assert [health.blame(reader, "n0", now=6) for reader in NODES[1:]] == [None] * 49
+
+
+def test_failures_that_are_far_apart_blame_nobody():
+    health = NodeHealth()
+    assert not any(health.blame("a", "b", now=at * (node_health.MEMORY_S + 1)) for at in range(5))
+
+
+def test_a_link_that_is_cut_both_ways_costs_one_node():
+    health = NodeHealth()
+    for now in 0, 3:
+        for reader, source in ("n0", "n1"), ("n1", "n0"):
+            if trouble := health.blame(reader, source, now):
+                health.shun(trouble, NODES, now)
+    assert health.avoided == {"n0"} and health.is_unreadable("n0")
+
+
+def test_a_reader_is_cleared_when_its_source_turns_out_to_be_at_fault():
+    health = NodeHealth()
+    for reader, now in ("n1", 0), ("n1", 3), ("n2", 4), ("n2", 7):
+        if trouble := health.blame(reader, "n0", now):
+            health.shun(trouble, NODES, now)
+    assert health.is_unreadable("n0") and health.cleared_by("n0") == ["n1"]
+
+
+def test_past_a_tenth_of_the_nodes_only_one_more_is_shunned_at_a_time():
+    health = NodeHealth()
+    for now, count in (0, 5), (9, 5), (10, 6), (20, 7):
+        for node in NODES:
+            health.shun(Trouble(node, "", True), NODES, now)
+        assert len(health.avoided) == count
+
+
+def test_the_last_node_is_never_shunned_and_a_repeat_lasts_longer():
+    health, nodes = NodeHealth(), NODES[:2]
+    assert [health.shun(Trouble(node, "", True), nodes, 0) for node in nodes] == [30, None]
+    health.take_back("n0")
+    assert health.shun(Trouble("n0", "", True), nodes, 30) == 60
+
+
+def test_nobody_is_waited_for_while_machines_are_being_taken_away():
+    health = NodeHealth()
+    assert health.expects_returns(0)
+    health.note_stayed_away(4)
+    assert not health.expects_returns(14) and health.expects_returns(70)
