@@ -45,7 +45,7 @@ def reader(format):
 def test_paths_folders_globs_and_lists(tmp_path, monkeypatch, source, expected):
     for number, name in enumerate(["a.csv", "b[1].csv", "sub/c.csv", "sub/deep/d.csv"], 1):
         save(tmp_path / name, {"n": [number]})
-    for litter in ("_SUCCESS", ".a.csv.crc", "._a.csv", "_temporary/0.csv"):
+    for litter in ("_temporary/0.csv", "_SUCCESS", ".a.csv.crc", "._a.csv"):
         write(tmp_path / litter, "n\n99\n")
     monkeypatch.chdir(tmp_path)
     dataset = dl.read_csv(source)
