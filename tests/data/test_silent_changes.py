@@ -177,7 +177,7 @@ def test_the_year_one_is_a_date(tmp_path):
 @pytest.mark.parametrize("pattern", ["", "**/*.csv"])
 @pytest.mark.parametrize("name", ["_system/trips.csv", "_2027.csv", "sales.tmp/trips.csv"])
 def test_data_under_a_leftovers_name_is_not_passed_over(tmp_path, name, pattern):
-    for each in ("acme/trips.csv", name, "_temporary/0/trips.csv", "_notes.txt", "_2028.csv.tmp"):
+    for each in ("acme/trips.csv", name, "_temporary/0/trips.csv", "_SUCCESS", "_notes.txt", "_2028.csv.tmp"):
         write(tmp_path / each, "n\n1\n")
     with pytest.raises(dl.InputError, match=f"{name} may be data.*leftovers='read'"):
         dl.read_csv(tmp_path / pattern)
