@@ -159,7 +159,7 @@ def test_the_backup_outlasts_a_missing_mount_and_a_lost_setting(make_cluster, tm
     file.write_text(json.dumps(settings | {"backup": None}))  # As 0.3.0 rewrites it.
     volume = backup.rename(tmp_path / "volume")
     backup.mkdir()
-    assert "Mount it again" in cluster.cli("up", check=False).stderr
+    assert "holds no backup" in cluster.cli("up", check=False).stderr
     program = train(cluster, "monday")
     cluster.wait_for_status(lambda status: [run["state"] for run in status["gangs"]] == ["finished"])
     assert program.returncode is None
@@ -170,9 +170,40 @@ def test_the_backup_outlasts_a_missing_mount_and_a_lost_setting(make_cluster, tm
     assert make_cluster(backup=backup).run(LOAD, "monday").stdout == "r1 finished\n"
 
 
+def test_a_new_cluster_does_not_take_a_bare_mount_point_for_an_empty_backup(make_cluster, tmp_path):
+    train(old := make_cluster(backup=(volume := tmp_path / "volume")), "monday").wait()
+    old.down()
+    assert "already holds a backup" in old.cli("backup", "init", volume, check=False).stderr
+    (point := tmp_path / "point").mkdir()
+    new = make_cluster(up=False)
+    refused = new.cli("up", "--nodes=3", "--slots=2", f"--backup={point}", check=False)
+    assert refused.returncode and "holds no backup" in refused.stderr
+    assert "holds no backup" in train(new, "monday").wait(check=False).stderr
+    volume.replace(point)  # This fails unless the mount point is still empty.
+    wait_for(lambda: new.run(LOAD, "monday", check=False).stdout == "r1 finished\n", "the mounted backup")
+
+
+@pytest.mark.parametrize("how", ["down", "SIGTERM"])
+def test_a_clean_stop_leaves_the_newest_saved_step_in_the_backup(make_cluster, tmp_path, how):
+    old = make_cluster(backup=(backup := tmp_path / "backup"))
+    (slow := tmp_path / "slow").touch()
+    train(old, "monday", slow=slow)
+    copy = wait_for(lambda: list(backup.glob("completed/r1.*.generation0.*")), "a copy of the running run")
+    copied = int(re.search(r"step(\d+)", copy[0].name)[1])
+    old.wait_for_status(lambda status: status["gangs"][0]["saved_step"] > copied)
+    if how == "SIGTERM":
+        os.killpg(pid := old.pid("c0"), signal.SIGTERM)
+        wait_for(lambda: not is_running(pid), "the controller to end")
+    old.down()
+    old.cli("up", "--backup=")
+    [saved], [restored] = old.status()["gangs"], make_cluster(backup=backup).status()["gangs"]
+    assert restored["saved_step"] == saved["saved_step"] > copied
+
+
 def test_up_reports_its_own_clusters_backup(make_cluster, tmp_path):
     other, cluster = make_cluster(nodes=1, backup=tmp_path / "other"), make_cluster(up=False)
     variables = {"DRUMLINE_ADDRESS": other.address, "DRUMLINE_TOKEN": other.token}
+    cluster.cli("backup", "init", tmp_path / "own")
     said = cluster.cli("up", "--nodes=1", f"--backup={tmp_path / 'own'}", env=variables).stdout
     assert f"{tmp_path / 'own'} holds 0 runs" in said
 
@@ -224,13 +255,11 @@ def test_a_mount_that_is_missing_at_the_first_start_after_the_upgrade_is_noticed
     train(cluster, "monday").wait()
     cluster.cli("down")
     # As release 0.4.0 left them.
-    config = json.loads((path := cluster.dir / "run/c0.json").read_text())
-    del config["inherits_backup"]
-    path.write_text(json.dumps(config))
+    shutil.rmtree(backup / "id")
     with contextlib.closing(sqlite3.connect(cluster.dir / "controllers/c0/records.sqlite")) as records:
         records.executescript("DELETE FROM records WHERE key = 'backup/place'; DROP TABLE digest")
     backup.rename(tmp_path / "server"), backup.mkdir()
-    assert "Mount it again" in cluster.cli("up", check=False).stderr
+    assert "holds no backup" in cluster.cli("up", check=False).stderr
     assert not list(backup.iterdir())
     (tmp_path / "server").rename(backup)
     train(cluster, "monday").wait()

@@ -7,6 +7,7 @@ import secrets
 import pytest
 from msgspec.structs import replace
 
+from drumline.backup import layout
 from drumline.control.backup_failures import LONGEST_RETRY_S, RETRY_S
 from drumline.control.backup_service import PATIENCE_S
 from drumline.control.backups import COPY_INTERVAL_S
@@ -22,13 +23,14 @@ from tests.control.harness import Bench
 
 
 class Backup:
-    def __init__(self):
+    def __init__(self, is_begun=True):
         self.claims, self.copies, self.runs, self._numbers = [], {}, {}, itertools.count()
-        self.damaged, self.deleted, self.names = set(), [], {}
+        self.damaged, self.deleted, self.id = set(), [], secrets.token_hex(8) if is_begun else ""
 
     def listing(self):
-        name = self.names.get(max(self.claims, default=[0])[0], "")
-        return BackupListing(sorted(self.claims), list(self.copies.values()), self.deleted, name=name)
+        claims, copies = sorted(self.claims), list(self.copies.values())
+        id = self.id or layout._id_of_older_backup(claims, copies)
+        return BackupListing(claims, copies, self.deleted, id=id, lacks_id_file=not self.id)
 
     def write(self, order, is_whole=True):
         folder, number = f"folder{next(self._numbers)}", int(order.run.id[1:])
@@ -42,7 +44,7 @@ class Backup:
 
 
 class Cluster(Bench):
-    option, is_inherited = "/backup", False
+    option = "/backup"
 
     def __init__(self, backup, is_read=True, nodes=4):
         super().__init__(nodes=nodes, slots=40)
@@ -52,7 +54,7 @@ class Cluster(Bench):
 
     def _start(self, *restarts):
         super()._start(*restarts)
-        self.machine.backups.use(self.option, self.is_inherited)
+        self.machine.backups.use(self.option)
 
     def next_order(self):
         return self.send(messages.NextBackupOrder(self.backup.listing())).result()
@@ -64,8 +66,8 @@ class Cluster(Bench):
                     return
                 case messages.ClaimBackup(number, cluster):
                     self.backup.claims.append((number, cluster))
-                case messages.NameBackup(claim):
-                    self.backup.names[claim] = secrets.token_hex(8)
+                case messages.WriteId(id):
+                    self.backup.id = id
                 case messages.DescribeRuns(folders):
                     self.send(messages.AdoptRuns({folder: self.backup.runs[folder] for folder in folders}))
                 case messages.WriteCopy():

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from drumline.control.backup_failures import LONGEST_RETRY_S, RETRY_S
-from drumline.control.backup_service import FIRST_LISTING_S
+from drumline.control.backup_service import SAVES_HELD_S, SILENCE_S, SYNC_PATIENCE_S
 from drumline.control.records.interface import RESTORED_KEY
 from drumline.errors import ClusterUnavailableError, DataLostError, Error
 from drumline.protocol import backup_messages as messages
@@ -73,10 +73,10 @@ def test_a_listing_that_lacks_the_receipts_deletes_nothing(cluster):
 
 
 def test_a_backup_that_is_not_mounted_is_waited_for_and_not_made_anew(cluster):
-    mounted, cluster.backup = cluster.backup, Backup()
+    mounted, cluster.backup = cluster.backup, Backup(is_begun=False)
     cluster.restart_controller()
     cluster.work()
-    with pytest.raises(ClusterUnavailableError, match="no longer holds this cluster's backup"):
+    with pytest.raises(ClusterUnavailableError, match="holds no backup"):
         cluster.send(CheckBackup()).result()
     awaited = cluster.await_backup(cluster.train(3))
     cluster.work()
@@ -88,9 +88,7 @@ def test_a_backup_that_is_not_mounted_is_waited_for_and_not_made_anew(cluster):
 
 
 def test_a_backup_that_is_lost_for_good_is_made_anew_on_the_operators_word(cluster):
-    cluster.backup = Backup()
-    for cluster.option in "", "/backup":
-        cluster.restart_controller()
+    for cluster.backup in Backup(is_begun=False), Backup():
         cluster.work()
     assert step(Cluster(cluster.backup)) == 2
 
@@ -102,6 +100,29 @@ def test_a_controller_without_the_option_goes_on_with_the_recorded_place(cluster
     awaited = cluster.await_backup(cluster.train(3))
     assert not awaited.done
     cluster.answer(awaited)
+
+
+def test_a_sync_copies_the_newest_checkpoint_and_confirms_no_newer_one_for_a_while(cluster):
+    program, run = cluster.begin()
+    for number in 10, 20:
+        program.commit(run, number).result()
+        cluster.work()
+    synced, late = cluster.send(messages.SyncBackup(holds_saves=True)), program.commit(run, 30)
+    assert not synced.done
+    cluster.answer(synced)
+    assert (3, 20) in cluster.backup.steps() and not late.done
+    cluster.wait(SAVES_HELD_S + 1)
+    late.result()
+
+
+def test_a_sync_says_what_a_backup_that_is_away_lacks(cluster):
+    program, run = cluster.begin()
+    program.commit(run, 10).result()
+    cluster.backup = Backup(is_begun=False)
+    synced = cluster.send(messages.SyncBackup(holds_saves=False))
+    cluster.work(), cluster.wait(SYNC_PATIENCE_S + 1)
+    with pytest.raises(ClusterUnavailableError, match=r"lacks step .* holds no backup"):
+        synced.result()
 
 
 def test_a_lost_claim_is_written_again(cluster):
@@ -197,7 +218,7 @@ def test_confirmed_records_answer_nothing_until_the_backup_has_been_listed(clust
     cluster.restart_controller(cluster.records | {RESTORED_KEY: b""})
     cluster.send(ConfirmRecords())
     found = cluster.send(FindCheckpoint("model"))
-    cluster.wait(FIRST_LISTING_S + 1)
+    cluster.wait(SILENCE_S - 1)
     assert not found.done
     cluster.answer(found)
 

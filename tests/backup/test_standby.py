@@ -7,10 +7,12 @@ import pytest
 from msgspec.structs import replace
 
 from drumline.control.backup_failures import RETRY_S
+from drumline.control.backup_service import SILENCE_S
+from drumline.control.controller import NEWCOMERS_WAIT_S
 from drumline.control.records.interface import COPIED_START
 from drumline.errors import ClusterUnavailableError
 from drumline.protocol.backup_messages import AdoptRuns, AwaitKeys, AwaitRemoval, BackupProgress
-from drumline.protocol.control_messages import DeleteCheckpoint, DriverEnded, FindCheckpoint
+from drumline.protocol.control_messages import CloseJob, DeleteCheckpoint, DriverEnded, FindCheckpoint
 from tests.backup.test_decisions import Backup, Cluster, _distinct_cluster_ids  # noqa: F401
 from tests.backup.test_evidence import cluster, folder_of, step  # noqa: F401
 
@@ -95,20 +97,51 @@ def test_records_that_were_rolled_back_unnoticed_answer_nothing_before_the_backu
         step(cluster)
 
 
-def test_three_controllers_copied_folders_answer_nothing_while_the_backup_is_away(cluster):
-    with_old_records(cluster, f"{COPIED_START}1")
-    cluster.backup = Backup()
+@pytest.mark.parametrize("restarts", [(), (f"{COPIED_START}1",)], ids=["rolled back", "three copied folders"])
+def test_old_records_answer_nothing_while_the_backup_is_away(cluster, restarts):
+    with_old_records(cluster, *restarts)
+    cluster.backup = Backup(is_begun=False)
     for _ in range(2):
         with pytest.raises(ClusterUnavailableError, match="cannot be read"):
             step(cluster)
         cluster.restart_controller()
 
 
-def test_a_backup_that_hangs_holds_up_a_new_leader_only_briefly(cluster):
+def test_a_backup_that_hangs_holds_back_names_but_no_new_run(cluster):
     cluster.restart_controller()
-    found = cluster.send(FindCheckpoint("model"))
-    cluster.wait(11)
-    assert found.result().artifact.step == 2
+    found, program = cluster.send(FindCheckpoint("model")), cluster.program()
+    run = program.open_run(1, "other")
+    program.admit(run).result(), program.commit(run, 1).result()
+    cluster.wait(SILENCE_S + 1)
+    with pytest.raises(ClusterUnavailableError, match="has not answered"):
+        found.result()
+    cluster.work()
+    assert step(cluster) == 2
+
+
+def test_a_copy_is_not_replaced_by_that_of_a_run_to_which_old_records_gave_its_id(cluster):
+    with_old_records(cluster)
+    mounted, cluster.backup = cluster.backup, Backup(is_begun=False)
+    assert cluster.train(99, "other").id == "r3"
+    cluster.backup = mounted
+    cluster.work()
+    with pytest.raises(ClusterUnavailableError, match="knows more of run r3"):
+        step(cluster)
+    assert (3, 3) in mounted.steps()
+
+
+def test_a_listed_backup_vouches_for_finished_work_while_dead_nodes_are_awaited(cluster):
+    program, run = cluster.begin("going")
+    program.commit(run, 10).result()
+    program.call(CloseJob(program.caller, "failed"))
+    cluster.kill("n2"), cluster.kill("n3")
+    cluster.restart_controller(reporting=["n0", "n1"])
+    assert step(cluster) == 2
+    cluster.answer(cluster.submit(key="tonight"))
+    found = cluster.send(FindCheckpoint("going"))
+    cluster.work(), cluster.wait(NEWCOMERS_WAIT_S + 1)
+    with pytest.raises(ClusterUnavailableError, match="n2, n3 to return"):
+        found.result()
 
 
 def test_a_reader_says_that_it_does_not_back_up_a_finished_key(cluster):
@@ -153,7 +186,7 @@ def test_a_reader_knows_its_moved_backup_though(cluster, is_late):
     reader = Cluster(cluster.backup)
     reader.option = "/moved"
     if is_late:
-        reader.backup = Backup()
+        reader.backup = Backup(is_begun=False)
         reader.restart_controller()
         reader.work()
         reader.backup = cluster.backup
@@ -178,18 +211,17 @@ def test_a_reader_does_not_follow_a_copy_of_its_backup_that_another_cluster_has_
         step(reader)
 
 
-@pytest.mark.parametrize("is_inherited", [True, False])
-def test_a_mount_that_is_missing_at_the_upgrade_is_not_written_to(cluster, is_inherited):
-    real, cluster.backup, cluster.is_inherited = cluster.backup, Backup(), is_inherited
+def test_a_mount_that_is_missing_at_the_upgrade_is_not_written_to(cluster):
+    real, cluster.backup = cluster.backup, Backup(is_begun=False)
+    real.id = ""
     cluster.restart_controller(
         {key: value for key, value in cluster.records.items() if key != "backup/place"}
     )
     cluster.work()
-    assert bool(cluster.backup.claims) != is_inherited
-    if is_inherited:
-        cluster.backup = real
-        cluster.answer(cluster.await_backup(cluster.train(3)))
-        assert step(Cluster(real)) == 3
+    assert not cluster.backup.claims
+    cluster.backup = real
+    cluster.answer(cluster.await_backup(cluster.train(3)))
+    assert real.id and step(Cluster(real)) == 3
 
 
 def test_a_reader_does_not_take_its_owners_new_place_for_the_old_one(cluster):
@@ -205,18 +237,18 @@ def test_a_reader_does_not_take_its_owners_new_place_for_the_old_one(cluster):
         step(reader)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ClusterUnavailableError, reason="it looks like a copy that has diverged"
-)
-@pytest.mark.parametrize("is_of_0_4", [False, True])
-def test_a_reader_knows_its_moved_backup_though_its_owner_has_replaced_every_copy(cluster, is_of_0_4):
-    if is_of_0_4:
-        cluster.backup.names.clear()  # That release wrote none.
-    reader, owner = Cluster(cluster.backup), cluster if is_of_0_4 else Cluster(cluster.backup)
+@pytest.mark.parametrize("is_older", [False, True])
+@pytest.mark.parametrize("has_new_owner", [False, True])
+def test_a_reader_knows_its_moved_backup_though_its_owner_has_replaced_every_copy(
+    cluster, is_older, has_new_owner
+):
+    if is_older:
+        cluster.backup.id = ""  # No release before 0.6.0 wrote one.
+    reader, owner = Cluster(cluster.backup), Cluster(cluster.backup) if has_new_owner else cluster
     for number in 3, 4:
         owner.answer(owner.await_backup(owner.train(number)))
-    if is_of_0_4:
-        cluster.backup.names.clear()
+    if is_older:
+        cluster.backup.id = ""
     reader.option = "/moved"
     reader.restart_controller()
     assert step(reader) == 4

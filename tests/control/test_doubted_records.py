@@ -4,6 +4,7 @@ import msgspec
 import pytest
 
 from drumline.control import schema
+from drumline.control.controller import NEWCOMERS_WAIT_S
 from drumline.control.records.interface import RESTORED_KEY
 from drumline.errors import ClusterUnavailableError
 from drumline.protocol import control_messages as messages
@@ -127,7 +128,6 @@ def test_a_node_whose_checkpoint_was_given_up_is_kept_out_with_its_copy():
     assert step(bench) == 3 and 2 in [artifact.step for artifact in bench.nodes["n2"].copies]
 
 
-@pytest.mark.xfail(strict=True, reason="no node that returns has seen the history that the disk has lost")
 def test_a_disk_that_was_rolled_back_is_noticed_while_every_witness_is_away():
     bench = Bench(nodes=4)
     bench.kill("n2"), bench.kill("n3")
@@ -137,8 +137,45 @@ def test_a_disk_that_was_rolled_back_is_noticed_while_every_witness_is_away():
     bench.register("n2"), bench.register("n3")
     train(bench, 2)
     roll_back(bench, disk, ["n0", "n1"])
-    with pytest.raises(ClusterUnavailableError):
+    bench.wait(NEWCOMERS_WAIT_S)
+    with pytest.raises(ClusterUnavailableError, match="n2, n3 to return"):
         step(bench)
+    program = bench.program()
+    assert not program.send(messages.OpenRun(program.caller, 0, "nightly", 2, 1, {}, True)).done
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_a_run_that_is_going_saves_restarts_and_finishes_while_two_nodes_are_awaited(is_copy):
+    bench = Bench(nodes=6, slots=1)
+    program, run = start(bench)
+    program.commit(run, 1).result()
+    away = [id for id, node in bench.nodes.items() if not node.leases and id not in ("n0", "n1")][-2:]
+    present = [id for id in bench.nodes if id not in away]
+    bench.restart_controller(bench.records | ({RESTORED_KEY: b""} if is_copy else {}), reporting=present)
+    program.reconnect()
+    bench.wait(4)
+    for number in 2, 3:
+        program.commit(run, number).result()
+        bench.wait(1)
+    held = [artifact.step for id in present for artifact in bench.nodes[id].copies]
+    assert held == [3, 3, 3] and bench.status().jobs[0].waiting_for is None
+    assert program.admit(run, after=0).result().saved.artifact.step == 3
+    program.commit(run, 4, generation=1, final=True).result()
+    assert step(bench) == 4
+
+
+def test_new_work_begins_while_two_nodes_are_awaited_but_a_job_that_lost_its_program_waits():
+    bench = Bench(nodes=5)
+    bench.submitted()
+    away = [bench.status().jobs[0].node, "n4"]
+    bench.restart_controller(reporting=[id for id in bench.nodes if id not in away])
+    bench.wait(15)
+    train(bench, 1)
+    [job, _] = bench.status().jobs
+    assert job.node is None and "n4 to return" in job.waiting_for
+    bench.send(messages.RemoveNode("n4")).result()
+    bench.wait(1)
+    assert bench.status().jobs[0].node
 
 
 @pytest.mark.parametrize("proof", ["it has seen term 9", "it holds the saved step 2 of r1"])

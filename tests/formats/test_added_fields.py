@@ -30,11 +30,7 @@ RECORDS = [
         "r3", "-", 3, "nightly", 2, 1, {}, ARTIFACT,
         ranked_at=12.5, returned_rank=12.5, restored=schema.Restored("folder", 11.0, was_running=True),
     ),
-    schema.BackupRecord(
-        "place", "/backup", 5,
-        unmarked=[2], left_off=(3, {3: (1, VERSION)}), name_read="1-abc",
-        was_inherited=True, needs_listing=True,
-    ),
+    schema.BackupRecord("place", "/backup", 5, unmarked=[2], needs_listing=True),
 ]  # fmt: skip
 HEAD = Head(1, "c0", 3, 7, "digest", History("c", is_stale=True), revision=40)
 ALLEGIANCE = Allegiance(1, "c", 3, Witness("n0", 40, epoch=7), term_id="id")
@@ -65,7 +61,7 @@ def test_a_nodes_folder_opens(stored, tmp_path):
 
 def test_a_backups_marks_are_read(stored, tmp_path):
     copy = RunCopy(COPY, 3, VERSION, 1, was_completed=True, is_whole=False, ranked_at=12.5)
-    expected = BackupListing([(1, "c")], [copy], [(2, 1)], {KEY}, name="1-0123456789abcdef")
+    expected = BackupListing([(1, "c")], [copy], [(2, 1)], {KEY}, id="c", lacks_id_file=True)
     assert Backup(Folder(str(tmp_path / "backup"))).listing() == expected
 
 

@@ -122,11 +122,21 @@ def test_a_later_format_is_refused(folder):
         Backup(Folder(str(folder))).listing()
 
 
-def test_a_backup_has_the_name_that_its_last_claim_gave_it(folder):
-    backup = Backup(Folder(str(folder)))
-    backup.write_name(1)
-    name = backup.listing().name
+def test_a_backup_without_an_id_keeps_that_of_its_first_claim(folder):
+    id = Backup(Folder(str(folder))).listing().id
     backup = Backup(Folder(str(folder.rename(folder.with_name("moved")))))
-    assert name and backup.listing().name == name
     backup.claim(2, "abc")
-    assert not backup.listing().name
+    assert id and backup.listing().id == id and backup.listing().lacks_id_file
+    with pytest.raises(Error, match="already holds a backup"):
+        backup.create()
+    backup.write_id(id)
+    shutil.rmtree(folder.with_name("moved") / "clusters")
+    assert backup.listing().id == id and not backup.listing().lacks_id_file
+
+
+def test_a_place_is_a_backup_only_once_it_has_an_id(tmp_path):
+    backup = Backup(Folder(str(tmp_path)))
+    backup.begin("r1.cluster1.generation0.step1.running.0123abcd")  # As when a mount goes during a copy.
+    assert not backup.listing().id
+    (tmp_path / "id").mkdir(), (tmp_path / "id/0123456789abcdef0123456789abcdef").touch()
+    assert backup.listing().id == "0123456789abcdef0123456789abcdef"

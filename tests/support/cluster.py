@@ -37,7 +37,9 @@ class Cluster:
         return json.loads(self.cli(*arguments, "--json").stdout)
 
     def up(self, **options):
-        """Start it, or restart whatever is down."""
+        """Start it, or restart whatever is down. A `backup` is begun if there is none yet."""
+        if options.get("backup"):
+            self.cli("backup", "init", options["backup"], check=False)
         self.cli("up", *(f"--{name}={value}" for name, value in options.items()))
         return self
 
@@ -144,7 +146,8 @@ class Cluster:
         for program in self._programs:
             program.kill()
         if self.dir.exists():
-            self.down()
+            stopped = self.cli("down", check=False)
+            assert not stopped.returncode or "the cluster is stopped" in stopped.stderr, stopped.output
         for path in sorted(self.dir.glob("logs/*.log"))[:16]:
             print(f"--- {path.name}", *self.log(path.stem).splitlines()[-30:], sep="\n")
         for disks in ("controllers", "nodes"):  # pytest keeps its last few folders, and these are large.

@@ -4,8 +4,8 @@ import os
 import pickle
 
 import pytest
-from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
+from drumline.errors import ResumeError
 from drumline.training.member import variables
 from drumline.training.member.settings import Settings
 
@@ -43,44 +43,86 @@ def under_another_token(monkeypatch, name, first, saved, again):
     def set_to(value):
         monkeypatch.delenv(name, raising=False) if value is None else monkeypatch.setenv(name, value)
 
+    monkeypatch.setattr(variables, "_CIPHER", variables._cipher_of(b"the old token"))
     set_to(first)
     settings = Settings()
     set_to(saved)
     changes = settings.changes()
-    monkeypatch.setattr(variables, "_CIPHER", AESSIV(bytes(64)))
+    monkeypatch.setattr(variables, "_CIPHER", variables._cipher_of(b"the new token"))
     set_to(again)
     Settings().restore(changes, True)
     return os.environ.get(name)
 
 
-@pytest.mark.parametrize(
-    ("name", "first", "saved"),
-    [
-        ("TRACKER_KEY", "made-up-secret-number-1", "made-up-secret-number-2"),
-        ("PHASE", None, "fine-tuning of the last layers"),
-        ("PHASE", "warm-up", None),
-        ("SORT_KEY", None, "city"),
-        ("MAX_TOKENS", "", "512"),
-    ],
-)
-def test_they_are_restored_on_a_cluster_with_another_token(monkeypatch, capsys, name, first, saved):
+CHANGES = [
+    ("TRACKER_KEY", "made-up-secret-number-1", "made-up-secret-number-2"),
+    ("PHASE", None, "fine-tuning of the last layers"),
+    ("PHASE", "warm-up", None),
+    ("SORT_KEY", None, "minutes_since_midnight"),
+    ("MAX_TOKENS", "", "512"),
+    ("DB_PWD", None, "made-up"),
+    ("DB_PWD", "a placeholder in the script", "made-up"),
+    ("HF_TOKEN", None, "made-up-secret-number-1"),
+]
+
+
+@pytest.mark.parametrize(("name", "first", "saved"), CHANGES)
+def test_the_old_token_restores_them_on_a_cluster_with_another(monkeypatch, name, first, saved):
+    monkeypatch.setenv("DRUMLINE_OLD_TOKEN", "the old token\n")
     assert under_another_token(monkeypatch, name, first, saved, first) == saved
-    assert not capsys.readouterr().err
 
 
-def test_under_another_token_a_new_value_of_set_up_stays(monkeypatch):
-    assert under_another_token(monkeypatch, "TRACKER_KEY", "old", "renewed", "new") == "new"
+@pytest.mark.parametrize("given", ["", "a wrong token"])
+@pytest.mark.parametrize(("name", "first", "saved"), CHANGES)
+def test_nothing_else_opens_them_and_the_resume_is_refused(monkeypatch, name, first, saved, given):
+    monkeypatch.setenv("DRUMLINE_OLD_TOKEN", given)
+    with pytest.raises(ResumeError, match=rf"\${name}.*DRUMLINE_OLD_TOKEN"):
+        under_another_token(monkeypatch, name, first, saved, first)
 
 
-@pytest.mark.parametrize(
-    ("name", "value"),
-    [("HF_TOKEN", "made-up-secret-number-1"), ("PGPASSWORD", "made-up"), ("DB", "pg://me:made-up@db/trips")],
-)
-def test_a_credential_that_only_the_loop_set_opens_only_under_the_token(monkeypatch, capsys, name, value):
-    assert under_another_token(monkeypatch, name, None, value, None) is None
-    assert f"${name}" in capsys.readouterr().err
+@pytest.mark.parametrize(("given", "again"), [("the old token", "new"), ("lost", "new"), ("lost", "old")])
+def test_set_ups_value_stays_if_it_is_new_or_the_token_is_given_up(monkeypatch, given, again):
+    monkeypatch.setenv("DRUMLINE_OLD_TOKEN", given)
+    assert under_another_token(monkeypatch, "TRACKER_KEY", "old", "renewed", again) == again
 
 
-@pytest.mark.xfail(strict=True, reason="it looks like a credential, and set-up gives no key to seal it under")
-def test_a_long_setting_with_a_credentials_name_is_restored_under_another_token(monkeypatch):
-    assert under_another_token(monkeypatch, "SORT_KEY", None, "minutes_since_midnight", None)
+@pytest.mark.parametrize(("again", "expected"), [("warm-up", "late"), ("edited", "edited")])
+def test_one_that_0_5_sealed_under_set_ups_value_still_opens(again, expected):
+    sealed = tuple(
+        map(
+            bytes.fromhex,
+            [
+                "ff30f6c6ae19fa6d97c1d080b4ee9b9413f2fa21bbd5fcafc8df9e91a33f3e17",
+                "7fc1a11133ce3fa84050452cb73d2fde7e64562edfc5cb47fb6576291a872679",
+            ],
+        )
+    )
+    assert variables.value_to_restore("PHASE", sealed, again, is_new_run=True) == expected
+
+
+PROGRAM = """
+    import os, sys
+    import numpy as np
+    import drumline as dl
+
+    def fit(gang):
+        gang.track(total=(total := np.zeros(1)))
+        for epoch in gang.epochs(int(sys.argv[1])):
+            for batch in epoch.batches(5):
+                total += gang.all_reduce(np.ones(1)) * len(os.environ.get("DB_PWD", ""))
+                if gang.step == 1:
+                    os.environ["DB_PWD"] = "made-up"
+        return total[0]
+
+    print(dl.train(fit, dl.range(20), workers=1, name="model", resume=len(sys.argv) > 2).values[0])
+"""
+
+
+def test_a_rebuilt_cluster_resumes_only_with_the_old_token(make_cluster, tmp_path):
+    old = make_cluster(nodes=2, backup=tmp_path / "backup")
+    old.run(PROGRAM, 1), old.down()
+    new = make_cluster(nodes=2, backup=tmp_path / "backup")
+    assert "ResumeError: the loop had changed $DB_PWD" in new.run(PROGRAM, 2, "resume", check=False).stderr
+    given = f"--env=DRUMLINE_OLD_TOKEN={old.token}"
+    resumed = new.cli("submit", given, new.write(PROGRAM), "--", 2, "resume")
+    assert new.run(PROGRAM, 2).stdout in resumed.stdout

@@ -63,8 +63,8 @@ class Agent:
         match order:
             case messages.ClaimBackup(number, cluster):
                 await self._do(backup.claim, number, cluster)
-            case messages.NameBackup(claim):
-                await self._do(backup.write_name, claim)
+            case messages.WriteId(id):
+                await self._do(backup.write_id, id)
             case messages.DescribeRuns(folders):
                 runs = {folder: (await self._do(backup.description, folder)).run for folder in folders}
                 await leader.call(messages.AdoptRuns(runs))

@@ -20,7 +20,7 @@ from drumline.storage.artifact_client import digest_of
 VERSION = 1
 PACK_BYTES = 16 * 2**20
 _CLAIM = re.compile(r"(\d+)-(\w+)\.v(\d+)")
-_NAME = re.compile(r"(\d+)-[0-9a-f]{16}")
+_ID = re.compile(r"\w+")
 _FOLDER = re.compile(r"r(\d+)\.cluster(\d+)\.generation(-?\d+)\.step(-?\d+)\.(running|ended)\.[0-9a-f]{8}")
 _KEY = re.compile(r"[0-9a-f]{24}-[0-9a-f]{24}")
 _DESCRIPTION = re.compile(r"run-(\d+)")
@@ -62,8 +62,13 @@ class Backup:
     def claim(self, number: int, cluster: str) -> None:
         self._place.write(f"clusters/{number}-{cluster}.v{VERSION}", b"")
 
-    def write_name(self, claim: int) -> None:
-        self._place.write(f"names/{claim}-{secrets.token_hex(8)}", b"")
+    def create(self) -> None:
+        if self.listing().id:
+            raise Error(f"{self._place.url} already holds a backup")
+        self.write_id(secrets.token_hex(16))
+
+    def write_id(self, id: str) -> None:
+        self._place.write(f"id/{id}", b"")
 
     def listing(self) -> BackupListing:
         receipts = self._place.sizes("completed")
@@ -93,10 +98,10 @@ class Backup:
             (int(m[1]), int(m[2])) for name in self._place.sizes("deleted") if (m := _DELETED.fullmatch(name))
         ]
         keys = set(filter(_KEY.fullmatch, self._place.sizes("keys")))
-        names = list(filter(None, map(_NAME.fullmatch, self._place.sizes("names"))))
+        ids = list(filter(_ID.fullmatch, self._place.sizes("id")))
         claims = self.claims()  # Last, so that they include the writer of every listed copy.
-        name = min((each[0] for each in names if claims and int(each[1]) == claims[-1][0]), default="")
-        return BackupListing(claims, copies, deleted, keys, name)
+        id = min(ids, default=_id_of_older_backup(claims, copies))
+        return BackupListing(claims, copies, deleted, keys, id, lacks_id_file=not ids)
 
     def write_key(self, name: str) -> None:
         self._place.write(f"keys/{name}", b"")
@@ -171,6 +176,13 @@ class Backup:
     def _check_version(self, version: int) -> None:
         if version != VERSION:
             raise Error(f"{self._place.url} has format {version}, and this Drumline reads {VERSION}")
+
+
+def _id_of_older_backup(claims: list[tuple[int, str]], copies: list[RunCopy]) -> str:
+    """Before 0.6.0 none was written. The first claim is never removed, so it serves as one."""
+    if claims:
+        return claims[0][1]
+    return "unclaimed" if any(copy.is_whole for copy in copies) else ""
 
 
 def new_folder(run: str, claim: int, version: RunVersion) -> str:

@@ -4,7 +4,7 @@ import sys
 
 import typer
 
-from drumline.cli import checkpoints, cluster, dashboard, demo, drain, hosts, jobs, runs, status
+from drumline.cli import backup, checkpoints, cluster, dashboard, demo, drain, hosts, jobs, runs, status
 from drumline.cli.common import Dir
 from drumline.cli.output import print_error
 from drumline.errors import Error
@@ -48,8 +48,15 @@ _checkpoints.command()(checkpoints.salvage)
 _checkpoints.command()(checkpoints.delete)
 
 
+_backup = typer.Typer(no_args_is_help=True)
+app.add_typer(_backup, name="backup", help="Begin a backup, or bring it up to date.")
+_backup.command()(backup.init)
+_backup.command()(backup.sync)
+
+
+@_backup.callback()
 @_checkpoints.callback()
-def _checkpoint_options(dir: Dir = None) -> None:
+def _group_options(dir: Dir = None) -> None:
     pass
 
 

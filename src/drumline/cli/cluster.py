@@ -1,11 +1,15 @@
 """Commands that start, stop and repair a cluster."""
 
+import sys
+from functools import partial
 from typing import Annotated
 
 from typer import Argument, Option
 
+from drumline.cli.backup import sync_backup
 from drumline.cli.common import Dir, ask
 from drumline.cli.output import counted, printable, size
+from drumline.errors import Error
 from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder
 from drumline.launch.local import LocalCluster, Sizing
@@ -56,16 +60,33 @@ def up(
 
 
 def down(dir: Dir = None) -> None:
-    """Stop all of the cluster's processes. Checkpoints stay."""
+    """Bring the backup up to date, and stop all of the cluster's processes. Checkpoints stay."""
     folder = ClusterFolder(dir)
     if not folder.shape_file.exists():
         if folder.address_file.exists():
             raise LaunchError(f"`drumline up` did not start what runs in {folder.path}: stop it with SIGTERM")
         print(f"There is no cluster in {folder.path}.")
-    elif LocalCluster(folder).down():
+    elif (cluster := LocalCluster(folder)).down(partial(_sync_before_down, cluster)):
         print(f"The cluster in {folder.path} is stopped.")
     else:
         print(f"The cluster in {folder.path} was not running.")
+
+
+def _sync_before_down(cluster: LocalCluster) -> None:
+    shape, running = cluster.folder.read_shape(), cluster.running()
+    if not (shape and shape.backup and running):
+        return
+    advice = "Keep its folder until `drumline up` and `drumline backup sync` have succeeded"
+    awake = [id for id in shape.controller_ids if id in running and not running[id].paused]
+    if 2 * len(awake) <= len(shape.controllers):
+        print(
+            f"No controller leads, so the backup may lack the newest checkpoints. {advice}.", file=sys.stderr
+        )
+        return
+    try:
+        sync_backup(cluster.folder.path, holds_saves=True)
+    except Error as error:
+        raise LaunchError(f"the cluster is stopped, but {str(error).rstrip('.')}. {advice}") from None
 
 
 def remove_node(node: Annotated[str, Argument(help="The node's id.")], dir: Dir = None) -> None:

@@ -73,9 +73,11 @@ async def connected(dir: Path | None, keeps_to_cluster: bool = True) -> AsyncIte
         client.nodes.close()
 
 
-def ask(dir: Path | None, request: Request[R], timeout_s: float = ASK_TIMEOUT_S) -> R:
+def ask(dir: Path | None, request: Request[R], timeout_s: float = ASK_TIMEOUT_S, is_slow: bool = False) -> R:
+    """For a request that `is_slow`, the timeout is only that of finding a leader."""
+
     async def once() -> R:
         async with connected(dir) as client:
-            return await client.ask(request, timeout_s)
+            return await (client.leader.call if is_slow else client.ask)(request, timeout_s)
 
     return asyncio.run(once())

@@ -5,6 +5,38 @@ from drumline.control.state import ClusterState
 from drumline.protocol.backup_messages import BackupListing, ClaimBackup
 
 ADVICE = "Start this cluster with another --backup, or start a new cluster from this backup"
+_FOREIGN = f"the backup holds another cluster's runs, and this one has runs of its own. {ADVICE}"
+
+
+def new_record(state: ClusterState, place: str) -> BackupRecord:
+    has_runs = state.cluster.runs > 0
+    return BackupRecord("place", place, state.cluster.epoch, was_read=has_runs, is_closed=has_runs)
+
+
+def recognise(state: ClusterState, record: BackupRecord, listing: BackupListing) -> BackupRecord:
+    """The record for the backup that has been listed. It stays as it was if that is none, or another's."""
+    if not listing.id or (listing.id == record.backup_id and not record.has_moved):
+        return record
+    is_claimed = any(cluster == state.cluster.id for _, cluster in listing.claims)
+    if not record.backup_id and (listing.claims or listing.copies):  # `Claim` judges by those.
+        record.backup_id = listing.id
+    elif listing.id == record.backup_id:
+        if not record.is_closed and _has_diverged(record, listing):
+            return record
+    elif is_claimed or not listing.copies or not state.cluster.runs:
+        record = new_record(state, record.place)
+        record.backup_id = listing.id
+    else:
+        return record
+    record.has_moved = False
+    state.outbox.save(record)
+    return record
+
+
+def _has_diverged(record: BackupRecord, listing: BackupListing) -> bool:
+    """In a copy of the backup, another cluster has given the ids of runs that this one has read."""
+    writers = {copy.run: copy.claim for copy in sorted(listing.copies, key=lambda copy: copy.claim)}
+    return any(writers.get(run, claim) != claim for run, (claim, _) in record.adopted.items())
 
 
 class Claim:
@@ -16,7 +48,7 @@ class Claim:
     def __init__(self, state: ClusterState, record: BackupRecord, listing: BackupListing) -> None:
         self._cluster, self._record, self._listing = state.cluster, record, listing
         listed = [number for number, cluster in listing.claims if cluster == state.cluster.id]
-        if listed and not record.was_claimed:
+        if listed and not record.was_claimed and listing.id == record.backup_id:
             record.claim, record.was_claimed = record.claim or listed[-1], True
             state.outbox.save(record)
         self.own = record.claim, state.cluster.id
@@ -35,24 +67,27 @@ class Claim:
     @property
     def refusal(self) -> str | None:
         record, claims = self._record, self._listing.claims
+        if not self._listing.id:
+            return None
+        if record.has_moved or self._listing.id != record.backup_id:  # `recognise` has not accepted it.
+            return _FOREIGN
         is_outranked = self._highest > record.claim or any(number == record.claim for number, _ in claims)
         if record.was_claimed and is_outranked and not self._is_highest:
             if any(cluster == self._cluster.id for _, cluster in claims):
                 return f"a newer cluster has taken over this cluster's backup. {ADVICE}"
         elif record.was_claimed or not (record.is_closed and self._listing.copies):
             return None
-        return f"the backup holds another cluster's runs, and this one has runs of its own. {ADVICE}"
+        return _FOREIGN
 
     @property
     def absence(self) -> str | None:
-        """Set if the place shows nothing of what it has held, as a mount point with nothing mounted does."""
-        record, listing = self._record, self._listing
-        has_trace = listing.claims or any(copy.is_whole for copy in listing.copies)
-        if has_trace or not (record.was_claimed or record.adopted or record.was_inherited):
+        """Set if the place holds no backup, as a mount point with nothing mounted does not."""
+        if self._listing.id:
             return None
+        place = self._record.place
         return (
-            f"{record.place} no longer holds this cluster's backup. Mount it again. If it is lost for good, "
-            'give another place, or start once with --backup "" and then with this place again'
+            f"{place} holds no backup. If its disk is not mounted, mount it. To begin a new backup there, "
+            f"run `drumline backup init {place}`"
         )
 
     @property

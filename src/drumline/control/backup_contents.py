@@ -53,6 +53,9 @@ class Contents:
         for copy in self.own:
             gang = self._runs.all.get(id := f"r{copy.run}")
             saved = replace(copy.version, has_ended=False)
+            # While it could not be listed, old records may have given the copy's id to another run.
+            if gang and self._record.runs_listed is not None and copy.run > self._record.runs_listed:
+                return id
             if self._runs.is_unissued(id) or (gang and not gang.record.deleted and saved > version_of(gang)):
                 return id
         return None

@@ -4,16 +4,18 @@ from collections.abc import Callable
 from typing import Any
 
 from drumline.control import resuming
-from drumline.control.backup_contents import by_name, wanted_of
+from drumline.control.backup_contents import by_name, version_of, wanted_of
 from drumline.control.backup_failures import LONGEST_RETRY_S, RETRY_S
 from drumline.control.backups import KEYS, OLD_COPIES, STRAY, Backups, View
 from drumline.control.effects import NotYet, RequestId
 from drumline.control.schema import BackupRecord, RunRecord, number_of
 from drumline.control.state import ClusterState
+from drumline.control.vouching import Vouching
 from drumline.errors import ClusterUnavailableError, DataLostError
 from drumline.protocol import backup_messages as messages
-from drumline.protocol.backup_messages import BackupState
+from drumline.protocol.backup_messages import BackupState, RunVersion
 from drumline.protocol.control_messages import (
+    Commit,
     DeleteCheckpoint,
     FindCheckpoint,
     GetRun,
@@ -24,16 +26,22 @@ from drumline.protocol.status_messages import GetMetrics
 
 FRESH_S = 0.5
 PATIENCE_S, KEYS_PATIENCE_S = 300.0, 10.0
-FIRST_LISTING_S = 10.0  # For which a new leader waits for a backup that is silent.
+SYNC_PATIENCE_S = 10.0
+SAVES_HELD_S = 30.0  # After a sync for `down`. They go on if the cluster is not stopped after all.
 SILENCE_S = 60.0  # Longer than any one request of the agent to the backup should take.
 
 
 class BackupService:
     """Asks `Backups` for listings, claims and restores. `awaited` says what the records are waiting for."""
 
-    def __init__(self, state: ClusterState, backups: Backups, awaited: Callable[[], str | None]) -> None:
+    def __init__(
+        self, state: ClusterState, backups: Backups, vouching: Vouching, awaited: Callable[[], str | None]
+    ) -> None:
         self._state, self._outbox, self._runs, self._awaited = state, state.outbox, state.runs, awaited
         self._backups, self._failures = backups, backups.failures
+        self._vouching = vouching
+        self._saves_held_until = 0.0
+        self._syncs: dict[RequestId, dict[str, RunVersion]] = {}  # How far each running run had come.
 
         def answering(decide: Callable[[Any], object]) -> Callable[[RequestId, Any], None]:
             return lambda call, request: state.outbox.reply(call, decide(request))
@@ -45,9 +53,12 @@ class BackupService:
             messages.CheckBackup: self._describe,
         }
         self.handlers = {kind: answering(decide) for kind, decide in (backups.answers | answers).items()}
+        self.handlers[messages.SyncBackup] = self._sync
 
     def prepare_for(self, request: object) -> None:
         """Hold a request for a run until the backup's runs are known, and its checkpoint is on nodes."""
+        if isinstance(request, Commit) and self._outbox.now < self._saves_held_until:
+            raise NotYet
         if self._backups.record:
             self._await_runs(self._backups.record, request)
         if isinstance(request, OpenRun | FindCheckpoint | GetRun | GetMetrics):
@@ -55,7 +66,8 @@ class BackupService:
 
     def _await_runs(self, record: BackupRecord, request: object) -> None:
         if isinstance(request, Submit) and request.key:
-            if not record.was_read:  # It may hold that key.
+            # It may hold that key.
+            if not record.was_read or (record.needs_listing and not self._vouching.can_answer(request)):
                 self._check_usable(is_known=False)
             self._await_listing(record)
         if isinstance(request, OpenRun | DeleteCheckpoint):
@@ -63,9 +75,13 @@ class BackupService:
         if isinstance(request, OpenRun | FindCheckpoint):
             # The backup may know more than records that an operator has just confirmed.
             is_listed = self._backups.view and not self._backups.view.claim.absence
-            is_trusted = record.epoch == self._state.cluster.epoch and not record.needs_listing
+            is_trusted = record.epoch == self._state.cluster.epoch
             is_read = record.was_read and not self._backups.to_adopt()
             self._check_usable(is_read and bool(is_listed or is_trusted))
+            if record.needs_listing and not self._vouching.can_answer(request):
+                if isinstance(request, OpenRun) and not request.resume:
+                    raise NotYet  # A job that has started again waits for it as it would for a leader.
+                self._check_usable(is_known=False)
             self._await_listing(record)
         if isinstance(request, DeleteCheckpoint):
             gang = self._runs.all.get(request.run)
@@ -100,12 +116,8 @@ class BackupService:
             raise ClusterUnavailableError("a new cluster changes its backup only once a node has joined it")
 
     def _await_listing(self, record: BackupRecord) -> None:
-        """Another cluster may be changing it, or it may show that the records were rolled back."""
-        now = self._outbox.now
-        if record.is_closed:
-            is_fresh = bool(self._backups.view) or now > FIRST_LISTING_S
-        else:
-            is_fresh = now - self._backups.listed_at <= FRESH_S
+        """Another cluster may be changing it."""
+        is_fresh = record.is_closed or self._outbox.now - self._backups.listed_at <= FRESH_S
         if not is_fresh and not self._failures.problem("", SILENCE_S):
             self._backups.wants_listing = True
             raise NotYet
@@ -121,14 +133,15 @@ class BackupService:
     def _describe(self, _: object) -> BackupState | None:
         if not (record := self._backups.record):
             return None
-        if (awaited := self._awaited()) and (self._state.cluster.doubt or self._outbox.now > LONGEST_RETRY_S):
-            return BackupState(record.place, None, [f"The controller is waiting for {awaited}."])
-        view = self._backups.view
+        view, awaited = self._backups.view, self._awaited()
+        notes = [f"The controller is waiting for {awaited}."] if awaited else []
+        if awaited and (self._state.cluster.doubt or (not view and self._outbox.now > LONGEST_RETRY_S)):
+            return BackupState(record.place, None, notes)
         self._check_usable(
             bool(view and not view.claim.absence and not next(self._backups.first_orders(view), None))
         )
         assert view
-        notes = [
+        notes += [
             f"It lacks run {each.id} of {each.name!r}, which no live node holds."
             for each in self._backups.lost()
         ]
@@ -194,6 +207,39 @@ class BackupService:
                         f"backup: {problem}"
                     )
                 raise NotYet
+
+    def _sync(self, call: RequestId, request: messages.SyncBackup) -> None:
+        record, view = self._backups.record, self._backups.view
+        if record and request.holds_saves:
+            self._saves_held_until = self._outbox.now + SAVES_HELD_S
+        asked = self._syncs.setdefault(call, {id: version_of(gang) for id, gang in self._runs.all.items()})
+        lacking = self._unsynced(asked) if record and record.is_closed else []
+        for subject, what in lacking:
+            self._backups.hurry(subject)
+            problem = self._backups.refusal or self._failures.problem(subject, SILENCE_S, SYNC_PATIENCE_S)
+            if problem := problem or (self._awaited() if not view and self._state.cluster.doubt else None):
+                del self._syncs[call]
+                raise ClusterUnavailableError(f"the backup lacks {what}: {problem}")
+        if lacking:
+            raise NotYet
+        del self._syncs[call]
+        self._outbox.reply(call, self._backups.place)
+
+    def _unsynced(self, asked: dict[str, RunVersion]) -> list[tuple[str, str]]:
+        """Each with its subject in `Failures`."""
+        view, lacking = self._backups.view, []
+        for record in (each for runs in by_name(self._runs.all).values() for each in wanted_of(runs)):
+            if record.id not in asked or not record.saved or record.restored:
+                continue
+            copy = view.contents.whole.get(record.id) if view else None
+            is_behind = not copy or copy.version < min(
+                asked[record.id], version_of(self._runs.all[record.id])
+            )
+            if is_behind or (view and view.contents.unranked(record)):
+                lacking.append((record.id, f"step {record.saved.step} of run {record.name!r}"))
+        if self._backups.missing_keys(view) if view else self._state.keys.finished:
+            lacking.append((KEYS, "the keys of finished jobs"))
+        return lacking
 
     def _await_keys(self, _: object) -> None:
         if not self._backups.record or (

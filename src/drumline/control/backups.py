@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from drumline.control import schema
-from drumline.control.backup_claim import ADVICE, Claim
+from drumline.control.backup_claim import ADVICE, Claim, new_record, recognise
 from drumline.control.backup_contents import Contents, by_name, version_of, wanted_of
 from drumline.control.backup_failures import RETRY_S, Failures
 from drumline.control.effects import NotYet
@@ -22,7 +22,7 @@ from drumline.protocol.control_messages import (
 COPY_INTERVAL_S = 300.0  # Of a running run, and of looking at an idle backup.
 CHECK_INTERVAL_S = 24 * 3600.0  # Of reading a copy back.
 NO_JOB = "-"
-OLD_COPIES, KEYS, NAME = "old copies", "keys", "name"
+OLD_COPIES, KEYS, ID = "old copies", "keys", "id"
 STRAY = "is of no run that this cluster knows, and is left alone"
 
 
@@ -72,19 +72,16 @@ class Backups:
     def place(self) -> str | None:
         return self.record.place if self.record else None
 
-    def use(self, place: str | None, is_inherited: bool = False) -> None:
+    def use(self, place: str | None) -> None:
         """The controller's option, at the start of its term. None keeps the place, and "" gives it up."""
         cluster, before = self._state.cluster, self.place
         if place is None or place == (before or ""):
             return
         if place:
-            last, has_runs = self.record, cluster.runs > 0
-            self.record = BackupRecord("place", place, cluster.epoch, was_read=has_runs, is_closed=has_runs)
-            self.record.was_inherited = is_inherited and has_runs and not last
-            if last and has_runs:
-                is_reader = not (last.is_closed or last.claim)
-                self.record.left_off = (cluster.runs, last.adopted) if is_reader else last.left_off
-                self.record.name_read = last.name_read
+            if self.record and self.record.backup_id:  # Its listing will show whether it is the same.
+                self.record.place, self.record.has_moved = place, True
+            else:
+                self.record = new_record(self._state, place)
             self._outbox.save(self.record)
         else:
             self.record = None
@@ -92,10 +89,27 @@ class Backups:
         if before:
             self._state.events.add("backup changed", cluster.id, f"from {before} to {place or 'none'}")
 
-    def note_copied_records(self) -> None:
-        if self.record:
-            self.record.needs_listing = True
+    def await_listing(self) -> None:
+        """The records may be old, which the backup would show."""
+        if self.record and not self.record.needs_listing:
+            self.record.needs_listing, self.record.runs_listed = True, self._state.cluster.runs
             self._outbox.save(self.record)
+
+    @property
+    def is_witness(self) -> bool:
+        """Whether the backup is this cluster's, and has shown nothing that the records lack."""
+        view, record = self.view, self.record
+        return bool(view and record and view.claim.is_held and not self.refusal and not record.needs_listing)
+
+    @property
+    def awaited(self) -> str | None:
+        if self.record and self.record.needs_listing:
+            return f"the backup in {self.record.place} to be read: it may know of newer checkpoints"
+        return None
+
+    def hurry(self, run: str) -> None:
+        """Copy a running run's newest checkpoint without waiting for its turn."""
+        self._copied_at.pop(run, None)
 
     def holds(self, record: RunRecord) -> bool:
         """Whether a run's checkpoint could be restored, as far as is known."""
@@ -106,8 +120,9 @@ class Backups:
     # For the agent.
 
     def _next_order(self, request: messages.NextBackupOrder) -> BackupOrder | None:
-        if not (record := self.record):
+        if not self.record:
             return None
+        record = self.record = recognise(self._state, self.record, request.listing)
         self.failures.heard_at = self.listed_at = self._outbox.now
         self.wants_listing = False
         view = self._take_in(record, request.listing)
@@ -123,7 +138,7 @@ class Backups:
         if not refusal:
             self._state.keys.adopt(request.listing.keys)
         if record.needs_listing and not refusal and not view.claim.absence:
-            record.needs_listing = False
+            record.needs_listing, record.runs_listed = False, None
             self._outbox.save(record)
         self.subject, order = next(self._orders(), ("", None))
         if view.claim.absence:
@@ -149,7 +164,8 @@ class Backups:
         copies = [
             replace(each, is_whole=False) if each.folder in self._damaged else each for each in listing.copies
         ]
-        self._follow_move(record, listing)
+        if record.has_moved or listing.id != record.backup_id:  # Nothing in it is about this cluster's runs.
+            copies, listing = [], BackupListing([], [], id=listing.id)
         deleted_under = dict(sorted(listing.deleted))  # The highest claim, by run.
         for run, (number, _) in () if record.is_closed else record.adopted.items():
             if deleted_under.get(run, 0) >= number and f"r{run}" in self._runs.all:  # By the backup's owner.
@@ -169,29 +185,14 @@ class Backups:
                 self._runs.follow_rank(gang.record, max((copy.ranked_at for copy in known), default=0))
         return self.view
 
-    def _follow_move(self, record: BackupRecord, listing: BackupListing) -> None:
-        """A cluster that has begun no run goes on reading its backup, once that shows at the new place."""
-        cluster, owners = self._state.cluster, {id for _, id in listing.claims}
-        # Only random names tell. An owner that is given a new place makes the same claim there.
-        originals = {each.record.restored.folder for each in self._runs.all.values() if each.record.restored}
-        has_original = any(copy.folder in originals for copy in listing.copies)
-        is_same = has_original or (listing.name and listing.name == record.name_read)
-        if is_same and cluster.id not in owners and record.left_off and record.left_off[0] == cluster.runs:
-            record.adopted, record.left_off = record.left_off[1], None
-            record.claim, record.was_claimed, record.was_read, record.is_closed = 0, False, False, False
-            self._outbox.save(record)
-        if not record.is_closed and listing.name and listing.name != record.name_read:
-            record.name_read = listing.name
-            self._outbox.save(record)
-
     def _check_last_order(self, view: View) -> None:
         copy, order = view.contents.whole.get(self.subject), self._order
         if isinstance(order, messages.WriteCopy) and not (copy and copy.version >= order.version):
             self._note_failure(self.subject, "its copy was written, but the backup does not list it whole")
         elif isinstance(order, messages.RankCopy) and not (copy and copy.ranked_at >= order.ranked_at):
             self._note_failure(self.subject, "its new rank was written, but the backup does not list it")
-        elif isinstance(order, messages.NameBackup) and not view.listing.name:
-            self._note_failure(NAME, "its name was written, but the backup does not list it")
+        elif isinstance(order, messages.WriteId) and view.listing.lacks_id_file:
+            self._note_failure(ID, "its id was written, but the backup does not list it")
         elif isinstance(order, messages.WriteKeys) and not view.listing.keys.issuperset(order.keys):
             self._note_failure(KEYS, "jobs' keys were written, but the backup does not list them")
         elif isinstance(order, messages.DeleteCopies) and set(order.deleted) - set(view.listing.deleted):
@@ -208,10 +209,14 @@ class Backups:
         now = self.failures.heard_at = self._outbox.now
         last, self._checked = self._checked, (self._outbox.revision, int(now))
         is_unchanged = last == self._checked and not (self.requested or self.wants_claim)
-        interval_s = RETRY_S if self.view and self.view.claim.absence else COPY_INTERVAL_S
+        interval_s = RETRY_S if self.view and self.view.listing.id != self._known_id else COPY_INTERVAL_S
         interval_s = 0 if self.wants_listing else interval_s
         if now - self.listed_at < interval_s and (is_unchanged or not next(self._orders(), None)):
             raise NotYet
+
+    @property
+    def _known_id(self) -> str | None:
+        return (self.record.backup_id or None) if self.record else None
 
     def _progress(self, request: messages.BackupProgress) -> None:
         self.failures.heard_at = self._outbox.now
@@ -332,8 +337,8 @@ class Backups:
             # Holders count once a commit is durable.
             elif self._outbox.is_idle and not (record.restored and contents.is_listed(record.id)):
                 self._note_failure(record.id, "no live node holds its checkpoint")
-        if view.claim.is_held and not view.listing.name and self.failures.may_try(NAME):
-            yield NAME, messages.NameBackup(view.claim.own[0])
+        if view.claim.is_held and view.listing.lacks_id_file and self.failures.may_try(ID):
+            yield ID, messages.WriteId(view.listing.id)
         # Only while it could be copied again.
         for record in filter(self.has_holders, records if view.claim.is_held else ()):
             copy = contents.whole.get(record.id)
@@ -343,7 +348,7 @@ class Backups:
 
     def lost(self) -> list[RunRecord]:
         """Adopted runs that are neither on nodes nor in the backup, as after a change of its place."""
-        if not (view := self.view) or view.claim.absence:
+        if not (view := self.view) or view.claim.absence or self.refusal:
             return []
         adopted = (gang.record for gang in self._runs.all.values() if gang.record.restored)
         unlisted = (each for each in adopted if each.saved and each.id not in view.contents.known)

@@ -14,4 +14,3 @@ class ControllerConfig(Struct):
     lifeline_fd: int | None = None
     log_file: str | None = None  # Where its standard error goes, if it is to keep that file short.
     backup: str | None = None  # An absolute path, or an S3 URL. None keeps the records' one, and "" drops it.
-    inherits_backup: bool = False  # Release 0.4.0 ran it with that place, of which its records say nothing.

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Mapping
 from functools import partial
 
-from drumline.control import effects, schema, staleness
+from drumline.control import effects, resuming, schema, staleness
 from drumline.control.backup_service import BackupService
 from drumline.control.backups import Backups
 from drumline.control.draining import Draining
@@ -12,13 +12,15 @@ from drumline.control.moves import Moves
 from drumline.control.node_service import NodeService
 from drumline.control.outbox import Outbox
 from drumline.control.preemption import Preemption
-from drumline.control.records.interface import COPIED_START, RESTORED_KEY
+from drumline.control.records.interface import RESTORED_KEY
 from drumline.control.schema import ClusterRecord
 from drumline.control.service import NEEDS_CURRENT_RECORDS, ProgramService, check_size
 from drumline.control.state import ClusterState
 from drumline.control.status import StatusBoard
+from drumline.control.vouching import Vouching
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol import control_messages as messages
+from drumline.protocol.backup_messages import NextBackupOrder
 from drumline.protocol.build import BUILD
 from drumline.protocol.control_messages import Leader, NotLeaderError, Register
 from drumline.protocol.drain_messages import Drain, Vacating
@@ -30,15 +32,17 @@ from drumline.rpc.frames import FencedError
 TICK_S = 0.1
 MAX_TICK_S = 0.2  # A longer gap means that this process was paused or overloaded, and does not count.
 NEWCOMERS_WAIT_S = 20.0
+_NEWCOMERS = messages.OpenJob, messages.Submit, messages.FindCheckpoint, messages.DeleteCheckpoint
 
 
 class Controller:
     """Owns one term's state, routes each input to a part of it, and holds the requests that must wait.
 
     Programs wait until every node has reported or been declared dead. The records may be old on a lone
-    controller, and after three have lost their quorum. Then requests about runs wait until all nodes but one
-    have reported. Records from a backup, and those that a node has put in doubt, also wait for
-    `drumline confirm-records`, since nodes that they never knew may hold newer checkpoints.
+    controller, and after three have lost their quorum. Then the requests that `Vouching` cannot answer wait
+    until all nodes but one have reported, dead ones too, and the backup has been listed. Records from a
+    backup, and those that a node has put in doubt, also wait for `drumline confirm-records`, since nodes that
+    they never knew may hold newer checkpoints.
     """
 
     def __init__(
@@ -54,23 +58,24 @@ class Controller:
         self._cluster = cluster = next(iter(schema.load(stored, ClusterRecord)), ClusterRecord(nonce))
         self._outbox = outbox = Outbox(revision, cluster)
         self._is_lone = lone
-        lost_quorum = not restarts <= cluster.checked_restarts
-        self._state = state = ClusterState(term, outbox, stored, lone or lost_quorum, nonce, wall_clock)
+        may_be_old = lone or not restarts <= cluster.checked_restarts
+        self._state = state = ClusterState(term, outbox, stored, may_be_old, nonce, wall_clock)
         self._membership, self._allocator, self._restarts = state.membership, state.allocator, restarts
-        if lost_quorum:
-            state.membership.await_the_dead()
+        state.membership.await_the_dead()
+        self._vouching = Vouching(state)
+        state.jobs.may_start = lambda job: self._is_current or self._vouching.knows_job(job)
         self.board, self._moves = StatusBoard(state), Moves(state)
         self._preemption, self._draining = Preemption(state), Draining(state)
         self._nodes = NodeService(state, self._retry_waiting)
         self._program_handlers = ProgramService(state, self._moves, self.board).handlers | {
-            GetStatus: lambda call, _: outbox.reply(call, self.board.status(self._awaited())),
+            GetStatus: lambda call, _: outbox.reply(call, self.board.status(self._awaited_by)),
             Drain: lambda call, request: outbox.reply(call, self._draining.drain(request)),
             Vacating: self._draining.report,
             NoteHealth: lambda _, note: state.membership.note_health(note),
             messages.ConfirmRecords: self._confirm_records,
         }
         self.backups = Backups(state, stored)
-        self._backup_service = BackupService(state, self.backups, self._awaited)
+        self._backup_service = BackupService(state, self.backups, self._vouching, self._awaited)
         self.board.is_in_backup = self.backups.holds
         self._program_handlers |= self._backup_service.handlers
         self._is_announced = False
@@ -80,8 +85,8 @@ class Controller:
         state.events.add("leader elected", cluster.id, f"term {state.term}")
         if RESTORED_KEY in stored:
             staleness.doubt_records("they were copied or restored from a backup", state)
-        if any(each.startswith(COPIED_START) for each in restarts - cluster.checked_restarts):
-            self.backups.note_copied_records()
+        if may_be_old:
+            self.backups.await_listing()
         staleness.lift_old_verdict(state)
         outbox.when_durable(self._announce)
 
@@ -169,18 +174,35 @@ class Controller:
     def _check_ready(self, request: object) -> None:
         if self._rebuilt_at is None:
             raise NotYet
-        if not self._is_current and isinstance(request, NEEDS_CURRENT_RECORDS):
-            is_newcomer = isinstance(
-                request,
-                messages.OpenJob | messages.Submit | messages.FindCheckpoint | messages.DeleteCheckpoint,
+        self._vouching.note(request)
+        if self._is_current or not isinstance(request, NEEDS_CURRENT_RECORDS) or self._may_answer(request):
+            return
+        waited_s = self._outbox.now - self._rebuilt_at
+        if isinstance(request, _NEWCOMERS) and (self._cluster.doubt or waited_s > NEWCOMERS_WAIT_S):
+            raise ClusterUnavailableError(
+                f"the controller has restarted, and is waiting for {self._awaited()}"
             )
-            if is_newcomer and (
-                self._cluster.doubt or self._outbox.now - self._rebuilt_at > NEWCOMERS_WAIT_S
-            ):
-                raise ClusterUnavailableError(
-                    f"the controller has restarted, and is waiting for {self._awaited()}"
-                )
-            raise NotYet
+        raise NotYet
+
+    def _may_answer(self, request: object) -> bool:
+        """While the records may be old. Nothing new begins before some node has had its say about them."""
+        is_suspect = self._cluster.doubt or not self._membership.live
+        if is_suspect and isinstance(request, (*_NEWCOMERS, NextBackupOrder)):
+            return isinstance(request, messages.FindCheckpoint) and self._is_of_going_job(request)
+        return self._vouching.can_answer(request) or (
+            not is_suspect and self.backups.is_witness and self._vouching.is_about_finished_work(request)
+        )
+
+    def _is_of_going_job(self, request: messages.FindCheckpoint) -> bool:
+        gang = resuming.find(self._state.runs.all, request)
+        return gang is not None and self._vouching.knows_job(gang.record.job)
+
+    def _awaited_by(self, job: str) -> str | None:
+        requests = (event.request for event in self._waiting if isinstance(event.request, messages.OpenRun))
+        is_resuming = any(each.caller.job == job for each in requests)
+        if self._vouching.knows_job(job) and not is_resuming:
+            return None
+        return self._awaited() or (self.backups.awaited if is_resuming else None)
 
     def _awaited(self) -> str | None:
         if self._is_current:
@@ -191,7 +213,10 @@ class Controller:
                 "are away may hold newer checkpoints. Start every node first"
             )
         nodes = ", ".join(sorted(self._membership.awaited)[:10])
-        return f"all but one of the nodes {nodes} to return or be removed: they may know of newer checkpoints"
+        return (
+            f"all but one of the nodes {nodes} to return or be removed: they may know of newer checkpoints. "
+            "`drumline remove-node` gives one up"
+        )
 
     def _confirm_records(self, call: RequestId, _: object) -> None:
         cluster = self._cluster
@@ -232,10 +257,9 @@ class Controller:
         self._state.jobs.end_overdue(self._rebuilt_at, pools.has_actors)
         self._state.generations.refuse_overdue()
         self._moves.give_way()
-        if self._is_current:
-            self._draining.review()
-            self._state.jobs.place_drivers()
-            self._state.copies.repair()
+        self._draining.review()
+        self._state.jobs.place_drivers()
+        self._state.copies.repair()
         self._state.generations.start_ready(self._state.runs.all)
         pools.grant()
         pools.rebalance()

@@ -38,6 +38,7 @@ class ReplicaSet:
     base: Artifact | None = None
     ended: bool = False  # No newer artifact will come.
     retry_at: float = 0
+    is_new: bool = False  # This leader has recorded it, so no lost history has one that supersedes it.
 
 
 class Copies:
@@ -86,7 +87,7 @@ class Copies:
 
     def keep(self, artifact: Artifact, holders: Collection[str] = ()) -> None:
         """The artifact's record is durable. It replaces the owner's last, whose waiters now wait for it."""
-        replicas = ReplicaSet(artifact, self._outbox.revision)
+        replicas = ReplicaSet(artifact, self._outbox.revision, is_new=bool(holders))
         if old := self._replica_sets.get(artifact.owner):
             replicas.waiters, replicas.unpruned = old.waiters, old.unpruned | dict.fromkeys(old.holders)
             replicas.third = next((node for node in [*old.holders, old.third] if node not in holders), None)
@@ -319,7 +320,7 @@ class Copies:
             self._prune(replicas)
 
     def _prune(self, replicas: ReplicaSet) -> None:
-        if replicas.acknowledged and self._may_prune:
+        if replicas.acknowledged and (self._may_prune or replicas.is_new):
             keep, spared = replicas.artifact, self._spared[0] if self._spared else None
             for node in replicas.unpruned:
                 kept, ended = (replicas.base, False) if node == replicas.third else (keep, replicas.ended)

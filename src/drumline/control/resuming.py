@@ -56,6 +56,12 @@ def find(runs: dict[str, GangRun], request: FindCheckpoint) -> GangRun | None:
     return named[0] if named else runs.get(request.name)
 
 
+def trained(runs: dict[str, GangRun], name: str | None) -> list[GangRun]:
+    """Those of a name that a resume could mean, the newest last."""
+    named = oldest_first(gang for gang in runs.values() if gang.record.name == name)
+    return [gang for gang in named if gang.record.generations and not gang.record.deleted]
+
+
 def to_resume(runs: dict[str, GangRun], jobs: Jobs, request: OpenRun) -> RunRecord:
     """The run that `resume=True` continues. Raises `ResumeError` if there is none, or its terms differ."""
     if request.name is None:
@@ -67,12 +73,13 @@ def to_resume(runs: dict[str, GangRun], jobs: Jobs, request: OpenRun) -> RunReco
             if job.driver is None and not job.record.program:
                 raise NotYet  # Its program may have gone while no controller led.
             raise ResumeError(f"{request.name!r} is still running, in job {record.job}")
-    if not (trained := [record for record in named if record.generations and not record.deleted]):
+    if not (candidates := trained(runs, request.name)):
         raise ResumeError(f"there is no saved checkpoint named {request.name!r} to resume")
-    if not trained[-1].saved:  # Going back to an older run would pass its model off as this one's.
+    newest = candidates[-1].record
+    if not newest.saved:  # Going back to an older run would pass its model off as this one's.
         raise ResumeError(f"the newest run named {request.name!r} ended before it saved a checkpoint")
-    _check_terms(trained[-1], request, f"cannot resume {request.name!r}", ignored="workers")
-    return trained[-1]
+    _check_terms(newest, request, f"cannot resume {request.name!r}", ignored="workers")
+    return newest
 
 
 def check_reopening(record: RunRecord, request: OpenRun) -> None:

@@ -97,7 +97,11 @@ class Runs:
 
     def reply_checkpoint(self, call: RequestId, request: FindCheckpoint) -> None:
         self._outbox.confirm_term()
-        self._generations.reply_with_saved(call, resuming.find(self.all, request), lambda saved: saved)
+        gang = resuming.find(self.all, request)
+        if gang and gang.record.goes_with_job and self._jobs.job_of(call.peer) != gang.record.job:
+            gang.record.goes_with_job = False
+            self._outbox.save(gang.record)
+        self._generations.reply_with_saved(call, gang, lambda saved: saved)
 
     def open(self, request: OpenRun) -> GangRun:
         job = self._jobs.current(request.caller).record.id
@@ -124,7 +128,7 @@ class Runs:
         record.may_replace = request.caller.attempt > 0 and (request.name, "finished") in earlier
         self._rank(record)
         gang = self.all[record.id] = self._by_job.setdefault(job, {})[request.index] = GangRun(record)
-        record.parent = request.parent
+        record.parent, record.goes_with_job = request.parent, request.name is None
         if request.opener:
             record.opener = request.opener
             self._of_workers.append(gang)
@@ -287,6 +291,9 @@ class Runs:
 
     def forget_job(self, job: str) -> None:
         self._archive.forget_job(job)
+        for record in [gang.record for gang in self.all.values() if gang.record.goes_with_job]:
+            if record.saved and record.job not in self._jobs.all and record.parent not in self._jobs.all:
+                self.delete_checkpoint(record.id)
         jobless = [
             g for g in self.all.values() if g.record.job not in self._jobs.all and not g.record.restored
         ]

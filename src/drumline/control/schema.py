@@ -148,6 +148,8 @@ class RunRecord(Record):
     restored: Restored | None = None
     # Why its last generation is over. Only after a loss does the next one go before other gangs.
     ended_by: Literal["loss", "yield", "retry"] = "loss"
+    # Its checkpoint is deleted when its job is forgotten: it has no name, and no other job has asked for it.
+    goes_with_job: bool = False
 
     @property
     def size(self) -> int:
@@ -186,11 +188,10 @@ class BackupRecord(Record):
     is_closed: bool = False  # The cluster may have runs of its own, so it adopts no more.
     adopted: dict[int, tuple[int, RunVersion]] = {}  # By run: the claim and version of its copy.
     unmarked: list[int] = []  # Runs that an operator has deleted, of which the backup does not say so yet.
-    # Its count of runs and `adopted`, when it had only read and was given a place without that backup.
-    left_off: tuple[int, dict[int, tuple[int, RunVersion]]] | None = None
-    name_read: str = ""  # Of the backup that it has only read.
-    was_inherited: bool = False  # An earlier release, which kept no such record, used this place.
-    needs_listing: bool = False  # The records are a copy, and have not been compared with the backup since.
+    needs_listing: bool = False  # The records may be old, and have not been compared with the backup since.
+    runs_listed: int | None = None  # The cluster's count of runs when that need arose.
+    backup_id: str = ""  # Empty until it has been listed.
+    has_moved: bool = False  # The place is another than at the last listing that was accepted.
 
 
 class CallRecord(Record):

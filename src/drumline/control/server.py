@@ -8,6 +8,7 @@ import os
 import secrets
 import time
 from collections import deque
+from collections.abc import Callable
 from functools import partial
 from typing import Any
 from weakref import WeakKeyDictionary
@@ -69,7 +70,7 @@ class ControllerServer:
         self._unfed: deque[Input] = deque()
         self._writes: asyncio.Queue[Write] = asyncio.Queue()
         self._broken: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        self.has_backup = asyncio.Event()  # Set once it has led a cluster that has one.
+        self.on_backup: Callable[[], None] = lambda: None  # When it begins to lead a cluster that has one.
         self.routes = Routes()
         self.routes.add_deferred(node_messages.UnnotedCopies, self._receive)
         for kind in (each for module in _MESSAGE_MODULES for each in vars(module).values()):
@@ -103,9 +104,9 @@ class ControllerServer:
         nonce = secrets.token_hex(8)
         machine = Controller(term.number, term.revision, stored, lone, nonce, time.time, term.restarts)
         machine.board.controllers = self._controllers
-        machine.backups.use(self._config.backup, self._config.inherits_backup)
+        machine.backups.use(self._config.backup)
         if machine.backups.place:
-            self.has_backup.set()
+            self.on_backup()
         self._machine, self._writes, self._unfed = machine, asyncio.Queue(), deque()
         duties = [self._tick(machine), self._write(term), term.lost.wait()]
         tasks = BackgroundTasks()

@@ -28,7 +28,7 @@ from drumline.protocol.move_messages import (
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.frames import FencedError
 
-# These read checkpoints, or give out numbers that a newer disk may have given out already.
+# These read checkpoints, or give out numbers that a newer disk may have given out already. See `Vouching`.
 NEEDS_CURRENT_RECORDS = (
     messages.OpenJob,
     messages.Submit,

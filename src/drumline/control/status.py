@@ -64,7 +64,7 @@ class StatusBoard:
             return job.record.traceback
         return self._runs.get(request.id).record.error or ""
 
-    def status(self, all_wait_for: str | None) -> Status:
+    def status(self, held_for: Callable[[str], str | None]) -> Status:
         lacking = {
             job: SHORTAGES[shortage].format(node=id)
             for id, member in self._membership.live.items()
@@ -76,7 +76,7 @@ class StatusBoard:
         return Status(
             self.controllers(),
             [self._node(record, measured.get(record.id)) for record in known],
-            [self._job(job, all_wait_for or lacking.get(id)) for id, job in self._jobs.all.items()],
+            [self._job(job, held_for(id) or lacking.get(id)) for id, job in self._jobs.all.items()],
             [self._gang(gang) for gang in self._runs.all.values()],
         )
 

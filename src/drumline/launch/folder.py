@@ -35,13 +35,6 @@ class Shape(Struct, frozen=True):
         return [f"n{index}" for index in range(self.nodes)]
 
 
-class _LastStart(Struct):
-    """Of a controller's configuration."""
-
-    backup: str | None = None
-    inherits_backup: bool = True  # Only release 0.4.0 and earlier left it out.
-
-
 class ClusterFolder:
     def __init__(self, path: Path | str | None = None) -> None:
         self.path = Path(path or os.environ.get("DRUMLINE_DIR") or DEFAULT_DIR).expanduser().absolute()
@@ -76,14 +69,6 @@ class ClusterFolder:
         if path.resolve().is_relative_to(self.path.resolve()):
             raise LaunchError(f"a backup in {path} would be lost with the cluster's folder: put it elsewhere")
         return str(path)
-
-    def inherits_backup(self, id: str, place: str | None) -> bool:
-        """Whether this controller has had that place ever since an earlier release ran it."""
-        try:
-            last = msgspec.json.decode(self.config_file(id).read_bytes(), type=_LastStart)
-        except (FileNotFoundError, msgspec.DecodeError):
-            return False
-        return bool(place) and last.backup == place and last.inherits_backup
 
     @contextlib.contextmanager
     def locked(self) -> Iterator[None]:

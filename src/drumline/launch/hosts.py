@@ -46,7 +46,6 @@ def become_controller(
         peers=members if len(members) > 1 else [],
         backup=folder.checked_backup(backup),
     )
-    config.inherits_backup = folder.inherits_backup(config.id, config.backup)
     _become(config, folder, addresses, may_make_token=len(members) == 1)
 
 

@@ -101,11 +101,15 @@ class LocalCluster:
                 raise
         return shape
 
-    def down(self) -> int:
-        """Stop every process and keep their disks. Returns how many were running."""
+    def down(self, prepare: Callable[[], object] = lambda: None) -> int:
+        """Stop every process, even if `prepare` raises. The disks stay. Returns how many were running."""
         with self.folder.locked():
-            self.folder.stopped_marker.touch()
-            return self._stop()
+            try:
+                prepare()
+            finally:
+                self.folder.stopped_marker.touch()
+                stopped = self._stop()
+            return stopped
 
     def _stop(self) -> int:
         running = self.running()
@@ -176,7 +180,6 @@ class LocalCluster:
                 lifeline_fd=self.lifeline_fd,
                 log_file=str(self.folder.log_file(peer.id)),
                 backup=shape.backup,
-                inherits_backup=self.folder.inherits_backup(peer.id, shape.backup),
             )
             for peer in peers
         ]

@@ -35,7 +35,8 @@ class BackupListing(Struct, frozen=True):
         tuple[int, int]
     ] = []  # Runs that were deleted, each with a claim that is not below its copies'.
     keys: set[str] = set()  # Digests that stand for the keys of finished jobs.
-    name: str = ""  # Random, from the cluster with the last claim. It moves with the backup.
+    id: str = ""  # It moves with the backup. Empty if the place holds none.
+    lacks_id_file: bool = False  # An earlier release began it, and its id is taken from its first claim.
 
 
 class RunDescription(Struct, frozen=True):
@@ -67,8 +68,8 @@ class ClaimBackup(Struct, tag=True):
     cluster: str
 
 
-class NameBackup(Struct, tag=True):
-    claim: int
+class WriteId(Struct, tag=True):
+    id: str
 
 
 class DescribeRuns(Struct, tag=True):
@@ -115,7 +116,7 @@ BackupOrder = (
     | DeleteCopies
     | CheckCopy
     | RankCopy
-    | NameBackup
+    | WriteId
 )
 
 
@@ -180,3 +181,12 @@ class AwaitRemoval(Request[None], id=1509):
 
 class AwaitKeys(Request[None], id=1510):
     """Answers once the keys of finished jobs are in the backup. Raises if writing them keeps failing."""
+
+
+class SyncBackup(Request[str | None], id=1511):
+    """Answers with the backup's place, if there is one, once it has all that was saved before this request.
+
+    Raises `ClusterUnavailableError` if it cannot be brought up to date.
+    """
+
+    holds_saves: bool  # The cluster is about to stop, so it confirms no newer checkpoint for a while.

@@ -44,6 +44,8 @@ class BackedUpHosts(Hosts):
 
     def start_cli(self, *words, **options):
         backup = [f"--backup={self.work / 'backup'}"] * (words[0] == "controller")
+        if backup and not (self.work / "backup").exists():
+            self.cli("backup", "init", self.work / "backup")
         return super().start_cli(*words, *backup, **options)
 
 

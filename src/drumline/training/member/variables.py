@@ -1,24 +1,20 @@
-"""The variables that a loop has changed, as checkpoints keep them: encrypted, since they may be secrets.
+"""The variables that a loop has changed, as checkpoints keep them.
 
-Each is sealed under the cluster's token. A rebuilt or private cluster has another, so each is also sealed
-under the value that set-up gave it, which a resumed run has again.
+Any of them may be a secret, so all are encrypted under the cluster's token, which the backup does not hold.
 """
 
 import contextlib
 import hmac
 import os
-import re
-import sys
 
 import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
-# A credential, as `NAME=value`. A short value is a setting, as in SORT_KEY=city or MAX_TOKENS=512.
-_CREDENTIAL = re.compile(
-    r"[^=]*(PASSW|PASSPHRASE|SECRET)|[^=]*(KEY|TOKEN|AUTH|CRED|COOKIE)[^=]*=.{16}|.*://[^/]*:[^/]*@",
-    re.IGNORECASE | re.DOTALL,
-)
+from drumline.errors import ResumeError
+from drumline.protocol.sealed_variables import OLD_TOKEN_VARIABLE
+
+_GIVEN_UP = "lost"
 
 
 def _cipher_of(key: bytes) -> AESSIV:
@@ -29,33 +25,30 @@ def _cipher_of(key: bytes) -> AESSIV:
 _CIPHER = _cipher_of(os.environb.get(b"DRUMLINE_TOKEN", b""))  # Taken before any of the user's code runs.
 
 
-def seal(name: str, first: str | None, now: str | None) -> tuple[bytes, ...]:
+def seal(name: str, first: str | None, now: str | None) -> bytes:
     """`first` is its value where the loop began. None means that it was not set."""
     values = msgspec.msgpack.encode([None if each is None else os.fsencode(each) for each in (first, now)])
-    is_exposed = not first and now and _CREDENTIAL.match(f"{name}={now}")  # Anyone has an empty key.
-    return tuple(
-        each.encrypt(values, [os.fsencode(name)]) for each in _ciphers(first)[: 1 if is_exposed else 2]
-    )
+    return _CIPHER.encrypt(values, [os.fsencode(name)])
 
 
 def value_to_restore(
     name: str, sealed: tuple[bytes, ...] | bytes, first: str | None, is_new_run: bool
 ) -> str | None:
     """A new run whose set-up gives another value than the saved run's did, such as a new key, keeps it."""
-    seals = sealed if isinstance(sealed, tuple) else (sealed,)
-    for cipher, each in zip(_ciphers(first), seals, strict=False):
+    by_token, *by_first = sealed if isinstance(sealed, tuple) else (sealed,)
+    old_token = os.environ.get(OLD_TOKEN_VARIABLE, "").strip()
+    tries = [(_CIPHER, by_token), (_cipher_of(os.fsencode(old_token)), by_token)]
+    # Release 0.5.0 also sealed most under the value that set-up gave them.
+    tries += [(_cipher_of(os.fsencode(first or "")), each) for each in by_first]
+    for cipher, each in tries:
         with contextlib.suppress(InvalidTag):
             values = msgspec.msgpack.decode(cipher.decrypt(each, [os.fsencode(name)]))
             saved_first, saved = (None if value is None else os.fsdecode(value) for value in values)
             return first if is_new_run and saved_first != first else saved
-    if not (is_new_run and len(seals) > 1):
-        print(
-            f"drumline: the loop had changed ${name}, which is not restored, since it may be a secret and "
-            "the checkpoint was saved under another token",
-            file=sys.stderr,
-        )
-    return first
-
-
-def _ciphers(first: str | None) -> list[AESSIV]:
-    return [_CIPHER, _cipher_of(os.fsencode(first or ""))]
+    if old_token == _GIVEN_UP or (is_new_run and by_first):
+        return first
+    raise ResumeError(
+        f"the loop had changed ${name}, and its checkpoint was saved under another token, which alone opens "
+        f"that value. Put that cluster's token in ${OLD_TOKEN_VARIABLE}, as with `submit --env`. If you no "
+        f"longer have it, {OLD_TOKEN_VARIABLE}={_GIVEN_UP} goes on with the value that set-up gives"
+    )

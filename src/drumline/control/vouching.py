@@ -1,0 +1,83 @@
+"""What a leader may answer while it cannot tell whether its records are the newest.
+
+Doubt holds back the answers that could go back on something saved, and nothing else. A program that has run
+on through the restart is the witness of its own job, and a job that began under this leader has no past.
+"""
+
+from drumline.control import resuming
+from drumline.control.generations import GangRun
+from drumline.control.schema import number_of
+from drumline.control.state import ClusterState
+from drumline.protocol import control_messages as messages
+from drumline.protocol.backup_messages import AwaitBackup
+from drumline.protocol.call_messages import ListCalls, NoteCall, ReturnRun
+
+_OF_OWN_JOB = (
+    messages.AdmitGang,
+    messages.Commit,
+    messages.FinishUnchanged,
+    ListCalls,
+    NoteCall,
+    ReturnRun,
+)
+
+
+class Vouching:
+    def __init__(self, state: ClusterState) -> None:
+        self._jobs, self._runs = state.jobs, state.runs
+        self._inherited_jobs = state.cluster.jobs
+        running = (job.record for job in state.jobs.running.values())
+        self._inherited_attempts = {each.caller for each in running if each.node or not each.program}
+        self._witnessed: set[str] = set()
+
+    def note(self, request: object) -> None:
+        """Call it for each request of a program."""
+        if isinstance(request, messages.Attach) and request.caller in self._inherited_attempts:
+            self._witnessed.add(request.caller.job)
+
+    def knows_job(self, job: str) -> bool:
+        """Whether the records have all that the job has done, whatever else they lack."""
+        return job in self._witnessed or (job in self._jobs.all and number_of(job) > self._inherited_jobs)
+
+    def can_answer(self, request: object) -> bool:
+        """Whether newer records would give the same answer, apart from the numbers of new jobs and runs."""
+        match request:
+            case messages.Submit(key=str(key)):
+                job = self._jobs.with_key(key)
+                return bool(job and (not job.record.may_go_on or self.knows_job(job.record.id)))
+            case messages.OpenRun() if self._is_resume(request):
+                return self.knows_job(request.caller.job) and self._knows_run(self._run_meant(request))
+            case messages.OpenRun():
+                return self.knows_job(request.caller.job)
+            case messages.FindCheckpoint(is_id=False):
+                return self._knows_run(self._run_meant(request))
+            case messages.FindCheckpoint(name=id) | messages.GetRun(id) | messages.DeleteCheckpoint(id):
+                gang = self._runs.all.get(id)
+                return bool(gang and (gang.record.state == "finished" or self._knows_run(gang)))
+            case AwaitBackup(job):
+                return self.knows_job(job)
+        return not isinstance(request, _OF_OWN_JOB) or self.knows_job(request.caller.job)
+
+    def is_about_finished_work(self, request: object) -> bool:
+        """Nothing counts as finished before it is in the backup, so a listing of that vouches for these."""
+        match request:
+            case messages.Submit(key=str(key)):
+                return not self._jobs.with_key(key)
+            case messages.OpenRun() if not self.knows_job(request.caller.job):
+                return False
+            case messages.OpenRun() | messages.FindCheckpoint():
+                gang = self._run_meant(request)
+                return not gang or gang.record.state == "finished"
+        return False
+
+    def _is_resume(self, request: messages.OpenRun) -> bool:
+        opened = self._runs.of_job(request.caller.job)
+        return request.resume and all(gang.record.index != request.index for gang in opened)
+
+    def _run_meant(self, request: messages.OpenRun | messages.FindCheckpoint) -> GangRun | None:
+        if isinstance(request, messages.FindCheckpoint):
+            return resuming.find(self._runs.all, request)
+        return next(reversed(resuming.trained(self._runs.all, request.name)), None)
+
+    def _knows_run(self, gang: GangRun | None) -> bool:
+        return gang is not None and self.knows_job(gang.record.job)
