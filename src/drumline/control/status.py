@@ -64,7 +64,8 @@ class StatusBoard:
             return job.record.traceback
         return self._runs.get(request.id).record.error or ""
 
-    def status(self, held_for: Callable[[str], str | None]) -> Status:
+    def status(self, held_for: Callable[[str], str | None] | None) -> Status:
+        """`held_for` says for what the controller is holding back a job."""
         lacking = {
             job: SHORTAGES[shortage].format(node=id)
             for id, member in self._membership.live.items()
@@ -76,7 +77,7 @@ class StatusBoard:
         return Status(
             self.controllers(),
             [self._node(record, measured.get(record.id)) for record in known],
-            [self._job(job, held_for(id) or lacking.get(id)) for id, job in self._jobs.all.items()],
+            [self._job(job, (held_for and held_for(id)) or lacking.get(id)) for id, job in self._jobs.all.items()],
             [self._gang(gang) for gang in self._runs.all.values()],
         )
 
