@@ -164,6 +164,19 @@ def test_a_run_that_is_going_saves_restarts_and_finishes_while_two_nodes_are_awa
     assert step(bench) == 4
 
 
+@pytest.mark.parametrize("seen", [1, 2])
+def test_a_gang_restarts_on_doubted_records_only_from_the_step_that_its_driver_knows(seen):
+    program, run = start(bench := Bench(nodes=4))
+    program.commit(run, 1).result()
+    bench.restart_controller(reporting=["n0", "n1"])
+    program.reconnect()
+    bench.wait(4)
+    admitted = program.send(messages.AdmitGang(program.caller, run.id, 0, None, saved_step=seen))
+    bench.wait(10)
+    assert admitted.done == (seen == 1)
+    assert not bench.send(messages.FindCheckpoint("nightly")).done
+
+
 def test_new_work_begins_while_two_nodes_are_awaited_but_a_job_that_lost_its_program_waits():
     bench = Bench(nodes=5)
     bench.submitted()

@@ -78,7 +78,7 @@ class Driver(Client):
         self._want = self._lend = None
         self._tasks_left = 0
         self._granted, self._revoked, self._busy = {}, [], set()
-        self._aborted, self._newest = set(), -1
+        self._aborted, self._newest, self._saved_step = set(), -1, None
         cluster.drivers.append(self)
         self.start(self._main())
 
@@ -180,7 +180,9 @@ class Driver(Client):
 
     def _admission(self, run):
         lends, sizes = self.workload.lends, self.workload.sizes
-        return messages.AdmitGang(self.caller, run, self._newest, None, lent=lends, sizes=sizes)
+        return messages.AdmitGang(
+            self.caller, run, self._newest, None, lent=lends, sizes=sizes, saved_step=self._saved_step
+        )
 
     def _run_generation(self, run, placement):
         def is_whole():
@@ -218,6 +220,7 @@ class Driver(Client):
             yield messages.Commit(self.caller, artifact, holders)
         except ClusterUnavailableError:  # A holder has gone.
             return False
+        self._saved_step = artifact.step
         return True
 
     def _set_lent(self, request):

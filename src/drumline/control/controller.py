@@ -188,21 +188,23 @@ class Controller:
         """While the records may be old. Nothing new begins before some node has had its say about them."""
         is_suspect = self._cluster.doubt or not self._membership.live
         if is_suspect and isinstance(request, (*_NEWCOMERS, NextBackupOrder)):
-            return isinstance(request, messages.FindCheckpoint) and self._is_of_going_job(request)
+            if not isinstance(request, messages.FindCheckpoint):
+                return False
+            return self._vouching.knows_run(resuming.find(self._state.runs.all, request))
         return self._vouching.can_answer(request) or (
             not is_suspect and self.backups.is_witness and self._vouching.is_about_finished_work(request)
         )
 
-    def _is_of_going_job(self, request: messages.FindCheckpoint) -> bool:
-        gang = resuming.find(self._state.runs.all, request)
-        return gang is not None and self._vouching.knows_job(gang.record.job)
-
     def _awaited_by(self, job: str) -> str | None:
-        requests = (event.request for event in self._waiting if isinstance(event.request, messages.OpenRun))
-        is_resuming = any(each.caller.job == job for each in requests)
-        if self._vouching.knows_job(job) and not is_resuming:
+        requests = (event.request for event in self._waiting)
+        is_held = any(
+            each.caller.job == job and not self._vouching.can_answer(each)
+            for each in requests
+            if isinstance(each, messages.OpenRun | messages.AdmitGang)
+        )
+        if self._vouching.knows_job(job) and not is_held:
             return None
-        return self._awaited() or (self.backups.awaited if is_resuming else None)
+        return self._awaited() or (self.backups.awaited if is_held else None)
 
     def _awaited(self) -> str | None:
         if self._is_current:

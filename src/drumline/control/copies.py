@@ -59,6 +59,9 @@ class Copies:
     def recorded(self, owner: str) -> Artifact | None:
         return self._replica_sets[owner].artifact if owner in self._replica_sets else None
 
+    def is_new(self, owner: str) -> bool:
+        return owner in self._replica_sets and self._replica_sets[owner].is_new
+
     def holders(self, artifact: Artifact) -> list[NodeInfo]:
         replicas = self._replica_sets.get(artifact.owner)
         return (

@@ -77,7 +77,10 @@ class StatusBoard:
         return Status(
             self.controllers(),
             [self._node(record, measured.get(record.id)) for record in known],
-            [self._job(job, (held_for and held_for(id)) or lacking.get(id)) for id, job in self._jobs.all.items()],
+            [
+                self._job(job, (held_for and held_for(id)) or lacking.get(id))
+                for id, job in self._jobs.all.items()
+            ],
             [self._gang(gang) for gang in self._runs.all.values()],
         )
 

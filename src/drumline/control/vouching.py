@@ -11,33 +11,37 @@ from drumline.control.state import ClusterState
 from drumline.protocol import control_messages as messages
 from drumline.protocol.backup_messages import AwaitBackup
 from drumline.protocol.call_messages import ListCalls, NoteCall, ReturnRun
+from drumline.protocol.types import Caller
 
-_OF_OWN_JOB = (
-    messages.AdmitGang,
-    messages.Commit,
-    messages.FinishUnchanged,
-    ListCalls,
-    NoteCall,
-    ReturnRun,
-)
+_OF_OWN_JOB = messages.Commit, messages.FinishUnchanged, ListCalls, NoteCall, ReturnRun
 
 
 class Vouching:
     def __init__(self, state: ClusterState) -> None:
         self._jobs, self._runs = state.jobs, state.runs
-        self._inherited_jobs = state.cluster.jobs
+        self._copies = state.copies
+        self._inherited_jobs, self._inherited_runs = state.cluster.jobs, state.cluster.runs
         running = (job.record for job in state.jobs.running.values())
         self._inherited_attempts = {each.caller for each in running if each.node or not each.program}
-        self._witnessed: set[str] = set()
+        self._witnesses: set[Caller] = set()
 
     def note(self, request: object) -> None:
         """Call it for each request of a program."""
         if isinstance(request, messages.Attach) and request.caller in self._inherited_attempts:
-            self._witnessed.add(request.caller.job)
+            self._witnesses.add(request.caller)
 
-    def knows_job(self, job: str) -> bool:
-        """Whether the records have all that the job has done, whatever else they lack."""
-        return job in self._witnessed or (job in self._jobs.all and number_of(job) > self._inherited_jobs)
+    def knows_job(self, id: str) -> bool:
+        """Whether the job has no past that both the records and its current attempt may lack."""
+        if not (job := self._jobs.all.get(id)):
+            return False
+        is_new = number_of(id) > self._inherited_jobs
+        return is_new or job.record.caller in self._witnesses or any(map(self._is_new, self._runs.of_job(id)))
+
+    def knows_run(self, gang: GangRun | None) -> bool:
+        """Whether the records have its newest checkpoint."""
+        if not gang:
+            return False
+        return self._is_new(gang) or (gang.record.state == "finished" and self.knows_job(gang.record.job))
 
     def can_answer(self, request: object) -> bool:
         """Whether newer records would give the same answer, apart from the numbers of new jobs and runs."""
@@ -46,14 +50,19 @@ class Vouching:
                 job = self._jobs.with_key(key)
                 return bool(job and (not job.record.may_go_on or self.knows_job(job.record.id)))
             case messages.OpenRun() if self._is_resume(request):
-                return self.knows_job(request.caller.job) and self._knows_run(self._run_meant(request))
+                return self.knows_job(request.caller.job) and self.knows_run(self._run_meant(request))
             case messages.OpenRun():
                 return self.knows_job(request.caller.job)
             case messages.FindCheckpoint(is_id=False):
-                return self._knows_run(self._run_meant(request))
-            case messages.FindCheckpoint(name=id) | messages.GetRun(id) | messages.DeleteCheckpoint(id):
+                return self.knows_run(self._run_meant(request))
+            case messages.FindCheckpoint(name=id) | messages.DeleteCheckpoint(id):
                 gang = self._runs.all.get(id)
-                return bool(gang and (gang.record.state == "finished" or self._knows_run(gang)))
+                return bool(gang and (gang.record.state == "finished" or self._is_new(gang)))
+            case messages.GetRun(id):
+                gang = self._runs.all.get(id)
+                return bool(gang and (gang.record.state == "finished" or self.knows_job(gang.record.job)))
+            case messages.AdmitGang():
+                return self._may_restart(request)
             case AwaitBackup(job):
                 return self.knows_job(job)
         return not isinstance(request, _OF_OWN_JOB) or self.knows_job(request.caller.job)
@@ -79,5 +88,13 @@ class Vouching:
             return resuming.find(self._runs.all, request)
         return next(reversed(resuming.trained(self._runs.all, request.name)), None)
 
-    def _knows_run(self, gang: GangRun | None) -> bool:
-        return gang is not None and self.knows_job(gang.record.job)
+    def _may_restart(self, request: messages.AdmitGang) -> bool:
+        if not (gang := self._runs.all.get(request.run)):
+            return False
+        recorded = gang.record.saved.step if gang.record.saved else -1
+        has_seen_more = request.saved_step is not None and request.saved_step > recorded
+        return self._is_new(gang) or (request.caller in self._witnesses and not has_seen_more)
+
+    def _is_new(self, gang: GangRun) -> bool:
+        """This leader has begun it, or has saved it."""
+        return number_of(gang.record.id) > self._inherited_runs or self._copies.is_new(gang.record.id)

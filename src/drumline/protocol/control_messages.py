@@ -312,6 +312,7 @@ class AdmitGang(Request[Placement], id=116):
     replicas: int = 1  # It is placed so that this many copies of each node's members fit.
     crashing: list[str] = []  # Nodes on which its job's members keep dying.
     blocks_job: bool = False  # Nothing else in its job is running, so nothing can release what that holds.
+    saved_step: int | None = None  # The newest that its driver knows of, which old records would lack.
 
 
 class AbortGeneration(Request[None], id=117):
