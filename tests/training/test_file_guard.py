@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import signal
 import socket
 import subprocess
@@ -71,6 +72,28 @@ def test_only_harm_to_an_earlier_file_is_held(tmp_path, code, refusal):
         said = overseer.recv(4096).decode()
     assert said if refusal is None else said == refusal.format(tmp_path.resolve())
     assert log.read_text() == "kept"
+
+
+@pytest.mark.parametrize(
+    ("code", "is_held"),
+    [
+        ("socket.create_connection(('127.0.0.1', {port}))", True),
+        ("socket.socket(type=socket.SOCK_DGRAM).sendto(b'step 3', ('127.0.0.1', {port}))", True),
+        ("socket.socket(socket.AF_UNIX).connect('server')", True),
+        ("os.system('bash -c \"echo > /dev/tcp/127.0.0.1/{port}\"')", True),
+        ("guard.await_lift('contact a task')", True),
+        ("guard.allow(own := socket.socket()); own.connect(('127.0.0.1', {port}))", False),
+        ("import multiprocessing; multiprocessing.Manager().dict().keys()", False),
+        ("import getpass; getpass.getuser(), socket.gethostbyname('localhost')", False),
+    ],
+)
+def test_a_call_that_would_reach_a_server_is_held(tmp_path, monkeypatch, code, is_held):
+    monkeypatch.chdir(tmp_path)
+    with socket.create_server(("127.0.0.1", 0)) as server, socket.socket(socket.AF_UNIX) as local:
+        local.bind("server")
+        with guarded(tmp_path, PROGRAM, code.format(port=server.getsockname()[1])) as (overseer, _):
+            assert bool(overseer.recv(4096)) == is_held
+            assert bool(select.select([server], [], [], 0)[0]) == ("allow" in code)
 
 
 def test_a_held_call_goes_on_once_the_guard_is_lifted(tmp_path):

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import socket
 import sys
 
 import pytest
@@ -12,7 +13,7 @@ from tests.support.throttle import throttled
 from tests.support.waiting import wait_for
 
 PROGRAM = """
-import json, os, signal, sys, time
+import json, os, signal, socket, sys, time
 import numpy as np
 import drumline as dl
 
@@ -63,6 +64,12 @@ def fit(gang, kind, released):
                 with open(f"{released}-log-{gang.rank}", "a") as lines:
                     print(gang.step, file=lines)
                 del lines
+            if kind == "server" and not gang.step % 10:
+                with socket.socket(type=socket.SOCK_DGRAM) as link:
+                    link.sendto(b"%d" % gang.step, ("127.0.0.1", int(os.readlink("port"))))
+                del link
+            if kind == "task" and not gang.step % 10:
+                os.path.exists(released) or dl.remote(lambda: 1).remote()
             if kind == "pieces":
                 update += gang.map_reduce(lambda rows: np.cos(rows["id"][:, None] + weights).sum(0), batch, 1)
             weights[:] = 0.99 * weights + gang.all_reduce(update) + offset
@@ -166,6 +173,15 @@ def test_a_gang_stays_if_its_set_up_code_would_empty_a_file(make_cluster, kind):
     generations, _, _ = run_throttled(cluster, kind, "gang stays", reason="its code would overwrite")
     assert generations == 1
     assert [log.read_text() for log in cluster.work.glob("released-log-*")] == ["steps.."] * 2
+
+
+@pytest.mark.parametrize(("kind", "reason"), [("server", "port"), ("task", "a task or an actor")])
+def test_a_gang_stays_if_new_members_would_repeat_its_requests(make_cluster, kind, reason):
+    cluster = make_cluster(nodes=4, slots=1)
+    with socket.socket(type=socket.SOCK_DGRAM) as server:
+        server.bind(("127.0.0.1", 0))
+        (cluster.work / "port").symlink_to(str(server.getsockname()[1]))
+        assert run_throttled(cluster, kind, "gang stays", reason=f"its code would contact {reason}")[0] == 1
 
 
 def test_a_gang_stays_if_new_members_would_repeat_the_lines_of_a_log(make_cluster):

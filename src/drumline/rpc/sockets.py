@@ -6,7 +6,7 @@ import select
 import socket
 import struct
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import islice
 from typing import Any
 from weakref import WeakKeyDictionary
@@ -20,6 +20,7 @@ LOOPBACK = "127.0.0.1"
 TCP_RTO_MAX_MS = 44  # Linux 6.15 has it, and Python has no name for it.
 SO_MAX_PACING_RATE = 47
 TCP_LEAST_ROUND_TRIP_US = struct.Struct("148xI")
+on_new_socket: list[Callable[[socket.socket], None]] = []  # So that a guard can tell ours from the user's.
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -33,7 +34,7 @@ def is_loopback(ip: str) -> bool:
 
 def own_host_towards(address: str) -> str:
     """This machine's address on the route to another. Sends nothing. Raises `OSError` without a route."""
-    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+    with new_socket(socket.SOCK_DGRAM) as probe:
         probe.connect(split_address(address))
         return str(probe.getsockname()[0])
 
@@ -71,8 +72,11 @@ def limit_rate(sock: socket.socket, bytes_per_s: int) -> None:
         sock.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, min(bytes_per_s, 2**31 - 1) or -1)
 
 
-def new_socket() -> socket.socket:
-    return tune(socket.socket())
+def new_socket(kind: socket.SocketKind = socket.SOCK_STREAM) -> socket.socket:
+    sock = socket.socket(type=kind)
+    for watcher in on_new_socket:
+        watcher(sock)
+    return tune(sock) if kind == socket.SOCK_STREAM else sock
 
 
 def listen(host: str, port: int) -> socket.socket:

@@ -124,6 +124,7 @@ class SentSetting:
 
 # Not on its class, where another thread could find the old one in Python's cache while its refs are freed.
 _newest_setting: SentSetting | None = None
+before_users_call: list[Callable[[], None]] = []  # A rank's copy waits in these until it leads.
 
 
 def _new_call(
@@ -135,6 +136,8 @@ def _new_call(
     kwargs: dict[str, Any],
 ) -> tuple[TaskSpec, list[ObjectRef[Any]]]:
     """Also return refs that must outlive the posting of the call."""
+    for guard in () if options.inline else before_users_call:
+        guard()
     call = TaskSpec(client.new_ids(options.num_returns), function, _NO_ARGUMENTS, options.max_retries, role)
     call.returns, call.slots, call.inline = options.num_returns, options.slots, bool(options.inline)
     if parent := runner.running:

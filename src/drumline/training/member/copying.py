@@ -4,6 +4,7 @@ import pickle
 import signal
 import sys
 from collections.abc import Mapping
+from functools import partial
 from time import monotonic
 
 from drumline.cgroups import available_memory_bytes
@@ -12,6 +13,8 @@ from drumline.linux import anonymous_bytes
 from drumline.protocol.control_messages import SavedCheckpoint
 from drumline.protocol.store_messages import Keep
 from drumline.protocol.types import Artifact
+from drumline.rpc.sockets import on_new_socket
+from drumline.runtime.tasks.remote import before_users_call
 from drumline.storage.object_client import Store
 from drumline.training.checkpoints.format import MAX_INLINE_BYTES, Position
 from drumline.training.collectives.call_log import MOST_BYTES, MOST_CALLS, Replay, Section
@@ -70,6 +73,8 @@ class Copying:
                 self._guard = FileGuard(relay.link.sock, may_append=launch.is_replica)
             except OSError as error:
                 raise GangFailedError(f"this kernel cannot guard files from its code: {error}") from None
+            on_new_socket.append(self._guard.allow)
+            before_users_call.append(partial(self._guard.await_lift, "contact a task or an actor"))
             group.log.sections = pickle.loads(store.get(handed.prefix + _CALLS, [handed.store]))
             self._relay, group.exchange = relay, Replay(group.log, relay.pieces_fd)
         self.begin("set-up")

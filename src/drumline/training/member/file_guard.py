@@ -1,4 +1,4 @@
-"""Keeps a copy of a member that does not lead away from the files that its twin writes.
+"""Keeps a copy of a member that does not lead away from the files and servers that its twin uses.
 
 A seccomp filter has the kernel ask a supervisor about each system call that could, whether Python, native
 code or a child process makes it. The supervisor is a process, since native code may wait with the GIL held.
@@ -19,15 +19,22 @@ from pathlib import Path
 
 _X86_CALLS = {2: "open", 76: "truncate", 77: "ftruncate", 82: "rename", 83: "mkdir", 84: "rmdir"}
 _X86_CALLS |= {85: "creat", 87: "unlink", 257: "openat", 258: "mkdirat", 263: "unlinkat", 264: "renameat"}
-_X86_CALLS |= {86: "link", 265: "linkat"}
+_X86_CALLS |= {86: "link", 265: "linkat", 42: "connect", 44: "sendto"}
 _ARM_CALLS = {34: "mkdirat", 35: "unlinkat", 38: "renameat", 45: "truncate", 46: "ftruncate", 56: "openat"}
+_ARM_CALLS |= {203: "connect", 206: "sendto"}
 # By machine: its number in seccomp, that of the call `seccomp`, and those of the calls that are asked about.
 _MACHINES = {
     "x86_64": (0xC000003E, 317, _X86_CALLS | {316: "renameat2", 437: "openat2"}),
     "aarch64": (0xC00000B7, 277, _ARM_CALLS | {37: "linkat", 276: "renameat2", 437: "openat2"}),
 }
-_FLAGS_ARGUMENT = {"open": 1, "openat": 2}
 _WRITES = os.O_WRONLY | os.O_RDWR | os.O_TRUNC
+# These are asked about only if that argument has any of those bits. For `sendto`, it is an address's length.
+_ASKED_IF = {"open": (1, _WRITES), "openat": (2, _WRITES), "sendto": (5, 0xFFFF)}
+# Looking up a host or a user changes nothing.
+_NAME_PORT, _NAME_SERVICES = (
+    53,
+    ("/run/nscd/", "/run/systemd/resolve/", "/run/systemd/userdb/", "/var/lib/sss/"),
+)
 
 # From the kernel's seccomp.h, filter.h and prctl.h.
 _LOAD, _JUMP_IF_EQUAL, _JUMP_IF_ANY, _RETURN = 0x20, 0x15, 0x45, 0x06
@@ -43,6 +50,8 @@ _AT_FDCWD, _PATH_MAX = -100, 4096
 class FileGuard:
     """Holds each call that would overwrite, append to, remove or rename what this process did not make.
 
+    So it does each call that would reach a server, since a read cannot be told from a write there.
+
     It says so on `overseer`, and any byte from there lifts the guard, which lets the held calls go on. So
     neither needs this process to run. A filter cannot be removed, so only new copies get one. Raises
     `OSError` if the kernel gives none. If the supervisor ends, this process is killed, as a lost member.
@@ -51,6 +60,7 @@ class FileGuard:
     def __init__(self, overseer: socket.socket, may_append: bool = False) -> None:
         from drumline.linux import kill_when_closed  # The supervisor cannot import this.
 
+        self._is_lifted = False
         self._socket, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         temporary = os.fsencode(tempfile.gettempdir())  # It tries a write, so this comes before the filter.
         lifeline, their_end = os.pipe()
@@ -71,9 +81,17 @@ class FileGuard:
         self._socket.send(b"pace")
         self._socket.recv(1)
 
-    def await_lift(self) -> None:
-        self._socket.send(b"wait")
-        self._socket.recv(1)
+    def allow(self, sock: socket.socket) -> None:
+        """Let it connect, as one of Drumline's own."""
+        if not self._is_lifted:
+            self._socket.send(b"allow %d" % os.fstat(sock.fileno()).st_ino)
+
+    def await_lift(self, harm: str = "") -> None:
+        """With `harm`, it counts as a held call."""
+        if not self._is_lifted:
+            self._socket.send(b"wait " + harm.encode())
+            self._socket.recv(1)
+            self._is_lifted = True
 
 
 def _install_filter(supervisor: int) -> int:
@@ -84,9 +102,9 @@ def _install_filter(supervisor: int) -> int:
     code = [(_LOAD, 0, 0, _MACHINE_AT), (_JUMP_IF_EQUAL, 1, 0, machine), allow, (_LOAD, 0, 0, _NUMBER_AT)]
     for number, call in calls.items():
         verdict = [ask]
-        if call in _FLAGS_ARGUMENT:
-            load_flags = _LOAD, 0, 0, _ARGUMENTS_AT + 8 * _FLAGS_ARGUMENT[call]
-            verdict = [load_flags, (_JUMP_IF_ANY, 0, 1, _WRITES), ask, allow]
+        if call in _ASKED_IF:
+            argument, bits = _ASKED_IF[call]
+            verdict = [(_LOAD, 0, 0, _ARGUMENTS_AT + 8 * argument), (_JUMP_IF_ANY, 0, 1, bits), ask, allow]
         code += [(_JUMP_IF_EQUAL, 0, len(verdict), number), *verdict]
     code.append(allow)
     packed = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *each) for each in code))
@@ -110,6 +128,7 @@ class _Judge:
         self._may_append = may_append
         self._temporary = {Path(os.path.realpath(each)) for each in (temporary, "/dev/shm")}
         self._keeps_pace = False
+        self.allowed: set[int] = set()  # The inodes of Drumline's sockets, until they connect.
 
     def keep_pace(self) -> None:
         self._keeps_pace, self._made_in_set_up = True, self._made
@@ -124,6 +143,14 @@ class _Judge:
 
         has_folders = call != "creat" and call.endswith(("at", "at2"))
         match call:
+            case "connect" | "sendto":
+                at, length = arguments[1:3] if call == "connect" else arguments[4:6]
+                if (
+                    inode := os.stat(f"/proc/{pid}/fd/{ctypes.c_int(arguments[0]).value}").st_ino
+                ) in self.allowed:
+                    self.allowed.remove(inode)
+                    return ""
+                return self._contacting(pid, _read_memory(pid, at, length & 0xFF))
             case "open" | "openat":
                 return self._opening(next_path(), arguments[0])
             case "openat2":
@@ -143,6 +170,18 @@ class _Judge:
                 harm = self._changing("rename", source) or self._changing("overwrite", target)
                 return harm or self._making(target, is_unique=False)
         return self._changing("remove", _entry(next_path()))
+
+    def _contacting(self, pid: int, address: bytes) -> str:
+        family, port = int.from_bytes(address[:2], sys.byteorder), int.from_bytes(address[2:4])
+        if family == socket.AF_UNIX and address[2:3] != b"\0":
+            name = os.fsdecode(address[2:].partition(b"\0")[0])
+            path = Path(os.path.realpath(os.path.join(f"/proc/{pid}/cwd", name)))
+            is_harmless = self._is_own(path) or str(path).startswith(_NAME_SERVICES) or not path.exists()
+            return "" if is_harmless else f"contact {path}"
+        if family in (socket.AF_INET, socket.AF_INET6):
+            host = socket.inet_ntop(family, address[4:8] if family == socket.AF_INET else address[8:24])
+            return "" if port == _NAME_PORT else f"contact port {port} of {host}"
+        return "" if family in (socket.AF_UNSPEC, socket.AF_NETLINK) else "contact another process"
 
     def _opening(self, path: str, flags: int) -> str:
         file = Path(os.path.realpath(path))
@@ -191,7 +230,7 @@ def _supervise(member: socket.socket, may_append: bool) -> None:
     if not received:
         return
     (listener, overseer), calls = received, _MACHINES[os.uname().machine][2]
-    judge, is_lifted, is_awaited = _Judge(os.fsdecode(temporary), may_append), False, False
+    judge, is_lifted, waiting = _Judge(os.fsdecode(temporary), may_append), False, 0
     held: list[int] = []
     events = select.poll()
     for source in listener, member, overseer:
@@ -201,27 +240,35 @@ def _supervise(member: socket.socket, may_append: bool) -> None:
             if overseer in ready:
                 events.unregister(overseer)
                 is_lifted = bool(os.read(overseer, 1))
+            elif ready.get(member.fileno(), 0) & select.POLLHUP:
+                events.unregister(member)
+            elif member.fileno() in ready:  # Before any question, which may be about a socket named here.
+                verb, _, rest = member.recv(_PATH_MAX).partition(b" ")
+                if verb == b"allow":
+                    judge.allowed.add(int(rest))
+                elif verb == b"pace":
+                    judge.keep_pace()
+                    member.send(b".")
+                else:
+                    waiting += 1
+                    if rest and not is_lifted:
+                        os.write(overseer, rest)
             elif listener in ready:
                 fcntl.ioctl(listener, _RECEIVE, question := bytearray(_QUESTION.size))
                 id, pid, number, *arguments = _QUESTION.unpack(question)
                 try:
                     harm = "" if is_lifted else judge.harm_of(pid, calls[number], arguments)
-                except OSError as error:
-                    harm = f"write to a file whose name cannot be read ({error.strerror})"
+                except (OSError, ValueError) as error:
+                    harm = f"use a file or a server whose name cannot be read ({error})"
                 if harm:
                     held.append(id)
                     os.write(overseer, harm.encode(errors="backslashreplace"))
                 else:
                     _let_through(listener, id)
-            elif ready[member.fileno()] & select.POLLHUP:
-                events.unregister(member)
-            elif not (is_awaited := member.recv(16) == b"wait"):
-                judge.keep_pace()
-                member.send(b".")
             while is_lifted and held:
                 _let_through(listener, held.pop(0))
-            if is_lifted and is_awaited:
-                is_awaited = False
+            while is_lifted and waiting:
+                waiting -= 1
                 member.send(b".")
 
 

@@ -49,7 +49,7 @@ class CopyDiffers(Struct, frozen=True, tag=True):
 
 
 class CopyHeld(Struct, frozen=True, tag=True):
-    """A member is kept waiting in a system call that would harm a file."""
+    """A member is kept waiting in a system call that would harm a file, or reach a server."""
 
     harm: str
     delivered: int  # As in `RelayProgress`, whose last count may be older than the hold.

@@ -276,7 +276,7 @@ class CopiesState:
             case reports.CopyHeld(harm, delivered):
                 copy.harm, copy.held_at = harm, delivered
                 is_relieved = twin is team.second and twin and twin.stage is Stage.RETIRING
-                if is_relieved and harm.startswith("append"):  # Its twin writes those lines too.
+                if is_relieved and harm.startswith(("append", "contact")):  # Its twin does that too.
                     self._drop(team, copy, f"its code would {harm}")
                 elif is_relieved and twin:
                     self._drop(team, twin, "it has been replaced")
