@@ -1,8 +1,10 @@
 """`gang.map_reduce`, on one host and through relays."""
 
 import random
+import re
 import time
 from functools import lru_cache, partial
+from types import SimpleNamespace
 
 import numpy as np
 import polars as pl
@@ -309,8 +311,48 @@ def test_tracked_weights_that_drift_apart_stop_the_run_and_timings_beside_them_d
                 state["seconds"] += gang.rank
 
     dl.train(partial(fit, slip_at=99), rows(), workers=2)
-    with pytest.raises(dl.GangFailedError, match=r"reads the tracked .*state\.weight.*ranks 0 and 1"):
+    with pytest.raises(dl.GangFailedError, match=r"reads .*state\.weight.*ranks 0 and 1"):
         dl.train(partial(fit, slip_at=6), rows(), workers=2)
+
+
+LATER_DIFFERENCES = {
+    "in place": "state.small[0] += rank",
+    "bound anew": "state.small = state.small + rank",
+    "for one step": "state.small[0] = 1 + rank * (step == 6)",
+    "integers": "state.codes[0] += rank",
+    "a mask": "state.mask[0] = not rank",
+    "an entry": "state.rates['first'] += rank",
+    "a tensor": "state.tensor += rank",
+    "large": "state.large[-1] += rank",
+    "never read": "state.timings += rank; state.rates['other'] += rank; state.counts += rank",
+}
+
+
+@pytest.mark.parametrize("change", LATER_DIFFERENCES.values(), ids=LATER_DIFFERENCES)
+def test_what_the_function_reads_may_not_come_to_differ_between_two_checks(connected, change):
+    torch = pytest.importorskip("torch") if "tensor" in change else None
+
+    def fit(gang):
+        state = SimpleNamespace(small=np.ones(2), large=np.ones(10**5), timings=np.zeros(2))
+        state.codes, state.counts, state.mask = np.arange(1, 3), np.zeros(2, int), np.ones(2, bool)
+        state.rates, state.tensor = {"first": 1.0, "other": 1.0}, torch.ones(2) if torch else np.ones(2)
+
+        def sums(rows):
+            factor = state.rates["first"] * state.large[-1] * len(rows["id"])
+            return factor * state.small * state.codes * state.mask * np.asarray(state.tensor)
+
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(5):
+                gang.map_reduce(sums, batch)
+                if gang.step > 5:
+                    exec(change, {"state": state, "rank": gang.rank, "step": gang.step})
+
+    if "timings" in change:
+        assert dl.train(fit, dl.range(120), workers=2).steps == 12
+    else:
+        name = re.match(r"state\.\w+", change)[0]
+        with pytest.raises(dl.GangFailedError, match=rf"reads .*{name}.*differ between ranks 0 and 1"):
+            dl.train(fit, dl.range(120), workers=2)
 
 
 def test_a_torchscript_module_gives_the_bits_of_the_plain_one_on_a_batch_of_tensors(connected):

@@ -59,20 +59,6 @@ def test_a_log_that_is_read_back_has_no_lines_of_lost_steps(tmp_path, first):
     assert train(fit, f"log {first}", workers=1) == [12 - first]
 
 
-@known("map_reduce compares arrays only in its checks")
-def test_map_reduce_notices_an_array_that_comes_to_differ_in_mid_epoch():
-    def fit(gang):
-        weights = np.ones(1)
-        for epoch in gang.epochs(1):
-            for batch in epoch.batches(5):
-                gang.map_reduce(lambda rows: weights * len(rows["id"]), batch)
-                weights[0] += gang.rank * (gang.step > 5)
-
-    with pytest.raises(dl.GangFailedError):
-        train(fit)
-        raise AssertionError("it was not noticed")
-
-
 @known("codes that each rank made from its own share are valid numbers")
 def test_boosting_notices_codes_that_differ_by_rank():
     xgb, ours = pytest.importorskip("xgboost"), pytest.importorskip("drumline.xgboost")

@@ -38,7 +38,8 @@ class OneModel:
         self._inherited = launch.hand_over.unequal if launch.hand_over else {}
         self._offered: Named = {}
         self._has_left_loop = False
-        self.piece_inputs: Callable[[], dict[str, Any]] = dict  # What `map_reduce`'s functions read.
+        # Digests of what `map_reduce`'s functions read, with or without the large arrays as they are now.
+        self.piece_inputs: Callable[[bool], dict[str, str]] = lambda _: {}
 
     def share(self, module: Any, parameters: NamedParameters) -> None:
         """From now on, the ranks must agree on these."""
@@ -100,6 +101,8 @@ class OneModel:
     def offer(self) -> Offer:
         if not self._has_left_loop:
             self._offered = self._digests(is_last=False)
+        elif self.is_checked:
+            self._offered |= {("pieces", name): each for name, each in self.piece_inputs(False).items()}
         return self._offer()
 
     def check(self, offers: Sequence[Offer]) -> None:
@@ -109,7 +112,7 @@ class OneModel:
             raise _began_apart(ranks, began_apart)
         if read := [name for name in names if ("pieces", name) in self._offered]:
             raise GangFailedError(
-                f"map_reduce's function reads the tracked {some_of(read)}, which came to differ between "
+                f"map_reduce's function reads {some_of(read)}, which came to differ between "
                 f"{ranks}. Any member may compute any piece, so all ranks must update that alike"
             )
         if names:
@@ -125,7 +128,7 @@ class OneModel:
     def _digests(self, is_last: bool) -> Named:
         if not self.is_checked or self._group.size == 1:
             return {}
-        if not ((inputs := self.piece_inputs()) or self._modules or self._unequal):
+        if not ((inputs := self.piece_inputs(True)) or self._modules or self._unequal):
             return {}
         own, digest = self._own_memory(), ArrayDigests().of
         # A new copy of a rank has met fewer modules, and in another order. So modules go by their parameters'
@@ -134,7 +137,7 @@ class OneModel:
         for module, (_, parameters) in self._modules.items():
             found = [pair for pair in numbers_in(dict(parameters(module))) if memory_of(pair[1]) not in own]
             kinds[tuple(str(path[0]) for path, _ in found)].append(tuple(digest(each) for _, each in found))
-        named: Named = {("pieces", name): digest(each) for name, each in inputs.items()}
+        named: Named = {("pieces", name): each for name, each in inputs.items()}
         for names, modules in sorted(kinds.items()):
             kind = digest_of_parts([*names, str(len(modules))])
             for name, digests in zip(names, zip(*modules, strict=True), strict=True):

@@ -11,16 +11,15 @@ from drumline.errors import GangFailedError
 from drumline.training.collectives.exchange import Array
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.carried import arrays
-from drumline.training.member.carried.digests import numbers_in
 from drumline.training.member.carried.kinds import contents, kind_of, put_back
 from drumline.training.member.carried.marks import Leaf, Marks, is_flat, leaves_of, marks_below, marks_of
 from drumline.training.member.map_reduce import memos
 from drumline.training.member.map_reduce.constants import constants_of
+from drumline.training.member.map_reduce.inputs import Inputs
 from drumline.training.member.tracking import Tracker
 from drumline.training.repeats import some_of
 
 Rows = dict[str, Array]
-MOST_TRIED_INPUTS = 16
 # A NaN of our own. Arithmetic passes its bits on, and a program's own NaNs have others.
 _POISON_BITS = 0x7FD5A000
 POISON = np.uint32(_POISON_BITS).view(np.float32)
@@ -32,10 +31,11 @@ class Findings:
 
     calls: int = 0
     epoch: int = -1  # Of the last call.
+    result_bytes: int = 0  # Likewise.
     scratch_constants: set[str] = field(default_factory=set)
     # What the first check changed alike for both pieces. Ranks agree on a cache, but not on a maximum.
     settled: list[str] = field(default_factory=list)
-    inputs: set[str] = field(default_factory=set)  # The tracked arrays that its result depends on.
+    inputs: Inputs = field(default_factory=Inputs)
     caches: set[str] = field(default_factory=set)  # Those that it has been seen to fill.
 
 
@@ -54,15 +54,17 @@ class Purity:
 
     def check(self, fn: Any, run: Callable[[Rows], Array], piece: Rows, found: Findings) -> dict[str, Any]:
         """A collective call. Returns the scratch space, for `poison`."""
+
+        def digest_for(rows: Rows) -> int:
+            return xxh3_64_intdigest(run({name: each.copy() for name, each in rows.items()}).tobytes())
+
         one = self._group.broadcast(piece)
         other = {name: column[np.arange(len(column)) // 2] for name, column in one.items()}
         tracked, at_first = self._tracked_marks(), marks_of(leaves := leaves_of({}, {"fn": fn}))
         misses = memos.misses_in(leaves)
         results, marks, constants, older = [], [], [], {}
         for turn, rows in enumerate((one, other, one, other)):
-            results.append(
-                xxh3_64_intdigest(run({name: each.copy() for name, each in rows.items()}).tobytes())
-            )
+            results.append(digest_for(rows))
             marks.append(marks_of(leaves := leaves_of({}, {"fn": fn})))
             constants.append(constants_of(fn))
             if turn == 2:
@@ -90,7 +92,20 @@ class Purity:
         found.scratch_constants |= _differing(*constants[2:])
         self._compare_caches({name: entries[name] for name in sorted(entries.keys() - pure)})
         self._compare_ranks([*results, *(marks[3].get(name, 0) for name in found.settled)], marks[3])
-        found.inputs |= set(self._inputs(run, one, results[0], found.inputs))
+        # Members fill a cache with other entries, and scratch space with other pieces' numbers.
+        changed = {*found.settled, *found.caches, *older} & leaves.keys()
+        filled = tuple(
+            f"{name}."
+            for name in changed
+            if name in found.caches or isinstance(leaves[name].value, dict | list)
+        )
+        if self._group.size > 1:
+            found.inputs.find(
+                self._group,
+                self.roots(fn),
+                lambda name: name in changed or name.startswith(filled),
+                lambda: digest_for(one) == results[0],
+            )
         return {name: (leaves[name], then) for name, then in older.items() if name in marks[3]}
 
     def compare_constants(self, constants: dict[str, Any]) -> None:
@@ -125,36 +140,15 @@ class Purity:
         if _has_poison(value):
             raise self._scratch_was_read(f"the reported {name}")
 
-    def tracked_floats(self) -> dict[str, Array]:
-        """Those of NumPy. `shared_backward` has its parameters compared."""
-        return {
-            ".".join(map(str, path)): each
-            for path, each in numbers_in(self._tracker.states())
-            if type(each) is np.ndarray and each.dtype.kind == "f" and each.flags.writeable
-        }
+    def roots(self, fn: Any) -> dict[str, Any]:
+        """A library's object may hide the function's own way to a tracked array."""
+        return {"fn": fn, "tracked": self._tracker.objects}
 
     def _scratch_was_read(self, what: str) -> GangFailedError:
         return GangFailedError(
             f"{what} came from what map_reduce's function left in {some_of(self._scratch)}. That is scratch "
             "space, and holds whichever piece this member computed last. Return the numbers with the sums"
         )
-
-    def _inputs(self, run: Callable[[Rows], Array], rows: Rows, usual: int, known: set[str]) -> Iterator[str]:
-        """Changes each array for a moment, since a function may reach timings that it never reads."""
-        tried = [each for each in self.tracked_floats().items() if each[0] not in known]
-        for name, array in sorted(tried, key=lambda each: -each[1].size)[:MOST_TRIED_INPUTS]:
-            before = array.copy()
-            try:
-                with np.errstate(all="ignore"):
-                    array += 1
-                    result = run({column: each.copy() for column, each in rows.items()})
-                is_read = xxh3_64_intdigest(result.tobytes()) != usual
-            except Exception:  # The function may assert something about its state.
-                is_read = True
-            finally:
-                array[...] = before
-            if is_read:
-                yield name
 
     def _tracked_marks(self) -> Marks:
         return marks_below(self._tracker.states())

@@ -91,20 +91,21 @@ class MapReduce:
     @property
     def counts(self) -> bytes:
         """What decides the next calls, for a process that takes this one's place."""
+        for found in self.findings.values():  # Both copies must offer the same digests.
+            found.inputs.forget_large()
         return pickle.dumps((self.findings, self._other_calls))
 
     @counts.setter
     def counts(self, counts: bytes) -> None:
         self.findings, self._other_calls = pickle.loads(counts)
 
-    def inputs(self) -> dict[str, Array]:
-        """The tracked arrays that its functions have been seen to read."""
-        names = set().union(*(found.inputs for found in self.findings.values()))
-        return (
-            {name: each for name, each in self.purity.tracked_floats().items() if name in names}
-            if names
-            else {}
-        )
+    def inputs(self, with_large: bool) -> dict[str, str]:
+        """Digests of what its functions have been seen to read, by name."""
+        named: defaultdict[str, str] = defaultdict(str)
+        for _, found in sorted(self.findings.items()):
+            for name, digest in found.inputs.digests(with_large):
+                named[name] += digest
+        return named
 
     def end_batches(self) -> None:
         self.purity.cure()
@@ -134,10 +135,13 @@ class MapReduce:
             position = group.begin_call()
             self._offer_batches(relay, position, fn, shelf, form, piece_rows, terms)
             _check_unchanged(batch, digest)  # Now that the node no longer waits for this member.
+            found.inputs.note_call(self.purity.roots(fn), found.result_bytes)
             result = self._collect(relay, position, terms)
         else:
             _check_unchanged(batch, digest)
+            found.inputs.note_call(self.purity.roots(fn), found.result_bytes)
             result = self._share_directly(fn, shelf, form, piece_rows, terms, count)
+        found.result_bytes = result.nbytes
         if self.is_compared:
             with self._seeds:
                 self._try_out(fn, {column: values[:length].copy() for column, values in batch.items()})
