@@ -11,6 +11,7 @@ import drumline as dl
 from drumline.training.checkpoints.packing import pack
 from drumline.training.member.warm_start import initial_states
 from drumline.training.messages import InitialState
+from tests.training.programs import crash_once_saved
 
 MINUTES = {"A": 10.0, "B": 50.0, "C": 30.0}
 OLD, NEW = dl.Vocabulary({"stop": ["A", "B"]}), dl.Vocabulary({"stop": ["A", "B", "C"]})
@@ -195,3 +196,22 @@ def test_other_codes_in_materialized_rows_are_noticed(connected):
     night("OOOR", init_from="stored cities")
     with pytest.raises(dl.ResumeError, match="do not keep the codes that 'city' had"):
         night("RRO", init_from="stored cities")
+
+
+def shards(gang, how="track_per_rank"):
+    getattr(gang, how)(shard=(shard := np.zeros(5000)))
+    for epoch in gang.epochs(1):
+        for _ in epoch.batches(10):
+            crash_once_saved(gang, "next shards", 4) if shard[0] > 10 * (1 + gang.rank) else None
+            shard += 1 + gang.rank
+    return shard[0]
+
+
+def test_each_rank_starts_from_its_own_state_or_other_workers_are_refused(connected):
+    assert dl.train(shards, dl.range(200), workers=2, name="shards").values == [10, 20]
+    options = {"init_from": "shards", "checkpoint_every": 4}
+    result = dl.train(shards, dl.range(200), workers=2, name="next shards", **options)
+    assert (result.values, result.generations) == ([20, 40], 2)
+    for how in "track_per_rank", "track":
+        with pytest.raises(dl.ResumeError, match=r"each of the 2 ranks of run \w+ had its own shard"):
+            dl.train(lambda gang, how=how: shards(gang, how), dl.range(200), workers=3, **options)

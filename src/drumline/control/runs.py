@@ -90,7 +90,9 @@ class Runs:
     def reply_run(self, call: RequestId, gang: GangRun) -> None:
         self._outbox.confirm_term()
         record = gang.record
-        run = Run(record.id, record.name, record.state, record.generations, None, record.error)
+        run = Run(
+            record.id, record.name, record.state, record.generations, None, record.error, cause=record.cause
+        )
         if restored := self.all.get(gang.checkpoint_owner, gang).record.restored:
             run = replace(run, backed_up_at=restored.copied_at)
         self._generations.reply_with_saved(call, gang, lambda saved: replace(run, saved=saved))
@@ -189,10 +191,10 @@ class Runs:
         if self.checked(request.caller, request.run).record.saved == request.artifact:
             self._archive.store_summaries(request.artifact.owner, request.summaries)
 
-    def fail(self, gang: GangRun, error: str, cancelled: bool = False) -> None:
+    def fail(self, gang: GangRun, error: str, cancelled: bool = False, cause: bytes | None = None) -> None:
         if gang.record.state == "open":
             gang.record.state, gang.record.error = "failed", shortened(error)
-            gang.record.cancelled = cancelled
+            gang.record.cancelled, gang.record.cause = cancelled, cause
             self._close(gang, summary_of(error))
 
     def finish_unchanged(self, gang: GangRun) -> None:
@@ -282,7 +284,7 @@ class Runs:
         if record.deleted:
             return self._forget(gang)
         record.state, record.error, record.cancelled, record.ended_at = "open", None, False, None
-        record.may_reopen = False
+        record.may_reopen, record.cause = False, None
         if record.ended_by == "loss":
             record.ended_by = "retry"
         self.note_returned(gang)  # The retry has returned the stages before it.

@@ -143,6 +143,7 @@ class RunRecord(Record):
     started_at: float | None = None
     ended_at: float | None = None
     cancelled: bool = False  # Why it failed.
+    cause: bytes | None = None  # A pickle of its function's exception, which only programs load.
     members: int | None = None  # Of the current generation, if that has other than `workers`.
     fewest: int | None = None  # The workers whose slots they may share, if that is fewer.
     restored: Restored | None = None

@@ -89,7 +89,7 @@ class ProgramService:
             messages.Commit: runs.commit,
             messages.StoreSummaries: answering(runs.store_summaries),
             messages.GetSummaries: answering(lambda request: state.archive.summaries(request.owner)),
-            messages.FailRun: answering(lambda r: runs.fail(run_of(r), r.error, r.cancelled)),
+            messages.FailRun: answering(lambda r: runs.fail(run_of(r), r.error, r.cancelled, r.cause)),
             messages.FindCheckpoint: runs.reply_checkpoint,
             messages.FinishUnchanged: answering(lambda request: runs.finish_unchanged(run_of(request))),
             LeaseRelays: answering(lambda request: generations.lease_relays(run_of(request), request)),

@@ -265,6 +265,7 @@ class Run(Struct, frozen=True):
     saved: SavedCheckpoint | None
     error: str | None = None
     backed_up_at: float | None = None  # Set if `saved` has come from the backup.
+    cause: bytes | None = None  # As in `FailRun`.
 
 
 class OpenRun(Request[Run], id=115):
@@ -392,6 +393,7 @@ class FailRun(Request[None], id=120):
     run: str
     error: str
     cancelled: bool = False
+    cause: bytes | None = None  # The function's own exception, for a program that starts again.
 
 
 class FinishUnchanged(Request[None], id=121):

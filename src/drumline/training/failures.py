@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from drumline import errors
-from drumline.errors import Error, GangFailedError
+from drumline.errors import Error, GangFailedError, TaskError
 from drumline.rpc.failure import Failure
 
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.1, 5.0
@@ -14,8 +14,18 @@ def describe_error(error: Error) -> str:
     return str(Failure.public(error))
 
 
-def rebuild_error(description: str) -> Error:
+class RaisedError(TaskError):
+    """The function raised. It gets the user's class only as it leaves `train`, past Drumline's handlers."""
+
+    def __init__(self, message: str, pickled_cause: bytes | None = None) -> None:
+        super().__init__(message)
+        self.pickled_cause = pickled_cause
+
+
+def rebuild_error(description: str, cause: bytes | None = None) -> Error:
     name, _, message = description.partition(": ")
+    if name == TaskError.__name__:
+        return RaisedError(message, cause)
     return Failure(name, message).error() if name in errors.__all__ else GangFailedError(description)
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import pickle
+import sys
 import time
 from collections.abc import Callable
 from functools import cache, partial
@@ -120,13 +121,12 @@ def failure_of(error: BaseException, where: str, is_own_actor: bool) -> Failure:
         return Failure(type(error).__name__, sendable(str(error)))
     if isinstance(error, Error) and not isinstance(error, TaskError) and not passed_through_user_code(error):
         return Failure.public(error, f"in {where}: ")
-    cause = getattr(error, "cause", None) if isinstance(error, TaskError) else error
-    return Failure(TaskError.__name__, str(task_error(error, where))[-INLINE_BYTES:], _pickle_cause(cause))
+    return Failure(TaskError.__name__, str(task_error(error, where))[-INLINE_BYTES:], pickle_cause(error))
 
 
-def _pickle_cause(cause: BaseException | None) -> bytes | None:
+def pickle_cause(error: BaseException) -> bytes | None:
     """Its class, itself and its parts, each on its own, since any of them may fail to travel."""
-    if cause is None:
+    if (cause := getattr(error, "cause", None) if isinstance(error, TaskError) else error) is None:
         return None
 
     def small(part: object) -> bytes | None:
@@ -165,8 +165,7 @@ def error_of(failure: Failure) -> Error:
         if isinstance(cause, Exception) and not isinstance(
             cause, StopIteration | SyntaxError | ExceptionGroup
         ):
-            raised: type = type(cause)
-            both = _task_error_class(raised)
+            both = _task_error_class(_as_in_program(type(cause)))
             twin = (Exception if isinstance(cause, MemoryError) else both).__new__(both)
             twin.args = error.args
             twin.__dict__.update(cause.__dict__)
@@ -177,6 +176,16 @@ def error_of(failure: Failure) -> Error:
             error = twin
     error.cause = cause  # type: ignore[attr-defined]
     return error
+
+
+def _as_in_program(raised: type) -> type:
+    """A class that an earlier attempt of the program pickled by value is this attempt's of that name."""
+    own = (
+        getattr(sys.modules["__main__"], raised.__qualname__, None)
+        if raised.__module__ == "__main__"
+        else None
+    )
+    return own if isinstance(own, type) and issubclass(own, Exception) else raised
 
 
 @cache

@@ -136,6 +136,8 @@ class RankState(Struct, frozen=True):
     limits: dict[str, int] = {}  # Likewise, if the loop was left early: see `member.limits`.
     old_flags: dict[str, str] = {}  # In an epoch that a finished run had left: see `member.limits`.
 
+    per_rank: list[str] | None = None  # The names given to `track_per_rank`. New in format 5.
+
     def digests(self) -> Iterator[str]:
         carried = self.carried.packed() if self.carried else ()
         others = self.anchors, self.generators, self.value, self.marks, self.shapes, self.set_up

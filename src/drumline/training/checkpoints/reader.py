@@ -44,11 +44,18 @@ class CheckpointReader:
             await self._piece(digest)
 
     async def initial_state(self) -> InitialState:
-        state = self.manifest.ranks[0]
-        pieces = await self.read([*state.tracked.values(), state.anchors, *filter(None, [state.set_up])])
-        return InitialState(
+        state = (ranks := self.manifest.ranks)[0]
+        named = state.tracked.keys() & (state.tracked if state.per_rank is None else state.per_rank)
+        apart = [
+            name for name in named if any(each.tracked.get(name) != state.tracked[name] for each in ranks)
+        ]
+        own = [{name: each.tracked.get(name, state.tracked[name]) for name in apart} for each in ranks]
+        shared = *state.tracked.values(), state.anchors, *filter(None, [state.set_up])
+        pieces = await self.read([*shared, *(packed for each in own for packed in each.values())])
+        initial = InitialState(
             self.saved.artifact.owner, state.tracked, state.anchors, pieces, state.set_up, state.codes
         )
+        return replace(initial, own=own, per_rank=state.per_rank or [], workers=len(ranks))
 
     def position_for(self, workers: int) -> Position:
         """Where a gang of this size goes on."""

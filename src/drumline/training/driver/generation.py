@@ -6,6 +6,8 @@ import os
 import time
 from functools import partial
 
+from msgspec.structs import replace
+
 from drumline.errors import ActorDiedError, Error, GangFailedError
 from drumline.protocol.control_messages import (
     AbortGeneration,
@@ -115,9 +117,10 @@ class Generation:
 
     def launch_for(self, sender: Sender, peers: list[Peer], relay: str | None) -> Launch:
         resumption = self._start.resumption(sender.rank, len(peers)) if self._start else None
-        return Launch(
-            sender, self._spec, self._session.address, peers, self._snapshot_group, resumption, relay
-        )
+        spec = self._spec
+        if spec.initial:
+            spec = replace(spec, initial=spec.initial.for_rank(sender.rank))
+        return Launch(sender, spec, self._session.address, peers, self._snapshot_group, resumption, relay)
 
     def move(self, rank: int, node: str, pid: int | None) -> None:
         """Another copy leads this rank. The saver and the state share the list of nodes."""

@@ -212,7 +212,7 @@ class GenerationState:
 
     def _on_failed(self, failure: MemberFailed) -> list[Instruction]:
         if self.phase is Phase.FINISHING:
-            return self._end(rebuild_error(failure.error))
+            return self._end(rebuild_error(failure.error, failure.cause))
         if self._failure:
             return []  # This rank may have raised first and been lost since, so it too must answer.
         self._failure = failure
@@ -224,7 +224,11 @@ class GenerationState:
 
     def _end_with_failure(self) -> list[Instruction]:
         assert self._failure
-        return [] if self._has_sign_of_loss else self._end(rebuild_error(self._failure.error))
+        return (
+            []
+            if self._has_sign_of_loss
+            else self._end(rebuild_error(self._failure.error, self._failure.cause))
+        )
 
     def _on_exit(self, exit: ActorExit) -> list[Instruction]:
         # Restarting at once after a lost machine measured slower.

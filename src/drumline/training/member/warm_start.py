@@ -10,6 +10,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from drumline.data.api import Scaler, Vocabulary
 from drumline.errors import ResumeError
@@ -20,6 +21,7 @@ from drumline.training.member.carried.kinds import PLAIN, kind_of
 from drumline.training.member.in_place import children, has_state_dict, is_array, is_torch, state_of
 from drumline.training.member.tracked_constants import Constants, constants_in
 from drumline.training.messages import InitialState
+from drumline.training.repeats import some_of
 
 # By the id of a saved object: the object, so that the id stays its own, and what stands in for it.
 Seen = dict[int, tuple[Any, Any]]
@@ -44,6 +46,20 @@ def initial_states(names: Iterable[str], tracked: Mapping[str, Any], initial: In
         for sizes in _sizes(now, before, f"tracked {name!r}", initial.run)
     }
     return {name: _fitted(tracked[name], saved[name], growth, {}) for name in names}
+
+
+def with_own(initial: InitialState, names: Iterable[str], per_rank: set[str], workers: int) -> InitialState:
+    """For what this run or the other tracks per rank, each rank starts from the same rank's state."""
+    own = initial.own[0] if initial.own else {}
+    if not (taken := [name for name in names if name in own and name in {*per_rank, *initial.per_rank}]):
+        return initial
+    if workers != initial.workers:
+        raise ResumeError(
+            f"each of the {initial.workers} ranks of run {initial.run} had its own {some_of(taken)}, so "
+            f"init_from cannot fill that for {workers}. Give workers={initial.workers}, with min_workers if "
+            "there are fewer slots, or leave it untracked to start it afresh"
+        )
+    return replace(initial, tracked=initial.tracked | {name: own[name] for name in taken})
 
 
 def check_figures(name: str, saved: Any, then: Constants, now: Constants, run: str) -> None:
