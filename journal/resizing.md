@@ -1,5 +1,7 @@
 # Going on with another size
 
+This is the design up to 0.5.0. Its dealing of rows remains, and [one rule](sharing-slots.md) has replaced the rest.
+
 ## The problem
 
 In 0.2.0 a checkpoint named a batch in each rank's own stream of rows, and held each rank's own state. Both mean nothing to a

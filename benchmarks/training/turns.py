@@ -31,6 +31,7 @@ class Design:
     workers: int = 256
     pieces: int = 0  # Whether it calls `map_reduce`.
     replicas: int = 1
+    min_workers: int = 0  # For a cluster with fewer slots than workers.
     rows: int = 0  # Whether it trains on the logs. If not, a row is one byte, and the inputs are constant.
     floats: int = 0  # Added to the gradient.
     step_rows: int = 524_288
@@ -78,6 +79,7 @@ def take_turn(design: Design, rows: dl.Dataset | None) -> dict:
             y=pl.col("id").cast(pl.UInt8, wrap_numerical=True)
         )
     options = {"replicas": design.replicas} if design.replicas > 1 else {}
+    options |= {"min_workers": design.min_workers} if design.min_workers else {}
     began = time.time()
     result = dl.train(
         partial(fit, design=design), rows, workers=design.workers, shuffle=bool(design.rows), **options
