@@ -53,7 +53,7 @@ def test_lineage_is_bounded_and_a_loss_beyond_it_is_an_error():
     ledger.node_died("a")
     ledger.wait(Waiter([100], 1, True))
     run_ready(ledger, "b")
-    assert ledger.value(100).failure.kind == "DataLostError"
+    assert not ledger.value(100).stored.digest and "too far back" in ledger.why_lost(100).failure.message
 
 
 @pytest.mark.parametrize("nodes_return", [False, True])

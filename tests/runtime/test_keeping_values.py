@@ -121,6 +121,30 @@ def test_a_result_that_cannot_be_made_again_survives_a_pause_of_its_node(make_cl
     assert run.wait().stdout == "ready\n500000\n"
 
 
+@pytest.mark.parametrize("make", ["dl.remote(os.urandom).remote(500_000)", "dl.put(bytes(500_000))"])
+def test_a_value_that_is_asked_for_during_its_nodes_pause_comes_afterwards(make_cluster, make):
+    c = make_cluster(nodes=3, slots=1)
+    program = f"""
+    from drumline.runtime.tasks.keeping import ValueKeeper
+    async def read(keeper, order, read=ValueKeeper.read):
+        answer = await read(keeper, order)
+        print("asked", flush=True)
+        return answer
+    ValueKeeper.read = read
+    dl.wait([ref := {make}])
+    pause()
+    print(dl.get(dl.remote(len).remote(ref)))
+    """
+    run = c.start(HEAD + program).wait_for_output("ready")
+    [node] = wait_for(lambda: holders(c))
+    c.pause(node)
+    c.wait_for_node(node, "dead")
+    (c.work / "go").touch()
+    run.wait_for_output("asked")
+    c.resume(node)
+    assert run.wait().stdout.endswith("500000\n")
+
+
 def test_equal_tensors_have_equal_digests():
     import torch
 
@@ -199,11 +223,10 @@ def test_an_input_that_is_made_again_for_many_lost_results_was_not_lost_many_tim
     assert all(table.get(id).stored for id in results)
     for _ in range(MAX_REBUILDS):
         table.node_died("n0")
-        last = table.get(2)
-    assert "again and again" in last.failure.message
+        table.get(2)
+    assert "again and again" in table.why_lost(2).failure.message
 
 
-@pytest.mark.xfail(strict=True, reason="it is given up as soon as making it again has failed")
 def test_a_result_that_is_asked_for_during_its_nodes_pause_is_there_afterwards():
     table = Table()
     table.put(1, Value(stored=Stored("n1", "", "1", 1, "")))
@@ -212,7 +235,7 @@ def test_a_result_that_is_asked_for_during_its_nodes_pause_is_there_afterwards()
     table.node_died("n0")
     table.get(2)
     table.node_returned("n0", "")
-    assert table.get(2).stored
+    assert table.get(2).stored and "2" not in [stored.name for stored in table.garbage]
 
 
 def test_a_small_value_with_refs_inside_stays_in_the_lineage():

@@ -6,28 +6,29 @@ import os
 
 from msgspec.structs import replace
 
-from drumline.errors import DataLostError, Error, OutOfSpaceError
+from drumline.errors import Error, OutOfSpaceError
 from drumline.protocol.drain_messages import Remainder, Vacating
 from drumline.protocol.store_messages import CopyObjects, MissingObjectError, Range
 from drumline.protocol.types import NodeInfo
+from drumline.rpc.sockets import new_socket, split_address
+from drumline.runtime.absent_nodes import AbsentNodes
 from drumline.runtime.drains import Drains
 from drumline.runtime.local_store import LocalStore
-from drumline.runtime.tasks.messages import ReadValue, Stored, Value, failed
+from drumline.runtime.tasks.messages import ReadValue, Stored, Value
 from drumline.runtime.tasks.worker_pools import JobState
 from drumline.storage.object_reader import ObjectReader
 
 PIECE_BYTES = 8 * 2**20
 READ_AGAIN_S = 0.25
-# A node that was declared dead may only be paused. A dead one refuses each read at once.
-READS_BEFORE_LOST = 3
+KNOCK_S = 1.0
 COPIED_BYTES, COPIED_VALUES = 64 * 2**20, 200  # In one request.
 
 
 class ValueKeeper:
-    """A value is lost only when its holder says that it lacks it, or has been declared dead."""
+    """A value is lost only when its holder says that it lacks it, has ended, or is no longer waited for."""
 
-    def __init__(self, job: JobState, drains: Drains, local_store: LocalStore) -> None:
-        self._job, self._drains, self._local_store = job, drains, local_store
+    def __init__(self, job: JobState, drains: Drains, local_store: LocalStore, absent: AbsentNodes) -> None:
+        self._job, self._drains, self._local_store, self._absent = job, drains, local_store, absent
         self._references, self._cluster, self._health = job.references, job.pools.cluster, job.pools.health
         self._reader = ObjectReader(self._cluster.key)
         self._moving: set[str] = set()
@@ -48,16 +49,31 @@ class ValueKeeper:
             is_missing = isinstance(error, MissingObjectError)
         holder = self._cluster.nodes.get(stored.node)
         is_dead = holder is None or holder.store_address != stored.source
-        if stored.digest and (is_missing or is_dead or stored.node in self._health.unreachable):
-            self._references.unreadable(order.id, stored)  # Making it again is quicker than waiting.
-        elif not (is_missing or (is_dead and order.failed_reads >= READS_BEFORE_LOST)):
+        is_gone = is_missing or (is_dead and not stored.digest and not await self._may_return(stored))
+        if not self._references.is_at(order.id, stored):
+            return None
+        if stored.digest and is_missing:
+            self._references.missing(order.id, stored)
+        elif stored.digest and (is_dead or stored.node in self._health.unreachable):
+            self._references.out_of_reach(order.id)  # Making it again is quicker than waiting.
+        elif is_gone:
+            return self._references.why_lost(order.id)
+        else:
             await asyncio.sleep(READ_AGAIN_S)
-        elif self._references.is_at(order.id, stored):
-            why = "it came from put(), a large argument, an actor, or a task with max_retries=0"
-            return failed(
-                DataLostError, f"a value was lost with node {stored.node}, and cannot be recomputed: {why}"
-            )
         return None
+
+    async def _may_return(self, stored: Stored) -> bool:
+        """A node that was declared dead may be paused or cut off. If its port refuses, its store has ended."""
+        known = *self._cluster.nodes.values(), *self._absent.nodes
+        if not any(node.store_address == stored.source for node in known):
+            return False
+        with new_socket() as sock:
+            sock.settimeout(KNOCK_S)
+            try:
+                await asyncio.to_thread(sock.connect, split_address(stored.source))
+            except OSError as error:
+                return not isinstance(error, ConnectionRefusedError)
+        return True
 
     def _vacate(self, report: Vacating) -> None:
         """Results move too: their inputs may be gone, and their tasks may not give the same bytes again."""
@@ -104,7 +120,7 @@ class ValueKeeper:
         try:
             await self._move([value], target)
         except MissingObjectError:
-            self._references.unreadable(*value)
+            self._references.missing(*value)
         except Error:
             pass
 

@@ -125,7 +125,6 @@ class ReadValue(_Compact, tag=9):
     id: int
     stored: Stored
     offset: int
-    failed_reads: int
 
 
 class CreateActor(_Compact, tag=10):

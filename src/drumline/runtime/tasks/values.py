@@ -79,16 +79,14 @@ def _wait_for_values(client: Client, ids: list[int], deadline: float | None) -> 
 
 def read(client: Client | None, ref: int, value: Value, deadline: float | None = None) -> Any:
     """If this node cannot fetch the value, the driver passes it on or finds out what became of it."""
-    failed_reads = 0
     while stored := value.stored:
         try:
             view = with_store(client, partial(_view, stored), deadline)
         except UnreadableError:
-            failed_reads += 1
+            client = client or worker_client()
         else:
             return unpack(view)
-        client = client or worker_client()
-        if data := _read_through_driver(client, ReadValue(0, ref, stored, 0, failed_reads)):
+        if data := _read_through_driver(client, ReadValue(0, ref, stored, 0)):
             return unpack(memoryview(data).toreadonly())
         value = _wait_for_values(client, [ref], deadline)[ref]
         if value.stored == stored and deadline is not None and time.monotonic() > deadline:
