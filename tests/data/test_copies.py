@@ -16,10 +16,10 @@ from tests.support.waiting import wait_for
 PROGRAM = """
     import os, sys
     import drumline as dl
-    from drumline.runtime.imports.following import Setting, follower
+    from drumline.runtime.tasks.setting import folders
 
     format, nodes, program = sys.argv[1:]
-    follower.setting = lambda: Setting(nodes, {})
+    folders.present = lambda: nodes
     os.chdir(program)
     print(getattr(dl, f"read_{format}")(f"/proc/self/cwd/a.{format}").collect()["n"].sum())
 """

@@ -2,8 +2,6 @@
 
 import pytest
 
-from drumline.runtime.imports.unloaded import sources_behind
-
 MODULE = """
 import os
 
@@ -52,12 +50,6 @@ dl.get(dl.remote(look).remote())
 def test_caches_stay_and_settings_travel(shared_cluster):
     shared_cluster.write(MODULE, "caches.py")
     shared_cluster.run(PROGRAM)
-
-
-def test_imports_are_followed_into_the_programs_modules_but_not_into_drumline(tmp_path, monkeypatch):
-    (tmp_path / "uses_drumline.py").write_text("import drumline")
-    monkeypatch.syspath_prepend(tmp_path)
-    assert list(sources_behind([("uses_drumline", None)] * 2)) == [b"import drumline"]
 
 
 def test_a_setting_that_one_import_makes_is_there_for_the_next(shared_cluster):

@@ -18,13 +18,3 @@ def nested_code(code: CodeType) -> Iterator[CodeType]:
     for constant in code.co_consts:
         if isinstance(constant, CodeType):
             yield from nested_code(constant)
-
-
-def imports_in(code: CodeType) -> Iterator[str]:
-    """With their leading dots, and with each name that is taken from a module, since it may be one too."""
-    for each in nested_code(code):
-        steps = [step for step in dis.get_instructions(each) if step.opname != "EXTENDED_ARG"]
-        for level, names, step in zip(steps, steps[1:], steps[2:], strict=False):
-            if step.opname == "IMPORT_NAME":
-                for name in names.argval or [""]:
-                    yield "." * level.argval + ".".join(filter(None, [step.argval, name]))

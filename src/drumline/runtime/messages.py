@@ -28,7 +28,8 @@ class Module(Struct, frozen=True):
     path: str | None  # None for a namespace package.
     source: bytes
     package_path: list[str] | None
-    before: bytes | None = None  # Pickled: the edits of other modules that its import in the program saw.
+    before: dict[str, bytes] = {}  # The sheets of the program's other modules as its import began.
+    after: bytes | None = None  # Its own, as that ended.
     refusal: str | None = None
 
 

@@ -6,7 +6,6 @@ So nothing is scanned or bundled, and lazy imports need no special care.
 import contextlib
 import linecache
 import os
-import pickle
 import sys
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -25,13 +24,12 @@ from drumline.errors import Error
 from drumline.protocol.control_messages import DATASET_VERSION_VARIABLE
 from drumline.protocol.types import SENT_VARIABLES
 from drumline.runtime.context import current_worker, is_old_job
-from drumline.runtime.imports.following import follower
-from drumline.runtime.imports.recording import record
-from drumline.runtime.imports.unwatched import was_edited
 from drumline.runtime.library_versions import LibraryVersions
 from drumline.runtime.messages import Environment, FindModule, Module
 from drumline.runtime.ownership import PYTHONS_FOLDERS, installed_version, is_installed
 from drumline.runtime.session_calls import call_patiently
+from drumline.runtime.variables.following import follower
+from drumline.runtime.variables.recording import record
 
 
 class ModuleLibrary(MetaPathFinder):
@@ -87,13 +85,13 @@ class ModuleLibrary(MetaPathFinder):
         if (module := self.find(name)) is None or name not in sys.modules:
             return module
         if (imported := record.modules.get(name)) and imported.before is not None:
-            return replace(module, before=pickle.dumps(imported.before))
-        if imported and was_edited(imported.module, module.source):
+            return replace(module, before=imported.before, after=imported.after)
+        if imported and imported.was_edited(module.source):
             advice = "Reload the module, or import drumline before it"
             return replace(
                 module, refusal=f"{module.path} has changed since the program imported it. {advice}"
             )
-        return replace(module, before=pickle.dumps({}))
+        return module
 
     def digest(self, name: str) -> str | None:
         return xxhash.xxh3_64_hexdigest(module.source) if (module := self.find(name)) else None
@@ -174,11 +172,12 @@ class _ShippedLoader(SourceFileLoader):
 
     def __init__(self, name: str, path: str, module: Module) -> None:
         super().__init__(name, path)
-        self._source, self._before = module.source, module.before
+        self._source, self._module = module.source, module
 
     def exec_module(self, module: ModuleType) -> None:
-        with follower.importing(module, self._source, pickle.loads(self._before) if self._before else None):
-            super().exec_module(module)
+        follower.run_import(
+            module, self._source, super().exec_module, self._module.before, self._module.after
+        )
 
     def get_data(self, path: str) -> bytes:
         return self._source if path == self.path else super().get_data(path)

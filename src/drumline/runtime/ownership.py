@@ -43,6 +43,14 @@ def is_users(module: str | None) -> bool:
     return package not in sys.stdlib_module_names
 
 
+def is_installed_name(module: str) -> bool:
+    """Say whether an import of this name, which need not have run, would give a library's module."""
+    if (package := module.partition(".")[0]) in sys.modules:
+        return not is_users(package)
+    spec = PathFinder.find_spec(package) if package else None
+    return is_installed(spec.origin) if spec and spec.origin else package in sys.stdlib_module_names
+
+
 def installed_releases() -> set[str]:
     """The name and version of each distribution on the path."""
     return {folder for root in sys.path for _, folder in _distributions(os.path.join(root, ""))}

@@ -12,6 +12,7 @@ import struct
 import sys
 import threading
 import types
+import weakref
 from collections import ChainMap
 from collections.abc import Callable, Iterable, Iterator
 from types import CodeType, ModuleType
@@ -20,8 +21,7 @@ from typing import Any
 import cloudpickle
 
 from drumline.errors import PicklingError
-from drumline.runtime.imports import reach
-from drumline.runtime.ownership import is_users
+from drumline.runtime.variables.recording import record
 
 ALIGNMENT = 64
 _COUNT = struct.Struct("<cI")
@@ -33,7 +33,6 @@ _PLAIN_TYPES = frozenset({type(None), bool, int, float, str, bytes})
 
 
 def _reduce_code(code: CodeType) -> tuple[Any, ...]:
-    reach.sent.add((code.co_filename, code.co_firstlineno))
     return _named_code, (*cloudpickle.Pickler.dispatch_table[CodeType](code), code.co_filename)
 
 
@@ -84,20 +83,54 @@ class ModulePickler(cloudpickle.Pickler):  # type: ignore[misc]
         return cloudpickle.Pickler.reducer_override(self, obj)
 
 
-class _CodePickler(ModulePickler):
-    """Keeps the file names of functions, which cloudpickle drops and tracebacks need."""
+class CodePickler(ModulePickler):
+    """Keeps the file names of functions, which cloudpickle drops and tracebacks need.
 
+    The code of a module whose top is still running goes by value, since a worker's import would run that top.
+    """
+
+    has_met_import = False
     dispatch_table = ChainMap(
         {CodeType: _reduce_code, functools._lru_cache_wrapper: _reduce_cached},
         *cloudpickle.Pickler.dispatch_table.maps,
     )
 
     def reducer_override(self, obj: Any) -> Any:
-        if type(obj) is types.FunctionType and is_users(obj.__module__ or ""):  # It may go by name.
-            reach.sent.add((obj.__code__.co_filename, obj.__code__.co_firstlineno))
-        elif type(obj).__module__ == "torch.storage" and type(obj).__name__ in _STORAGES:
+        kind = type(obj)
+        if kind.__module__ == "torch.storage" and kind.__name__ in _STORAGES:
             return _reduce_storage(obj)
-        return super().reducer_override(obj)
+        is_class = issubclass(kind, type)
+        if (
+            record.importing
+            and (is_class or kind is types.FunctionType)
+            and obj.__module__ in record.importing
+        ):
+            self.has_met_import = True
+            reduce = (
+                cloudpickle.cloudpickle._dynamic_class_reduce if is_class else self._dynamic_function_reduce
+            )
+            reduced = reduce(obj)
+        else:
+            reduced = super().reducer_override(obj)
+        if (
+            is_class
+            and reduced is not NotImplemented
+            and reduced[-1] is cloudpickle.cloudpickle._class_setstate
+        ):
+            if obj not in _received_classes:
+                _own_classes.add(obj)
+            return *reduced[:-1], _fill_class
+        return reduced
+
+
+_own_classes, _received_classes = weakref.WeakSet[type](), weakref.WeakSet[type]()
+
+
+def _fill_class(cls: type, state: Any) -> None:
+    """A class that comes back to where it was defined keeps its methods, whose globals are the live ones."""
+    if cls not in _own_classes:
+        _received_classes.add(cls)
+        cloudpickle.cloudpickle._class_setstate(cls, state)
 
 
 packing = threading.local()  # While `packing.found` is a list, refs that are pickled add themselves to it.
@@ -128,20 +161,20 @@ def dumps(
     what: str,
     on_buffer: Callable[[pickle.PickleBuffer], object] | None = None,
     most_bytes: int | None = None,
-    met: dict[int, Any] | None = None,
 ) -> bytes:
-    """`met` gets the objects that were pickled, by id."""
     file = io.BytesIO() if most_bytes is None else _LimitedFile(most_bytes)
     try:
-        (pickler := _CodePickler(file, protocol=5, buffer_callback=on_buffer)).dump(obj)
+        CodePickler(file, protocol=5, buffer_callback=on_buffer).dump(obj)
     except Exception as error:
-        raise PicklingError(
-            f"{what} cannot be pickled, so it cannot be sent to another process: {error}{_culprit(obj)}. "
-            "Create such objects inside the code that runs remotely"
-        ) from None
-    if met is not None:
-        met |= {key: each for key, (_, each) in pickler.memo.copy().items()}
+        raise unpicklable(obj, what, error) from None
     return file.getvalue()
+
+
+def unpicklable(obj: object, what: str, error: Exception) -> PicklingError:
+    return PicklingError(
+        f"{what} cannot be pickled, so it cannot be sent to another process: {error}{_culprit(obj)}. "
+        "Create such objects inside the code that runs remotely"
+    )
 
 
 def _culprit(function: object) -> str:
@@ -150,7 +183,7 @@ def _culprit(function: object) -> str:
         used = inspect.getclosurevars(function)  # type: ignore[arg-type]
         for name, value in {**used.globals, **used.nonlocals}.items():
             try:
-                _CodePickler(io.BytesIO()).dump(value)
+                CodePickler(io.BytesIO()).dump(value)
             except Exception:
                 return f", in the variable {name!r}"
     return ""

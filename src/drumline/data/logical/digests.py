@@ -17,7 +17,7 @@ import secrets
 import sys
 import types
 from collections import ChainMap
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -32,12 +32,11 @@ from drumline.errors import Error
 from drumline.protocol.types import NONCE_VARIABLE
 from drumline.runtime.code_names import READS_ATTRIBUTE, READS_GLOBAL, names_used
 from drumline.runtime.context import is_submitted
-from drumline.runtime.imports.edits import Edits
-from drumline.runtime.imports.recording import record
 from drumline.runtime.ownership import PYTHONS_FOLDERS, is_users
 from drumline.runtime.tasks.refs import ObjectRef
 from drumline.runtime.tasks.remote import ActorClass, ActorHandle, RemoteFunction
 from drumline.runtime.tasks.verbs import get
+from drumline.runtime.variables.api import Variable, data_variables
 
 REF_WAIT_S = 30.0  # The task behind a ref may be waiting for the call that is being described.
 _ref_contents: dict[tuple[str, int], str] = {}
@@ -191,13 +190,6 @@ class CallDigester(Digester):
     also counts by the modules' variables that it names and the program has set, which workers get too.
     """
 
-    _reached: Sequence[types.FunctionType] = ()
-
-    def digest(self, value: object) -> str:
-        if self._edits:
-            self._reached = _FunctionFinder(value).functions
-        return super().digest(value)
-
     def _function(self, function: types.FunctionType) -> Iterator[Any]:
         yield from super()._function(function)
         if not os.environ.get(NONCE_VARIABLE):  # Release 0.4.0 began the job, and its notes lack the rest.
@@ -205,14 +197,15 @@ class CallDigester(Digester):
         if _counts_by_name(function.__globals__.get("__name__")):
             yield f"{function.__module__}.{function.__qualname__}".encode()
             return
-        yield self._set_values(set_variables.named_by(function, self._edits, self._reached))
+        yield self._set_values(set_variables.named_by(function, *self._variables))
 
     def _set_values(self, values: dict[str, Any]) -> dict[str, Any]:
         return values
 
     @functools.cached_property
-    def _edits(self) -> Edits:
-        return record.edits()
+    def _variables(self) -> tuple[list[Variable], list[Variable]]:
+        changed = data_variables()[1]
+        return changed, changed
 
 
 class _FunctionFinder(Digester):
@@ -228,9 +221,10 @@ class _FunctionFinder(Digester):
 
 
 def set_variables_in(value: object) -> dict[str, Any]:
-    """What the program has set in its modules for the functions in a value, apart from start times."""
-    functions = _FunctionFinder(value).functions if (edits := record.edits()) else []
-    found = (set_variables.named_by(each, edits, functions) for each in functions)
+    """The modules' variables that the functions in a value name, apart from start times."""
+    variables, changed = data_variables()
+    functions = _FunctionFinder(value).functions if variables else []
+    found = (set_variables.named_by(each, variables, changed) for each in functions)
     return set_variables.without_clock_readings(dict(sorted(ChainMap(*found).items())))
 
 

@@ -11,7 +11,7 @@ from drumline.data.io.source import Source
 from drumline.data.logical.fingerprint import fingerprint
 from drumline.data.logical.plan import MapBatches, Plan, RandomSplit, Scan, SplitInputs, sources_of, walk
 from drumline.errors import InputError, ResumeError
-from drumline.runtime.serialization import dumps
+from drumline.runtime.variables.api import dumps_function
 
 _Use = tuple[SplitInputs | None, Source]  # A reader, and the nearest split that its rows reach.
 
@@ -34,7 +34,7 @@ def pin(plan: Plan, saved: Sequence[bytes] | None = None) -> Pinned:
         raise ResumeError(f"the saved dataset had {len(saved)} sources, and this one has {len(sources)}")
     for node in walk(plan):
         if isinstance(node, MapBatches):
-            dumps(node.fn, "the function given to map_batches")
+            dumps_function(node.fn, "the function given to map_batches")
     with _splits_lock if any(seen for seen, _ in uses) else nullcontext():
         pins = _earlier_pins(uses)
         if saved is None:

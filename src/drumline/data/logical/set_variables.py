@@ -1,60 +1,33 @@
-"""The values that the program has set in its modules, as far as a function depends on them."""
+"""The modules' variables that count towards a function's digest."""
 
 import datetime as dt
-import functools
 import os
-import sys
 import time
-from collections.abc import Iterable, Sequence
-from types import CodeType, FunctionType
+from types import FunctionType
 from typing import Any
 
-from drumline.data.logical.late_imports import origins_in, reach_of_imports
 from drumline.linux import stat_of
 from drumline.runtime.code_names import READS_ATTRIBUTE, READS_GLOBAL, names_used
-from drumline.runtime.imports.edits import Edits
-from drumline.runtime.imports.recording import record
-from drumline.runtime.imports.uses import bodies_of
-from drumline.runtime.imports.variables import part_of
+from drumline.runtime.ownership import is_installed_name
+from drumline.runtime.variables.api import Variable
 
 
-def named_by(function: FunctionType, edits: Edits, reached: Sequence[FunctionType]) -> dict[str, Any]:
-    """The `reached` functions may be handed the modules that it imports."""
-    if not edits:
+def named_by(function: FunctionType, variables: list[Variable], changed: list[Variable]) -> dict[str, Any]:
+    """Those that its code names. If it imports the user's modules, all `changed` too."""
+    if not variables:
         return {}
     code, own = function.__code__, function.__globals__.get("__name__")
-    variables, attributes = set(names_used(code, READS_GLOBAL)), set(names_used(code, READS_ATTRIBUTE))
-    if imported := record.modules.get(str(own)):
-        variables = variables - _only_written(code, imported.source)
-    codes = (each.__code__ for each in reached)
-    behind = reach_of_imports(code, function.__globals__.get("__package__"), codes)
-    for module, each in record.modules.copy().items():
-        behind |= _made_from(attributes | variables if module == own else attributes, each.source)
-    found = {}
-    for module, edit in ((each, edit) for each in edits for edit in edits[each]):
-        name = edit.path[0]
-        is_named = name in attributes or (module == own and name in variables)
-        if is_named or name in behind:
-            value = functools.reduce(part_of, edit.path, sys.modules[module])
-            found[".".join(map(str, [module, *edit.path]))] = value
-    return dict(sorted(found.items()))
-
-
-def _made_from(names: Iterable[str], source: bytes) -> set[str]:
-    """What a module's import has put into these variables, as by `SLOPE = config.ALL["slope"]`."""
-    origins, pending, found = origins_in(source), list(names), set[str]()
-    for name in pending:
-        pending += (new := origins.get(name, set()) - found)
-        found |= new
-    return found
-
-
-def _only_written(code: CodeType, source: bytes) -> set[str]:
-    """The globals into which a function stores without looking, as `TIMES[name] = seconds` does."""
-    bodies = [each for each in bodies_of(source) if each.line == code.co_firstlineno]
-    if len(bodies) != 1 or any(each.outer is bodies[0] for each in bodies_of(source)):
-        return set()
-    return {use.chain[0] for use in bodies[0].writes} - {use.chain[0] for use in bodies[0].reads}
+    names = set(names_used(code, READS_GLOBAL))
+    attributes = set(names_used(code, (*READS_ATTRIBUTE, "IMPORT_FROM")))
+    found = [
+        each
+        for each in variables
+        if each.path[-1] in attributes
+        or (each.module == own and len(each.path) == 1 and each.path[0] in names)
+    ]
+    if changed and not all(map(is_installed_name, names_used(code, ("IMPORT_NAME",)))):
+        found += changed
+    return dict(sorted({".".join((each.module, *each.path)): each.value for each in found}.items()))
 
 
 def without_clock_readings(values: dict[str, Any]) -> dict[str, Any]:

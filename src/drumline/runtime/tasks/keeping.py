@@ -63,7 +63,7 @@ class ValueKeeper:
         return None
 
     async def _may_return(self, stored: Stored) -> bool:
-        """A node that was declared dead may be paused or cut off. If its port refuses, its store has ended."""
+        """A node that counts as dead may be paused or cut off. If its port refuses, its store has ended."""
         known = *self._cluster.nodes.values(), *self._absent.nodes
         if not any(node.store_address == stored.source for node in known):
             return False

@@ -62,7 +62,7 @@ class TaskSpec(_Compact, tag=1):
     depth: int = 0
     name: str = ""
     inline: bool = False  # Its result travels in a message, however large it is.
-    setting: tuple[str, ...] = ()  # The definitions that hold its caller's `Setting`. A method needs none.
+    setting: tuple[str, ...] = ()  # `SentSetting.keys`. A method needs none.
     scope: str = ""  # Of the program's call from which it stems. See `scope_of`.
     watch: bytes = b""  # A pickled function to call first. The calls that this one makes inherit it.
     place: tuple[int, ...] = ()  # Of the gang member from which it stems. See `place_of`.
@@ -73,6 +73,8 @@ class Definition(_Compact, tag=2, gc=True, weakref=True):
     key: str
     name: str
     code: bytes
+    parts: tuple[str, ...] = ()  # The keys of definitions that last as long, and that workers fetch.
+    held: "tuple[Definition, ...]" = ()  # Those themselves, in the driver.
 
 
 class Put(_Compact, tag=3):
@@ -213,6 +215,12 @@ class Answer(Request[None], id=903):
 class Define(Request[None], id=904):
     definition: Definition
     unused: list[str]  # Keys that the worker may forget.
+
+
+class FetchPart(Request[bytes], id=907):
+    """The code of a definition, or nothing if no call holds it."""
+
+    key: str
 
 
 class RunCalls(Request[None], id=905):

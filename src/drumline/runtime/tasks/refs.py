@@ -45,11 +45,14 @@ class ObjectRef(Generic[T]):
     def __deepcopy__(self, memo: object) -> "ObjectRef[T]":
         return self
 
+    def keep_for_good(self) -> None:
+        self.client.post(Hold(self.id, for_good=True))
+        if in_worker():  # Another worker may get the bytes before the driver has heard of the ref.
+            self.client.catch_up()
+
     def __reduce__(self) -> tuple[Callable[[str, int], "ObjectRef[Any]"], tuple[str, int]]:
         if (found := getattr(packing, "found", None)) is None:
-            self.client.post(Hold(self.id, for_good=True))
-            if in_worker():  # Another worker may get the bytes before the driver has heard of the ref.
-                self.client.catch_up()
+            self.keep_for_good()
         else:
             found.append(self)
         return _restore, (self.client.driver, self.id)

@@ -3,7 +3,6 @@
 import functools
 import inspect
 import pickle
-import secrets
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from typing import Any, Literal, NoReturn, Self, overload
@@ -11,22 +10,24 @@ from typing import Any, Literal, NoReturn, Self, overload
 from drumline.errors import Error
 from drumline.protocol.types import Lease, Preload
 from drumline.runtime.connecting import current_client
-from drumline.runtime.imports import arrays
-from drumline.runtime.imports.following import Setting, follower
-from drumline.runtime.notebooks import present_cell
-from drumline.runtime.serialization import dumps, is_plain
+from drumline.runtime.serialization import is_plain
 from drumline.runtime.tasks import runner, values
 from drumline.runtime.tasks.client import Client
 from drumline.runtime.tasks.messages import MAX_INLINE_BYTES, CreateActor, Definition, Put, TaskSpec
 from drumline.runtime.tasks.notes import current_keys, place_of, scope_of
 from drumline.runtime.tasks.refs import ObjectRef, foreign_ref
+from drumline.runtime.tasks.setting import SentSetting as SentSetting
 from drumline.runtime.tasks.writing import write_value
+from drumline.runtime.variables.functions import WatchedCode
+from drumline.runtime.variables.pickling import MOST_BYTES
+from drumline.runtime.variables.watch import Look
 
-MAX_CODE_BYTES = 100 * 2**20
 # A store dies with its node, so the driver keeps even large arguments itself, within these bounds.
 MAX_KEPT_ARGUMENT_BYTES = 8 * 2**20
 ALL_KEPT_ARGUMENT_BYTES = 256 * 2**20
 _NO_ARGUMENTS = pickle.dumps(((), {}), 5)
+
+before_users_call: list[Callable[[], None]] = []  # A rank's copy waits in these until it leads.
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,7 +43,7 @@ class _Options:
     preload: tuple[str, ...] = ()
     threads: int = 1
     inline: bool = False
-    setting: "SentSetting | None" = None
+    setting: SentSetting | None = None
 
     def changed(self, allowed: tuple[str, ...], changes: dict[str, Any]) -> Self:
         least = {"slots": 0, "max_retries": -1, "max_restarts": -1, "num_returns": 1, "threads": 1}
@@ -63,68 +64,40 @@ class _Options:
         return replace(self, **changes)
 
 
+class _Sent:
+    """The present definition of a function or class. It stays behind if that is pickled in turn."""
+
+    def __init__(self) -> None:
+        self.present: tuple[WatchedCode, str, ObjectRef[None]] | None = None  # With its key, and its hold.
+
+    def __reduce__(self) -> tuple[type, tuple[()]]:
+        return _Sent, ()
+
+
 class _Definable:
-    """A function or class. It is pickled at its first call, in a notebook at its first in each cell."""
+    """A function or class. It is pickled again whenever a value that it takes along has changed."""
 
     def __init__(self, target: Callable[..., Any]) -> None:
-        self.target, self.key = target, secrets.token_hex(8)
+        self.target, self._sent = target, _Sent()
         self.name: str = getattr(target, "__name__", type(target).__name__)
-        self._hold: ObjectRef[None] | None = None
-        self._cell = 0
 
-    def __getstate__(self) -> dict[str, Any]:
-        return vars(self) | {"_hold": None, "_cell": 0}
-
-    @property
-    def is_defined(self) -> bool:
-        return self._hold is not None
-
-    def define(self, client: Client) -> None:
-        if self._cell != (cell := present_cell()):  # A cell may have defined anew what it refers to.
-            self._cell, self.key, self._hold = cell, secrets.token_hex(8), None
-        if self._hold and self._hold.client is client:
-            return
-        code = dumps(self.target, f"{self.name}, or something that it refers to,")
-        if len(code) > MAX_CODE_BYTES:
+    def define(self, client: Client, look: Look) -> tuple[str, ObjectRef[None]]:
+        """Return its key, and a ref to keep until the call has been posted."""
+        present = self._sent.present
+        if present and present[2].client is client and not present[0].has_changed(look):
+            return present[1:]
+        watched = WatchedCode(self.target, self.name)
+        if watched.data is None:
             raise Error(
-                f"{self.name} refers to {len(code):,} bytes of data, and the limit is {MAX_CODE_BYTES:,}: "
+                f"{self.name} refers to more than the limit of {MOST_BYTES:,} bytes of data: "
                 "pass large data as an argument"
             )
-        client.post(Definition(ref := client.new_ids(1), self.key, self.name, code))
-        self._hold = ObjectRef(client, ref)
-
-
-class SentSetting:
-    """A process's folder and the edits of its modules at one moment, for the calls that it made then."""
-
-    def __init__(self, client: Client, setting: Setting, earlier: "SentSetting | None") -> None:
-        """A large value is a definition of its own, which later settings share while it stays the same."""
-        self._client, self._setting = client, setting
-        self._parts: dict[bytes, tuple[str, ObjectRef[None]]] = {}
-        outline, large = setting.split()
-        for code in pickle.dumps(outline, 5), *large:
-            if not (part := self._parts.get(code) or (earlier and earlier._parts.get(code))):
-                client.post(Definition(ref := client.new_ids(1), key := secrets.token_hex(8), "", code))
-                part = key, ObjectRef(client, ref)
-            self._parts[code] = part
-        self.keys = tuple(key for key, _ in self._parts.values())
-
-    @classmethod
-    def present(cls, client: Client, *, is_thorough: bool = True) -> "SentSetting":
-        """Keep it until the call has been posted. Only a thorough one reads all of large arrays."""
-        global _newest_setting
-        if is_thorough:
-            arrays.rehash()
-        setting = follower.setting()
-        newest = newest if (newest := _newest_setting) and newest._client is client else None
-        if not (newest and newest._setting == setting):
-            newest = _newest_setting = cls(client, setting, newest)
-        return newest
-
-
-# Not on its class, where another thread could find the old one in Python's cache while its refs are freed.
-_newest_setting: SentSetting | None = None
-before_users_call: list[Callable[[], None]] = []  # A rank's copy waits in these until it leads.
+        for each in watched.refs:
+            each.keep_for_good()
+        key = f"{watched.digest} {self.name}"
+        client.post(Definition(ref := client.new_ids(1), key, self.name, watched.data))
+        present = self._sent.present = watched, key, ObjectRef(client, ref)
+        return present[1:]
 
 
 def _new_call(
@@ -206,10 +179,10 @@ class RemoteFunction(_RemoteCode):
     def remote(self, /, *args: Any, **kwargs: Any) -> Any:
         """Start a task, and return a ref to its result at once; with `num_returns`, a list of refs."""
         client, code, options = current_client(), self._code, self._options
-        is_first = not code.is_defined
-        code.define(client)
-        call, _refs = _new_call(client, code.key, "task", options, args, kwargs)
-        call.setting = (_setting := SentSetting.present(client, is_thorough=is_first)).keys
+        setting = SentSetting.present(client, Look.BURST)
+        key, _hold = code.define(client, Look.BURST)
+        call, _refs = _new_call(client, key, "task", options, args, kwargs)
+        call.setting = setting.keys
         call.retry_exceptions, call.name = bool(options.retry_exceptions), options.name or ""
         return _submit(client, call)
 
@@ -237,13 +210,15 @@ class ActorClass(_RemoteCode):
     def remote(self, /, *args: Any, **kwargs: Any) -> "ActorHandle":
         """Start an actor and return its handle. Unless it has a name, it ends with its last handle."""
         client, code, options = current_client(), self._code, self._options
-        code.define(client)
-        call, _refs = _new_call(client, code.key, "constructor", options, args, kwargs)
+        is_own = code.target.__module__.startswith("drumline.")  # It runs the user's code only in a setting.
+        setting = options.setting or (None if is_own else SentSetting.present(client))
+        key, _hold = code.define(client, Look.THOROUGH)
+        call, _refs = _new_call(client, key, "constructor", options, args, kwargs)
         if options.lease and options.max_restarts:
             raise ValueError("an actor that is given a lease ends with it, so it cannot have max_restarts")
         if options.lease and options.lease.caller.job != client.job:
             raise Error("a lease can be used only in the job that holds it")
-        call.setting = (_setting := options.setting or SentSetting.present(client)).keys
+        call.setting = setting.keys if setting else ()
         call.actor, call.name = client.new_ids(1), options.label or ""
         description = pickle.dumps((code.name, _methods(code.target), options.max_retries, options.inline))
         placement = options.lease, Preload(tuple(options.preload), options.threads)

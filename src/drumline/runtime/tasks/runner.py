@@ -5,19 +5,17 @@ import pickle
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from drumline.rpc.channel import Channel
 from drumline.rpc.frames import ConnectionLostError
-from drumline.runtime.imports.following import Setting, follower
 from drumline.runtime.modules import compare_preloaded
 from drumline.runtime.serialization import unpack
 from drumline.runtime.tasks import values
 from drumline.runtime.tasks.client import joined_client, worker_client
+from drumline.runtime.tasks.fresh_start import FreshStart
 from drumline.runtime.tasks.messages import (
     MAX_INLINE_BYTES,
-    Definition,
     Outcome,
     Report,
     Reported,
@@ -26,6 +24,7 @@ from drumline.runtime.tasks.messages import (
 )
 from drumline.runtime.tasks.refs import ObjectRef
 from drumline.runtime.tasks.writing import write_value
+from drumline.runtime.variables.watch import burst
 
 SLOW_BATCH_S = 0.01
 
@@ -47,22 +46,13 @@ class Runner:
 
     def __init__(self, channel: Channel, lease: str, preloaded: tuple[str, ...] = ()) -> None:
         self._channel, self._lease, self._preloaded = channel, lease, preloaded
-        self._definitions: dict[str, Definition] = {}
-        self._functions: dict[str, Callable[..., Any]] = {}
+        self.start = FreshStart()
         self._actor: Any = None
-        self._setting_keys: tuple[str, ...] = ()
-        self._setting = Setting(None, {})
         self._queue: deque[TaskSpec] = deque()
         self._done: deque[tuple[Outcome, list[ObjectRef[Any]], float]] = deque()
         self._reporting = threading.Lock()
         self._batch_began = 0.0
         self._in_batch: threading.Event | None = None
-
-    def define(self, definition: Definition, unused: list[str]) -> None:
-        for key in unused:
-            del self._definitions[key]
-            self._functions.pop(key, None)
-        self._definitions[definition.key] = definition
 
     def run(self, calls: list[TaskSpec]) -> None:
         global running
@@ -88,14 +78,15 @@ class Runner:
             if call.role == "constructor":
                 compare_preloaded(self._preloaded)
             if call.setting:
-                self._follow_caller(call)
+                self.start.begin(call)
             if call.watch:
                 pickle.loads(call.watch)()
             args, kwargs = _arguments(call)
             if call.role == "method":
                 result = getattr(self._actor, call.function)(*args, **kwargs)
             else:
-                result = self._function(call.function)(*args, **kwargs)
+                result = self.start.function(call)(*args, **kwargs)
+            burst.end()
             if call.role == "constructor":
                 self._actor, result = result, None
             return self._outcome(call, result)
@@ -106,24 +97,10 @@ class Runner:
             failure = values.failure_of(error, self._name(call), is_own_actor)
             return Outcome(call.id, [Value(failure=failure)]), []
 
-    def _follow_caller(self, call: TaskSpec) -> None:
-        if is_new := call.setting != self._setting_keys:
-            outline, *large = (self._definitions[key].code for key in call.setting)
-            self._setting_keys, self._setting = call.setting, Setting.joined(pickle.loads(outline), large)
-        if is_new or call.role == "task":  # The last task may have left the folder.
-            follower.enter(self._setting.folder)
-        if is_new:
-            follower.follow(self._setting.edits)
-
-    def _function(self, key: str) -> Callable[..., Any]:
-        if key not in self._functions:
-            self._functions[key] = pickle.loads(self._definitions[key].code)
-        return self._functions[key]
-
     def _name(self, call: TaskSpec) -> str:
         if call.role == "method":
             return f"{type(self._actor).__name__}.{call.function}"
-        return call.name or self._definitions[call.function].name
+        return call.name or self.start.name_of(call.function)
 
     def _outcome(self, call: TaskSpec, result: Any) -> tuple[Outcome, list[ObjectRef[Any]]]:
         rebuildable = call.role == "task" and call.retries != 0

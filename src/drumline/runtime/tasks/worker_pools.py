@@ -43,8 +43,11 @@ class JobState:
         self.readers: defaultdict[str, set[str]] = defaultdict(set)  # The nodes with a copy of each object.
         self.cluster_slots = self.waiting_workers = 0
 
-    def setting_of(self, call: TaskSpec) -> tuple[Definition, ...]:
-        return tuple(map(self.definitions.__getitem__, call.setting))
+    def setting_of(self, call: TaskSpec) -> Definition | None:
+        return self.definitions[call.setting[0]] if call.setting else None
+
+    def code_of(self, key: str) -> bytes:
+        return definition.code if (definition := self.definitions.get(key)) else b""
 
     def note_reader(self, node_id: str, values: Iterable[Value | None]) -> None:
         for value in values:
@@ -67,11 +70,11 @@ class _StartedWorker:
         assert self.link.connection
         for task in tasks:
             task.runs += 1
-            for definition in task.definition, *task.setting:
+            for definition in task.definition, task.setting:
                 if definition and definition.key not in self._knows:
                     unused = self._knows.difference(self._job.definitions)
                     self._knows ^= {*unused, definition.key}
-                    self.link.connection.notify(Define(definition, list(unused)))
+                    self.link.connection.notify(Define(replace(definition, parts=(), held=()), list(unused)))
             if task.call.inputs:
                 self._job.note_reader(self.link.node.id, task.call.inputs)
         self.link.connection.notify(RunCalls([task.call for task in tasks]))

@@ -1,1 +1,0 @@
-"""What a process has imported of the user's own code, and what it has changed in it since."""

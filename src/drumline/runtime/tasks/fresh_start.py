@@ -1,0 +1,94 @@
+"""Gives each call on a worker its caller's variables, whatever earlier calls have done to them."""
+
+import pickle
+import time
+from collections.abc import Callable
+from typing import Any
+
+from drumline.errors import PicklingError
+from drumline.runtime.tasks.messages import Definition, TaskSpec
+from drumline.runtime.tasks.setting import folders, received
+from drumline.runtime.variables.copies import Copy
+from drumline.runtime.variables.following import follower
+from drumline.runtime.variables.functions import WatchedCode
+from drumline.runtime.variables.watch import Look
+
+THOROUGH_RUNS = 2  # Of a function that changes nothing, before thorough looks are rationed.
+THOROUGH_SHARE = 0.05  # Of a worker's time.
+
+
+class _Function:
+    def __init__(self, definition: Definition, is_task: bool) -> None:
+        lent = follower.loans
+        self.call: Callable[..., Any] = pickle.loads(definition.code)
+        self.replacements = follower.replacements if follower.loans != lent else None
+        self.clean_runs = 0
+        self._watched: WatchedCode | None = None
+        if is_task:
+            follower.look()
+            try:
+                self._watched = WatchedCode(self.call, definition.name)
+            except PicklingError:  # Only the program could pickle it, so each task gets a new one.
+                self._watched = None
+
+    def has_changed(self, look: Look) -> bool:
+        try:
+            return self._watched is None or self._watched.has_changed(look)
+        except PicklingError:
+            return True
+
+
+class FreshStart:
+    def __init__(self) -> None:
+        self._definitions: dict[str, Definition] = {}
+        self._functions: dict[str, _Function] = {}
+        self._last_task: str | None = None  # Its function's key.
+        self._queries: set[tuple[str, ...]] = set()
+        self._keys: tuple[str, ...] = ()
+        self._folder: str | None = None
+        self._variables = Copy({}, {})
+        self._next_thorough = 0.0
+
+    def define(self, definition: Definition, unused: list[str]) -> None:
+        for key in unused:
+            del self._definitions[key]
+            if key != self._last_task:
+                self._functions.pop(key, None)
+        self._definitions[definition.key] = definition
+
+    def name_of(self, key: str) -> str:
+        return self._definitions[key].name
+
+    def begin(self, call: TaskSpec) -> None:
+        """A query's later blocks go on with what its earlier ones have left, such as a loaded model."""
+        is_other = call.setting[:1] != self._keys[:1]
+        if call.role == "method":
+            if not is_other and call.setting in self._queries:
+                return
+            self._queries.add(call.setting)
+        if is_other:
+            self._folder, self._variables = received(self._definitions[call.setting[0]].code)
+            self._keys = call.setting
+        folders.enter(self._folder)
+        last, began = self._functions.get(self._last_task or ""), time.monotonic()
+        is_rationed = last and last.clean_runs >= THOROUGH_RUNS and began < self._next_thorough
+        look = Look.QUICK if is_rationed and call.function == self._last_task else Look.THOROUGH
+        if is_spoilt := bool(last and last.has_changed(look)):
+            del self._functions[self._last_task or ""]
+            if last and last.replacements is not None:
+                follower.forget_lent()
+        is_spoilt |= follower.follow(self._variables, look)
+        if look is Look.THOROUGH:
+            self._next_thorough = began + (time.monotonic() - began) / THOROUGH_SHARE
+        if last:
+            last.clean_runs = 0 if is_spoilt else last.clean_runs + 1
+            if self._last_task not in self._definitions:
+                self._functions.pop(self._last_task or "", None)
+        self._last_task = None
+
+    def function(self, call: TaskSpec) -> Callable[..., Any]:
+        known, is_task = self._functions.get(call.function), call.role == "task"
+        if known is None or known.replacements not in (None, follower.replacements):
+            known = self._functions[call.function] = _Function(self._definitions[call.function], is_task)
+        self._last_task = call.function if is_task else None
+        return known.call

@@ -1,0 +1,99 @@
+"""What a call takes along from its caller: the folder, and a copy of the modules' variables."""
+
+import contextlib
+import copy
+import os
+import pickle
+import secrets
+
+from drumline.runtime.session_calls import call_patiently
+from drumline.runtime.tasks.client import Client
+from drumline.runtime.tasks.messages import Definition, FetchPart
+from drumline.runtime.tasks.refs import ObjectRef
+from drumline.runtime.variables.api import capture
+from drumline.runtime.variables.copies import Copy
+from drumline.runtime.variables.pickling import digest_of
+from drumline.runtime.variables.watch import Look
+
+
+class SentSetting:
+    """A process's setting at one moment, for the calls that it made then. Keep it until they are posted.
+
+    Each part of the copy is a definition of its own, which later settings share while it stays the same.
+    """
+
+    def __init__(
+        self, client: Client, folder: str | None, variables: Copy, earlier: "SentSetting | None"
+    ) -> None:
+        self._client, self._folder, self._variables = client, folder, variables
+        self._parts: dict[str, ObjectRef[None]] = {}
+        for key in (key for keys in variables.modules.values() for key in keys if key not in self._parts):
+            if (
+                earlier
+                and key in earlier._parts
+                and (key in earlier._variables.parts or key not in variables.parts)
+            ):
+                self._parts[key] = earlier._parts[key]
+            else:  # A worker names without bytes what the program has already.
+                self._parts[key] = self._define(key, variables.parts.get(key, b""))
+        outline = pickle.dumps((folder, variables.modules, variables.importing), 5)
+        self._outline = self._define(key := digest_of(outline), outline, tuple(self._parts))
+        self.keys: tuple[str, ...] = (key,)
+
+    def _define(self, key: str, code: bytes, parts: tuple[str, ...] = ()) -> ObjectRef[None]:
+        self._client.post(Definition(ref := self._client.new_ids(1), key, "", code, parts))
+        return ObjectRef(self._client, ref)
+
+    @classmethod
+    def present(cls, client: Client, look: Look = Look.THOROUGH) -> "SentSetting":
+        global _newest
+        folder, variables = folders.present(), capture(look)
+        newest = newest if (newest := _newest) and newest._client is client else None
+        if not (newest and newest._variables is variables and newest._folder == folder):
+            newest = _newest = cls(client, folder, variables, newest)
+        return newest
+
+    def for_one_query(self) -> "SentSetting":
+        """An executor starts afresh at the first method that it is called for with this."""
+        named = copy.copy(self)
+        named.keys += (secrets.token_hex(8),)
+        return named
+
+
+# Not on its class, where another thread could find the old one in Python's cache while its refs are freed.
+_newest: SentSetting | None = None
+
+
+def received(outline: bytes) -> tuple[str | None, Copy]:
+    folder, modules, importing = pickle.loads(outline)
+    return folder, Copy(modules, {}, importing, lambda key: call_patiently(None, FetchPart(key)) or None)
+
+
+class Folders:
+    def __init__(self) -> None:
+        self._home: str | None = None
+        self._stands_for: tuple[str | None, str | None] = None, None  # The folder it is in, and the caller's.
+
+    def enter(self, folder: str | None) -> None:
+        """If this machine lacks that folder, it goes to the one that it started in."""
+        self._home = self._home or _working_folder()
+        for each in filter(None, (folder, self._home)):
+            with contextlib.suppress(OSError):
+                os.chdir(each)
+                self._stands_for = each, folder
+                return
+
+    def present(self) -> str | None:
+        """For a call that this process makes."""
+        folder = _working_folder()
+        return self._stands_for[1] if folder == self._stands_for[0] else folder
+
+
+def _working_folder() -> str | None:
+    try:
+        return os.getcwd()
+    except OSError:
+        return None
+
+
+folders = Folders()

@@ -1,0 +1,56 @@
+"""Takes a copy of the program's variables, and gives it to the calls that are made in a block."""
+
+import contextlib
+from collections.abc import Iterator
+from contextvars import ContextVar
+from types import FunctionType, ModuleType
+
+from drumline.runtime.context import in_worker
+from drumline.runtime.variables.capturing import capturer
+from drumline.runtime.variables.copies import Copy, Sheet
+from drumline.runtime.variables.following import follower
+from drumline.runtime.variables.functions import dumps_function
+from drumline.runtime.variables.own import is_generator
+from drumline.runtime.variables.pickling import Variable
+from drumline.runtime.variables.watch import Look
+
+__all__ = ["Copy", "Variable", "capture", "data_variables", "dumps_function", "using"]
+
+_chosen: ContextVar[Copy | None] = ContextVar("variables", default=None)
+
+
+def capture(look: Look = Look.THOROUGH) -> Copy:
+    """The variables of the user's modules as they are now, or within `using` the copy that it was given."""
+    return _chosen.get() or (follower.present(look) if in_worker() else capturer.look(look))
+
+
+@contextlib.contextmanager
+def using(copy: Copy) -> Iterator[None]:
+    """A stored copy that lacks a large value takes it from this process, if that has an equal one."""
+    if any(key not in copy.parts for keys in copy.modules.values() for key in keys) and not in_worker():
+        copy = Copy(copy.modules, {**capturer.look(Look.QUICK).parts, **copy.parts}, copy.importing)
+    token = _chosen.set(copy)
+    try:
+        yield
+    finally:
+        _chosen.reset(token)
+
+
+def data_variables() -> tuple[list[Variable], list[Variable]]:
+    """The data in modules and their classes, and that of it which has changed since their imports."""
+    capturer.look(Look.QUICK)
+    found, changed = [], []
+    for name, module in capturer.modules.copy().items():
+        imported = module.imported
+        first = Sheet.from_bytes(imported.after).entries if imported.after else {}
+        for path, item in module.items.items():
+            kind, is_attribute = type(item.value), type(module.places.holders[path[:-1]]) is not FunctionType
+            if is_attribute and not (issubclass(kind, ModuleType) or is_generator(kind)):
+                found.append(variable := Variable(name, path, item.value))
+                is_same = (
+                    first[path].digest == item.digest
+                    if path in first
+                    else imported.made.get(path) == (id(item.value), kind)
+                )
+                changed += [] if is_same else [variable]
+    return found, changed

@@ -1,0 +1,254 @@
+"""Keeps a copy of this process's variables up to date, by pickling only what has changed."""
+
+import contextlib
+import functools
+import threading
+from collections.abc import Iterator
+from typing import Any
+
+from drumline.runtime.variables.copies import INLINE_BYTES, Copy, Entry, Sheet
+from drumline.runtime.variables.pickling import SCALARS, Pickle, Variable, digest_of, pickle_of
+from drumline.runtime.variables.places import ABSENT, Path, Places, first_line
+from drumline.runtime.variables.recording import Imported, record
+from drumline.runtime.variables.watch import Look, Watch, Watched, frame_of, is_fixed
+
+Place = tuple[str, Path]  # With its module.
+Shared = dict[Path, tuple[Entry, bytes | None]]  # With the group's pickle.
+LOCK_WAIT_S = 30.0  # Pickling can wait for an import, whose thread waits for the lock.
+
+
+class _Module:
+    """`listed` has, by id, the values of all modules' `__per_process__` variables."""
+
+    def __init__(self, imported: Imported, listed: dict[int, Any]) -> None:
+        self.imported, self.name, self._listed = imported, imported.module.__name__, listed
+        self.items: dict[Path, Watched] = {}  # All places but those that still hold their definitions.
+        self.shared: Shared = {}
+        self.watch: Watch | None = None  # Of the frame and all items, once a look has found no change.
+        self.has_other_objects = True  # Than when the groups were last made.
+        self.places: Places
+        self._frame: Watch | None = None
+        self._written: tuple[Sheet, dict[str, bytes]] | None = None
+        self._history: bytes | None = None
+
+    def refresh(self) -> bool:
+        """Return whether the quick watches have seen a change."""
+        if self.watch and not self.watch.has_changed():
+            return False
+        if is_reread := not self._frame or self._frame.has_changed():
+            self._read()
+        items, originals = {}, self.imported.definitions
+        for path, value in self.places.values.items():
+            if originals.get(path, ABSENT) is not value:
+                item = self.items.get(path)
+                if item is None or item.value is not value or item.has_changed(Look.QUICK):
+                    make = functools.partial(pickle_of, [Variable(self.name, path, value)], self._listed)
+                    item = Watched(".".join((self.name, *path)), value, make)
+                items[path] = item
+        differing = {item for _, item in items.items() ^ self.items.items()}
+        self.has_other_objects |= any(each.changing or has_identity(each.value) for each in differing)
+        self.items = items
+        if is_reread or differing:
+            self.watch = self._written = self._history = None
+        elif self._frame and not self.watch:
+            self.watch = Watch.of_all([self._frame, *(each.quick for each in items.values())])
+        return is_reread or bool(differing)
+
+    def drop(self, stale: list[Watched]) -> None:
+        if paths := [path for path, item in self.items.items() if item in stale]:
+            self.items = {path: item for path, item in self.items.items() if path not in paths}
+            self.watch = None
+
+    def share(self, shared: Shared) -> None:
+        if shared != self.shared:
+            self.shared, self._written = shared, None
+
+    def written(self) -> tuple[Sheet, dict[str, bytes]]:
+        """Its sheet, and its parts by key. The first of those is the sheet's."""
+        if self._written is None:
+            entries = self._entries() | self.shared
+            sheet = self._sheet({path: entry for path, (entry, _) in entries.items()})
+            parts = {
+                each.source: data for each, data in entries.values() if data and type(each.source) is str
+            }
+            self._written = sheet, {digest_of(data := sheet.to_bytes()): data} | parts
+        return self._written
+
+    def history(self) -> bytes:
+        """A sheet of its small values, each on its own."""
+        if self._history is None:
+            small = ((path, item) for path, item in self.items.items() if not item.is_passing)
+            entries = {
+                path: _alone(item) for path, item in small if item.data and len(item.data) <= INLINE_BYTES
+            }
+            self._history = self._sheet(entries).to_bytes()
+        return self._history
+
+    def _sheet(self, entries: dict[Path, Entry]) -> Sheet:
+        return Sheet(entries, list(self.places.holders), list(self.places.per_process))
+
+    def _entries(self) -> Shared:
+        return {
+            path: (_alone(item), item.data)
+            if (item := self.items.get(path))
+            else (Entry(f"line {first_line(value)}"), None)
+            for path, value in self.places.values.items()
+        }
+
+    def _read(self) -> None:
+        earlier = self.places.per_process if self._frame else {}
+        self.places = Places(self.imported.module)
+        self._frame = Watch(part for holder in self.places.holders.values() for part in frame_of(holder))
+        if threading.active_count() > 1:  # One may have assigned before the watch began.
+            self.places = Places(self.imported.module)
+        old, new = (
+            {id(each): each for each in own.values() if has_identity(each)}
+            for own in (earlier, self.places.per_process)
+        )
+        if old.keys() != new.keys():
+            self.has_other_objects = True
+            for key in old:
+                self._listed.pop(key, None)
+            self._listed |= new
+
+
+def has_identity(value: Any) -> bool:
+    return type(value) not in SCALARS and value is not ABSENT and not is_fixed(type(value))
+
+
+def _alone(item: Watched) -> Entry:
+    return Entry(item.digest, f"{item.name} {item.digest}", _source(item.digest, item.data))
+
+
+def _source(digest: str, data: bytes | None) -> bytes | str | None:
+    return digest if data and len(data) > INLINE_BYTES else data
+
+
+class Capturer:
+    def __init__(self) -> None:
+        self.modules: dict[str, _Module] = {}
+        self.roots: dict[int, Place] = {}  # By id, the variables' values that can change or must stay.
+        self._copy = Copy({}, {})
+        self._version = -1  # Of the record.
+        self._all: Watch | None = None  # The modules' watches in one.
+        self._inexact: list[Watched] = []
+        self._listed: dict[int, Any] = {}
+        self._joint: dict[tuple[Watched, ...], Pickle] = {}
+        self._lock, self._is_busy = threading.RLock(), False
+
+    def look(self, look: Look) -> Copy:
+        """The same object for as long as nothing changes."""
+        is_locked = self._lock.acquire(timeout=LOCK_WAIT_S)
+        is_inside, self._is_busy = is_locked and self._is_busy, True
+        try:
+            if not is_inside:  # Otherwise pickling has imported a module.
+                self._look(look)
+            return self._copy
+        finally:
+            self._is_busy = is_inside
+            if is_locked:
+                self._lock.release()
+
+    def history(self, names: list[str] | None = None) -> dict[str, bytes]:
+        """For imports, which only need to go as they went here. It does not wait for another thread."""
+        found: dict[str, bytes] = {}
+        with contextlib.ExitStack() as stack:
+            if not self._lock.acquire(blocking=False):
+                return found
+            stack.callback(self._lock.release)
+            if not self._is_busy:
+                self._is_busy = True
+                stack.callback(setattr, self, "_is_busy", False)
+                for name in list(record.modules) if names is None else names:
+                    if (module := self._module(name)).refresh():
+                        self._all, self._version = None, -1
+                    found[name] = module.history()
+        return found
+
+    def _module(self, name: str) -> _Module:
+        module, imported = self.modules.get(name), record.modules[name]
+        if module is None or module.imported is not imported:
+            module = self.modules[name] = _Module(imported, self._listed)
+        return module
+
+    def _look(self, look: Look) -> None:
+        record.catch_up()
+        is_known = self._version == record.version
+        if not is_known:
+            items = (item for module in self.modules.values() for item in module.items.values())
+            self._inexact = [each for each in items if not each.is_exact]
+        stale = [each for each in self._inexact if each.has_hidden_change(look)] if self._inexact else []
+        if is_known and self._all and not stale and not self._all.has_changed():
+            return
+        self._all, version, has_changed = None, record.version, not is_known
+        is_regrouped = bool(self.modules.keys() - record.modules.keys())
+        self.modules = {name: self._module(name) for name in list(record.modules)}
+        for module in self.modules.values():
+            if stale:
+                module.drop(stale)
+            has_changed |= module.refresh()
+        if is_regrouped or any(each.has_other_objects for each in self.modules.values()):
+            self._regroup()
+        if has_changed:
+            self._assemble()
+        elif all(watches := [each.watch for each in self.modules.values()]):
+            self._all = Watch.of_all(filter(None, watches))
+        self._version = version
+
+    def _assemble(self) -> None:
+        written = {name: each.written()[1] for name, each in self.modules.items()}
+        keys, importing = (
+            {name: tuple(parts) for name, parts in written.items()},
+            tuple(sorted(record.importing)),
+        )
+        if keys != self._copy.modules or importing != self._copy.importing:
+            parts = {key: data for each in written.values() for key, data in each.items()}
+            self._copy = Copy(keys, parts, importing)
+
+    def _regroup(self) -> None:
+        items = {
+            (name, path): item for name, each in self.modules.items() for path, item in each.items.items()
+        }
+        shared: dict[str, Shared] = {name: {} for name in self.modules}
+        earlier, self._joint = self._joint, {}
+        for group in _groups(items):
+            firsts = sorted({id(items[place].value): place for place in reversed(group)}.values())
+            made: Watched | Pickle = items[firsts[0]]
+            if len(key := tuple(map(items.__getitem__, firsts))) > 1:
+                variables = [Variable(*place, items[place].value) for place in firsts]
+                made = earlier.get(key) or pickle_of(variables, self._listed)._replace(objects=[])
+                self._joint[key] = made
+            positions = {id(item.value): at if len(key) > 1 else -1 for at, item in enumerate(key)}
+            name = digest_of(repr((made.digest, group)).encode())
+            source, modules = _source(made.digest, made.data), tuple(dict.fromkeys(each for each, _ in group))
+            for module, path in group:
+                item = items[module, path]
+                shared[module][path] = (
+                    Entry(item.digest, name, source, positions[id(item.value)], modules),
+                    made.data,
+                )
+        for name, each in self.modules.items():
+            each.share(shared[name])
+            each.has_other_objects = False
+        self._inexact = [each for each in items.values() if not each.is_exact]
+        self.roots = {
+            id(value): (name, path)
+            for name, module in reversed(self.modules.items())
+            for path, value in (module.places.values | module.places.per_process).items()
+            if len(path) == 1 and path not in module.places.definitions and has_identity(value)
+        }
+
+
+def _groups(items: dict[Place, Watched]) -> Iterator[list[Place]]:
+    """The places that share an object, directly or through others."""
+    owners: dict[int, Place] = {}
+    groups: dict[Place, set[Place]] = {}
+    for place, item in items.items():
+        if others := {owners[key] for key in owners.keys() & item.ids}:
+            group = {place}.union(*(groups.get(other, {other}) for other in others))
+            groups |= dict.fromkeys(group, group)
+        owners |= dict.fromkeys(item.ids, place)
+    return map(sorted, {id(each): each for each in groups.values()}.values())
+
+
+capturer = Capturer()

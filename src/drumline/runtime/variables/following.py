@@ -1,0 +1,315 @@
+"""A worker makes its modules' variables equal to its caller's copy of them.
+
+A value that its own import has made equal stays, with all its ties to libraries. Any other is replaced.
+"""
+
+import contextlib
+import importlib
+import sys
+import threading
+from collections import defaultdict
+from collections.abc import Callable
+from types import ModuleType
+from typing import Any
+
+from drumline.errors import Error
+from drumline.runtime.variables.capturing import Place, capturer
+from drumline.runtime.variables.copies import Copy, Entry, Sheet
+from drumline.runtime.variables.own import Hole, Unsent, Why
+from drumline.runtime.variables.pickling import KeepOwn, unpickled
+from drumline.runtime.variables.places import ABSENT, Path, Places, put
+from drumline.runtime.variables.recording import record
+from drumline.runtime.variables.watch import Look, Watched
+
+Group = dict[Place, Entry]
+_KEEP: Any = object()  # In place of a group's values: the worker's own stay.
+
+
+class Follower:
+    def __init__(self) -> None:
+        self._copy = Copy({}, {})
+        self._own: Copy | None = None  # This process's variables, when all were last as they were settled.
+        self._settled: dict[Place, tuple[str, Watched | None]] = {}  # With the group, and what it left there.
+        self._sheets: dict[str, tuple[str, str]] = {}  # The keys of the caller's and its own, at that time.
+        self._loaded: dict[str, Any] = {}  # By group.
+        self._lent: set[str] = set()  # Modules of whose objects functions have been given some.
+        self._unknown: dict[str, bool] = {}  # Modules that the caller lacks, and if they changed others.
+        self._thread = threading.local()
+        self.unopened: set[str] = set()  # Variables that are None here, and connections in the caller.
+        self.loans = 0
+        self.replacements = 0  # Counts the times at which functions' objects may have ceased to be modules'.
+
+    def follow(self, copy: Copy, look: Look) -> bool:
+        """Begin a call. Return whether an earlier one had changed variables."""
+        own = capturer.look(look)
+        is_changed = own is not self._own
+        if copy is self._copy and not is_changed:
+            return False
+        if is_other := copy.modules != self._copy.modules:
+            copy.take_sheets_of(self._copy)
+        self._copy = copy
+        if is_other or is_changed:
+            names = [name for name in record.modules if name in copy.modules]
+            stale = [
+                name
+                for name in names
+                if self._sheets.get(name) != (copy.modules[name][0], own.modules[name][0])
+            ]
+            if stale or is_other:
+                self.forget_lent()
+            is_changed = bool(stale) and not is_other
+            self._unknown = {name: each for name, each in self._unknown.items() if name not in copy.modules}
+            has_other_sheets = any(
+                self._sheets.get(name, ("",))[0] != copy.modules[name][0] for name in stale
+            )
+            if has_other_sheets or (stale and any(self._unknown.values())):
+                self._forget_unknown()
+            self._settle(stale)
+        return is_changed
+
+    def forget_lent(self) -> None:
+        self._loaded.clear()
+        self._lent.clear()
+        self.replacements += 1
+
+    def value_of(self, module: str, path: Path) -> Any:
+        """For a function's global. It spares the module's import if it can."""
+        self._lent.add(module)
+        self.loans += 1
+        entry = self._copy.sheet(module).entries.get(path) if module in self._copy.modules else None
+        if entry and entry.source and sys.modules.keys().isdisjoint(entry.modules or [module]):
+            loaded = self._load(entry, f"{module}.{path[0]}")
+            if loaded is not _KEEP and module not in sys.modules:
+                return _at(loaded, entry)
+        return getattr(importlib.import_module(module), path[0])
+
+    def look(self) -> None:
+        """Before a function is watched, which refers to the modules' objects by their places."""
+        capturer.look(Look.QUICK)
+
+    def present(self, look: Look) -> Copy:
+        """For a call that this worker makes: its own variables, and its caller's for the other modules."""
+        own = capturer.look(look)
+        changed = [
+            name for name in own.modules if self._sheets.get(name, ("", ""))[1] != own.modules[name][0]
+        ]
+        entries = (
+            each
+            for name in changed
+            if name in self._copy.modules
+            for each in self._copy.sheet(name).entries.values()
+        )
+        if missing := self._lent.union(*(each.modules for each in entries)) - own.modules.keys():
+            for name in sorted(missing):  # They share objects that this worker may have changed.
+                importlib.import_module(name)
+            own, changed = capturer.look(look), list(capturer.modules)
+        if not changed and not own.importing:
+            return self._copy
+        modules = {**self._copy.modules, **own.modules}
+        return Copy(modules, own.parts, (*self._copy.importing, *own.importing), self._copy.fetch)
+
+    def run_import(
+        self,
+        module: ModuleType,
+        source: bytes,
+        execute: Callable[[ModuleType], None],
+        before: dict[str, bytes],
+        after: bytes | None,
+    ) -> None:
+        """The import sees the other modules as it did in the program, which `before` and `after` describe."""
+        if (name := module.__name__) in self._copy.importing:
+            raise Error(
+                f"a worker needs the module {name}, whose import is what called it, and would call again. "
+                "Put the call in a function, and let the script call that"
+            )
+        views: list[dict[str, bytes]] = self._thread.__dict__.setdefault("views", [])
+        is_known = name in self._copy.modules
+        earlier = None if is_known else capturer.history()
+        with contextlib.ExitStack() as undo:
+            if is_known:
+                undo.callback(
+                    _put_all, _show({each: before[each] for each in before if each in record.modules})
+                )
+                views.append(before)
+                undo.callback(views.pop)
+            record.run(module, source, execute)
+        if earlier is not None:
+            self._unknown[name] = capturer.history(list(earlier)) != earlier
+        elif views and (sheet := views[-1].get(name, after)):
+            _show({name: sheet})
+        if not views:
+            self._settle([], is_in_call=True)
+
+    def _forget_unknown(self) -> None:
+        """Their imports run again, on the values of the call that needs them."""
+        for name in self._unknown:
+            parent, _, child = name.rpartition(".")
+            if (module := sys.modules.pop(name, None)) and getattr(
+                sys.modules.get(parent), child, 0
+            ) is module:
+                delattr(sys.modules[parent], child)
+            record.forget(name)
+        self._unknown.clear()
+
+    def _settle(self, names: list[str], is_in_call: bool = False) -> None:
+        """Those modules, and any that are new. Unpickling may import more."""
+        views = self._thread.__dict__.setdefault("views", [])
+        views.append({})
+        try:
+            for name in names:
+                self._sheets.pop(name, None)
+            while names := [
+                each
+                for each in list(record.modules)
+                if each in self._copy.modules and each not in self._sheets
+            ]:
+                self._settle_modules(names, is_in_call)
+        finally:
+            views.pop()
+        own = capturer.look(Look.QUICK)
+        if all(keys[0] == self._sheets.get(name, keys[:1] * 2)[1] for name, keys in own.modules.items()):
+            self._own = own
+
+    def _settle_modules(self, names: list[str], is_in_call: bool) -> None:
+        capturer.look(Look.QUICK)
+        groups: dict[str, Group] = defaultdict(dict)
+        for name in names:
+            for path, entry in self._copy.sheet(name).entries.items():
+                if not entry.group:
+                    _restore_definition(name, path, entry)
+        capturer.look(Look.QUICK)
+        for name in names:
+            _delete_others(name, sheet := self._copy.sheet(name))
+            for path, entry in sheet.entries.items():
+                if entry.group:
+                    groups[entry.group][name, path] = entry
+        for key, group in groups.items():
+            self._settle_group(key, group, is_in_call)
+        own = capturer.look(Look.QUICK)
+        self._settled |= {place: (key, _item(place)) for key, group in groups.items() for place in group}
+        self._sheets |= {name: (self._copy.modules[name][0], own.modules[name][0]) for name in names}
+
+    def _settle_group(self, key: str, group: Group, is_in_call: bool) -> None:
+        (module, path), first = next(iter(group.items()))
+        sheets = {name: self._copy.sheet(name) for name in first.modules if name in self._sheets}
+        earlier = {
+            (name, at): each
+            for name, sheet in sheets.items()
+            for at, each in sheet.entries.items()
+            if each.group == key
+        }
+        if all(self._settled.get(place) == (key, _item(place)) for place in group | earlier):
+            return
+        if is_in_call and _join(group, earlier):
+            return
+        if key not in self._loaded:
+            if _is_equal(group | earlier):
+                return
+            version = record.version
+            loaded = self._load(first, ".".join((module, *path)))
+            # What that imported may have filled this worker's own registry.
+            if loaded is _KEEP or (
+                version != record.version and capturer.look(Look.QUICK) and _is_equal(group | earlier)
+            ):
+                self._loaded.pop(key, None)
+                return
+        else:
+            earlier = {}
+        if self._loaded[key] is not _KEEP:
+            for (name, at), entry in (group | earlier).items():
+                _put_at(name, at, _at(self._loaded[key], entry))
+
+    def _load(self, entry: Entry, name: str) -> Any:
+        if entry.group not in self._loaded:
+            try:
+                loaded = self._copy.load(entry, self._fill)
+            except KeepOwn:
+                loaded = _KEEP
+            except Exception as error:
+                loaded = Unsent(f"{name} cannot be made on this worker: {error}")
+            self._loaded[entry.group] = loaded
+        return self._loaded[entry.group]
+
+    def _fill(self, hole: Hole) -> Any:
+        filling = _fill(hole)
+        if hole.why is Why.CONNECTION and (filling is None or filling is ABSENT):
+            self.unopened.add(".".join((hole.module, *hole.path)))
+        return filling
+
+
+def _fill(hole: Hole) -> Any:
+    return hole.filled(Places(importlib.import_module(hole.module)).values.get(hole.path, ABSENT))
+
+
+def _at(loaded: Any, entry: Entry) -> Any:
+    return loaded if entry.position < 0 or type(loaded) is Unsent else loaded[entry.position]
+
+
+def _item(place: Place) -> Watched | None:
+    return capturer.modules[place[0]].items.get(place[1])
+
+
+def _is_equal(group: Group) -> bool:
+    """Whether this worker's values are the group's, and share what they should."""
+    own = [capturer.modules[name].written()[0].entries.get(path) for name, path in group]
+    is_whole = all(name in record.modules for name in next(iter(group.values())).modules)
+    return all(
+        ours and ours.digest == theirs.digest and (ours.group == theirs.group or not is_whole)
+        for ours, theirs in zip(own, group.values(), strict=True)
+    )
+
+
+def _join(group: Group, earlier: Group) -> bool:
+    """A module that a call imports late gets the objects that the call has had, and may have changed."""
+    had = {entry.position: item.value for place, entry in earlier.items() if (item := _item(place))}
+    if is_all := all(entry.position in had for entry in group.values()):
+        for (name, path), entry in group.items():
+            _put_at(name, path, had[entry.position])
+    return is_all
+
+
+def _put_at(name: str, path: Path, value: Any) -> None:
+    if (holder := capturer.modules[name].places.holders.get(path[:-1])) is not None:
+        put(holder, path[-1], value)
+
+
+def _restore_definition(name: str, path: Path, entry: Entry) -> None:
+    module = capturer.modules[name]
+    if module.written()[0].entries.get(path) != entry:
+        original = module.imported.definitions.get(path, ABSENT)
+        if original is ABSENT or original is module.places.values.get(path):
+            original = Unsent(
+                f"{'.'.join((name, *path))} is a definition that this worker's import does not make"
+            )
+        _put_at(name, path, original)
+
+
+def _delete_others(name: str, sheet: Sheet) -> None:
+    holders, listed = set(sheet.holders), set(sheet.per_process)
+    for path in capturer.modules[name].places.values.keys() - sheet.entries.keys() - listed:
+        if path[:-1] in holders:
+            _put_at(name, path, ABSENT)
+
+
+def _show(sheets: dict[str, bytes]) -> list[tuple[Any, str, Any]]:
+    """Give modules the small values of an earlier moment. Return what that has displaced."""
+    displaced = []
+    for name, own in capturer.history(list(sheets)).items():
+        if own == sheets[name]:
+            continue
+        ours, places = Sheet.from_bytes(own).entries, capturer.modules[name].places
+        for path, entry in Sheet.from_bytes(sheets[name]).entries.items():
+            if ours.get(path) != entry and path[:-1] in places.holders and isinstance(entry.source, bytes):
+                with contextlib.suppress(Exception):  # The import then sees the value of the call.
+                    value, holder = unpickled(entry.source, _fill), places.holders[path[:-1]]
+                    displaced.append((holder, path[-1], places.values.get(path, ABSENT)))
+                    put(holder, path[-1], value)
+    return displaced
+
+
+def _put_all(displaced: list[tuple[Any, str, Any]]) -> None:
+    for holder, key, value in displaced:
+        put(holder, key, value)
+
+
+follower = Follower()

@@ -1,0 +1,105 @@
+"""Functions and classes that travel by value, as the script's do, with the globals that they use."""
+
+import contextlib
+import functools
+import importlib
+import pickle
+import sys
+from collections.abc import Callable
+from types import FunctionType
+from typing import Any, NamedTuple
+
+from drumline.errors import PicklingError
+from drumline.runtime.context import in_worker
+from drumline.runtime.serialization import dumps, noting_refs, unpicklable
+from drumline.runtime.variables.capturing import Place, capturer
+from drumline.runtime.variables.pickling import MOST_BYTES, NotingPickler, Pickle
+from drumline.runtime.variables.places import PER_PROCESS, per_process_names
+from drumline.runtime.variables.watch import Look, Watched
+
+_first_pickles: dict[tuple[str, str], bytes] = {}  # Of the script's `__per_process__` variables.
+_own_values: dict[tuple[str, str], Any] = {}  # Those that this worker has made of them.
+
+
+class _FunctionPickler(NotingPickler):
+    """A global that is a module's object, as after `from settings import CONFIG`, stays that object."""
+
+    def __init__(self, most_bytes: int = MOST_BYTES) -> None:
+        super().__init__(most_bytes)
+        self.shared: dict[int, Place] = {}
+
+    def reducer_override(self, obj: Any) -> Any:
+        reduced = super().reducer_override(obj)
+        if type(obj) is FunctionType and reduced is not NotImplemented:
+            used, module = reduced[2][1]["__globals__"], str(obj.__globals__.get("__name__"))
+            own = per_process_names(obj.__globals__, module)
+            for name, value in used.items():
+                if name in own and module == "__main__":
+                    used[name] = _Call(_own_value, ((module, name), _first_pickle((module, name), value)))
+                elif place := capturer.roots.get(id(value)):
+                    self.shared[id(value)], used[name] = place, _Call(_modules_value, place)
+            used |= {PER_PROCESS: own} if own else {}
+        return reduced
+
+
+class _Call(NamedTuple):
+    function: Callable[..., Any]
+    arguments: tuple[Any, ...]
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return self.function, self.arguments
+
+
+def _first_pickle(name: tuple[str, str], value: Any) -> bytes:
+    """A worker does not run the script, so it begins with the value at the first call, or else with None."""
+    if name not in _first_pickles:
+        _first_pickles[name] = pickle.dumps(None)
+        with contextlib.suppress(PicklingError):
+            _first_pickles[name] = dumps(value, name[1])
+    return _first_pickles[name]
+
+
+def _own_value(name: tuple[str, str], first: bytes) -> Any:
+    if name not in _own_values:
+        _first_pickles[name], _own_values[name] = first, pickle.loads(first)
+    return _own_values[name]
+
+
+def _modules_value(module: str, path: tuple[str, ...]) -> Any:
+    from drumline.runtime.variables.following import follower
+
+    return (
+        follower.value_of(module, path) if in_worker() else getattr(importlib.import_module(module), path[0])
+    )
+
+
+class WatchedCode(Watched):
+    """Make it after a look at the modules, whose objects it refers to."""
+
+    def __init__(self, code: Callable[..., Any], what: str) -> None:
+        self._what = what
+        super().__init__(f"a value that {what} uses", code, functools.partial(self._pickle, code))
+
+    def has_changed(self, look: Look) -> bool:
+        if self._shared and any(capturer.roots.get(key) != place for key, place in self._shared.items()):
+            return True
+        return super().has_changed(look)
+
+    def _pickle(self, code: Callable[..., Any]) -> Pickle:
+        pickler = _FunctionPickler()
+        try:
+            with noting_refs() as self.refs:
+                made = pickler.pickled(code)
+        except Exception as error:
+            raise unpicklable(code, self._what, error) from None
+        self._shared = pickler.shared
+        return made
+
+
+def dumps_function(function: object, what: str) -> bytes:
+    """For workers that are given a copy of the variables as they are now."""
+    capturer.look(Look.QUICK)
+    try:
+        return _FunctionPickler(sys.maxsize).pickled(function).data or b""
+    except Exception as error:
+        raise unpicklable(function, what, error) from None

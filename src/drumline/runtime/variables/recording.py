@@ -1,0 +1,153 @@
+"""Records each of the user's modules as it is imported: its source, and what its import made."""
+
+import contextlib
+import os
+import sys
+import time
+from collections.abc import Callable, Sequence
+from importlib.machinery import ModuleSpec, SourceFileLoader
+from types import FunctionType, ModuleType
+
+from drumline.runtime.notebooks import present_cell
+from drumline.runtime.ownership import is_installed
+from drumline.runtime.variables.places import Places
+
+
+class Imported:
+    def __init__(self, module: ModuleType, source: bytes) -> None:
+        self.module, self.source = module, source
+        places = Places(module)
+        self.definitions = {path: places.values[path] for path in places.definitions}
+        # Only ids, so that the program can free what it replaces.
+        self.made = {path: (id(value), type(value)) for path, value in places.values.items()}
+        self._codes = [
+            (each, each.__code__) for each in places.holders.values() if type(each) is FunctionType
+        ]
+        # Pickled: the program's small variables just before and after the import, if that was watched.
+        self.before: dict[str, bytes] | None = None
+        self.after: bytes | None = None
+
+    def was_patched(self) -> bool:
+        """IPython's autoreload gives functions new code, and imports nothing."""
+        return any(function.__code__ is not code for function, code in self._codes)
+
+    def was_edited(self, source: bytes) -> bool:
+        """For a module that was imported before Drumline: whether its functions are not this source's."""
+        from drumline.linux import stat_of
+        from drumline.runtime.code_names import nested_code
+
+        booted = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
+        started = booted + stat_of("self").started_ticks / os.sysconf("SC_CLK_TCK")
+        path = self.module.__file__ or ""
+        try:
+            if type(self.module.__loader__) is not SourceFileLoader or os.stat(path).st_ctime < started:
+                return False
+            codes = set(nested_code(compile(source, path, "exec", dont_inherit=True)))
+        except OSError:
+            return False
+        except (SyntaxError, ValueError):
+            return True
+        return any(code.co_filename == path and code not in codes for _, code in self._codes)
+
+
+class Record:
+    """A process's own modules. It is also the finder that sees them being imported."""
+
+    def __init__(self) -> None:
+        self.modules: dict[str, Imported] = {}
+        self.importing: set[str] = set()  # Those whose top is running.
+        self.on_patched: list[Callable[[str], object]] = []  # Given the module's name.
+        self.version = 0  # Counts the changes to `modules` and `importing`.
+        self._cell = 0
+        self._seen: dict[str, int] = {}  # The id of each module that was looked at.
+        self._count = 0  # Of `sys.modules`, when it was last looked through.
+
+    def begin(self) -> None:
+        sys.meta_path.insert(0, self)
+        self.catch_up()
+
+    def run(self, module: ModuleType, source: bytes, execute: Callable[[ModuleType], None]) -> Imported:
+        self.forget(name := module.__name__)
+        self._seen[name] = id(module)
+        self.importing.add(name)
+        try:
+            execute(module)
+            self.modules[name] = imported = Imported(module, source)
+        finally:
+            self.importing.discard(name)
+            self.version += 1
+        return imported
+
+    def forget(self, name: str) -> None:
+        self.modules.pop(name, None)
+        self.version += 1
+
+    def catch_up(self) -> None:
+        """With what happens without an import that is seen here."""
+        if len(sys.modules) != self._count:
+            self._add_unwatched()
+        if self._cell != (cell := present_cell()):
+            self._cell = cell
+            for name, imported in self.modules.copy().items():
+                if imported.was_patched():
+                    self._add(name, imported.module)
+                    for callback in self.on_patched:
+                        callback(name)
+
+    def _add_unwatched(self) -> None:
+        """Those that were imported before Drumline was, or by another loader than Python's."""
+        loaded = sys.modules.copy()
+        self._count = len(loaded)
+        for name in [
+            name for name, each in self.modules.copy().items() if loaded.get(name) is not each.module
+        ]:
+            self.forget(name)
+        for name, module in [each for each in loaded.items() if self._seen.get(each[0]) != id(each[1])]:
+            attributes = vars(module) if type(module) is ModuleType else {}
+            is_own = attributes.get("__name__") == name and _is_own(name, attributes.get("__file__"))
+            if is_own and getattr(attributes.get("__spec__"), "_initializing", False):
+                self.importing.add(name)
+                self._count, self.version = 0, self.version + 1
+                continue
+            self._seen[name] = id(module)
+            if is_own:
+                self.importing.discard(name)
+                self._add(name, module)
+        self.importing.intersection_update(sys.modules)
+
+    def _add(self, name: str, module: ModuleType) -> None:
+        with contextlib.suppress(OSError), open(module.__file__ or "", "rb") as file:
+            self.modules[name] = Imported(module, file.read())
+        self.version += 1
+
+    def find_spec(
+        self, fullname: str, path: Sequence[str] | None, target: ModuleType | None = None
+    ) -> ModuleSpec | None:
+        finders = list(sys.meta_path)
+        for finder in finders[finders.index(self) + 1 :]:
+            if not hasattr(finder, "find_spec"):
+                return None
+            if spec := finder.find_spec(fullname, path, target):
+                if type(spec.loader) is SourceFileLoader and _is_own(fullname, spec.origin):
+                    spec.loader = _RecordingLoader(fullname, spec.loader.path)
+                return spec
+        return None
+
+
+class _RecordingLoader(SourceFileLoader):
+    def exec_module(self, module: ModuleType) -> None:
+        from drumline.runtime.variables.capturing import capturer  # Importing `drumline` must stay quick.
+
+        before = capturer.history()
+        imported = record.run(module, self.get_data(self.path), super().exec_module)
+        before.pop(name := module.__name__, None)
+        imported.before, imported.after = before, capturer.history([name]).get(name)
+
+
+def _is_own(name: str, path: object) -> bool:
+    if name.partition(".")[0] in ("drumline", "__main__", "__mp_main__") or not isinstance(path, str):
+        return False
+    return path.endswith(".py") and not is_installed(path)
+
+
+record = Record()

@@ -1,0 +1,296 @@
+"""Tells whether a value has changed since it was pickled, far more quickly than pickling it again."""
+
+import collections
+import contextlib
+import ctypes
+import datetime as dt
+import enum
+import functools
+import gc
+import logging
+import numbers
+import operator
+import pathlib
+import pickle
+import re
+import threading
+import types
+import uuid
+from collections.abc import Callable, Iterable
+from itertools import chain
+from typing import Any
+
+import xxhash
+
+from drumline.errors import Error
+from drumline.runtime.code_names import READS_GLOBAL, names_used
+from drumline.runtime.variables.pickling import Pickle
+from drumline.runtime.variables.places import PER_PROCESS, attributes_of, namespace_of
+from drumline.runtime.variables.recording import record
+
+# What every call of a task compares, for each variable.
+QUICK_ENTRIES, QUICK_BYTES, QUICK_MARKS, SAMPLED_ITEMS = 2000, 2**16, 32, 64
+SMALL_PICKLE_BYTES = 4096
+
+_CONTAINERS = dict, list, set, collections.deque
+_SHOWS_ITS_PARTS = {
+    *_CONTAINERS,
+    collections.OrderedDict,
+    collections.defaultdict,
+    collections.Counter,
+    types.SimpleNamespace,
+    functools.partial,
+}
+_FIXED = (
+    *(str, bytes, tuple, frozenset, range, slice, numbers.Number, enum.Enum, pathlib.PurePath, uuid.UUID),
+    *(dt.date, dt.time, dt.timedelta, dt.tzinfo, re.Pattern, logging.Logger, pickle.PickleBuffer),
+    *(type, property, staticmethod, classmethod, functools._lru_cache_wrapper, types.MappingProxyType),
+    *(types.ModuleType, types.FunctionType, types.BuiltinFunctionType, types.MethodType, types.CodeType),
+    *(types.CellType, types.GenericAlias, types.UnionType),
+)
+_FIXED_IN = "typing", "dataclasses", "numpy.dtypes", "polars.expr", "polars.datatypes", "drumline.runtime"
+_POINTER_BYTES = ctypes.sizeof(ctypes.c_void_p)
+
+Mark = Callable[[], object]
+
+
+class Look(enum.Enum):
+    QUICK = enum.auto()
+    BURST = enum.auto()  # Thorough for the first calls of a burst. `Burst.end` answers for the others.
+    THOROUGH = enum.auto()
+
+
+def is_fixed(kind: type) -> bool:
+    """Its objects do not change, or go by name."""
+    module = str(kind.__module__)
+    is_numpys = module == "numpy" and kind.__name__ not in ("ndarray", "matrix", "memmap", "recarray")
+    return issubclass(kind, _FIXED) or module.startswith(_FIXED_IN) or is_numpys or module == "_collections"
+
+
+def _shows_its_parts(kind: type) -> bool:
+    """Whether all that its pickle holds are the objects that it refers to."""
+    ways = "__reduce_ex__", "__reduce__", "__getstate__"
+    return kind in _SHOWS_ITS_PARTS or all(getattr(kind, way) is getattr(object, way) for way in ways)
+
+
+class Watch:
+    """Compares, by address, all that some objects refer to, and the values of some marks."""
+
+    def __init__(self, objects: Iterable[Any], marks: Iterable[Mark] = ()) -> None:
+        self._objects, self._marks = tuple(objects), tuple(marks)
+        self._keyed = [each for each in self._objects if issubclass(type(each), dict)]
+        self._parts, self._marked = self._present_parts(), self._present_marks()
+        self._addresses = _addresses(self._parts)  # They stay their objects' own, since those are kept.
+
+    @classmethod
+    def of_all(cls, watches: Iterable["Watch"]) -> "Watch | None":
+        """One that is quicker than asking each. None if one of them has changed."""
+        watches = list(watches)
+        objects = {id(each): each for watch in watches for each in watch._objects}
+        joined = cls(objects.values(), (mark for watch in watches for mark in watch._marks))
+        return None if any(watch.has_changed() for watch in watches) else joined
+
+    def has_changed(self) -> bool:
+        if self._objects and _addresses(self._present_parts()) != self._addresses:
+            return True
+        return bool(self._marks) and self._present_marks() != self._marked
+
+    def _present_parts(self) -> tuple[Any, ...]:
+        parts = gc.get_referents(*self._objects)
+        parts += chain.from_iterable(map(dict.keys, self._keyed))  # The collector passes over texts as keys.
+        return tuple(parts)
+
+    def _present_marks(self) -> list[object]:
+        try:
+            return list(map(operator.call, self._marks))
+        except Exception:  # A mark that can no longer be taken equals none.
+            return [object()]
+
+
+def _addresses(parts: tuple[Any, ...]) -> bytes:
+    """Comparing them with `is` takes four times as long, and `==` takes 1 for True."""
+    return ctypes.string_at(id(parts) + tuple.__basicsize__, len(parts) * _POINTER_BYTES)
+
+
+_NOTHING = Watch(())
+
+
+class _Names:
+    """A mark of some of a namespace's variables, such as the script's globals that one function uses."""
+
+    def __init__(self, namespace: dict[str, Any], names: Iterable[str]) -> None:
+        self._get, self._names = namespace.get, tuple(names)
+        self._values = list(map(self._get, self._names))
+
+    def __call__(self) -> bool:
+        return all(map(operator.is_, map(self._get, self._names), self._values))
+
+
+def _globals_of(functions: list[types.FunctionType]) -> list[_Names]:
+    spaces = {id(each.__globals__): each.__globals__ for each in functions}
+    names = collections.defaultdict[int, set[str]](set)
+    for each in functions:
+        names[id(each.__globals__)] |= _global_names(each.__code__)
+    unlisted = {key: names[key].difference(space.get(PER_PROCESS, ())) for key, space in spaces.items()}
+    return [_Names(spaces[key], each) for key, each in unlisted.items() if each]
+
+
+@functools.lru_cache(1024)
+def _global_names(code: types.CodeType) -> frozenset[str]:
+    return frozenset(names_used(code, (*READS_GLOBAL, "STORE_GLOBAL", "DELETE_GLOBAL")))
+
+
+def frame_of(holder: Any) -> list[Any]:
+    """The objects that refer to all that a module, a class or a function holds."""
+    if type(holder) is not types.FunctionType:
+        return [namespace_of(holder)]
+    if holder.__defaults__ or holder.__kwdefaults__ or holder.__closure__:
+        return [holder, vars(holder), *(holder.__closure__ or ())]
+    return [vars(holder)] if vars(holder) else []
+
+
+def _hash_of(array: Any) -> tuple[Any, ...]:
+    return array.shape, xxhash.xxh3_64_digest(array.ravel("K").view("u1"))
+
+
+def _sample_of(array: Any) -> tuple[Any, ...]:
+    return array.shape, array.flat[:: array.size // SAMPLED_ITEMS | 1].tobytes()
+
+
+def _bytes_of(array: Any) -> tuple[Any, ...]:
+    return array.shape, array.tobytes()
+
+
+class Watched:
+    """A value's pickle, which knows when it is out of date. `make` pickles the value as it is then."""
+
+    def __init__(self, name: str, value: Any, make: Callable[[], Pickle]) -> None:
+        self.name, self.value, self._make = name, value, make
+        made = make()
+        self.changing: list[Any] = []  # The objects in it that can change.
+        self._full: Watch | None = None
+        self.is_exact = True  # The quick watch sees every change.
+        self.quick = self._watch(made) if made.objects else _NOTHING
+        if made.objects and threading.active_count() > 1:  # One may have changed it before the watch began.
+            first, made = made, make()
+            if made.digest != first.digest:
+                self.is_exact, self._full = False, None
+        self.digest, self.data, self.is_passing = made.digest, made.data, made.is_passing
+        if self.is_passing:  # Once that import has ended, its code goes by name.
+            self.quick = Watch.of_all([self.quick, Watch([record.importing])]) or Watch((), [object])
+        self.ids = set(map(id, self.changing))
+        self._burst, self._is_trusted = burst.number, False
+
+    def has_changed(self, look: Look) -> bool:
+        return self.quick.has_changed() or self.has_hidden_change(look)
+
+    def has_hidden_change(self, look: Look) -> bool:
+        if self.is_exact or look is Look.QUICK:
+            return False
+        if look is Look.BURST and self._is_trusted and self._burst == burst.number:
+            burst.unchecked.add(self)
+            return False
+        if self in burst.unchecked:
+            burst.unchecked.discard(self)
+            self.verify()
+        elif self._differs():
+            return True
+        self._is_trusted, self._burst = look is Look.BURST and self._burst == burst.number, burst.number
+        return False
+
+    def verify(self) -> None:
+        """Raises if calls that had only the quick watch may have been given an old value."""
+        if not self.quick.has_changed() and self._differs() and self._make().digest == self._make().digest:
+            raise Error(
+                f"{self.name} was changed in place during a burst of tasks, some of which may have its old "
+                "value. It is too costly to compare at each call. Assign a new object, pass it as an "
+                "argument, wait for a task before you change it, or list it in __per_process__"
+            )
+
+    def _differs(self) -> bool:
+        return self._full.has_changed() if self._full else self._make().digest != self.digest
+
+    def _watch(self, made: Pickle) -> Watch:
+        frames = [part for each, _ in made.code for part in frame_of(each)]
+        marks: list[Mark] = [*_globals_of([each for each, has_globals in made.code if has_globals])]
+        kinds = {kind: is_fixed(kind) for kind in set(map(type, made.objects))}
+        self.changing = [each for each in made.objects if not kinds[type(each)]]
+        unseen = {kind for kind in kinds if not (kinds[kind] or _shows_its_parts(kind))}
+        natives = [each for each in self.changing if type(each) in unseen] if unseen else []
+        arrays = [each for each in natives if _is_array(each)]
+        objects = [each for each in self.changing if type(each) not in unseen or gc.is_tracked(each)]
+        objects += filter(None, [attributes_of(each) for each in objects if type(each) not in _CONTAINERS])
+        objects = list({id(each): each for each in (*frames, *objects)}.values())
+        quick, skipped = _first_entries(objects)
+        is_small = sum(each.nbytes for each in arrays) <= QUICK_BYTES and len(arrays) <= QUICK_MARKS
+        quick_marks: list[Mark] = [functools.partial(len, each) for each in skipped[:QUICK_MARKS]]
+        quick_marks += (
+            functools.partial(_bytes_of if is_small else _sample_of, each) for each in arrays[:QUICK_MARKS]
+        )
+        tensors = (
+            each
+            for each in natives
+            if type(each).__module__.startswith("torch") and hasattr(each, "_version")
+        )
+        quick_marks += [functools.partial(getattr, each, "_version") for each in tensors][:QUICK_MARKS]
+        is_seen = len(arrays) == len(natives)
+        if not is_seen and (
+            small := self._small_marks(made, [each for each in natives if not _is_array(each)])
+        ):
+            is_seen, marks = True, marks + small
+        self.is_exact = is_seen and is_small and len(quick) == len(objects)
+        if is_seen and not self.is_exact:
+            self._full = Watch(objects, [*marks, *(functools.partial(_hash_of, each) for each in arrays)])
+        return Watch(quick, marks + quick_marks)
+
+    @staticmethod
+    def _small_marks(made: Pickle, natives: list[Any]) -> list[Mark]:
+        """Python's own small objects, such as a counter or a text buffer, take microseconds to pickle."""
+        if len(natives) > 2 or made.data is None or len(made.data) > SMALL_PICKLE_BYTES:
+            return []
+        marks: list[Mark] = [functools.partial(pickle.dumps, each) for each in natives]
+        with contextlib.suppress(Exception):
+            if all(type(each).__module__ in _QUICK_MODULES for each in natives) and all(
+                each() for each in marks
+            ):
+                return marks
+        return []
+
+
+_QUICK_MODULES = "builtins", "itertools", "_io", "array", "random"
+
+
+def _is_array(value: Any) -> bool:
+    kind = type(value)
+    is_numpys = (kind.__module__, kind.__name__) == ("numpy", "ndarray")
+    return is_numpys and not value.dtype.hasobject and value.dtype.kind != "T"
+
+
+def _first_entries(objects: list[Any]) -> tuple[list[Any], list[Any]]:
+    """The objects that the quick watch has room for, and the containers among them that are too long."""
+    quick, skipped, room = [], [], QUICK_ENTRIES
+    for each in objects[:QUICK_ENTRIES]:
+        base = next((kind for kind in _CONTAINERS if issubclass(type(each), kind)), None)
+        if (size := base.__len__(each) if base else 1) <= room:
+            quick.append(each)
+            room -= size
+        elif base:
+            skipped.append(each)
+    return quick, skipped
+
+
+class Burst:
+    """The calls of tasks between two waits for a result."""
+
+    def __init__(self) -> None:
+        self.number = 0
+        self.unchecked: set[Watched] = set()
+
+    def end(self) -> None:
+        self.number += 1
+        with contextlib.suppress(KeyError):
+            while self.unchecked:
+                self.unchecked.pop().verify()
+
+
+burst = Burst()
