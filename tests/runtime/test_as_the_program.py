@@ -144,6 +144,7 @@ def test_a_module_sees_the_settings_that_it_saw_when_the_program_imported_it(sha
 def test_registries_and_handles_stay_each_processs_own(shared_cluster):
     registry = """
         import os, threading
+        __per_process__ = ["_is_ready"]
         MODELS, NAMES, LOCK, _is_ready, _log = {}, [], None, False, None
         def register(cls):
             assert cls.__name__ not in MODELS and cls.__name__ not in NAMES
@@ -246,7 +247,8 @@ def test_functions_that_autoreload_has_patched_reach_workers(shared_cluster):
     task = dl.remote(lambda: patched.minutes())
     print(dl.get(task.remote()))
     pathlib.Path("patched.py").write_text("def minutes(): return 60")
-    patched.minutes.__code__, shell.execution_count = (lambda: 60).__code__, 2
+    exec(pathlib.Path("patched.py").read_text())
+    patched.minutes.__code__, shell.execution_count = minutes.__code__, 2
     print(dl.get(task.remote()))
     """
     assert run(shared_cluster, CELLS + program, patched="def minutes(): return 1") == ["1", "60"]
@@ -267,9 +269,6 @@ def test_an_array_of_a_module_that_is_changed_in_place_reaches_workers(shared_cl
     assert run(shared_cluster, program, scales=scales) == expected
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="later calls of a task only sample a large array"
-)
 def test_one_item_of_a_large_array_reaches_a_tasks_later_calls(shared_cluster):
     program = """
     import drumline as dl, table
@@ -282,6 +281,7 @@ def test_one_item_of_a_large_array_reaches_a_tasks_later_calls(shared_cluster):
 def test_what_a_modules_own_code_keeps_for_its_process_stays_behind(shared_cluster):
     own = """
         import sqlite3, uuid
+        __per_process__ = ["_prefix", "count", "db"]
         _prefix, count, RATE, _day = None, 0, 1, None
         class Database:
             is_open, _connection = False, None
@@ -356,6 +356,7 @@ def test_a_modules_variables_keep_no_actor_alive_and_no_table_twice(shared_clust
 def test_public_state_that_a_helper_sets_up_stays_behind(shared_cluster):
     helped = """
         import os
+        __per_process__ = ["PID"]
         PID = None
         def set_up():
             global PID
@@ -396,6 +397,7 @@ def test_a_resume_under_another_setting_is_refused_but_not_for_a_start_time(shar
 def test_what_a_module_above_drumline_set_in_its_own_import_stays_behind(shared_cluster):
     first = """
         import os
+        __per_process__ = ["PART", "PIDS"]
         PART = "part"
         PIDS = []
         PART += f"-{os.getpid()}"
@@ -411,7 +413,8 @@ def test_what_a_module_above_drumline_set_in_its_own_import_stays_behind(shared_
 
 
 def test_state_that_each_process_sets_up_on_demand_from_outside_stays_behind(shared_cluster):
-    outside = "import os\nPID = None\ndef set_up():\n    global PID\n    PID = os.getpid()"
+    outside = "import os\n__per_process__ = ['PID']\nPID = None\n"
+    outside += "def set_up():\n    global PID\n    PID = os.getpid()"
     program = """
     import os, drumline as dl, outside
     is_own = lambda: (outside.PID or outside.set_up() or outside.PID) == os.getpid()

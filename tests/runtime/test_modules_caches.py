@@ -1,10 +1,11 @@
-"""What a module fills for its own process stays there, and what the program puts into it travels."""
+"""What a module lists as its process's own stays there, and what the program puts into it travels."""
 
 import pytest
 
 MODULE = """
 import os
 
+__per_process__ = ["_pids", "is_first", "opener"]
 _pids, _loads, _is_loaded, is_first, opener = {}, [], False, True, None
 OPTIONS, REGISTRY = {}, {}
 

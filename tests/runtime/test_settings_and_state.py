@@ -1,4 +1,4 @@
-"""What the program sets in a module reaches workers. What a worker may change is each process's own."""
+"""A module's variables reach workers, whoever set them, unless it lists them as each process's own."""
 
 import pytest
 
@@ -137,14 +137,14 @@ SETTINGS = {
         "dl.get(dl.remote(lambda: 0).remote())\nm.config.__dict__ = {'rate': 2}",
         "m.config.rate",
     ),
-    "set_up_that_both_apply_once": (
+    "scaling_of_each_entry": (
         "RATES = {'a': 1}\ndef scale(n):\n    for key, rate in RATES.items():\n        RATES[key] = rate * n",
         "m.scale(2)",
-        "m.scale(2) or m.RATES['a']",
+        "m.RATES['a']",
     ),
     "flag_beside_a_librarys_object": (
         "import io\nTEXT, is_read = io.StringIO(), False\ndef read(text='2'):\n    global is_read\n"
-        "    TEXT.write(text)\n    is_read = True\ndef get(): return is_read or read() or TEXT.getvalue()",
+        "    TEXT.write(text)\n    is_read = True\ndef get(): return (is_read or read()) and TEXT.getvalue()",
         "m.read('2')",
         "m.get()",
     ),
@@ -168,14 +168,16 @@ SETTINGS = {
         "(m.WHOLE or m.build(1), m.PART.extend('ab'), len(m.WHOLE[0]))[2]",
     ),
     "flag_beside_a_connection": (
-        "import sqlite3\ndb, is_open = None, False\ndef connect(path):\n    global db, is_open\n"
+        "import sqlite3\n__per_process__ = ['is_open']\n"
+        "db, is_open = None, False\ndef connect(path):\n    global db, is_open\n"
         "    db = sqlite3.connect(path)\n    is_open = True",
         "m.connect(':memory:')",
         "m.is_open or m.connect(':memory:') or m.db.execute('select 2').fetchone()[0]",
     ),
 }
 
-# The program asks first. A worker must then find what it would if the program had not.
+# The program asks first. With `LISTED`, a worker must then find what it would if the program had not.
+LISTED = "__per_process__ = 'n OWNER PID SEEN PIDS READY CALLS CACHE source BUFFER TIMES pid N ALL'.split()\n"
 STATE = {
     "counter_from_one": ("n = 1\ndef ask():\n    global n\n    n += 1\n    return n == 2", "m.ask()"),
     "owner_with_a_default": (
@@ -223,7 +225,8 @@ STATE = {
         "m.use(2) == 2",
     ),
     "singleton": (
-        "class One:\n    _it = None\n    def __new__(cls):\n        if cls._it is None:\n"
+        "class One:\n    __per_process__ = ['_it']\n    _it = None\n"
+        "    def __new__(cls):\n        if cls._it is None:\n"
         "            cls._it = super().__new__(cls)\n            cls._it.pid = os.getpid()\n"
         "        return cls._it",
         "m.One().pid == os.getpid()",
@@ -252,13 +255,15 @@ def test_a_setting_reaches_workers(shared_cluster, case):
 @pytest.mark.parametrize("case", STATE)
 def test_state_is_each_processs_own(shared_cluster, case):
     module, question = STATE[case]
-    assert answer(shared_cluster, module, "assert ask()", question) == "True\n"
+    assert answer(shared_cluster, LISTED + module, "assert ask()", question) == "True\n"
 
 
-@pytest.mark.parametrize("first", ["None", "random.Random()"])
+@pytest.mark.parametrize("first", ["None; __per_process__ = ['rng']", "random.Random()"])
 def test_a_generator_that_the_program_has_seeded_is_not_cloned(shared_cluster, first):
     module = f"import random\nrng = {first}\ndef seed(n):\n    global rng\n    rng = random.Random(n)\n"
-    module += "def draw():\n" + "    rng or seed(None)\n" * (first == "None") + "    return rng.random()"
+    module += (
+        "def draw():\n" + "    rng or seed(None)\n" * first.startswith("None") + "    return rng.random()"
+    )
     assert answer(shared_cluster, module, "m.seed(0)", "m.draw() != m.random.Random(0).random()") == "True\n"
 
 
@@ -277,9 +282,12 @@ def test_a_writer_in_the_script_or_another_module_counts_for_every_kind_of_call(
         state.second = state.second or os.getpid()
         return state.second
     """
-    assert run(shared_cluster, program, state="first = second = None", helpers=helpers) == [
-        " ".join(["True"] * 6)
-    ]
+    assert run(
+        shared_cluster,
+        program,
+        state="__per_process__ = 'first', 'second'\nfirst = second = None",
+        helpers=helpers,
+    ) == [" ".join(["True"] * 6)]
 
 
 def test_a_modules_main_may_read_the_default_before_it_assigns(shared_cluster):
@@ -296,6 +304,7 @@ def test_a_modules_main_may_read_the_default_before_it_assigns(shared_cluster):
 @pytest.mark.parametrize("epochs", [1, 3])
 def test_a_resume_keeps_a_counter_that_the_program_has_used_too(shared_cluster, epochs):
     schedule = """
+    __per_process__ = ["count"]
     count = 0
     class Words:
         known = []
@@ -341,7 +350,7 @@ UNFOLLOWED = {
 @pytest.mark.parametrize("way", UNFOLLOWED)
 def test_state_that_is_changed_by_a_roundabout_way_is_each_processs_own(shared_cluster, way):
     module = UNFOLLOWED[way] + "    return PIDS == [os.getpid()]"
-    assert answer(shared_cluster, module, "m.ask()", "m.ask()") == "True\n"
+    assert answer(shared_cluster, LISTED + module, "m.ask()", "m.ask()") == "True\n"
 
 
 def test_a_task_that_only_reads_a_counter_gets_its_workers_count(shared_cluster):
@@ -352,7 +361,9 @@ def test_a_task_that_only_reads_a_counter_gets_its_workers_count(shared_cluster)
     add, read = dl.remote(tally.add), dl.remote(lambda: tally.n)
     print(max(dl.get(each.remote()) or 0 for each in (read, add) * 5) < 5)
     """
-    assert run(shared_cluster, program, tally="n = 0\ndef add():\n    global n\n    n += 1") == ["True"]
+    assert run(shared_cluster, program, tally=LISTED + "n = 0\ndef add():\n    global n\n    n += 1") == [
+        "True"
+    ]
 
 
 def test_an_actor_that_is_handed_the_counter_later_has_its_own(shared_cluster):
@@ -362,7 +373,7 @@ def test_an_actor_that_is_handed_the_counter_later_has_its_own(shared_cluster):
     actor = dl.remote(type("Caller", (), {"call": lambda self, f: f()})).remote()
     print(dl.get(actor.call.remote(lambda: counts.add())))
     """
-    counts = "n = 0\ndef add():\n    global n\n    n += 1\n    return n"
+    counts = LISTED + "n = 0\ndef add():\n    global n\n    n += 1\n    return n"
     assert run(shared_cluster, program, counts=counts) == ["1"]
 
 
@@ -377,16 +388,14 @@ def test_a_late_import_leaves_what_the_worker_has_set(shared_cluster):
     print(*dl.get(dl.remote(read).remote()))
     """
     modules = {"chosen": "RATE, ALL = 1, {'rate': 1}", "copier": "from chosen import ALL, RATE"}
-    assert run(shared_cluster, program, **modules) == ["2 2"]
+    assert run(shared_cluster, program, **modules) == ["1 2"]  # As in the program, which has imported it.
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker could have called the loader")
 def test_a_table_reaches_a_task_that_passes_over_its_loader(shared_cluster):
     module, program = "WORDS = []\ndef load(): WORDS or WORDS.extend('ab')", "m.load()\nanew = False"
     assert answer(shared_cluster, module, program, "anew and m.load() or len(m.WORDS)") == "2\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker could import the module that loads")
 def test_a_table_that_another_modules_top_loads_reaches_workers(shared_cluster):
     shared_cluster.write("import m\nm.load()", "loads_at_import.py")
     module = "WORDS = []\ndef load(): WORDS or WORDS.extend('ab')"
@@ -416,6 +425,7 @@ def test_a_gang_that_makes_sure_of_a_table_has_it(shared_cluster):
 @pytest.mark.parametrize("is_used_at_first", [True, False])
 def test_a_resume_keeps_state_whose_flag_equals_the_programs(shared_cluster, is_used_at_first):
     smooth = """
+    __per_process__ = "is_started", "total"
     is_started, total = False, 0
     def add(x):
         global is_started, total
@@ -452,7 +462,7 @@ def test_another_module_may_test_the_state_through_a_local_variable(shared_clust
     import drumline as dl, user_of_held as user
     print(user.is_own(), dl.get(dl.remote(user.is_own).remote()))
     """
-    assert run(shared_cluster, program, held="PID = None", user_of_held=user) == ["True True"]
+    assert run(shared_cluster, program, held=LISTED + "PID = None", user_of_held=user) == ["True True"]
 
 
 @pytest.mark.parametrize(
@@ -461,7 +471,7 @@ def test_another_module_may_test_the_state_through_a_local_variable(shared_clust
         ("from config import ALL as SOME", "SOME['rate']", True),
         ("RATE = config.ALL['rate']\nTWICE = 2 * RATE", "TWICE", True),
         ("RATE = config.ALL['rate']", "0", False),
-        ("", "config.note('other', 1)", False),
+        ("", "config.note('other', 1)", True),
     ],
 )
 def test_a_setting_is_a_value_of_the_functions_that_read_it_or_its_copy(shared_cluster, top, body, counted):
@@ -477,7 +487,7 @@ def test_a_setting_is_a_value_of_the_functions_that_read_it_or_its_copy(shared_c
     assert run(shared_cluster, program, config=config, trainer=trainer) == [str(counted)]
 
 
-SET_UP = "pid = None\ndef set_up():\n    global pid\n    pid = os.getpid()\n"
+SET_UP = LISTED + "pid = None\ndef set_up():\n    global pid\n    pid = os.getpid()\n"
 
 
 @pytest.mark.parametrize(
@@ -498,26 +508,23 @@ def test_a_set_up_that_workers_reach_by_a_hidden_way_is_their_own(shared_cluster
 @pytest.mark.parametrize(
     ("body", "program", "expected"),
     [
-        ("ALL.setdefault(x, N)\n    N += 1", "m.ALL = {}\nm.add(7)", "({0: 0}, 1)"),
-        ("N += 1", "m.N = 0\nm.add(7)", "({}, 1)"),
-        ("N = N + 1", "m.N = 0\nm.add(7)", "({}, 1)"),
+        ("ALL.setdefault(x, N)\n    N += 1", "m.ALL = {}\nm.add(7)", "({7: 0, 0: 1}, 2)"),
+        ("N += 1", "m.N = 0\nm.add(7)", "({}, 2)"),
+        ("N = N + 1", "m.N = 0\nm.add(7)", "({}, 2)"),
         ("N += 1", "m.N = 5", "({}, 6)"),
     ],
 )
-def test_what_the_program_has_added_to_since_it_assigned_stays_behind(
-    shared_cluster, body, program, expected
-):
+def test_what_the_program_has_added_to_since_it_assigned_arrives(shared_cluster, body, program, expected):
     module = f"ALL, N = {{}}, 0\ndef add(x):\n    global N\n    {body}\n    return ALL, N"
     assert answer(shared_cluster, module, program, "m.add(0)") == f"{expected}\n"
 
 
 def test_a_cache_that_the_program_has_replaced_and_filled_stays_behind(shared_cluster):
-    module = "PIDS = {}\ndef reset():\n    global PIDS\n    PIDS = {}\n"
+    module = LISTED + "PIDS = {}\ndef reset():\n    global PIDS\n    PIDS = {}\n"
     module += "def ask(key): return PIDS.setdefault(key, os.getpid()) == os.getpid()"
     assert answer(shared_cluster, module, "m.reset(), ask()", "m.ask(0)") == "True\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only what has changed is pickled")
 def test_a_new_object_still_shares_its_part_with_one_that_the_import_made(shared_cluster):
     module, program = "PART, WHOLE = [], None", "import collections\nm.WHOLE = collections.deque([m.PART])"
     assert answer(shared_cluster, module, program, "m.PART.extend('ab') or len(m.WHOLE[0])") == "2\n"
@@ -527,10 +534,7 @@ TORCH = "import torch\nMODEL = OPTIMISER = None\ndef make(): return torch.nn.Lin
 TRAINS = """
 def trains(model):
     before = model.bias.item()
-    try:
-        model.bias.sum().backward(), m.OPTIMISER.step()
-    except dl.PicklingError as error:
-        return "refused" if "m.OPTIMISER" in str(error) and "Make both" in str(error) else error
+    model.bias.sum().backward(), m.OPTIMISER.step()
     return model.bias.item() != before
 """
 
@@ -540,10 +544,10 @@ def trains(model):
     [("MODEL = make()", "", "m.MODEL"), ("", "nets.MODEL = m.make()", "nets.MODEL")],
     ids=["made by the import", "in another module"],
 )
-def test_an_optimiser_that_would_arrive_without_its_model_is_refused(shared_cluster, top, program, model):
+def test_an_optimiser_trains_a_model_that_is_kept_elsewhere(shared_cluster, top, program, model):
     shared_cluster.write("MODEL = None", "nets.py")
     program = f"import nets, torch\n{program}\nm.OPTIMISER = torch.optim.SGD({model}.parameters(), lr=1)"
-    assert answer(shared_cluster, TORCH + top, program + TRAINS, f"trains({model})") == "refused\n"
+    assert answer(shared_cluster, TORCH + top, program + TRAINS, f"trains({model})") == "True\n"
 
 
 @pytest.mark.parametrize(
@@ -588,7 +592,6 @@ def test_a_module_can_set_a_variable_and_run_a_query_while_it_is_imported(shared
     assert shared_cluster.run(f"{top}\nimport prepares\nprint(prepares.ROWS)").stdout == "2\n"
 
 
-@pytest.mark.xfail(strict=True, reason="the worker imports the module for its class, and so calls again")
 def test_a_worker_can_read_an_object_of_the_module_whose_import_calls_it(shared_cluster):
     shared_cluster.write("CONFIG = None\ndef rows(): return CONFIG.rows", "m.py")
     module = "import drumline as dl, m\nclass Config: rows = 2\nm.CONFIG = Config()\n"
@@ -597,25 +600,22 @@ def test_a_worker_can_read_an_object_of_the_module_whose_import_calls_it(shared_
     assert shared_cluster.run("import drumline, calls\nprint(calls.ROWS)").stdout == "2\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a library's object is not looked into")
-@pytest.mark.parametrize(
-    ("module", "program", "question"),
-    [
-        ("import io\nTEXT = io.StringIO()", "m.TEXT.write('2')", "m.TEXT.getvalue()"),
-        ("import functools\n@functools.cache\ndef get(): return [1]", "m.get()[0] = 2", "m.get()[0]"),
-    ],
-)
-def test_a_change_inside_a_librarys_object_reaches_workers(shared_cluster, module, program, question):
-    assert answer(shared_cluster, module, program, question) == "2\n"
+def test_a_change_inside_a_librarys_object_reaches_workers(shared_cluster):
+    module = "import io\nTEXT = io.StringIO()"
+    assert answer(shared_cluster, module, "m.TEXT.write('2')", "m.TEXT.getvalue()") == "2\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rewrite is taken for a count")
+def test_the_entries_of_a_cached_function_are_each_processs_own(shared_cluster):
+    module = "import functools\npid = functools.cache(lambda: os.getpid())\n"
+    module += "@functools.cache\ndef get(): return os.getpid()"
+    assert answer(shared_cluster, module, "m.get(), m.pid()", "m.get() == m.pid() == os.getpid()") == "True\n"
+
+
 def test_a_setting_that_workers_rewrite_from_its_old_value_reaches_them(shared_cluster):
     module = "ALL = {'rate': 1}\ndef configure(**given):\n    global ALL\n    ALL = {**ALL, **given}"
     assert answer(shared_cluster, module, "m.configure(rate=2)", "m.configure(a=1) or m.ALL['rate']") == "2\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a module's calls are matched by name")
 def test_a_librarys_load_in_a_module_that_only_workers_import_leaves_a_table_alone(shared_cluster):
     reader = "import json, m\ndef read(file): return json.load(file)\ndef count(): return len(m.WORDS)"
     shared_cluster.write(reader, "reader.py")

@@ -23,6 +23,7 @@ class _Module:
     def __init__(self, imported: Imported, listed: dict[int, Any]) -> None:
         self.imported, self.name, self._listed = imported, imported.module.__name__, listed
         self.items: dict[Path, Watched] = {}  # All places but those that still hold their definitions.
+        self.source = digest_of(imported.source)
         self.shared: Shared = {}
         self.watch: Watch | None = None  # Of the frame and all items, once a look has found no change.
         self.has_other_objects = True  # Than when the groups were last made.
@@ -85,7 +86,7 @@ class _Module:
         return self._history
 
     def _sheet(self, entries: dict[Path, Entry]) -> Sheet:
-        return Sheet(entries, list(self.places.holders), list(self.places.per_process))
+        return Sheet(entries, list(self.places.holders), list(self.places.per_process), self.source)
 
     def _entries(self) -> Shared:
         return {

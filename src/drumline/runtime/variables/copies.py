@@ -29,6 +29,7 @@ class Sheet(NamedTuple):
     entries: dict[Path, Entry]
     holders: list[Path]
     per_process: list[Path]
+    source: str  # Its digest. A stored copy may be used after an edit.
 
     def to_bytes(self) -> bytes:
         return pickle.dumps(({path: tuple(each) for path, each in self.entries.items()}, *self[1:]), 5)

@@ -4,6 +4,7 @@ A value that its own import has made equal stays, with all its ties to libraries
 """
 
 import contextlib
+import functools
 import importlib
 import sys
 import threading
@@ -15,7 +16,7 @@ from typing import Any
 from drumline.errors import Error
 from drumline.runtime.variables.capturing import Place, capturer
 from drumline.runtime.variables.copies import Copy, Entry, Sheet
-from drumline.runtime.variables.own import Hole, Unsent, Why
+from drumline.runtime.variables.own import Hole, Unsent
 from drumline.runtime.variables.pickling import KeepOwn, unpickled
 from drumline.runtime.variables.places import ABSENT, Path, Places, put
 from drumline.runtime.variables.recording import record
@@ -35,7 +36,6 @@ class Follower:
         self._lent: set[str] = set()  # Modules of whose objects functions have been given some.
         self._unknown: dict[str, bool] = {}  # Modules that the caller lacks, and if they changed others.
         self._thread = threading.local()
-        self.unopened: set[str] = set()  # Variables that are None here, and connections in the caller.
         self.loans = 0
         self.replacements = 0  # Counts the times at which functions' objects may have ceased to be modules'.
 
@@ -64,6 +64,8 @@ class Follower:
             )
             if has_other_sheets or (stale and any(self._unknown.values())):
                 self._forget_unknown()
+            if has_other_sheets:
+                _clear_caches()
             self._settle(stale)
         return is_changed
 
@@ -174,9 +176,9 @@ class Follower:
         capturer.look(Look.QUICK)
         groups: dict[str, Group] = defaultdict(dict)
         for name in names:
-            for path, entry in self._copy.sheet(name).entries.items():
+            for path, entry in (sheet := self._copy.sheet(name)).entries.items():
                 if not entry.group:
-                    _restore_definition(name, path, entry)
+                    _restore_definition(name, path, entry, sheet.source == capturer.modules[name].source)
         capturer.look(Look.QUICK)
         for name in names:
             _delete_others(name, sheet := self._copy.sheet(name))
@@ -222,7 +224,7 @@ class Follower:
     def _load(self, entry: Entry, name: str) -> Any:
         if entry.group not in self._loaded:
             try:
-                loaded = self._copy.load(entry, self._fill)
+                loaded = self._copy.load(entry, _fill)
             except KeepOwn:
                 loaded = _KEEP
             except Exception as error:
@@ -230,15 +232,18 @@ class Follower:
             self._loaded[entry.group] = loaded
         return self._loaded[entry.group]
 
-    def _fill(self, hole: Hole) -> Any:
-        filling = _fill(hole)
-        if hole.why is Why.CONNECTION and (filling is None or filling is ABSENT):
-            self.unopened.add(".".join((hole.module, *hole.path)))
-        return filling
-
 
 def _fill(hole: Hole) -> Any:
     return hole.filled(Places(importlib.import_module(hole.module)).values.get(hole.path, ABSENT))
+
+
+def _clear_caches() -> None:
+    """Their entries may have been made of the values that the caller has now replaced."""
+    for module in capturer.modules.values():
+        for value in module.places.values.values():
+            cached = value.__func__ if type(value) in (staticmethod, classmethod) else value
+            if type(cached) is functools._lru_cache_wrapper:
+                cached.cache_clear()
 
 
 def _at(loaded: Any, entry: Entry) -> Any:
@@ -273,9 +278,10 @@ def _put_at(name: str, path: Path, value: Any) -> None:
         put(holder, path[-1], value)
 
 
-def _restore_definition(name: str, path: Path, entry: Entry) -> None:
+def _restore_definition(name: str, path: Path, entry: Entry, is_same_source: bool) -> None:
     module = capturer.modules[name]
-    if module.written()[0].entries.get(path) != entry:
+    own = module.written()[0].entries.get(path)
+    if own != entry and (is_same_source or (path in module.imported.definitions and (not own or own.group))):
         original = module.imported.definitions.get(path, ABSENT)
         if original is ABSENT or original is module.places.values.get(path):
             original = Unsent(
@@ -286,8 +292,8 @@ def _restore_definition(name: str, path: Path, entry: Entry) -> None:
 
 def _delete_others(name: str, sheet: Sheet) -> None:
     holders, listed = set(sheet.holders), set(sheet.per_process)
-    for path in capturer.modules[name].places.values.keys() - sheet.entries.keys() - listed:
-        if path[:-1] in holders:
+    for path in (module := capturer.modules[name]).places.values.keys() - sheet.entries.keys() - listed:
+        if path[:-1] in holders and (sheet.source == module.source or path not in module.imported.made):
             _put_at(name, path, ABSENT)
 
 

@@ -91,7 +91,7 @@ class WatchedCode(Watched):
             with noting_refs() as self.refs:
                 made = pickler.pickled(code)
         except Exception as error:
-            raise unpicklable(code, self._what, error) from None
+            raise unpicklable(code, f"{self._what}, or something that it refers to,", error) from None
         self._shared = pickler.shared
         return made
 

@@ -15,6 +15,7 @@ from drumline.runtime.variables.places import ABSENT, attributes_of
 _LOCKS = {type(make()): make for make in (threading.Lock, threading.RLock, threading.local)}
 _SYSTEM = "_thread threading _queue socket ssl _ssl select sqlite3 _asyncio multiprocessing _multiprocessing"
 _GENERATORS = "Random", "SystemRandom", "RandomState", "Generator"
+_unopened: set[str] = set()  # Variables that have None on this worker, and a connection in its caller.
 
 
 class Why(enum.Enum):
@@ -41,7 +42,7 @@ class Hole(NamedTuple):
 
         A worker that has None in place of a connection, or of its holder, opens its own when it needs one.
         """
-        own = variable
+        own, name = variable, ".".join((self.module, *self.path))
         for step in self.steps:
             own = (parts_of(own) or {}).get(step, ABSENT)
         if type(own).__qualname__ == self.kind and (self.why is Why.LOCK or not self.is_replaced):
@@ -51,8 +52,9 @@ class Hole(NamedTuple):
         if self.why is Why.LISTED and own is not ABSENT:
             return own
         if self.why is Why.CONNECTION and (own is None or variable is None):
+            _unopened.add(name)
             return None if own is None else ABSENT
-        return Unsent(f"{'.'.join((self.module, *self.path))} {self.problem}")
+        return Unsent(f"{name} {self.problem}")
 
 
 class Unsent:
@@ -82,6 +84,15 @@ for _name in *_USES.split(), "setitem", "str":
 for _name in "add", "sub", "mul", "truediv", "matmul":
     setattr(Unsent, f"__{_name}__", Unsent._refuse)
     setattr(Unsent, f"__r{_name}__", Unsent._refuse)
+
+
+def advice_on_unopened(error: BaseException) -> str:
+    if not (_unopened and isinstance(error, AttributeError | TypeError) and "NoneType" in str(error)):
+        return ""
+    return (
+        f"\n{', '.join(sorted(_unopened))} has a connection or a lock in the program, which a worker must "
+        "open for itself. If a flag says that it is open, list that flag in its module's __per_process__"
+    )
 
 
 def parts_of(value: Any) -> dict[Any, Any] | None:

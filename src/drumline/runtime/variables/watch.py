@@ -144,9 +144,7 @@ def frame_of(holder: Any) -> list[Any]:
     """The objects that refer to all that a module, a class or a function holds."""
     if type(holder) is not types.FunctionType:
         return [namespace_of(holder)]
-    if holder.__defaults__ or holder.__kwdefaults__ or holder.__closure__:
-        return [holder, vars(holder), *(holder.__closure__ or ())]
-    return [vars(holder)] if vars(holder) else []
+    return [holder, vars(holder), *(holder.__closure__ or ())]
 
 
 def _hash_of(array: Any) -> tuple[Any, ...]:
@@ -179,7 +177,7 @@ class Watched:
         if self.is_passing:  # Once that import has ended, its code goes by name.
             self.quick = Watch.of_all([self.quick, Watch([record.importing])]) or Watch((), [object])
         self.ids = set(map(id, self.changing))
-        self._burst, self._is_trusted = burst.number, False
+        self._burst, self._is_trusted = -1, False
 
     def has_changed(self, look: Look) -> bool:
         return self.quick.has_changed() or self.has_hidden_change(look)
@@ -219,7 +217,8 @@ class Watched:
         natives = [each for each in self.changing if type(each) in unseen] if unseen else []
         arrays = [each for each in natives if _is_array(each)]
         objects = [each for each in self.changing if type(each) not in unseen or gc.is_tracked(each)]
-        objects += filter(None, [attributes_of(each) for each in objects if type(each) not in _CONTAINERS])
+        owners = (each for each in objects if type(each).__dictoffset__)
+        objects += list(map(attributes_of, owners))
         objects = list({id(each): each for each in (*frames, *objects)}.values())
         quick, skipped = _first_entries(objects)
         is_small = sum(each.nbytes for each in arrays) <= QUICK_BYTES and len(arrays) <= QUICK_MARKS
