@@ -308,8 +308,8 @@ def test_a_stored_copy_is_given_to_a_gang_and_its_query(shared_cluster):
 @pytest.mark.parametrize("top", ["", "import drumline"])
 def test_a_call_at_the_top_of_an_imported_module_can_use_its_code(shared_cluster, top):
     module = """
-    import drumline as dl
-    open("imported", "x").close()
+    import sys, drumline as dl
+    open("imported" + sys.argv[1], "x").close()
     FACTOR = 2
     def double(rows): return rows * FACTOR
     class Job:
@@ -322,4 +322,4 @@ def test_a_call_at_the_top_of_an_imported_module_can_use_its_code(shared_cluster
         print(ROWS, type(JOB) is Job, "whose import is what called it" in str(error))
     """
     shared_cluster.write(module, "at_top.py")
-    assert shared_cluster.run(f"{top}\nimport at_top").stdout == "6 True True\n"
+    assert shared_cluster.run(f"{top}\nimport at_top", len(top)).stdout == "6 True True\n"

@@ -43,6 +43,7 @@ class FreshStart:
         self._definitions: dict[str, Definition] = {}
         self._functions: dict[str, _Function] = {}
         self._last_task: str | None = None  # Its function's key.
+        self._checked: str | None = None  # Likewise, once it has been looked at.
         self._queries: set[tuple[str, ...]] = set()
         self._keys: tuple[str, ...] = ()
         self._folder: str | None = None
@@ -84,11 +85,13 @@ class FreshStart:
             last.clean_runs = 0 if is_spoilt else last.clean_runs + 1
             if self._last_task not in self._definitions:
                 self._functions.pop(self._last_task or "", None)
-        self._last_task = None
+        self._checked, self._last_task = self._last_task, None
 
     def function(self, call: TaskSpec) -> Callable[..., Any]:
         known, is_task = self._functions.get(call.function), call.role == "task"
-        if known is None or known.replacements not in (None, follower.replacements):
+        # Functions share the script's classes, so another's definition or task may have changed them.
+        is_stale = known and call.function != self._checked and known.has_changed(Look.QUICK)
+        if known is None or is_stale or known.replacements not in (None, follower.replacements):
             known = self._functions[call.function] = _Function(self._definitions[call.function], is_task)
         self._last_task = call.function if is_task else None
         return known.call

@@ -77,23 +77,27 @@ class WatchedCode(Watched):
     """Make it after a look at the modules, whose objects it refers to."""
 
     def __init__(self, code: Callable[..., Any], what: str) -> None:
-        self._what = what
-        super().__init__(f"a value that {what} uses", code, functools.partial(self._pickle, code))
+        self.refs: list[Any] = []
+        self._shared: dict[int, Place] = {}
+        make = functools.partial(_pickle_code, code, what, self.refs, self._shared)
+        super().__init__(f"a value that {what} uses", code, make)
 
     def has_changed(self, look: Look) -> bool:
         if self._shared and any(capturer.roots.get(key) != place for key, place in self._shared.items()):
             return True
         return super().has_changed(look)
 
-    def _pickle(self, code: Callable[..., Any]) -> Pickle:
-        pickler = _FunctionPickler()
-        try:
-            with noting_refs() as self.refs:
-                made = pickler.pickled(code)
-        except Exception as error:
-            raise unpicklable(code, f"{self._what}, or something that it refers to,", error) from None
-        self._shared = pickler.shared
-        return made
+
+def _pickle_code(code: Callable[..., Any], what: str, refs: list[Any], shared: dict[int, Place]) -> Pickle:
+    pickler = _FunctionPickler()
+    try:
+        with noting_refs() as found:
+            made = pickler.pickled(code)
+    except Exception as error:
+        raise unpicklable(code, f"{what}, or something that it refers to,", error) from None
+    refs[:] = found
+    shared |= pickler.shared
+    return made
 
 
 def dumps_function(function: object, what: str) -> bytes:
