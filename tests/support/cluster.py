@@ -10,8 +10,11 @@ import sys
 import textwrap
 from pathlib import Path
 
+from drumline.launch.processes import Daemon
 from tests.support.processes import Program, clean_environment, group_of, hold_lifelines, kill_group, stop_all
 from tests.support.waiting import PATIENCE_S, wait_for
+
+NO_PID = 2**22 + 1  # Above the largest that Linux gives.
 
 
 class Cluster:
@@ -82,13 +85,18 @@ class Cluster:
     # Faults. These need no leader.
 
     def pid(self, id):
-        return json.loads((self.dir / "run" / f"{id}.pid").read_text())["pid"]
+        """A dead machine's id may be another test's by now, so that gives one which no process has."""
+        noted = json.loads((self.dir / "run" / f"{id}.pid").read_text())
+        is_reused = Daemon.of(noted["pid"]).started_ticks not in (-1, noted["started_ticks"])
+        return NO_PID if is_reused else noted["pid"]
 
     def disk(self, id):
         return self.dir / ("controllers" if id.startswith("c") else "nodes") / id
 
     def kill(self, *ids):
-        self.pause(*ids)  # So that none of them sees another die.
+        for id in ids:
+            with contextlib.suppress(ProcessLookupError):  # It was dead already.
+                self.pause(id)  # So that none of them sees another die.
         for id in ids:
             kill_group(self.pid(id))
 
