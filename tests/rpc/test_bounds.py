@@ -2,8 +2,9 @@
 
 import socket
 
-from drumline.daemons import MAX_LOG_BYTES, trim_log
+from drumline.daemons import MAX_LOG_BYTES, allow_many_files, trim_log
 from drumline.rpc.idle import IdleSockets
+from drumline.storage.object_reader import ObjectReader
 
 
 def test_an_idle_socket_whose_peer_has_gone_is_closed_though_nobody_asks_for_it():
@@ -25,3 +26,14 @@ def test_a_full_log_keeps_its_newest_whole_lines_and_its_writer(tmp_path):
     numbers = [int(line) for line in path.read_text().splitlines()]
     assert numbers == list(range(numbers[0], 500_001))
     assert MAX_LOG_BYTES / 3 < path.stat().st_size < MAX_LOG_BYTES
+
+
+def test_a_reader_keeps_a_socket_for_each_of_300_stores():
+    allow_many_files()
+    idle, pairs = ObjectReader(b"key")._sources, [socket.socketpair() for _ in range(300)]
+    for store, (ours, _) in enumerate(pairs):
+        idle.give(str(store), ours)
+    assert [idle.take(str(store)) for store in range(300)] == [ours for ours, _ in pairs]
+    for pair in pairs:
+        for sock in pair:
+            sock.close()

@@ -1,6 +1,7 @@
 """A bounded cache of sockets that are between requests."""
 
 import os
+import resource
 import select
 import socket
 from collections import deque
@@ -10,13 +11,15 @@ from drumline.rpc.frames import R, Request
 from drumline.rpc.sockets import is_ready_now
 
 MAX_IDLE_SOCKETS = 128
+# Readers ask every store in turn, so a cache with less than a socket for each would miss every time.
+SOCKETS_FOR_ALL_STORES = 2048
 
 
 class IdleSockets:
     """Safe to share between threads: each change is one operation on a deque."""
 
     def __init__(self, limit: int = MAX_IDLE_SOCKETS) -> None:
-        self._limit = limit
+        self._limit = min(limit, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
         self._idle: deque[tuple[str, socket.socket]] = deque()
         self._pid = os.getpid()
 

@@ -30,6 +30,12 @@ def _entries_at(count: int) -> int:
     return aligned(4 + 4 * -(-count // STRIDE))
 
 
+def index_bytes(head: memoryview) -> int:
+    """Of the count, the fences and the entries."""
+    count = head[:4].cast("I")[0]
+    return _entries_at(count) + count * ENTRY.size
+
+
 def build_index(count: int, pieces: Iterable[tuple[int, int, int]]) -> list[memoryview]:
     """From each piece's bucket, size and length, in order."""
     entries, offset = array("I"), _entries_at(count) + count * ENTRY.size

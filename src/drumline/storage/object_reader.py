@@ -23,7 +23,7 @@ from drumline.protocol.store_messages import (
 )
 from drumline.rpc.auth import dial
 from drumline.rpc.frames import R, Request, request_frame
-from drumline.rpc.idle import IdleSockets
+from drumline.rpc.idle import SOCKETS_FOR_ALL_STORES, IdleSockets
 from drumline.storage import buckets
 from drumline.storage.answers import receive_bytes, receive_reply
 from drumline.storage.pieces import unpack
@@ -51,7 +51,7 @@ class ObjectReader:
     """
 
     def __init__(self, key: bytes) -> None:
-        self._key, self._sources, self._random = key, IdleSockets(), random.Random()
+        self._key, self._sources, self._random = key, IdleSockets(SOCKETS_FOR_ALL_STORES), random.Random()
         # Given a source, and how often in a row this read has lost it. What the others have sent is kept.
         self.should_retry: Callable[[str, int], bool] = lambda source, failures: False
 

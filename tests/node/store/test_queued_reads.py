@@ -92,6 +92,36 @@ def test_readers_that_stop_reading_hold_up_nobody(start_node, slow):  # noqa: F8
         sock.close()
 
 
+def test_cached_files_are_read_by_one_thread_and_a_real_disk_by_several(start_node, slow, monkeypatch):  # noqa: F811
+    def most_at_once():
+        most = []
+        monkeypatch.setattr(
+            spill_files, "read_into", lambda *_: most.append(len(running)) or time.sleep(0.02)
+        )
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(store.read_ranges, [[slow.range(0, 1)]] * 24))
+        return max(most)
+
+    monkeypatch.setattr(lanes, "LOOK_S", 600)
+    store, running = start_node("reader").store, slow.holder.service._space._on_disk._queue.running
+    monkeypatch.setattr(lanes, "_blocks_read", lambda: 0)
+    assert most_at_once() == 1
+    monkeypatch.setattr(lanes, "_blocks_read", time.monotonic_ns)
+    assert most_at_once() == lanes.DISK_READS_AT_ONCE
+
+
+def test_a_spilled_index_is_read_once_and_goes_with_its_object(start_node, slow):  # noqa: F811
+    slow.free.set()
+    store, space = slow.holder.store, slow.holder.service._space
+    store.put_buckets("j1/g/1", {0: DATA, 1: b"small"}, Keep.INTERMEDIATE, compresses=False)
+    reader, room = start_node("reader").store, space.index_room
+    for _ in range(3):
+        assert reader.read_buckets("j1/g", {store.address: ["1"]}, 1, 2)["1"].pieces == [b"small"]
+    assert slow.offsets.count(0) == 1 and space.index_room < room
+    store.delete(["j1/g/1"])
+    eventually(lambda: not space.indexes and space.index_room == room)
+
+
 def test_a_disk_that_hangs_is_found(start_node, slow, monkeypatch):  # noqa: F811
     monkeypatch.setattr(lanes, "STUCK_S", 0.2)
     store = start_node("reader").store

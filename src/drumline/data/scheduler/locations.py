@@ -16,10 +16,12 @@ from drumline.runtime.api import ActorHandle
 
 # A parent's children share its link, so a fetch takes about FAN_OUT transfers for each level of the tree.
 FAN_OUT = 3
+TABLE_FAN_OUT = 8  # A table is small, so a level costs more than a transfer.
 
 
 class _Published(NamedTuple):
     version: int  # Of the stage.
+    name: str
     source: str
     location: asyncio.Task[SharedObject | None]
 
@@ -30,27 +32,39 @@ class ShuffleLocations:
     def __init__(self, stores: Stores, attempt: int) -> None:
         self._stores, self._attempt, self._tasks = stores, attempt, BackgroundTasks()
         self._tables: dict[Stage, _Published] = {}
-        self._told: dict[Stage, list[str]] = {}  # The nodes that were sent for a broadcast side, in order.
+        # The nodes that were sent for a broadcast side, or for a shuffle's newest table, in order.
+        self._told: dict[Stage, list[str]] = {}
         self._serials = itertools.count()
 
     def of_broadcast(self, side: Stage, reader: str) -> SharedObject:
+        [(_, key, _)], [holder] = side.objects(), side.holders
+        assert holder
+        at_holder = SharedObject(f"{side.group}/{key}", (self._stores.address(holder),))
+        return self._through_tree(side, at_holder, reader, FAN_OUT)
+
+    def for_reader(self, stage: Stage, table: SharedObject, reader: str) -> SharedObject:
+        """Where this node should fetch a table that `of_table` has stored."""
+        newest = self._tables.get(stage)
+        if newest is None or newest.name != table.name:
+            return table
+        return self._through_tree(stage, table, reader, TABLE_FAN_OUT)
+
+    def _through_tree(self, stage: Stage, shared: SharedObject, reader: str, fan_out: int) -> SharedObject:
         """Readers form a tree below the holder, so that it does not serve the whole cluster.
 
         A node's parent was told before it, and the order never changes, so no waits form a cycle.
         """
-        [(_, key, _)], [holder] = side.objects(), side.holders
-        assert holder
-        nodes = [holder]
-        if reader != holder:
-            told = self._told.setdefault(side, [])
-            if reader not in told:
-                told.append(reader)
-            at = told.index(reader) // FAN_OUT - 1
-            while at >= 0 and not self._stores.is_in_use(told[at]):
-                at = at // FAN_OUT - 1
-            if at >= 0 and told[at] != holder:
-                nodes.insert(0, told[at])
-        return SharedObject(f"{side.group}/{key}", tuple(map(self._stores.address, nodes)))
+        if self._stores.address(reader) in shared.sources:
+            return shared
+        told = self._told.setdefault(stage, [])
+        if reader not in told:
+            told.append(reader)
+        at = told.index(reader) // fan_out - 1
+        while at >= 0 and not self._stores.is_in_use(told[at]):
+            at = at // fan_out - 1
+        if at < 0 or (parent := self._stores.address(told[at])) in shared.sources:
+            return shared
+        return SharedObject(shared.name, (parent, *shared.sources))
 
     def of_table(self, span: Span, reader: ActorHandle, source: str) -> asyncio.Task[SharedObject | None]:
         """The first executor to need a version stores it on its own node. None means to ask again."""
@@ -61,7 +75,8 @@ class ShuffleLocations:
             storing = self._tasks.spawn(
                 self._publish(stage, self._encode(stage), reader, location), is_awaited=True
             )
-            table = self._tables[stage] = _Published(stage.version, source, storing)
+            table = self._tables[stage] = _Published(stage.version, name, source, storing)
+            self._told.pop(stage, None)
         return table.location
 
     def forget_source(self, source: str) -> None:

@@ -95,7 +95,8 @@ class Budget:
 
     def unpin(self, extent: Extent) -> list[Effect]:
         extent.pins -= 1
-        if extent.named and not extent.on_disk and not self._waiting:  # The common case, kept quick.
+        # The common case frees no memory. Whoever waits, waits for a spill, and its end looks again.
+        if extent.named and (not extent.on_disk or extent.offset is None):
             return []
         return self._reclaim(extent) + self._advance()
 
@@ -146,13 +147,18 @@ class Budget:
             return []
         size = rounded(extent.size)
         over_limit = 0 if extent.temporary else self._object_bytes + size - self._object_limit
-        # If enough bytes are free but no hole fits, evict the extent's whole size.
-        short = over_limit if over_limit > 0 else size - self._free.bytes if size > self._free.bytes else size
-        victims = []
-        for victim in self._candidates(extent, cached_too=over_limit <= 0):
-            victims.append(victim)
-            if (short := short - rounded(victim.size)) <= 0:
-                return [self._evict(victim) for victim in victims]
+        candidates = self._candidates(extent, cached_too=over_limit <= 0)
+        victims = _enough(candidates, over_limit) if over_limit > 0 else self._side_by_side(candidates, size)
+        return [self._evict(victim) for victim in victims]
+
+    def _side_by_side(self, candidates: Iterator[Extent], size: int) -> list[Extent]:
+        """The first that would leave a hole of this size. Scattered ones would be spilled for nothing."""
+        free, tried = self._free.copy(), []
+        for victim in candidates if size <= self._capacity else ():
+            assert victim.offset is not None
+            tried.append((victim.offset, victim))
+            if len(hole := free.join(victim.offset, victim.size)) >= size:
+                return [victim for offset, victim in tried if offset in hole]
         return []
 
     def _candidates(self, extent: Extent, cached_too: bool) -> Iterator[Extent]:
@@ -191,3 +197,12 @@ class Budget:
             self.spilled_bytes -= extent.size
             return [Effect(Do.UNLINK, extent)]
         return []
+
+
+def _enough(candidates: Iterator[Extent], size: int) -> list[Extent]:
+    victims = []
+    for victim in candidates:
+        victims.append(victim)
+        if (size := size - rounded(victim.size)) <= 0:
+            return victims
+    return []

@@ -91,7 +91,7 @@ class Catalog:
             return (stored for objects in groups for stored in objects.values())
 
         spilled = [extent for _, extent in matching() if extent.offset is None]
-        are_whole = await self.space.map(self.space.is_whole, spilled, spilled, Read())
+        are_whole = await self.space.map(self.space.is_whole, spilled, [True] * len(spilled), Read())
         for extent, is_whole in zip(spilled, are_whole, strict=True):
             if not is_whole:
                 self._discard(extent)

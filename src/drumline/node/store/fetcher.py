@@ -18,7 +18,7 @@ from drumline.node.store.sender import pieces_of
 from drumline.protocol.store_messages import SILENT_SOURCE_S, Range, ReadRanges, UnreadableError, by_source
 from drumline.rpc import frames
 from drumline.rpc.auth import HANDSHAKES_AT_ONCE, dial_async
-from drumline.rpc.idle import IdleSockets
+from drumline.rpc.idle import SOCKETS_FOR_ALL_STORES, IdleSockets
 from drumline.rpc.sockets import await_bytes, send_async
 from drumline.storage.answers import Answer
 
@@ -26,7 +26,6 @@ from drumline.storage.answers import Answer
 REQUESTS_AT_ONCE, SHARED_REQUEST_BYTES = 32, 4 * 2**20
 # A handshake takes each node's loop milliseconds, which is longer than waiting for a connection that exists.
 REQUESTS_PER_SOURCE = 2
-IDLE_SOCKETS = 1024  # Members read from every store in turn, so a smaller cache would miss every time.
 # Ranges that have a second copy bear this much silence. Their holder is then passed over for a while.
 PATIENCE_S, PASSED_OVER_S = 0.4, 10.0
 
@@ -75,7 +74,7 @@ class _Turns(asyncio.Semaphore):
 class Fetcher:
     def __init__(self, catalog: Catalog, key: bytes) -> None:
         self._catalog, self._key = catalog, key
-        self._idle = IdleSockets(IDLE_SOCKETS)
+        self._idle = IdleSockets(SOCKETS_FOR_ALL_STORES)
         self._turns: WeakValueDictionary[str, _Turns] = WeakValueDictionary()
         self._dials = asyncio.Semaphore(HANDSHAKES_AT_ONCE)
         self._requests = asyncio.Semaphore(REQUESTS_AT_ONCE)

@@ -26,7 +26,16 @@ class FreeSpace:
                 return end - size if from_top else start
         return None
 
+    def copy(self) -> "FreeSpace":
+        other = FreeSpace(self.bytes)
+        other._holes = self._holes.copy()
+        return other
+
     def give(self, offset: int, size: int) -> None:
+        self.join(offset, size)
+
+    def join(self, offset: int, size: int) -> range:
+        """Free these bytes, and return the hole that they are now part of."""
         start, end = offset, offset + rounded(size)
         self.bytes += end - start
         first = last = bisect(self._holes, (start, end))
@@ -37,3 +46,4 @@ class FreeSpace:
             end = self._holes[last][1]
             last += 1
         self._holes[first:last] = [(start, end)]
+        return range(start, end)

@@ -34,6 +34,11 @@ class ReadQueue(Generic[T]):
             self._by_age.clear()
         return self._advance()
 
+    def set_limit(self, limit: int) -> list[T]:
+        """Turns that run beyond a lower one go on to their end."""
+        self._limit = limit
+        return self._advance()
+
     def _advance(self) -> list[T]:
         begun = []
         while self._waiting and len(self.running) < self._limit:

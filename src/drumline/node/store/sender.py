@@ -103,7 +103,8 @@ class _Answer(Read):
     async def _send(self, reply: object, pieces: Sequence[Piece]) -> None:
         space, head = self._catalog.space, frames.reply_frame(self._call_id, reply)
         for run in _runs(pieces):
-            views = await space.map(lambda piece: space.view(*piece), run, [each[0] for each in run], self)
+            is_spilled = [extent.offset is None for extent, _, _ in run]
+            views = await space.map(lambda piece: space.view(*piece), run, is_spilled, self)
             self._has_replied, size = True, sum(map(len, views))
             await self._say([head + RUN.pack(size) if size else head, *views])
             head = b""

@@ -24,6 +24,7 @@ from drumline.storage import spill_files
 K = TypeVar("K")
 T = TypeVar("T")
 DISK_THREADS = 4
+INDEX_SHARE, MAX_INDEX_BYTES = 1 / 16, 64 * 2**20  # Beside the arena, for the indexes of spilled objects.
 STAGING_BYTES = 2**20  # The most that one transfer to or from the disk holds in memory.
 
 
@@ -52,6 +53,8 @@ class Space:
         self.arena_path = f"/proc/{os.getpid()}/fd/{self._fd}"
         self._arena = memoryview(mmap.mmap(self._fd, capacity))
         self._ids = itertools.count(1)
+        self.indexes: dict[Extent, bytes] = {}
+        self.index_room = min(int(capacity * INDEX_SHARE), MAX_INDEX_BYTES)
         self._requests: dict[Extent, asyncio.Future[bool]] = {}
         self._disk = ThreadPoolExecutor(DISK_THREADS, "disk")  # Spills do not queue behind others' reads.
         self.in_memory, self._on_disk = Lane(), DiskLane(address)
@@ -90,6 +93,12 @@ class Space:
 
     def delete(self, extent: Extent) -> None:
         self._perform(self.budget.delete(extent))
+
+    def keep_index(self, spilled: Extent, index: bytes) -> None:
+        """Until the object goes. Every reducer reads every object, so replacing others would gain nothing."""
+        if len(index) <= self.index_room and spilled not in self.indexes:
+            self.indexes[spilled] = index
+            self.index_room -= len(index)
 
     def file_of(self, extent: Extent) -> str:
         return f"{self.folder}/{self.label}-{extent.id}"
@@ -135,10 +144,9 @@ class Space:
             return False
 
     async def map(
-        self, step: Callable[[K], T], items: Sequence[K], extents: Sequence[Extent], read: Read
+        self, step: Callable[[K], T], items: Sequence[K], is_spilled: Sequence[bool], read: Read
     ) -> list[T]:
-        """Take a step for each item, in the lane for where its pinned extent is."""
-        is_spilled = [extent.offset is None for extent in extents]
+        """Take a step for each item, on a thread for those that need the disk."""
         if not any(is_spilled):
             return await self.in_memory.map(step, items, read)
         near = [item for item, is_far in zip(items, is_spilled, strict=True) if not is_far]
@@ -176,6 +184,7 @@ class Space:
                 case Do.FORGET:
                     self._on_forget(extent)
                 case Do.UNLINK:
+                    self.index_room += len(self.indexes.pop(extent, b""))
                     self._disk.submit(self._unlink, extent)
 
     async def _spill(self, extent: Extent) -> None:
