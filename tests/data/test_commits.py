@@ -223,7 +223,7 @@ def test_a_write_counts_as_finished_only_while_it_has_all_its_files(new_table):
     table = new_table()
     for is_whole in True, False:
         publish.prepare(CURRENT, table.folder)
-        assert table.folder.holds_finished("a0", 0) == is_whole
+        assert ("a0" in table.folder.whole_writes()) == is_whole
         table.folder.destination.delete(table.raw()[0])
 
 
@@ -452,7 +452,6 @@ def test_a_writer_that_wakes_is_never_told_that_a_write_which_was_made_was_not(n
     assert (True, True) not in told and {(True, False), (False, True)} <= told
 
 
-@pytest.mark.xfail(strict=True, raises=dl.ResumeError, reason="whoever completes a write leaves no receipt")
 def test_a_writer_that_wakes_after_a_later_write_knows_that_its_own_was_made(tmp_path, monkeypatch):
     table, decide = Table(str(tmp_path), {}), staging.Staging._decide
     assert table.write("a0")

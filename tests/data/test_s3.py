@@ -198,7 +198,7 @@ def test_rows_are_written_once_though_executors_die(s3, connected, tmp_path):
 def written_ids(s3, folder):
     bucket, prefix = f"{folder}/".split("/", 1)
     files = s3.client.list_objects_v2(Bucket=bucket, Prefix=prefix, Delimiter="/")["Contents"]
-    assert all(file["Key"].startswith(f"{prefix}part-") for file in files)
+    assert all(file["Key"].startswith((f"{prefix}part-", f"{prefix}.drumline-receipt-")) for file in files)
     return dl.read_parquet(f"s3://{folder}", storage_options=s3.options()).collect()["id"].to_list()
 
 

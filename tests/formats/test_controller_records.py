@@ -9,10 +9,10 @@ from drumline.control import schema
 from drumline.data.reruns.clock_readings import Interval, Reading
 from drumline.data.reruns.later_rounds import Site
 from drumline.data.reruns.loaded_models import Load
+from drumline.data.reruns.old_writes import OldWriteNote as WriteNote
 from drumline.data.reruns.program_code import Code
 from drumline.data.reruns.queries import KeptQuery, QueriesNote
 from drumline.data.reruns.rounds import Round
-from drumline.data.reruns.write_history import FolderVersion, WriteNote
 from drumline.protocol.types import Artifact
 from drumline.runtime.reruns.once import OnceNote
 from drumline.training.checkpoints.format import Position
@@ -57,10 +57,8 @@ FULL_NOTES = [
     replace(TRAIN, files={"settings.json": "digest"}),
     replace(
         WRITE,
-        inputs={"/data/stage": FolderVersion(3, 1)},
         readings=TRAIN.readings,
         interval=TRAIN.interval,
-        since_attempt=2,
     ),
 ]
 KEYS = ("day 1",)
@@ -75,22 +73,20 @@ LATER_NOTES = [
     replace(TRAIN, named_files={"day.csv": "digest"}, ended_at=160.0, keys=KEYS, attempt=1, replaces=2),
     replace(TRAIN, code="code", values={"rate": "digest"}, data="data", versions="inodes", start="r1"),
     FirstStepsNote(5, 4, [StepRecord(Position(0, 1, 1, 32, 20), "avx2", {"weights": "digest"}, "model", [])]),
-    replace(
-        WRITE, keys=KEYS, listed="files", versions="inodes", partition_by=("day",), side_files={"a": "b"}
-    ),
+    replace(WRITE, keys=KEYS, listed="files"),
 ]
 NEWEST_NOTES = [
     LoadNote("nightly", answers=[("r1", 1)], places={"place"}),
     replace(TRAIN, fresh=["tmpk3j2h1g0"], rest="rest", outputs={"model.bin": "digest"}),
     replace(TRAIN, variables={"RATE": "digest"}, retried_at=170.0),
-    replace(WRITE, variables={"DAY": "digest"}),
+    WRITE,
 ]
 
 
 ADDED_IN_0_5 = [
     UsesNote(5, Code({"model": "digest"}, "included"), {"<program>/rates.csv": "digest"}, ["model.bin"]),
     replace(TRAIN, steady="steady", in_round=Round("values", is_named=True), after=3),
-    replace(WRITE, frames="rows", code=Code({"model": "digest"}, "included")),
+    replace(WRITE, frames="rows"),
 ]
 RECORDS_OF_0_5 = [
     schema.JobRecord("j1", "owner", "night.py", None, nonce="nonce"),
@@ -101,7 +97,7 @@ LOADS = [Load("teacher", False, "r1"), Load("night", True, "", "r2", 40)]
 LOADS_AND_SITES = [
     UsesNote(5, Code({}, "included"), {"$RATE": "digest"}, loads=LOADS),
     replace(TRAIN, site=Site({"call"}, 12, "above")),
-    replace(WRITE, loads=LOADS),
+    WRITE,
     LoadNote("night", keys=("place", ""), answers=[("r2", 1)], given_at=170.0),
 ]
 
@@ -138,7 +134,7 @@ def test_a_record_of_once_keeps_its_workers_runs():
 def test_the_note_of_a_workers_write_opens_whole():
     note = msgspec.msgpack.decode(FIXTURE.with_name("workers-write-1.bin").read_bytes(), type=WriteNote)
     assert (note.folder, note.keys, note.workers_tag) == ("/data/fares", ("clean",), "0123456789abcdef")
-    assert note.finished and note.inputs == {"/data/fares": (0, 0)}
+    assert note.finished
 
 
 def test_a_stored_run_keeps_its_opener_and_that_it_was_returned():

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import hashlib
+import html
 import re
 import socket
 import threading
@@ -28,6 +29,7 @@ class FakeS3:
         self.url = f"http://127.0.0.1:{port}"
         self.objects, self.requests, self.granted = {}, [], []
         self.refuse = lambda request: None
+        self.lock, self.is_conditional = threading.Lock(), True
 
     def options(self, **changes):
         keys = {"aws_access_key_id": "key", "aws_secret_access_key": "secret"}
@@ -58,6 +60,8 @@ class _Handler(BaseHTTPRequestHandler):
     def answer(self):
         self.s3, url = self.server.s3, urlsplit(self.path)
         self.body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        if url.query == "delete":
+            return self.delete_many()
         fields = dict(parse_qsl(self.body.decode() if self.command == "POST" else url.query))
         action = fields.get("Action") or ("LIST" if "list-type" in fields else self.command)
         key = fields.get("RoleArn") or fields.get("prefix") or _key(url.path)
@@ -106,15 +110,27 @@ class _Handler(BaseHTTPRequestHandler):
         source = self.headers.get("x-amz-copy-source")
         if (data := self.s3.objects.get(_key(source)) if source else self.body) is None:
             return self.reply(404, _xml(Error=_xml(Code="NoSuchKey")))
-        if "If-None-Match" not in self.headers:
+        with self.s3.lock:
+            is_refused = self.s3.is_conditional and "If-None-Match" in self.headers
+            if is_refused and request.key in self.s3.objects:
+                return self.reply(412, _xml(Error=_xml(Code="PreconditionFailed")))
             self.s3.objects[request.key] = data
-        elif self.s3.objects.setdefault(request.key, data) is not data:
-            return self.reply(412, _xml(Error=_xml(Code="PreconditionFailed")))
         self.reply(200, _xml(CopyObjectResult=_xml(ETag=_etag(data))) if source else "")
 
     def on_delete(self, request):
         self.s3.objects.pop(request.key, None)
         self.reply(204)
+
+    def delete_many(self):
+        """`refuse` sees each key as a DELETE."""
+        self.s3.requests.append(Request("DELETE_MANY", "", None, {}))
+        errors = ""
+        for key in map(html.unescape, re.findall("<Key>(.*?)</Key>", self.body.decode())):
+            if refusal := self.s3.refuse(Request("DELETE", key, None, {})):
+                errors += _xml(Error=_xml(Key=key, Code=refusal[1]))
+            else:
+                self.s3.objects.pop(key, None)
+        self.reply(200, _xml(DeleteResult=errors))
 
     def on_assumerole(self, request):
         self.s3.granted.append(key := f"granted-{len(self.s3.granted)}")

@@ -10,7 +10,8 @@ from tests.training.test_task_runs import FIRST_NIGHT
 # The first attempt keeps only the notes and fields that 0.3.0 had.
 AS_RELEASED = """
 from msgspec import structs
-from drumline.data.reruns.write_history import WriteNote
+from drumline.data.reruns.old_writes import OldWriteNote
+from drumline.data.reruns.write_rules import WriteNote
 from drumline.runtime.reruns.job_log import JobLog
 from drumline.training.reruns.loads import LoadNote
 from drumline.training.reruns.notes import TrainNote
@@ -21,7 +22,7 @@ def note_as_released(log, index, note, store=JobLog.note):
     elif isinstance(note, LoadNote):
         store(log, index, LoadNote(note.name))
     elif isinstance(note, WriteNote):
-        store(log, index, WriteNote(*structs.astuple(note)[:7]))
+        store(log, index, OldWriteNote(note.folder, note.query, note.finished))
 
 if not again:
     JobLog.note, JobLog.note_soon = note_as_released, lambda *_: None

@@ -1,6 +1,5 @@
 """A submitted program that is started again gets each call's own result, and repeats no finished work."""
 
-import polars as pl
 import pytest
 
 from tests.training.restarting import answer_of
@@ -43,11 +42,11 @@ def test_finished_writes_are_not_made_again(cluster):
     program = """
 data = top / "data"
 dl.range(100).write_parquet(data)
-for _ in range(2):
-    dl.read_parquet(data).select(c("id") * 2).write_parquet(data, overwrite=True)
+for factor in (2, 3):
+    dl.read_parquet(data).select(c("id") * factor).write_parquet(data, overwrite=True)
 answer(*train_and_lose_machine(dl.read_parquet(data)))
 """
-    assert answer_of(cluster, program) == [4, 4 * sum(range(100))]
+    assert answer_of(cluster, program) == [4, 6 * sum(range(100))]
 
 
 def test_a_write_is_made_again_if_its_files_are_gone_and_needed(cluster):
@@ -64,20 +63,19 @@ answer(*counts)
     assert answer_of(cluster, program) == [5, 10, 20, 30]
 
 
-def test_rows_that_a_later_write_replaced_in_place_are_not_read_in_silence(cluster):
+def test_a_query_between_two_writes_in_place_gets_its_first_answer(cluster):
     program = """
 data, sums = top / "data", []
 if not again:
     data.mkdir(), pl.DataFrame({"id": [1]}).write_parquet(data / "0.parquet")
 answer_refusals()
-for _ in range(2):
-    dl.read_parquet(data).select(c("id") * 2).write_parquet(data, overwrite=True)
+for factor in (2, 3):
+    dl.read_parquet(data).select(c("id") * factor).write_parquet(data, overwrite=True)
     sums.append(dl.read_parquet(data).collect().item())
 train_and_lose_machine(dl.range(100))
 answer(*sums)
 """
-    [refusal] = answer_of(cluster, program)
-    assert "between two writes" in refusal
+    assert answer_of(cluster, program) == [2, 6]
 
 
 def test_a_warm_start_loads_what_the_first_attempt_loaded(cluster):
@@ -337,31 +335,25 @@ IN_PLACE = {
 }
 
 
-@pytest.mark.parametrize("write", IN_PLACE.values(), ids=IN_PLACE)
-def test_a_write_that_may_have_replaced_its_own_input_is_refused(cluster, write):
+@pytest.mark.parametrize("kind", IN_PLACE)
+@pytest.mark.parametrize("first", ["data.exists() or ", ""], ids=["skipped", "repeated"])
+def test_rounds_in_place_that_the_program_skips_are_right_or_refused_at_once(cluster, kind, first):
     program = f"""
-if not (data := top / "data").exists():
-    dl.range(2).write_parquet(data)
-answer_refusals()
-for day in pending():
-    {write}
-    finish(day)
-answer("no refusal")
+data = top / "data"
+{first}dl.range(2).write_parquet(data, overwrite=True)
+try:
+    for day in pending():
+        {IN_PLACE[kind]}
+        finish(day)
+except dl.ResumeError as error:
+    sys.exit(answer(again, str(error)))
+answer(*dl.read_parquet(data).collect()["id"])
 """
-    [refusal] = answer_of(cluster, SETTINGS + program)
-    assert "Nothing was written" in refusal or "between two writes" in refusal
-    assert pl.read_parquet(cluster.work / "data")["id"].sum() == 4
-
-
-def test_a_first_write_does_not_undo_the_rounds_in_place_that_the_program_skips(cluster):
-    program = f"""
-dl.range(2).write_parquet(data := top / "data", overwrite=True)
-answer_refusals()
-for day in pending():
-    {IN_PLACE["scanned"]}, finish(day)
-"""
-    [refusal] = answer_of(cluster, SETTINGS + program)
-    assert "Nothing was written" in refusal and pl.read_parquet(cluster.work / "data")["id"].sum() == 4
+    answer = answer_of(cluster, SETTINGS + program)
+    if kind in ("scanned", "materialized"):  # Its rounds are equal, so not even a run without faults ends.
+        assert not answer[0] and "dl.once" in answer[1]
+    else:
+        assert answer == [0, 8]
 
 
 @pytest.mark.parametrize("days", ["pending()", "(1, 2, 3)"], ids=["skipping", "from the top"])

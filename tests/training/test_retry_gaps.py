@@ -68,15 +68,3 @@ inner = summing()
 answer_refusals(), answer(*train_and_lose_machine(dl.range(100), lambda gang: util.show() or inner(gang)))
 """
     assert answer_of(cluster, program) == [4, 4950]
-
-
-def test_a_write_is_kept_if_an_earlier_release_noted_a_variable_that_it_does_not_name(night):
-    program = """from drumline.data.reruns import writes
-if not again:  # Release 0.4.0 took the names of a function's constants for texts.
-    parts_of = writes.parts_of
-    writes.parts_of = lambda value: parts_of([value, "RATE"])
-dl.range(3).write_parquet(top / "table", overwrite=True)
-answer(*sorted(os.listdir(top / "table")))
-"""
-    first, second = (night(program, options=["--env=RATE=2"]) for _ in range(2))
-    assert first == second

@@ -4,16 +4,18 @@ import contextlib
 import functools
 import os
 import time
+from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import Any
 
 from drumline.data.io.destination import Destination, Entry
 from drumline.data.io.folders import is_leftover, is_partition, may_lie_in_a_table, table_with_log
+from drumline.data.io.receipts import KEPT_RECEIPTS, Receipt, receipt_at
 from drumline.data.io.s3_client import SCHEME, S3Client
 from drumline.data.io.s3_errors import BadKeysError
 from drumline.data.io.staging import CLOSING, OPEN, VERDICT, Staging, finish_marked
 from drumline.data.io.storage import absolute_path
-from drumline.data.io.written_names import STAGING, marked_by, tag_in, writes_among
+from drumline.data.io.written_names import STAGING, WriteId, marked_by, tag_in, written_by
 from drumline.errors import Error, PlanError
 from drumline.runtime.context import goes_with_the_job
 
@@ -43,22 +45,49 @@ class Folder:
                 raise PlanError(f"write_parquet: {name} is a file. It needs a folder.")
         self._real = functools.cache(os.path.realpath)
         self.before: list[Entry] = []
+        self.receipts: list[Receipt] = []  # Oldest first, with those of its table and its partitions.
         self.others: list[Staging] = []  # The other writes to this very folder, when the call began.
 
+    @property
+    def real_url(self) -> str:
+        return self.url if self.destination.s3 else self._real(self.url)
+
     def entries(self) -> list[Entry]:
+        return [entry for entry in self._with_receipts() if not receipt_at(entry.path)]
+
+    def _with_receipts(self) -> list[Entry]:
         entries = self.destination.entries(self.path, recursive=True)
         return [entry for entry in entries if f"/{STAGING}" not in entry.path[len(self.path) :]]
 
-    def settled_entries(self) -> list[Entry]:
+    def look(self) -> None:
         """A marker may be that of a write to a folder above, which `stagings` does not show."""
-        entries = self.entries()
+        entries = self._with_receipts()
         markers = {write: entry.path for entry in entries if (write := marked_by(entry.path))}
         for marker in markers.values():
             try:
                 finish_marked(self.destination, marker)
             except OSError as error:
                 raise OSError(f"the write that left {marker} must be completed first: {error}") from None
-        return self.entries() if markers else entries
+        entries = self._with_receipts() if markers else entries
+        self.before = [entry for entry in entries if not receipt_at(entry.path)]
+        found = (receipt_at(entry.path) for entry in [*entries, *self._above(is_partition)])
+        self.receipts = sorted({each.write: each for each in found if each}.values())
+
+    def has_rows(self) -> bool:
+        return bool(_parquet_files(self.before))
+
+    def whole_writes(self) -> set[str]:
+        """The tags of those whose files are as they left them. Of a whole table, only some can be seen."""
+        sizes = Counter[WriteId | None]()
+        for entry in self.before:
+            sizes[written_by(entry.path)] += entry.size
+        present = (each for each in self.receipts if each.write in sizes)
+        return {e.write.tag for e in present if sizes[e.write] == e.size or len(e.folder) < len(self.path)}
+
+    def needless_receipts(self, own_tags: Collection[str]) -> list[str]:
+        """Their names, of those in this very folder."""
+        here = [each for each in self.receipts if each.folder == self.path]
+        return [each.name for each in here[: 1 - KEPT_RECEIPTS] if each.write.tag not in own_tags]
 
     def files(self) -> list[str]:
         return [entry.path for entry in self.before]
@@ -70,12 +99,6 @@ class Folder:
         if self.destination.s3:
             return path.startswith(f"{self.url}/")
         return f"{self._real(os.path.dirname(path))}/".startswith(f"{self._real(self.path)}/")
-
-    def holds_finished(self, tag: str, since_attempt: int) -> bool:
-        if any(map(marked_by, self.files())):
-            return False
-        whole = (write for write, lacks in writes_among(self.files()).items() if not lacks)
-        return any(write.tag.endswith(tag) and write.attempt >= since_attempt for write in whole)
 
     def stagings(self) -> list[Staging]:
         """Of the writes to this folder, to one below it, and to a table of which it is a partition."""
@@ -153,6 +176,9 @@ class Folder:
 
     def check_unchanged(self) -> None:
         before, now = set(self.before), set(self.entries())
+        # S3 may be late with a copy for a write that is over, which readers leave out.
+        over = {each.write for each in self.receipts if self.destination.s3}
+        now -= {each for each in now - before if (marked_by(each.path) or written_by(each.path)) in over}
         if changed := sorted(entry.path for entry in _parquet_files(before ^ now)):
             raise Error(
                 f"write_parquet: {self.name} has changed since this write began, as {changed[0]} shows. "

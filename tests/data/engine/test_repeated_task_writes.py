@@ -112,7 +112,7 @@ def run(cluster, folder, body, options=""):
 def test_a_rewrite_is_not_applied_to_its_own_result(shared_cluster, tmp_path, steps, fare):
     program = run(shared_cluster, tmp_path, f"{steps}; die_once()", "retry_exceptions=True")
     assert column(tmp_path / "fares", "fare") == [fare]
-    assert program.returncode and "has already replaced" in program.output
+    assert not program.returncode, program.output
 
 
 @pytest.mark.parametrize(
@@ -167,20 +167,20 @@ def test_a_task_whose_result_was_lost_writes_only_to_an_empty_folder(cluster, is
 @pytest.mark.parametrize(
     "steps, is_refused, fare",
     [
-        ("in_a_task(double); die_once()", True, 2),
-        ("in_a_task(compact); in_a_task(double); in_a_task(compact); die_once()", True, 2),
-        ("dl.once('a', lambda: (in_a_task(double), die_once()))", True, 2),
-        pytest.param("in_a_task(double_in_memory); die_once()", True, 2, marks=UNSEEN),
-        pytest.param("in_a_task(double_with_polars); die_once()", True, 2, marks=UNSEEN),
+        ("in_a_task(double); die_once()", False, 2),
+        ("in_a_task(compact); in_a_task(double); in_a_task(compact); die_once()", False, 2),
+        ("dl.once('a', lambda: (in_a_task(double), die_once()))", False, 2),
+        pytest.param("in_a_task(double_in_memory); die_once()", False, 2, marks=UNSEEN),
+        pytest.param("in_a_task(double_with_polars); die_once()", False, 2, marks=UNSEEN),
         pytest.param(
             "in_a_gang(lambda: (double_in_memory(), is_first('died') and lose_the_program()))",
-            True,
+            False,
             2,
             marks=UNSEEN,
         ),
         (
             "ref = dl.remote(double).remote(); dl.once('a', lambda: dl.get(ref)); dl.get(ref); die_once()",
-            True,
+            False,
             2,
         ),
         (
@@ -195,20 +195,20 @@ def test_a_task_whose_result_was_lost_writes_only_to_an_empty_folder(cluster, is
         ),
         (
             "dl.train(lambda gang: (in_a_task(double), die_once()), workers=1)",
-            True,
+            False,
             2,
         ),
         (
             "in_a_task(compact); double(); die_once()",
-            True,
+            False,
             2,
         ),
-        ("in_a_task(double); compact(); die_once()", True, 2),
-        ("in_a_task(double); double(); die_once()", True, 4),
+        ("in_a_task(double); compact(); die_once()", False, 2),
+        ("in_a_task(double); double(); die_once()", True, 2),
         ("in_a_task(lambda: double('fares', 'next')); in_a_task(copy_back); die_once()", True, 2),
         ("produce(); in_a_task(compact); double(); die_once()", False, 2),
         ("in_a_task(compact); die_once(); in_a_task(double)", False, 2),
-        ("in_a_task(double); in_a_task(double)", False, 4),
+        ("in_a_task(double); in_a_task(double)", True, 2),
         (
             "dl.once('a', lambda: in_a_task(double)); die_once(); dl.once('b', lambda: in_a_task(double))",
             False,
@@ -223,30 +223,25 @@ def test_a_restarted_programs_task_does_not_repeat_its_rewrite(
     pl.select(fare=1).write_parquet(tmp_path / "fares/first.parquet")
     job = submit(shared_cluster, f"HERE = pathlib.Path('{tmp_path}')" + STEPS + steps, check=not is_refused)
     assert column(tmp_path / "fares", "fare") == [fare]
-    assert ("Nothing was written" in job.output) == is_refused
+    assert ("dl.once" in job.output) == is_refused
 
 
 @pytest.mark.parametrize(
-    "set_up, each_epoch, is_refused, fare",
+    "set_up, each_epoch, fare",
     [
-        ("double()", "pass", True, 2),
-        ("pass", "epoch.index == 1 and double()", True, 2),
-        ("compact()", "epoch.index == 1 and in_a_task(double)", True, 2),
-        ("compact()", "epoch.index == 1 + (HERE / 'died').exists() and double()", False, 4),
-        ("pass", "epoch.index == 1 and append(pl.col('fare') < 2)", False, 1),
-        ("pass", "double('fares', f'all/e={epoch.index}'); double('all', 'out')", False, 1),
-        ("pass", "epoch.index == 1 and append(pl.col('fare') > 0)", False, 1),
-        ("produce(); double()", "pass", False, 2),
-        ("pass", "export(time.time()); double('fares', 'next')", False, 1),
+        ("double()", "pass", 2),
+        ("pass", "epoch.index == 1 and double()", 2),
+        ("compact()", "epoch.index == 1 and in_a_task(double)", 2),
+        ("compact()", "epoch.index == 1 + (HERE / 'died').exists() and double()", 4),
+        ("pass", "epoch.index == 1 and append(pl.col('fare') < 2)", 1),
+        ("pass", "double('fares', f'all/e={epoch.index}'); double('all', 'out')", 1),
+        ("pass", "epoch.index == 1 and append(pl.col('fare') > 0)", 1),
+        ("produce(); double()", "pass", 2),
+        ("pass", "export(time.time()); double('fares', 'next')", 1),
     ],
 )
-def test_a_restarted_gang_does_not_repeat_its_rewrite(
-    shared_cluster, tmp_path, set_up, each_epoch, is_refused, fare
-):
+def test_a_restarted_gang_does_not_repeat_its_rewrite(shared_cluster, tmp_path, set_up, each_epoch, fare):
     (tmp_path / "fares").mkdir()
     pl.select(fare=1).write_parquet(tmp_path / "fares/first.parquet")
-    program = shared_cluster.run(
-        HEAD + STEPS + GANG.format(set_up, each_epoch), tmp_path, check=not is_refused
-    )
+    shared_cluster.run(HEAD + STEPS + GANG.format(set_up, each_epoch), tmp_path)
     assert column(tmp_path / "fares", "fare") == [fare] + [99] * ("append" in each_epoch)
-    assert ("has already replaced" in program.output) == is_refused

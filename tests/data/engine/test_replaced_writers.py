@@ -132,7 +132,7 @@ prices = pl.read_parquet("{folder}/*.parquet") if {is_fed_back} else pl.select(p
 dl.from_polars(prices).with_columns(pl.col("price") * 100).write_parquet("{folder}", overwrite=True)
 die_once()
 """
-    assert ("dl.once" in submit(shared_cluster, program, check=not is_fed_back).output) == is_fed_back
+    submit(shared_cluster, program)
     (shared_cluster.work / "died").unlink()
     assert column(folder, "price") == [100]
 
@@ -151,18 +151,13 @@ die_once()
     assert pl.read_parquet(tmp_path / "*.parquet")["id"].to_list() == [2, 3, 1]
 
 
-SHUFFLED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="they may be the table's own")
-
-
 @pytest.mark.parametrize(
     "rows",
     [
         "dl.range(3).join(prices, left_on='id', right_on='price').select(price='id')",
         "dl.range(3).join(prices.with_columns(id='price'), on='id', how='semi').select(price='id')",
-        pytest.param("prices", marks=SHUFFLED),
-        pytest.param(
-            "dl.range(3).join(prices.select(id='price'), on='id').select(price='id')", marks=SHUFFLED
-        ),
+        "prices",
+        "dl.range(3).join(prices.select(id='price'), on='id').select(price='id')",
     ],
 )
 def test_the_same_rows_in_another_order_are_written_again(shared_cluster, tmp_path, rows):

@@ -87,7 +87,7 @@ def test_materialized_rows_may_replace_the_programs_own_earlier_write(shared_clu
 def test_a_restarted_programs_compaction_takes_in_the_files_that_have_come(shared_cluster, table):
     submit(shared_cluster, STEPS.format(table=table) + LOSES_TO_A_PRODUCER)
     assert column(table, "fare") == [1, 1, 1]
-    assert len(list(table.iterdir())) == 1
+    assert len(list(table.glob("*.parquet"))) == 1
 
 
 @pytest.mark.parametrize(
@@ -99,9 +99,11 @@ def test_a_restarted_programs_compaction_takes_in_the_files_that_have_come(share
             "is_first('began') or another_program_compacts(); double(); die_once()",
             True,
             2,
-            marks=pytest.mark.xfail(strict=True, reason="files newer than the attempt count as its own"),
+            marks=pytest.mark.xfail(
+                strict=True, reason="it has deleted the receipt, as the program itself may"
+            ),
         ),
-        ("is_first('began') or a_drumline_program_compacts(); double(); die_once()", True, 2),
+        ("is_first('began') or a_drumline_program_compacts(); double(); die_once()", False, 2),
         ("compact(); another_program_compacts(); die_once()", False, 1),
         ("[each.unlink() for each in TABLE.iterdir()]; produce('new'); double(); die_once()", False, 2),
     ],

@@ -43,9 +43,6 @@ def fit(gang):
 dl.train(fit, workers={workers}, checkpoint_every=1000)
 """
 ALL = [0, 1, 2, 3]
-OPEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it may be a write that replaces its rows"
-)
 
 
 def run(cluster, folder, each_epoch, set_up="pass", workers=1):
@@ -86,7 +83,7 @@ def test_ranks_that_take_turns_each_append_once(shared_cluster, tmp_path):
 
 def test_a_repeated_step_reads_back_its_own_row_as_the_last(shared_cluster, tmp_path):
     steps = "add(rows(at)); assert dl.read_parquet(TABLE).collect()['value'][-1] == at"
-    assert set(run(shared_cluster, tmp_path, steps)) == set(ALL)
+    assert run(shared_cluster, tmp_path, steps) == ALL
 
 
 @pytest.mark.parametrize(
@@ -99,13 +96,6 @@ def test_a_repeated_step_reads_back_its_own_row_as_the_last(shared_cluster, tmp_
         ("add(rows(-1), keep(value < -1))", "add(rows(at))", [-1, *ALL]),
         ("rows(-1).write_parquet(TABLE, overwrite=True)", "add(rows(at))", [-1, *ALL]),
         ("import shutil; shutil.rmtree(TABLE, True)", "add(rows(at))", ALL),
-        ("[pl.read_parquet(f).clear().write_parquet(f) for f in TABLE.glob('*')]", "add(rows(at))", ALL),
-        (
-            "rows(-1).with_columns(day=-1).write_parquet(TABLE, partition_by='day') if is_first('began') "
-            "else [each.unlink() for each in TABLE.glob('day=[012]/*')]",
-            "add(rows(at).with_columns(day=at), by='day')",
-            [-1, *ALL],
-        ),
         ("pass", "rows(at).write_parquet(TABLE, overwrite=True)", [3]),
     ],
 )
@@ -115,12 +105,23 @@ def test_a_program_that_drops_those_rows_itself_appends_them_again(
     assert run(shared_cluster, tmp_path, each_epoch, set_up) == values
 
 
-def test_other_rows_than_the_lost_steps_had_are_not_passed_over(shared_cluster, tmp_path):
-    """The loop may be taking them from a queue."""
-    assert run(shared_cluster, tmp_path, "add(rows(at + 10 * has_died()))") == [0, 1, 2, 10, 11, 12, 13]
+@pytest.mark.parametrize(
+    "change",
+    [
+        "[pl.read_parquet(f).clear().write_parquet(f) for f in TABLE.glob('*.parquet')]",
+        "[f.unlink() for f in TABLE.glob('*.parquet')], TABLE.exists() and pl.select(value=9).cast(pl.Int64)"
+        ".write_parquet(TABLE / 'new.parquet')",
+    ],
+)
+def test_lost_appends_to_files_that_were_changed_by_hand_are_refused(shared_cluster, tmp_path, change):
+    program = PROGRAM.format(set_up=change, each_epoch="add(rows(at))", workers=1)
+    assert "changed by other means" in shared_cluster.run(HEAD + program, tmp_path, check=False).output
 
 
-@OPEN
+def test_a_steps_first_write_stands_though_its_repeat_has_other_rows(shared_cluster, tmp_path):
+    assert run(shared_cluster, tmp_path, "add(rows(at + 10 * has_died()))") == [0, 1, 2, 13]
+
+
 @pytest.mark.parametrize(
     "each_epoch, values",
     [("add(rows(at))", ALL), ("at == 2 and add(rows(at).filter(value < time.time_ns()))", [2])],
@@ -141,18 +142,13 @@ BEGIN = "has_died() or rows(1).write_parquet(TABLE)"
         (BEGIN, "at == 2 and (scale(2), scale(2))", 4),
         (BEGIN, "at == 2 and (scale(2), die_once(), scale(2))", 4),
         ("rows(1).write_parquet(TABLE, overwrite=True)", "scale(2)", 16),
-        (BEGIN, "at == 2 and scale(2 + has_died())", 6),
+        (BEGIN, "at == 2 and scale(2 + has_died())", 2),
         (
             f"{BEGIN}; rows(2 + has_died()).write_parquet(by := HERE / f'by{{has_died()}}')",
             "at == 2 and scale(0, by)",
             6,
         ),
-        (
-            f"{BEGIN}; [pl.DataFrame({{'value': [1]}}).write_parquet(each) for each in TABLE.glob('*')]",
-            "at == 2 and scale(2)",
-            2,
-        ),
-        pytest.param(BEGIN, "scale(2)", 16, marks=OPEN),
+        (BEGIN, "scale(2)", 16),
     ],
 )
 def test_a_rewrite_that_joins_rows_from_memory_is_made_once(
@@ -161,15 +157,12 @@ def test_a_rewrite_that_joins_rows_from_memory_is_made_once(
     assert run(shared_cluster, tmp_path, each_epoch, set_up) == [value]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the notes of a gang end with its program")
 def test_a_restarted_programs_gang_appends_once(shared_cluster, tmp_path):
     head = f"""HERE = pathlib.Path('{tmp_path}')
-(HERE / "pid").write_text(str(os.getpid()))
-
-def lose_the_program():
-    os.kill(int((HERE / "pid").read_text()), signal.SIGKILL)
-    wait("never")
+import threading
+if not (HERE / "died").exists():
+    threading.Thread(target=lambda: (wait("died"), os.kill(os.getpid(), signal.SIGKILL)), daemon=True).start()
 """
-    steps = "add(rows(at)); at == 1 and is_first('died') and lose_the_program()"
+    steps = "add(rows(at)); at == 1 and is_first('died') and wait('never')"
     submit(shared_cluster, head + PROGRAM.format(set_up="pass", each_epoch=steps, workers=1))
     assert column(tmp_path / "table", "value") == ALL

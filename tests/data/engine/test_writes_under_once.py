@@ -33,11 +33,11 @@ def run(cluster, folder, steps, check):
         ("make(); dl.once('clean', lambda: (in_a_task(double), die_once()))", 2),
         ("make(); in_a_task(double); die_once()", 2),
         ("dl.once('make', make); in_a_gang(renew); die_once(); in_a_gang(renew)", 5),
-        pytest.param(
-            "in_a_task(make); dl.once('compact', compact); die_once()",
-            1,
-            marks=pytest.mark.xfail(strict=True, reason="a compaction may have dropped or moved rows"),
-        ),
+        ("in_a_task(make); dl.once('compact', compact); die_once()", 1),
+        ("in_a_task(make); dl.once('clean', double); die_once()", 2),
+        (f"in_a_task(make); {CLEAN}; die_once()", 2),
+        ("make(); dl.once('a', lambda: in_a_task(lambda: correct('fares'))); die_once()", 5),
+        (f"make(); assert dl.read_parquet(HERE / 'fares').collect().item() == 1; {CLEAN}; die_once()", 2),
         (
             f"dl.once('make', make); in_a_task(lambda: make('fares2')); {CLEAN}; die_once()",
             2,
@@ -52,16 +52,10 @@ def test_a_tasks_rewrite_is_kept_or_made_again(shared_cluster, tmp_path, steps, 
 @pytest.mark.parametrize(
     "steps, refusal",
     [
-        ("in_a_task(make); dl.once('clean', double)", "undid"),
-        (f"in_a_task(make); {CLEAN}", "undid"),
-        ("make(); dl.once('a', lambda: in_a_task(lambda: correct('fares')))", "undid"),
+        ("(make if is_first('ran') else lambda: correct('fares'))(); dl.once('clean', double)", "undid"),
         ("make('fares/day=1'); dl.once('a', lambda: correct('fares'))", "undid"),
-        (
-            "dl.range(2).with_columns(day='id').write_parquet(HERE / 'fares', partition_by='day', "
-            "overwrite=True); dl.once('a', lambda: correct('fares/day=1'))",
-            "undid",
-        ),
-        (f"make(); dl.read_parquet(HERE / 'fares').collect(); {CLEAN}", "between two writes"),
+        (f"make(); [*dl.read_parquet(HERE / 'fares').iter_batches()]; {CLEAN}", "between two writes"),
+        (f"make(); dl.read_parquet(HERE / 'fares').head(1 + is_first('ran')); {CLEAN}", "between two writes"),
     ],
 )
 def test_the_job_is_refused_if_it_cannot_have_the_right_rows(shared_cluster, tmp_path, steps, refusal):
@@ -86,3 +80,13 @@ die_once()
 """
     run(shared_cluster, tmp_path, steps, check=False)
     assert column(tmp_path / "fares/day=2", "fare") == [2, 3]
+
+
+def test_a_table_is_not_written_again_over_a_partition_that_once_has_corrected(shared_cluster, tmp_path):
+    steps = """
+dl.range(2).select(day="id", fare="id").write_parquet(HERE / "fares", partition_by="day", overwrite=True)
+dl.once("a", lambda: correct("fares/day=1"))
+die_once()
+"""
+    run(shared_cluster, tmp_path, steps, check=True)
+    assert column(tmp_path / "fares", "fare") == [0, 5]

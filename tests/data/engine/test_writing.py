@@ -53,7 +53,7 @@ dl.range(100, 4).write_parquet(HERE / "out", overwrite=True)
 
 
 def ids_in(folder):
-    assert all(path.name.startswith("part-") for path in folder.iterdir())
+    assert all(path.name.startswith(("part-", ".drumline-receipt-")) for path in folder.iterdir())
     return sorted(pl.read_parquet(folder)["id"])
 
 

@@ -4,13 +4,14 @@ import contextlib
 import os
 import shutil
 import uuid
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
 
-from drumline.data.io.s3_client import REQUESTS_AT_ONCE, SCHEME, S3Client
+from drumline.data.io.s3_client import MOST_DELETIONS, REQUESTS_AT_ONCE, SCHEME, S3Client
 from drumline.data.io.s3_errors import BadKeysError, ExistsError
 from drumline.durable import make_folder, sync
 
@@ -20,7 +21,11 @@ class Entry(NamedTuple):
 
     path: str
     is_folder: bool = False
-    version: object = None  # Differs if another file has taken its name.
+    version: tuple[int, object] | None = None  # Its size, and what differs if another file takes its name.
+
+    @property
+    def size(self) -> int:
+        return self.version[0] if self.version else 0
 
 
 @dataclass(frozen=True)
@@ -101,16 +106,38 @@ class Destination:
             os.fsync(file.fileno())
 
     def move(self, source: str, target: str) -> None:
-        """Does nothing if the source is gone: another process may be making the same moves."""
+        """Does nothing if the source is gone: another process may be making the same moves.
+
+        In S3 the source stays, since many are deleted faster together.
+        """
         with self._unless_missing(source):
             if self.s3:
-                self.s3.copy(source, target)
-                return self.delete(source)
+                return self.s3.copy(source, target)
             os.replace(source, target)
 
     def delete(self, path: str) -> None:
         with contextlib.suppress(FileNotFoundError):
             (self.s3.delete if self.s3 else os.unlink)(path)
+
+    def delete_together(self, paths: Sequence[str]) -> Sequence[str]:
+        """Returns those that are left to `delete`: all on a disk, or if they are few."""
+        if not self.s3 or len(paths) <= REQUESTS_AT_ONCE:
+            return paths
+        batches = [paths[at : at + MOST_DELETIONS] for at in range(0, len(paths), MOST_DELETIONS)]
+        with ThreadPoolExecutor(REQUESTS_AT_ONCE) as threads:
+            return list(chain.from_iterable(threads.map(self.s3.delete_many, batches)))
+
+    def check_conditional_writes(self, scratch: str) -> None:
+        """Without them, two writers could both win. A rival may delete the file between two requests."""
+        if not self.s3:
+            return
+        with contextlib.suppress(ExistsError):
+            for _ in range(4):
+                self.s3.write(scratch, b"", if_new=True)
+            raise OSError(
+                "the store ignores `If-None-Match: *`, without which two writers could mix their rows. "
+                "Nothing was written. Use a store or gateway that honours it"
+            )
 
     def make_folder(self, path: str) -> None:
         if not self.s3:
@@ -118,8 +145,9 @@ class Destination:
 
     def delete_folder(self, path: str) -> None:
         if self.s3:
+            left = self.delete_together([entry.path for entry in self.entries(path, recursive=True)])
             with ThreadPoolExecutor(REQUESTS_AT_ONCE) as threads:
-                list(threads.map(self.delete, [entry.path for entry in self.entries(path, recursive=True)]))
+                list(threads.map(self.delete, left))
             return
         while os.path.lexists(path):
             with contextlib.suppress(FileNotFoundError):  # Another attempt is removing files too.

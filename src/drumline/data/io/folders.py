@@ -9,6 +9,7 @@ from functools import partial
 from posixpath import basename, splitext
 from typing import Literal
 
+from drumline.data.io.receipts import RECEIPT, strays
 from drumline.data.io.s3 import S3Storage
 from drumline.data.io.storage import Contents, DeniedError, File, Storage
 from drumline.data.io.written_names import MARKER, PART, STAGING, is_part, marked_by
@@ -103,7 +104,8 @@ class FolderSearch:
         self._storage = storage
         self._listed: dict[str, Contents] = {}
         self._narrowed: dict[str, dict[str, Contents]] = defaultdict(dict)  # By how the names begin.
-        self.parts: set[str] = set()  # Of `write_parquet`, in the folders that `refuse_tables` has seen.
+        self.parts: set[File] = set()  # Of `write_parquet`, in the folders that `refuse_tables` has seen.
+        self.receipts: set[File] = set()  # Likewise.
         self.markers: list[str] = []  # Of unfinished writes, likewise.
         self.stagings: list[str] = []  # Likewise.
         self._takes_doubtful = self._met_doubtful = False
@@ -187,6 +189,11 @@ class FolderSearch:
                 if (folder := _parent(folder)).endswith(":/"):  # It was a bucket.
                     break
 
+    def strays(self) -> set[str]:
+        """The parts and markers that S3 has put in a table after their writes were over."""
+        markers = (File(path, 0, 0) for path in self.markers)
+        return set() if self._storage.is_local else strays([*self.parts, *markers], self.receipts)
+
     def note_writes_to(self, folder: str) -> None:
         """Or to a table of which it is a partition. The search has found no file there."""
         self._note_writes(self._signs_in(folder))
@@ -194,7 +201,8 @@ class FolderSearch:
             self.note_writes_to(_parent(folder))
 
     def _note_writes(self, contents: Contents) -> None:
-        self.parts |= {file.path for file in contents.files if is_part(file.path)}
+        self.parts |= {file for file in contents.files if is_part(file.path)}
+        self.receipts |= {file for file in contents.files if basename(file.path).startswith(RECEIPT)}
         self.markers += [file.path for file in contents.files if marked_by(file.path)]
         self.stagings += [path for path in contents.folders if basename(path).startswith(STAGING)]
 

@@ -1,7 +1,7 @@
 """From the paths that a user names to a pinned list of files, and from that to splits."""
 
 import os
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple, get_args
 
 import msgspec
@@ -13,9 +13,9 @@ from drumline.data.io.local import LocalStorage
 from drumline.data.io.s3 import S3Storage
 from drumline.data.io.s3_client import SCHEME
 from drumline.data.io.source import Split
-from drumline.data.io.staging import finish_committed, finish_marked
+from drumline.data.io.staging import finish_committed, finish_marked, is_long_under_way
 from drumline.data.io.storage import File, Inode, Storage, absolute_path
-from drumline.data.io.written_names import incomplete_writes, shortfalls
+from drumline.data.io.written_names import incomplete_writes, marked_by, shortfalls, written_by
 from drumline.errors import InputError, PlanError, ResumeError
 
 Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
@@ -75,6 +75,7 @@ class Listing:
     def files(self) -> tuple[list[File], set[str]]:
         """The files in reading order, and the folders in which they were searched for."""
         last: object = None
+        markers: list[str] = []
         for _ in range(_LOOKS):
             try:
                 files, roots = self._search(search := FolderSearch(self.storage))
@@ -82,25 +83,39 @@ class Listing:
                 if any(self._finish_write(finish_committed, path) for path in search.stagings):
                     continue
                 raise InputError(*error.args) from None
-            doubts: object = search.markers
-            if search.markers:
+            strays = search.strays()
+            files = [file for file in files if file.path not in strays or file.path in self.named]
+            doubts: object = (markers := [path for path in search.markers if path not in strays])
+            if markers:
+                old = _without_write_of(markers, files)
+                if old and self._finish_write(is_long_under_way, markers[0]):
+                    return old, roots
                 if doubts == last:
                     break
-                self._finish_write(finish_marked, search.markers[0])
+                self._finish_write(finish_marked, markers[0])
             elif not any(self._finish_write(finish_committed, path) for path in search.stagings):
                 # Part of a write's files may be what was asked for, or what a commit had moved in by then.
-                doubts = incomplete_writes(file.path for file in files if roots)
-                if doubts == last and (lacking := shortfalls(search.parts, is_partition)):
-                    raise InputError(
-                        f"{lacking[0]}, so it lacks rows. Copy or write the table again. To read only the "
-                        "files that are left, pass a list of them."
-                    )
-                if not doubts or doubts == last:
+                # So may a folder whose marker was listed before its write's receipt.
+                parts = incomplete_writes(file.path for file in files if roots)
+                doubts = (parts or strays) and (parts, strays)
+                if not doubts:
+                    return files, roots
+                if doubts == last:
+                    self._refuse_shortfalls(each.path for each in search.parts if each.path not in strays)
+                    if not files:
+                        raise InputError(f"{self.named[0]}: no such file.")
                     return files, roots
             last = doubts
-        if search.markers:
-            raise _unfinished(search.markers[0], "Write the folder again, with overwrite=True")
+        if markers:
+            raise _unfinished(markers[0], "Write the folder again, with overwrite=True")
         raise InputError(f"{self.named[0]} keeps changing while it is listed.")
+
+    def _refuse_shortfalls(self, parts: Iterable[str]) -> None:
+        if lacking := shortfalls(parts, is_partition):
+            raise InputError(
+                f"{lacking[0]}, so it lacks rows. Copy or write the table again. To read only the files "
+                "that are left, pass a list of them."
+            )
 
     def _finish_write(self, finish: Callable[[Destination, str], bool | None], path: str) -> bool | None:
         destination = Destination(self.storage.client if isinstance(self.storage, S3Storage) else None)
@@ -150,6 +165,13 @@ class Listing:
         versions = msgspec.msgpack.decode(encoded, type=list[Inode | str | None])
         known = dict(zip(files if latest == pinned else decode_pins(latest), versions, strict=True))
         return [File(file.path, file.size, file.modified_ns, known.get(file)) for file in files]
+
+
+def _without_write_of(markers: list[str], files: list[File]) -> list[File] | None:
+    """The files as they were before the write that left these markers. None if several writes did."""
+    if len(writes := set(map(marked_by, markers))) > 1:
+        return None
+    return [file for file in files if (marked_by(file.path) or written_by(file.path)) not in writes]
 
 
 def _unfinished(marker: str, advice: str) -> InputError:

@@ -42,10 +42,6 @@ class FrameSource:
     def unordered_digest(self) -> int:
         return sum(int(hashes.to_numpy().sum()) for hashes in self._row_hashes()) % 2**64
 
-    def has_unique(self, keys: Sequence[str]) -> bool:
-        columns = self._frame.select(_by_value((key, self.schema[key])) for key in dict.fromkeys(keys))
-        return columns.hash_rows().n_unique() == self._frame.height
-
     def _row_hashes(self) -> Iterator[pl.Series]:
         for part in self._frame.iter_slices(1 << 22):
             yield part.select(map(_by_value, self.schema.items())).hash_rows()

@@ -5,13 +5,20 @@ import logging
 import random
 import threading
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from datetime import datetime
 from functools import cache, lru_cache, partial
 from typing import Any, TypeVar
 
 from drumline.data.io.s3_credentials import AccessKeys, current_keys, look_again
-from drumline.data.io.s3_errors import BadKeysError, BusyError, NoAnswerError, NotFoundError, as_s3_errors
+from drumline.data.io.s3_errors import (
+    BadKeysError,
+    BusyError,
+    NoAnswerError,
+    NotFoundError,
+    S3Error,
+    as_s3_errors,
+)
 from drumline.data.io.s3_options import S3Endpoint, settings_of
 from drumline.data.io.storage import File
 
@@ -20,6 +27,7 @@ T = TypeVar("T")
 
 SCHEME = "s3://"
 REQUESTS_AT_ONCE = 16
+MOST_DELETIONS = 1000  # In one request.
 OUTAGE_S = 15 * 60  # S3 throttles a prefix for minutes while it divides it.
 FIRST_CONTACT_S = 8  # An endpoint that has never answered is probably mistyped.
 FIRST_RETRIES = 3  # However long they take, since one stalled connection outlasts that time.
@@ -91,6 +99,18 @@ class S3Client:
 
     def delete(self, path: str) -> None:
         self._request(lambda s3: s3.delete_object(**_place(path)))
+
+    def delete_many(self, paths: Sequence[str]) -> Sequence[str]:
+        """At most `MOST_DELETIONS` of one bucket. Returns those that may be left, to be deleted singly."""
+        keys = [{"Key": _place(path)["Key"]} for path in paths]
+        bucket, wanted = _place(paths[0])["Bucket"], {"Objects": keys, "Quiet": True}
+        try:
+            reply = self._request(lambda s3: s3.delete_objects(Bucket=bucket, Delete=wanted))
+        except (BusyError, NoAnswerError):
+            raise
+        except S3Error:  # Some stores lack this request, or want another checksum for it.
+            return paths
+        return paths if reply.get("Errors") else []
 
     def _request(self, request: Callable[[Any], T]) -> T:
         """Pauses are drawn from the whole of a growing range, so that executors do not return in step."""
@@ -176,7 +196,8 @@ def _session() -> Any:
     # The settings have been read from the profile already, and this session would keep its first view of it.
     session = Session(session_vars={"profile": (None, None, None, None)})
     session.get_component("response_parser_factory").set_parser_defaults(timestamp_parser=parse_time)
-    for operation, root in ("ListObjectsV2", b"ListBucketResult"), ("CopyObject", b"CopyObjectResult"):
+    roots = {"ListObjectsV2": b"ListBucketResult", "CopyObject": b"CopyObjectResult"}
+    for operation, root in (roots | {"DeleteObjects": b"DeleteResult"}).items():
         session.register(f"before-parse.s3.{operation}", partial(_require_result, root))
     return session
 

@@ -9,7 +9,7 @@ import contextlib
 import os
 import re
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
@@ -17,15 +17,19 @@ import msgspec
 from msgspec import Struct
 
 from drumline.data.io.destination import Destination, Entry
+from drumline.data.io.receipts import receipt_at
 from drumline.data.io.storage import absolute_path
 from drumline.data.io.written_names import STAGING, is_part
 from drumline.durable import Versioned
 
-PLAN_FORMAT = 1
+PLAN_FORMAT = 2
 STEPS_AT_ONCE = 16
 OPEN = "open"  # Written once, before any other file, and deleted before any other.
 CLOSING = "closing"  # The writer is about to look for rivals, and then to commit.
 VERDICT = "verdict/plan.json"
+STAGED_RECEIPT = "receipt"
+LONGEST_WAIT_S = 10.0  # For a reader, while another process is moving a write's files in.
+_WATCHED_S = 1.0
 _REFUSAL = b"null"
 _READY_REFUSAL = "refusal"  # A dead write's files may be what fills the disk.
 _WARNING = "write_parquet has not finished, so this folder may lack rows or repeat them.\n"
@@ -38,6 +42,8 @@ class CommitPlan(Struct, frozen=True):
     markers: dict[str, str]  # By staged name. They keep all readers out while the table is a mixture.
     parts: dict[str, str]  # Likewise.
     old: dict[str, str]  # Each with its `stamp_of`.
+    receipt: str = ""  # It enters once the table has only the new rows. Format 1 had none.
+    old_receipts: list[str] = []
 
     def is_in(self, table: dict[str, str]) -> bool:
         return all(name in table for name in self.parts.values())
@@ -54,6 +60,9 @@ def stamp_of(entry: Entry) -> str:
     return "" if is_part(entry.path) else str(entry.version)
 
 
+Moves = list[tuple[str, str]]  # Sources and targets.
+
+
 @dataclass(frozen=True)
 class Staging:
     files: Destination
@@ -64,12 +73,17 @@ class Staging:
         return os.path.dirname(self.path)
 
     def names(self) -> set[str]:
-        return {entry.path[len(self.path) + 1 :] for entry in self.files.entries(self.path, recursive=True)}
+        return set(self.sizes())
+
+    def sizes(self) -> dict[str, int]:
+        entries = self.files.entries(self.path, recursive=True)
+        return {entry.path[len(self.path) + 1 :]: entry.size for entry in entries}
 
     def open(self) -> None:
         self.files.make_folder(self.path)
         self.files.write(self._path_of(OPEN), b"")
         self.files.write_draft(self._path_of(_READY_REFUSAL), os.path.basename(VERDICT), _REFUSAL)
+        self.files.check_conditional_writes(self._path_of("probe"))
 
     def marker_text(self, folder: str) -> bytes:
         """Its last line leads from the marker's folder, which is relative to the table, to the plan."""
@@ -79,16 +93,34 @@ class Staging:
     def announce(self) -> None:
         self.files.write(self._path_of(CLOSING), b"")
 
-    def commit(self, plan: CommitPlan) -> bool | None:
-        """Whether the plan was carried out, by this process or another. None if later writes hide that."""
+    def commit(self, plan: CommitPlan, spread: Callable[[Moves], None] | None = None) -> bool | None:
+        """Whether the plan was carried out, by this process or another. None if nothing shows that.
+
+        `spread` may have other machines make some of the moves.
+        """
         self.files.sync(self.path)
-        if self._carry_out(verdict := self._decide(msgspec.json.encode(plan))):
+        if self._carry_out(verdict := self._decide(msgspec.json.encode(plan)), spread):
             return True
-        table = self._stamps()
-        if plan.is_in(table) and table.keys().isdisjoint(plan.markers.values()):
+        if plan.receipt in (table := self._stamps()):
             return True
+        # Two writes have one number if both found the same table, and only one of those commits.
+        own = receipt_at(f"/{plan.receipt}")
+        others = (receipt_at(f"/{name}") for name in table if "/" not in name)
+        has_rival_won = any(own and each and each.number == own.number for each in others)
         has_old_files = bool(plan.old) and plan.old.items() <= table.items()
-        return False if verdict == _REFUSAL or has_old_files else None
+        return False if verdict == _REFUSAL or has_old_files or has_rival_won else None
+
+    def is_long_under_way(self) -> bool:
+        """Whether another process is moving the files in, and will be for long. No old one has gone."""
+        verdict = self.files.read(self._path_of(VERDICT))
+        if not verdict or verdict == _REFUSAL:
+            return False
+        targets, began = set(self._decode(verdict).parts.values()), time.monotonic()
+        if (before := len(targets - self._stamps().keys())) <= STEPS_AT_ONCE:
+            return False
+        time.sleep(_WATCHED_S)
+        left = len(targets - self._stamps().keys())
+        return left < before and left / (before - left) * (time.monotonic() - began) > LONGEST_WAIT_S
 
     def settle(self) -> None:
         """Finish the write if it has committed, and otherwise stop it. Then remove the folder."""
@@ -113,31 +145,63 @@ class Staging:
     def _decide(self, proposal: bytes) -> bytes | None:
         return self.files.write_first(self._path_of(VERDICT), proposal, self._path_of(_READY_REFUSAL))
 
-    def _carry_out(self, verdict: bytes | None) -> bool:
-        """Old files go last: they may be the query's input, and a crash must not lose both versions."""
+    def _carry_out(self, verdict: bytes | None, spread: Callable[[Moves], None] | None = None) -> bool:
         # In S3 a verdict can also be stored after the folder has been removed. That one does not count.
         if not verdict or verdict == _REFUSAL or OPEN not in (staged := self.names()):
             return False
         plan, table = self._decode(verdict), self._stamps()
+        if plan.receipt not in table and not self._replace_rows(plan, staged, table, spread):
+            return False
+        self._delete(list(plan.markers.values()))
+        self._delete(plan.old_receipts)
+        return True
+
+    def _replace_rows(
+        self,
+        plan: CommitPlan,
+        staged: set[str],
+        table: dict[str, str],
+        spread: Callable[[Moves], None] | None,
+    ) -> bool:
+        """Old files go last: they may be the query's input, and a crash must not lose both versions."""
         if not plan.is_in(table) and plan.can_go_on(staged, table):
-            for moves in plan.markers, plan.parts:
-                sources = {
-                    f"{self.table}/{moves[name]}": self._path_of(name) for name in moves if name in staged
-                }
-                for_each(self.files.make_folder, folders_of(sources))
-                for_each(self.files.move, sources.values(), sources)
-                self._sync_folders_of(moves.values())
+            self._move_in(plan.markers, staged)
+            self._delete_sources(plan.markers)
+            if spread and self.files.s3:
+                spread(self._moves(plan.parts, staged, table))
+                table = self._stamps()
+            self._move_in(plan.parts, staged, table)
         if not plan.is_in(table := self._stamps()):
             if plan.can_go_on(self.names(), table):
                 raise OSError(f"some files could not be moved out of {self.path}")
             return False  # A later write has replaced them, or someone has changed the table by hand.
+        self._delete_sources(plan.parts)
         old = [name for name in plan.old if name in table]
         if any(table[name] != plan.old[name] for name in old):
             return False  # It may be a copy of the old file, or a newer one. So the markers stay.
-        for names in old, list(plan.markers.values()):
-            for_each(self.files.delete, [f"{self.table}/{name}" for name in names])
-            self._sync_folders_of(names)
+        self._delete(old)
+        if plan.receipt:
+            self._move_in({STAGED_RECEIPT: plan.receipt}, staged)
         return True
+
+    def _moves(self, names: dict[str, str], staged: set[str], table: Collection[str] = ()) -> Moves:
+        wanted = (name for name in names if name in staged and names[name] not in table)
+        return [(self._path_of(name), f"{self.table}/{names[name]}") for name in wanted]
+
+    def _move_in(self, names: dict[str, str], staged: set[str], table: Collection[str] = ()) -> None:
+        moves = dict(self._moves(names, staged, table))
+        for_each(self.files.make_folder, folders_of(moves.values()))
+        for_each(self.files.move, moves, moves.values())
+        self._sync_folders_of(names.values())
+
+    def _delete_sources(self, names: Iterable[str]) -> None:
+        """So that a paused process has nothing to copy when it wakes."""
+        if self.files.s3:
+            for_each(self.files.delete, self.files.delete_together(list(map(self._path_of, names))))
+
+    def _delete(self, names: list[str]) -> None:
+        for_each(self.files.delete, self.files.delete_together([f"{self.table}/{name}" for name in names]))
+        self._sync_folders_of(names)
 
     def _stamps(self) -> dict[str, str]:
         entries = self.files.entries(self.table, recursive=True)
@@ -145,12 +209,13 @@ class Staging:
 
     def _decode(self, verdict: bytes) -> CommitPlan:
         try:
-            if (version := msgspec.json.decode(verdict, type=Versioned).version) != PLAN_FORMAT:
+            if (version := msgspec.json.decode(verdict, type=Versioned).version) not in (1, PLAN_FORMAT):
                 raise OSError(f"{self.path} has a plan of format {version}, which this version cannot read")
             plan = msgspec.json.decode(verdict, type=CommitPlan)
         except (msgspec.DecodeError, UnicodeError) as error:
             raise OSError(f"the plan in {self.path} is damaged: {error}") from None
-        if any(".." in name.split("/") for name in [*plan.markers.values(), *plan.parts.values(), *plan.old]):
+        names = [*plan.markers.values(), *plan.parts.values(), *plan.old, plan.receipt, *plan.old_receipts]
+        if any(".." in name.split("/") for name in names):
             raise OSError(f"the plan in {self.path} names a file outside its table")
         return plan
 
@@ -161,12 +226,23 @@ class Staging:
         return f"{self.path}/{name}"
 
 
-def finish_marked(files: Destination, marker: str) -> None:
-    """Finish the write that left this marker, if its plan is still there. Before 0.5.0 there were none."""
+def staging_of(files: Destination, marker: str) -> Staging | None:
+    """That of the write which left this marker. Before 0.5.0, markers did not say."""
     way = (files.read(marker) or b"").decode(errors="replace").removeprefix(_WARNING)
-    if re.fullmatch(rf"(\.\./)*{re.escape(STAGING)}[\w-]+", way):
-        path = f"{os.path.dirname(marker)}/{way}"
-        finish_committed(files, os.path.normpath(path) if files.s3 else absolute_path(path))
+    if not re.fullmatch(rf"(\.\./)*{re.escape(STAGING)}[\w-]+", way):
+        return None
+    path = f"{os.path.dirname(marker)}/{way}"
+    return Staging(files, os.path.normpath(path) if files.s3 else absolute_path(path))
+
+
+def finish_marked(files: Destination, marker: str) -> None:
+    """Finish the write that left this marker, if its plan is still there."""
+    if staging := staging_of(files, marker):
+        finish_committed(files, staging.path)
+
+
+def is_long_under_way(files: Destination, marker: str) -> bool:
+    return bool((staging := staging_of(files, marker)) and staging.is_long_under_way())
 
 
 def finish_committed(files: Destination, staging: str) -> bool:

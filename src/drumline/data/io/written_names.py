@@ -9,7 +9,7 @@ from typing import NamedTuple
 STAGING = ".drumline-staging-"
 MARKER = "unfinished-write-"
 PART = "part-"
-MARK_DIGITS = _TAG_DIGITS = 16  # Any marks come before a tag. Before 0.5.0, tags were shorter.
+MARK_DIGITS = _TAG_DIGITS = 16  # Release 0.5.0 put marks before a tag. Before that, tags were shorter.
 _MARKER = re.compile(rf"/{MARKER}(\d+)-(\w+)\.parquet$")
 # Release 0.5.0 added the count of the write's files, and 0.6.0 the count of those in the same folder.
 _PART = re.compile(
@@ -39,6 +39,11 @@ class WriteId(NamedTuple):
 def marked_by(path: str) -> WriteId | None:
     """The write whose marker this is."""
     return WriteId(found[2], int(found[1])) if (found := _MARKER.search(path)) else None
+
+
+def written_by(path: str) -> WriteId | None:
+    """The write whose part this is."""
+    return WriteId(found["tag"], int(found["attempt"])) if (found := _PART.search(path)) else None
 
 
 def is_part(path: str) -> bool:

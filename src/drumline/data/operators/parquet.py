@@ -11,6 +11,7 @@ import polars as pl
 from drumline.data.io import parquet_keys
 from drumline.data.io.destination import Destination
 from drumline.data.io.parquet_checksums import with_checksums
+from drumline.data.io.staging import Moves, for_each
 from drumline.data.operators import codec
 from drumline.data.operators.batching import flat_map, rebatched
 from drumline.data.operators.context import Context, Frames
@@ -105,3 +106,17 @@ class ReadStaged:
         frame = pl.read_parquet(io.BytesIO(data))
         keys = parquet_keys.noted(note.encode()).values() if note else ()
         yield codec.conform(frame.hstack([key.new_from_index(0, frame.height) for key in keys]), self.schema)
+
+
+@dataclass(frozen=True)
+class MoveStaged:
+    """Puts a committed write's files in their table. It gives no rows."""
+
+    destination: Destination
+
+    def __call__(self, context: Context, moves: Moves) -> Frames:
+        try:
+            for_each(self.destination.move, *zip(*moves, strict=True))
+        except OSError as error:
+            raise Error(f"write_parquet: {error}") from None
+        yield from ()

@@ -32,7 +32,6 @@ from drumline.data.reruns.description import (
     times_follow,
 )
 from drumline.data.reruns.listings import FixedFiles
-from drumline.data.reruns.write_history import write_history_of
 from drumline.runtime.reruns.draws import drawn_in, inherit
 from drumline.runtime.reruns.job_log import MAX_CONTENT_BYTES, JobLog, is_main_thread, job_log_of
 from drumline.runtime.serialization import dumps
@@ -159,9 +158,7 @@ def settled(session: Session, plan: Plan) -> Plan:
     """The plan that a query runs. Blocks in a submitted program, since it lists the files."""
     if not (log := job_log_of(session)).is_kept:
         return plan
-    plan = queries_of(log).settle(plan)
-    write_history_of(log).check_read(walk(plan))
-    return plan
+    return queries_of(log).settle(plan)
 
 
 def with_fixed_files(plan: Plan) -> Plan:

@@ -3,6 +3,7 @@
 import functools
 import hashlib
 import os
+import zlib
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from typing import NamedTuple
@@ -17,8 +18,12 @@ member_place: Callable[[], tuple[int, ...]] | None = None  # Set in a gang's mem
 
 
 def place_of(call: TaskSpec) -> tuple[int, ...]:
-    """If a running call stems from a gang: the generation, and then where the training function is."""
+    """If a running call stems from a gang: the generation, copy, `run_digest`, rank and place in the code."""
     return member_place() if member_place else call.place
+
+
+def run_digest(run: str) -> int:
+    return zlib.crc32(run.encode())
 
 
 @functools.cache
@@ -38,6 +43,7 @@ class Recalled(NamedTuple):
     present: list[bytes]
     had_finished: bool = False
     had_raised: bool = False
+    runs: tuple[tuple[int, int], ...] = ()  # The call and its ancestors, each with the number of its run.
 
 
 class Run(NamedTuple):
@@ -59,7 +65,11 @@ class Run(NamedTuple):
     def recall(self, even_if_first: bool = False) -> Recalled:
         runs = list(self.with_ancestors())
         found = Recalled(
-            [], [], any(run.is_rebuild for run in runs), all(run.follows_only_errors for run in runs)
+            [],
+            [],
+            any(run.is_rebuild for run in runs),
+            all(run.follows_only_errors for run in runs),
+            tuple((run.call, run.number) for run in runs),
         )
         repeated = {run.call: run.number for run in runs if run.number > 1}
         for author, note in self.notes if repeated or even_if_first else ():

@@ -9,10 +9,10 @@ from dataclasses import replace
 from msgspec import structs
 
 from drumline.data.reruns import side_files
-from drumline.data.reruns.description import have_functions, nodes_of
+from drumline.data.reruns.answers import check_read
+from drumline.data.reruns.description import have_functions
 from drumline.data.reruns.later_rounds import doubt_about, later_rounds
 from drumline.data.reruns.queries import QueriesNote, queries_of
-from drumline.data.reruns.write_history import write_history_of
 from drumline.errors import Error, GangFailedError, ResumeError, TaskError
 from drumline.protocol.backup_messages import AwaitBackup
 from drumline.protocol.call_messages import RUN_ID
@@ -103,7 +103,6 @@ class _Call:
         self._log, self._name, self._queries = log, spec.name, queries_of(log)
         self._matcher = Matcher(log, fn, spec)
         self._evidence = self._matcher.evidence
-        write_history_of(log).check_read(nodes_of(self._matcher.present.spec.plans.values()))
         self._reason = ""  # Why it does not go on with the run that has its name.
         self._replaces: int | None = None
 
@@ -227,11 +226,7 @@ class _Call:
             )
         if path := evidence.result_in_input(name):
             raise own_result_error(path)
-        if folder := write_history_of(log).misread_folder:
-            raise ResumeError(
-                f"the program was started again, and has read {folder} above the write that had replaced it. "
-                "Its call to train now differs. Put that query in a call of dl.once"
-            )
+        check_read(log.session, present.spec.plans.values())
         if is_main_thread():
             loads_of(log).check_new_run(name, present.note)
         reason = self._reason or (evidence.changed_file and f"{evidence.changed_file} has changed")

@@ -1,0 +1,62 @@
+"""The empty file that each write leaves in its folder, which proves that the write was made.
+
+It says everything in its name, since Polars reads any file in a folder that has bytes.
+"""
+
+import re
+from collections import defaultdict
+from collections.abc import Collection, Iterable
+from posixpath import dirname
+from typing import NamedTuple
+
+from drumline.data.io.storage import File
+from drumline.data.io.written_names import WriteId, marked_by, written_by
+
+RECEIPT = ".drumline-receipt-"
+KEPT_RECEIPTS = 32  # The newest of a folder. A job also keeps all its own while it writes there.
+LATEST_LANDING_NS = 3600 * 10**9  # A file that comes later than this was put there on purpose.
+_NAME = re.compile(rf"(.*)/{re.escape(RECEIPT)}(\d+)-(\d+)-(\d+)-(\w+)")
+
+
+class Receipt(NamedTuple):
+    number: int  # Higher than that of each earlier write to the folder, to its table and to its partitions.
+    folder: str
+    size: int  # Of the write's files together.
+    write: WriteId
+
+    @property
+    def name(self) -> str:
+        return f"{RECEIPT}{self.number:06}-{self.size}-{self.write.attempt}-{self.write.tag}"
+
+
+def receipt_at(path: str) -> Receipt | None:
+    found = _NAME.fullmatch(path)
+    return found and Receipt(int(found[2]), found[1], int(found[3]), WriteId(found[5], int(found[4])))
+
+
+def is_within(path: str, folder: str) -> bool:
+    return f"{path}/".startswith(f"{folder}/")
+
+
+def strays(files: Iterable[File], receipts: Collection[File]) -> set[str]:
+    """What S3 has copied after its write was over: a marker, or a part that a later write has replaced.
+
+    A client that hears nothing repeats its request, and nothing cancels the first.
+    """
+    known = {each.write: (each, file.modified_ns) for file in receipts if (each := receipt_at(file.path))}
+    newest = defaultdict[str, int](int)
+    for each, _ in known.values():
+        newest[each.folder] = max(newest[each.folder], each.number)
+
+    def is_stray(file: File) -> bool:
+        if (write := marked_by(file.path) or written_by(file.path)) not in known:
+            return False
+        assert write
+        (own, made_ns), folder = known[write], dirname(file.path)
+        if marked_by(file.path):
+            return True
+        while "/" in folder and newest.get(folder, 0) <= own.number:
+            folder = dirname(folder)
+        return "/" in folder and file.modified_ns < made_ns + LATEST_LANDING_NS
+
+    return {file.path for file in files if is_stray(file)} if known else set()

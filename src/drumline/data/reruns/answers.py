@@ -1,0 +1,52 @@
+"""A query that runs again above a write which has replaced its rows gets the answer that it first got."""
+
+import pickle
+from collections.abc import Callable, Iterable
+from typing import TypeVar
+
+import polars as pl
+
+from drumline.data.logical.pinning import Pinned
+from drumline.data.logical.plan import Plan
+from drumline.data.reruns.callers import current_caller, listings_of, reads_of
+from drumline.data.reruns.description import describe, digest_of, fixed_sources, nodes_of, request_form
+from drumline.data.reruns.ledger import LARGEST_ANSWER_BYTES, Ledger, ask
+from drumline.runtime.context import in_worker
+from drumline.runtime.reruns.job_log import job_log_of
+from drumline.runtime.session import Session
+
+T = TypeVar("T")
+
+
+def answer(session: Session, pinned: Pinned, action: object, run: Callable[[], T]) -> T:
+    """`action` tells the queries of one plan apart. A result other than a number or a frame is not kept."""
+    if not in_worker() and not job_log_of(session).is_kept:
+        return run()
+    reads = reads_of(file for _, files in listings_of(pinned) for file in files)
+    if not reads.folders:
+        return run()
+    described = describe(request_form(pinned.plan))
+    # Exact times are readings of the clock. Round ones, such as dates, tell queries apart.
+    dates = [each.text for each in described.readings if each.seconds % 60 == 0]
+    caller, question = current_caller(), digest_of([action, described.digest, dates])
+    if (kept := ask(session, Ledger.recorded_answer, caller, question, reads)) is not None:
+        result: T = pickle.loads(kept)
+    else:
+        kept = _pickled(result := run())
+    ask(session, Ledger.record_answer, caller, question, reads, kept)
+    return result
+
+
+def check_read(session: Session, plans: Iterable[Plan]) -> None:
+    """For a run's input, whose files are fixed."""
+    files = (file for source in fixed_sources(nodes_of(plans)) for file in source.files())
+    ask(session, Ledger.check_read, current_caller(), reads_of(files))
+
+
+def _pickled(result: object) -> bytes | None:
+    if isinstance(result, pl.DataFrame):
+        if result.estimated_size() > LARGEST_ANSWER_BYTES or pl.Object in result.dtypes:
+            return None
+    elif not isinstance(result, int):
+        return None
+    return pickled if len(pickled := pickle.dumps(result)) <= 2 * LARGEST_ANSWER_BYTES else None

@@ -1,0 +1,86 @@
+"""Who is making a write or a query, where in the program that is, and what the plan reads."""
+
+import os
+import pickle
+import sys
+import traceback
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from drumline.data.io.files import FileSource
+from drumline.data.io.listing import decode_pins
+from drumline.data.io.s3_client import SCHEME
+from drumline.data.io.storage import File
+from drumline.data.io.written_names import tag_in
+from drumline.data.logical.lowered import Materialized
+from drumline.data.logical.pinning import Pinned
+from drumline.data.reruns.description import digest_of, nodes_of
+from drumline.data.reruns.rounds import Round, current_round
+from drumline.data.reruns.write_rules import Step
+from drumline.runtime.context import in_worker
+from drumline.runtime.ownership import is_users
+from drumline.runtime.tasks import runner
+from drumline.runtime.tasks.client import worker_client
+from drumline.runtime.tasks.messages import NoteForReruns
+from drumline.runtime.tasks.notes import Recalled, current_keys, place_of
+
+Listings = list[tuple[FileSource, list[File]]]
+
+
+class Caller(NamedTuple):
+    # Each call, rank and gang from which it stems, with the number of its run. The program has none.
+    lineage: tuple[tuple[object, int], ...]
+    keys: tuple[str, ...]  # Of `once`, in the program.
+    scope: str  # Stands for them in a worker.
+    step: Step | None
+    round: Round
+    lines: str
+    is_rebuild: bool = False  # A task that had finished, and whose result was lost.
+    had_raised: bool = False  # A task that is retried for an exception.
+
+    @property
+    def root(self) -> object:
+        """The program's call from which it stems."""
+        return self.lineage[-1][0] if self.lineage else None
+
+    def replaces(self, other: "Caller") -> bool:
+        theirs = dict(other.lineage)
+        return any(theirs.get(key, number) != number for key, number in self.lineage)
+
+
+class Reads(NamedTuple):
+    folders: set[str]  # Without links.
+    tags: set[str]  # Of the writes that left the files.
+
+
+def current_caller() -> Caller:
+    frames = traceback.walk_stack(sys._getframe())
+    users = [(f.f_code.co_name, line) for f, line in frames if is_users(f.f_globals.get("__name__"))]
+    round, lines = current_round(), digest_of(users)[:16]
+    if not in_worker() or not (call := runner.running):
+        return Caller((), current_keys.get(), "", None, round, lines)
+    [answer] = worker_client().ask(NoteForReruns(0, call.id, b"", ""))
+    assert answer
+    recalled: Recalled = pickle.loads(answer.data)
+    lineage: list[tuple[object, int]] = [each for each in recalled.runs if each[0] >= 0] or [(call.id, 0)]
+    if place := place_of(call):
+        generation, copy, *step = place
+        lineage += [(tuple(step[:2]), copy), ((step[0],), generation)]
+        return Caller(tuple(lineage), (), call.scope, Step(*step), round, lines)
+    round = Round(digest_of([round.values, call.function, call.arguments]), round.is_named and not call.needs)
+    had_raised = recalled.had_raised and any(number > 1 for _, number in lineage)
+    return Caller(tuple(lineage), (), call.scope, None, round, lines, recalled.had_finished, had_raised)
+
+
+def listings_of(pinned: Pinned) -> Listings:
+    """With those that its materialized rows were made from."""
+    origins = (node.result.query.pinned for node in nodes_of([pinned.plan]) if isinstance(node, Materialized))
+    pins = (each for query in (pinned, *origins) for each in query.pins.items())
+    return [(source, decode_pins(pin)) for source, pin in pins if isinstance(source, FileSource)]
+
+
+def reads_of(files: Iterable[File]) -> Reads:
+    paths = [file.path for file in files if file.path.endswith(".parquet")]
+    folders = set(map(os.path.dirname, paths))
+    real = {each if each.startswith(SCHEME) else os.path.realpath(each) for each in folders}
+    return Reads(real, set(map(tag_in, paths)))

@@ -1,0 +1,217 @@
+"""Whether a `write_parquet` call is one that has been made. No I/O. docs/reruns.md has the contract."""
+
+from collections.abc import Callable
+from typing import Literal, NamedTuple
+
+from msgspec import Struct
+
+from drumline.data.io.receipts import is_within
+from drumline.data.reruns.clock_readings import Interval, Reading
+from drumline.data.reruns.description import times_follow
+from drumline.data.reruns.rounds import Round
+from drumline.errors import ResumeError
+
+# A rewrite reads its own folder. A compaction does too, but a second one would change no row.
+Kind = Literal["plain", "rewrite", "compaction"]
+
+
+class Step(Struct, frozen=True, array_like=True):
+    """Where a gang's member is."""
+
+    run: int  # A digest of its id.
+    rank: int
+    step: int  # -1 in set-up.
+    epoch: int
+    is_in_batch: int
+
+
+class Place(Struct, frozen=True, array_like=True):
+    """Where the program is."""
+
+    keys: tuple[str, ...]  # Of `once`.
+    step: Step | None
+    round: Round  # Of its loops. In a task, the task's function and arguments count too.
+    lines: str  # A digest of the user's calls that are under way.
+
+
+class WriteNote(Struct, frozen=True, tag="write 2"):
+    """What a write is, stored before it begins. Only its receipt shows that it was made."""
+
+    folder: str
+    tag: str
+    kind: Kind
+    place: Place
+    query: str  # A digest of its plan, apart from times and rows in memory.
+    readings: list[Reading]
+    interval: Interval
+    rows: str  # A digest of its rows from memory, in any order, or "".
+    other_files: str  # A digest of the list of its input files, apart from its own folder's, or "".
+    inputs: tuple[str, str]  # Its `input_digests`.
+    order: str  # A digest of its rows from memory in their order, and of its refs.
+    has_functions: bool
+    replaces_rows: bool
+    is_programs: bool  # No worker made it.
+    keys: tuple[str, ...] = ()  # As in its place, for `once`.
+    starts_over: bool = False  # Once it is made, the folder's earlier receipts no longer count.
+    finished: bool = False
+    uses: bytes = b""  # What its functions used, once it has finished.
+
+
+class Earlier(NamedTuple):
+    """One of the job's writes."""
+
+    number: int  # Its index in the job's log.
+    note: WriteNote
+    is_ahead: bool  # A lost attempt, task or gang made it, and the caller has not come to it again.
+    is_in_this_attempt: bool = False  # Another call of this attempt has made it, or come to it.
+    is_whole: bool = False  # Its files are there.
+    is_kept_by_once: bool = False  # It will not be made again.
+
+
+class Situation(NamedTuple):
+    history: list[Earlier]  # Those that have a receipt, oldest first.
+    last_foreign: int  # How many of them came before the last write of another job.
+    is_intact: bool  # The files of the folder's last write are as it left them.
+    has_rows: bool
+    inputs_ahead: list[Earlier]  # Those that are ahead, and wrote files that the new one reads.
+    may_be_fed_back: bool  # Its rows from memory may have been read from the folder.
+    is_on_course: Callable[[Earlier], bool]  # Since that write there has been no retry, and no new run.
+    are_functions_same: Callable[[Earlier], bool]  # Nothing that they used has changed.
+
+
+def same_write(new: WriteNote, now: Situation) -> Earlier | None:
+    """The write that the new one repeats. Raises `ResumeError` if that cannot be known."""
+    starts = (at for at, each in enumerate(now.history) if _starts_over(each, new) and not each.is_ahead)
+    since = now.history[max(starts, default=-1) + 1 :]
+    here = [each for each in since if (each.note.folder, each.note.keys) == (new.folder, new.keys)]
+    ahead = [each for each in here if each.is_ahead]
+    alike = [each for each in ahead if _is_same_call(each.note, new)]
+    if new.kind == "compaction":
+        is_done = now.is_intact and bool(now.inputs_ahead)
+        return next((each for each in alike if is_done and each.note.place.round == new.place.round), None)
+    if new.kind == "plain":
+        return _same_plain_write(new, now, ahead, alike)
+    if found := _same_rewrite(new, now, alike):
+        if not now.is_intact:
+            raise ResumeError(
+                f"write_parquet: this job has already changed the rows of {new.folder} in place, and its "
+                "files have been changed by other means since. They may hold that result, or new input. "
+                "Nothing was written. If they are new input, delete the whole folder before you fill it"
+            )
+        return found
+    if not new.place.step and any(each.is_in_this_attempt and _is_equal(each.note, new) for each in here):
+        raise ResumeError(
+            f"write_parquet: this job has made the same write over its own input in {new.folder} before, and "
+            f"after a lost machine the two could not be told apart. Nothing was written. {_GIVE_KEYS}"
+        )
+    doubts = [each for each in ahead if each.note.kind == "rewrite" or _has_same_new_rows(each.note, new)]
+    if doubts := [each for each in doubts if not is_same_run(each.note.place, new.place)]:
+        _check_skipped(new, now, doubts)
+    return None
+
+
+_GIVE_KEYS = (
+    'Give each such write a key, as in dl.once(f"clean {day}", lambda: rows.write_parquet(...)), around the '
+    "task if one writes. Or write to a folder that the rows do not come from"
+)
+
+
+def is_same_run(one: Place, other: Place) -> bool:
+    return bool(one.step and other.step and one.step.run == other.step.run)
+
+
+def _same_rewrite(new: WriteNote, now: Situation, alike: list[Earlier]) -> Earlier | None:
+    equal = (each for each in alike if _is_equal(each.note, new) or _has_only_moved_in_time(each.note, new))
+    found = next((each for each in equal if now.is_on_course(each) or now.are_functions_same(each)), None)
+    return found or next((each for each in alike if _stands(each, new, now)), None)
+
+
+def _same_plain_write(
+    new: WriteNote, now: Situation, ahead: list[Earlier], alike: list[Earlier]
+) -> Earlier | None:
+    for each in alike:
+        old = each.note
+        is_same_round = old.place.round == new.place.round
+        if old.rows != new.rows or (
+            old.has_functions and not (is_same_round and now.are_functions_same(each))
+        ):
+            continue
+        is_equal = _is_equal(old, new) and old.inputs == new.inputs
+        if is_equal and (old.order == new.order or now.is_on_course(each)) and _is_in_folder(each, now):
+            return each
+        is_input_gone = any(other.number > each.number for other in now.inputs_ahead)
+        if is_input_gone and is_same_round and times_follow(old, new, may_be_rounded=False) and now.has_rows:
+            return each
+    from_memory = [each for each in ahead if each.note.rows and each.note.place.step == new.place.step]
+    if not new.rows or not from_memory or any(each.note.rows == new.rows for each in from_memory):
+        return None
+    if not now.may_be_fed_back:
+        return None
+    if now.is_intact and (found := next((each for each in alike if _stands(each, new, now)), None)):
+        return found
+    # Tasks with other arguments are other writes.
+    if new.is_programs or any(each.note.place.round == new.place.round for each in from_memory):
+        _check_skipped(new, now, from_memory)
+    return None
+
+
+def _check_skipped(new: WriteNote, now: Situation, doubts: list[Earlier]) -> None:
+    """Refuse unless these are other rounds of a loop, which the program has skipped by its own marks."""
+    rounds = [note.place.round for note in (new, *(each.note for each in doubts))]
+    is_new_round = all(each.note.place.round != new.place.round for each in now.history)
+    is_same_loop = all(each.note.query == new.query or now.is_on_course(each) for each in doubts)
+    if new.is_programs and is_new_round and is_same_loop and all(e.values and e.is_named for e in rounds):
+        return
+    raise ResumeError(
+        f"write_parquet: this code is running again, and its earlier write to {new.folder} has already "
+        "replaced what may be its input. This one differs, so it may be a second application or a new write. "
+        f"Nothing was written. {_GIVE_KEYS}. To go on now, put back the rows that the job began with, in a "
+        "new folder of that name"
+    )
+
+
+def _is_same_call(old: WriteNote, new: WriteNote) -> bool:
+    """The write that began a table comes back as one that appends, if the program asks whether it exists."""
+    if old.place.step != new.place.step:
+        return False
+    has_begun_it = old.kind == "plain" and new.kind == "rewrite" and old.place.lines == new.place.lines
+    return old.query == new.query or (has_begun_it and (bool(new.place.step) or _has_same_new_rows(old, new)))
+
+
+def _has_same_new_rows(old: WriteNote, new: WriteNote) -> bool:
+    return bool(new.rows or new.other_files) and (old.rows, old.other_files) == (new.rows, new.other_files)
+
+
+def _is_equal(old: WriteNote, new: WriteNote) -> bool:
+    return _apart_from_times(old) == _apart_from_times(new) and old.readings == new.readings
+
+
+def _has_only_moved_in_time(old: WriteNote, new: WriteNote) -> bool:
+    is_alike = _apart_from_times(old) == _apart_from_times(new) and old.place.round == new.place.round
+    return is_alike and times_follow(old, new, may_be_rounded=False)
+
+
+def _apart_from_times(note: WriteNote) -> tuple[str, ...]:
+    return note.query, note.rows, note.other_files
+
+
+def _stands(earlier: Earlier, new: WriteNote, now: Situation) -> bool:
+    """Whether unchanged code has come to the same place, so that other rows can only be a repeat's."""
+    if new.place.step:
+        return True
+    return earlier.note.place == new.place and new.place.round.is_named and now.is_on_course(earlier)
+
+
+def _starts_over(earlier: Earlier, new: WriteNote) -> bool:
+    return earlier.note.starts_over and is_within(new.folder, earlier.note.folder)
+
+
+def _is_in_folder(earlier: Earlier, now: Situation) -> bool:
+    """Whether the folder has its rows, or what the job's later writes have made of them."""
+    if earlier.is_whole:
+        return True
+    later = now.history[(at := now.history.index(earlier)) + 1 :]
+    if not later or not now.is_intact or at < now.last_foreign:
+        return False
+    is_replaced = any(_starts_over(each, earlier.note) for each in later)
+    return not is_replaced or any(each.is_kept_by_once for each in later)

@@ -1,0 +1,158 @@
+"""Each write leaves a receipt, which other libraries pass over, and by which S3's late copies are known."""
+
+import itertools
+import shutil
+import threading
+import time
+from pathlib import Path
+from types import SimpleNamespace
+
+import duckdb
+import pandas as pd
+import polars as pl
+import pyarrow.dataset
+import pytest
+
+import drumline as dl
+from drumline.data import publish
+from drumline.data.io import receipts, staging
+from drumline.data.io.destination import Destination
+from drumline.data.io.storage import File
+from drumline.data.io.written_names import WriteId
+from tests.data.test_commits import Table
+
+pytestmark = pytest.mark.usefixtures("only_loopback", "connected")
+
+
+@pytest.fixture
+def in_s3(s3_store):
+    class Table:
+        def write(self, rows, below="", **options):
+            rows.write_parquet(f"s3://b/t{below}", storage_options=s3_store.options(), **options)
+
+        def ids(self, below=""):
+            rows = dl.read_parquet(f"s3://b/t{below}", storage_options=s3_store.options())
+            return sorted(rows.collect()["id"])
+
+        def parts(self):
+            return {key: data for key, data in s3_store.objects.items() if "/part-" in key}
+
+    return Table()
+
+
+@pytest.mark.parametrize("keys", [None, "day"])
+def test_other_libraries_read_a_table_with_receipts(tmp_path, keys):
+    for rows in 9, 6:
+        dl.range(rows, 2).with_columns(day=pl.col("id") % 2).write_parquet(
+            tmp_path, partition_by=keys, overwrite=True
+        )
+    assert len(list(tmp_path.glob(f"{receipts.RECEIPT}*"))) == 2
+    assert pl.read_parquet(tmp_path).height == len(pd.read_parquet(tmp_path)) == 6
+    assert pyarrow.dataset.dataset(tmp_path, partitioning="hive").count_rows() == 6
+    for source in tmp_path, tmp_path / "**/*.parquet":
+        assert duckdb.sql(f"select count(*) from read_parquet('{source}')").fetchone() == (6,)
+
+
+def test_a_folder_with_only_receipts_is_empty_and_keeps_only_the_newest(tmp_path):
+    for _ in range(receipts.KEPT_RECEIPTS + 2):
+        dl.range(1).write_parquet(tmp_path)
+        next(tmp_path.glob("*.parquet")).unlink()
+    numbers = sorted(receipts.receipt_at(str(path)).number for path in tmp_path.iterdir())
+    assert numbers == list(range(3, receipts.KEPT_RECEIPTS + 3))
+
+
+@pytest.mark.parametrize("blocks", [1, 3])
+@pytest.mark.parametrize("first, second", [("", ""), ("/day=1", ""), ("", "/day=1")])
+def test_a_part_that_lands_after_the_next_write_is_not_read(s3_store, in_s3, blocks, first, second):
+    def write(rows, below):
+        rows, keys = (rows, None) if below else (rows.with_columns(day=1), "day")
+        in_s3.write(rows, below, partition_by=keys, overwrite=True)
+
+    write(dl.range(6, blocks), first)
+    late = dict(itertools.islice(in_s3.parts().items(), 1))
+    write(dl.range(2).select(pl.col("id") + 10), second)
+    s3_store.objects |= late
+    assert in_s3.ids() == in_s3.ids("/day=1") == in_s3.ids("/*/part-*.parquet") == [10, 11]
+    write(dl.range(1), "")
+    assert len(in_s3.parts()) == 1
+
+
+def test_a_marker_that_lands_after_its_write_shuts_nothing(s3_store, in_s3):
+    late = {}
+    s3_store.refuse = lambda _: late.update({k: v for k, v in [*s3_store.objects.items()] if "/unfin" in k})
+    in_s3.write(dl.range(3))
+    s3_store.refuse = lambda _: None
+    s3_store.objects |= late
+    assert late and in_s3.ids() == [0, 1, 2]
+
+
+def test_files_that_were_put_back_on_purpose_are_no_strays():
+    old, new = (receipts.Receipt(number, "s3://b/t", 1, WriteId(f"a{number}", 0)) for number in (1, 2))
+    stored = [File(f"s3://b/t/{each.name}", 0, 0) for each in (old, new)]
+    path = f"s3://b/t/day=1/{old.write.part(0, 1, 1)}"
+    assert receipts.strays([File(path, 1, 60 * 10**9)], stored) == {path}
+    assert not receipts.strays([File(path, 1, receipts.LATEST_LANDING_NS)], stored)
+
+
+def test_a_store_that_ignores_conditions_is_refused(s3_store, in_s3):
+    s3_store.is_conditional = False
+    with pytest.raises(dl.Error, match="If-None-Match"):
+        in_s3.write(dl.range(3))
+    assert not s3_store.objects
+
+
+def test_executors_copy_a_large_writes_files_and_old_ones_go_together(s3_store, in_s3, monkeypatch):
+    monkeypatch.setattr(publish, "MOVES_A_TASK", 10)
+    moved, move = [], Destination.move
+    monkeypatch.setattr(Destination, "move", lambda *given: (moved.append(given[-1]), move(*given)))
+    for _ in range(2):
+        s3_store.requests.clear()
+        in_s3.write(dl.range(40, 40), overwrite=True)
+    assert in_s3.ids() == list(range(40)) and len(in_s3.parts()) == 40
+    assert moved and not any("/part-" in target for target in moved)
+    assert sum(each.action == "DELETE" for each in s3_store.requests) < 20
+
+
+def test_old_files_are_deleted_singly_if_the_store_will_not_delete_many(s3_store, in_s3):
+    in_s3.write(dl.range(20, 20))
+    s3_store.refuse = lambda request: (403, "AccessDenied") if request.signer is None else None
+    in_s3.write(dl.range(1), overwrite=True)
+    assert len(in_s3.parts()) == 1
+
+
+def test_a_reader_gets_the_old_rows_during_a_long_commit(s3_store, in_s3, monkeypatch):
+    in_s3.write(dl.range(2))
+    turns, has_begun, move = threading.Semaphore(0), threading.Event(), Destination.move
+
+    def move_in_turn(*given):
+        if "/part-" in given[-1]:
+            has_begun.set()
+            turns.acquire()
+        move(*given)
+
+    def let_one_in(seconds):
+        before = len(in_s3.parts())
+        turns.release()
+        while len(in_s3.parts()) == before:
+            time.sleep(0.01)
+
+    monkeypatch.setattr(Destination, "move", move_in_turn)
+    monkeypatch.setattr(staging, "time", SimpleNamespace(sleep=let_one_in, monotonic=time.monotonic))
+    monkeypatch.setattr(staging, "LONGEST_WAIT_S", 0)
+    writer = threading.Thread(target=in_s3.write, args=[dl.range(60, 60)], kwargs={"overwrite": True})
+    writer.start()
+    try:
+        assert has_begun.wait(60) and in_s3.ids() == [0, 1]
+    finally:
+        turns.release(100)
+        writer.join()
+    assert in_s3.ids() == list(range(60))
+
+
+def test_a_commit_of_format_2_is_completed(tmp_path):
+    shutil.unpack_archive(Path(__file__).parents[1] / "formats/commit-2.tar.gz", tmp_path)
+    table = Table(str(tmp_path / "table"), {})
+    assert table.read() == ["b0"] * 2 and not table.folder.stagings()
+    table.folder.look()
+    assert [(each.number, each.write.tag) for each in table.folder.receipts] == [(1, "a0"), (2, "b0")]
+    assert table.folder.whole_writes() == {"b0"}
