@@ -50,7 +50,7 @@ def test_other_libraries_read_a_table_with_receipts(tmp_path, keys):
     assert pl.read_parquet(tmp_path).height == len(pd.read_parquet(tmp_path)) == 6
     assert pyarrow.dataset.dataset(tmp_path, partitioning="hive").count_rows() == 6
     for source in tmp_path, tmp_path / "**/*.parquet":
-        assert duckdb.sql(f"select count(*) from read_parquet('{source}')").fetchone() == (6,)
+        assert duckdb.sql(f"select count(*) from read_parquet('{source}')").fetchall() == [(6,)]
 
 
 def test_a_folder_with_only_receipts_is_empty_and_keeps_only_the_newest(tmp_path):

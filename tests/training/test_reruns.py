@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.training.restarting import answer_of
+from tests.training.restarting import PRELUDE, answer_of
 
 
 def test_calls_in_another_order_and_thread_get_their_own_results(cluster):
@@ -335,25 +335,31 @@ IN_PLACE = {
 }
 
 
-@pytest.mark.parametrize("kind", IN_PLACE)
+@pytest.mark.parametrize("kind", ["collected", "two folders"])
 @pytest.mark.parametrize("first", ["data.exists() or ", ""], ids=["skipped", "repeated"])
-def test_rounds_in_place_that_the_program_skips_are_right_or_refused_at_once(cluster, kind, first):
+def test_rounds_in_place_that_the_program_skips_are_made_once(cluster, kind, first):
     program = f"""
 data = top / "data"
 {first}dl.range(2).write_parquet(data, overwrite=True)
-try:
-    for day in pending():
-        {IN_PLACE[kind]}
-        finish(day)
-except dl.ResumeError as error:
-    sys.exit(answer(again, str(error)))
+for day in pending():
+    {IN_PLACE[kind]}
+    finish(day)
 answer(*dl.read_parquet(data).collect()["id"])
 """
-    answer = answer_of(cluster, SETTINGS + program)
-    if kind in ("scanned", "materialized"):  # Its rounds are equal, so not even a run without faults ends.
-        assert not answer[0] and "dl.once" in answer[1]
-    else:
-        assert answer == [0, 8]
+    assert answer_of(cluster, SETTINGS + program) == [0, 8]
+
+
+@pytest.mark.parametrize("kind", ["scanned", "materialized"])
+def test_equal_rounds_in_place_are_refused_in_the_first_attempt(cluster, kind):
+    program = f"""
+dl.range(2).write_parquet(data := top / "data", overwrite=True)
+for day in pending():
+    {IN_PLACE[kind]}
+    finish(day)
+"""
+    job = cluster.cli("submit", cluster.write(PRELUDE + SETTINGS + program), "--", cluster.work, check=False)
+    assert "made the same write over its own input" in job.output and "started again" not in job.output
+    assert pl.read_parquet(cluster.work / "data")["id"].sum() == 2
 
 
 @pytest.mark.parametrize("days", ["pending()", "(1, 2, 3)"], ids=["skipping", "from the top"])

@@ -30,6 +30,7 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 MOST_ANSWERS = 1000  # The newest are kept, of those whose rows no write has replaced yet.
+MOST_SOURCES = 10_000  # So that a note has room.
 LARGEST_ANSWER_BYTES = 128 << 10
 
 
@@ -94,9 +95,12 @@ class Ledger:
                 self._note_early_reads(caller, [] if note.kind == "compaction" else now.inputs_ahead)
                 has_lost_steps = any(e.is_ahead and is_same_run(e.note.place, place) for e in now.history)
                 starts_over = note.kind == "plain" or (note.kind == "rewrite" and has_lost_steps)
+                sources = sorted(self.own_tags(reads.tags))[:MOST_SOURCES]
                 lost = [each.note.tag for each in self._in(note.folder, caller) if each.is_ahead]
                 verdict = Verdict(False, lost, [each.note.tag for each in now.history])
-                self._add(self._log.new_index(), note := replace(note, starts_over=starts_over))
+                self._add(
+                    self._log.new_index(), note := replace(note, starts_over=starts_over, sources=sources)
+                )
                 self._callers[note.tag], self._makers[note.tag] = caller, caller.lineage
                 self._answers[note.tag] = self._take_answers(note.folder)
             self._verdicts[note.tag] = verdict
@@ -149,7 +153,16 @@ class Ledger:
             may_be_fed_back and state.has_rows,
             is_on_course,
             are_functions_same,
+            self._stems_from,
         )
+
+    def _stems_from(self, write: Earlier, source: Earlier) -> bool:
+        pending, seen = [write.note.tag], set()
+        while pending:
+            if (tag := pending.pop()) not in seen:
+                seen.add(tag)
+                pending += self._notes[tag][1].sources
+        return source.note.tag in seen
 
     def _is_needed(self, earlier: Earlier) -> bool:
         """Whether the program is on its way back to a run that began after that write, and has not ended."""

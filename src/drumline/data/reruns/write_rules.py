@@ -52,6 +52,7 @@ class WriteNote(Struct, frozen=True, tag="write 2"):
     replaces_rows: bool
     is_programs: bool  # No worker made it.
     keys: tuple[str, ...] = ()  # As in its place, for `once`.
+    sources: list[str] = []  # The tags of the job's writes whose files it reads.
     starts_over: bool = False  # Once it is made, the folder's earlier receipts no longer count.
     finished: bool = False
     uses: bytes = b""  # What its functions used, once it has finished.
@@ -77,6 +78,7 @@ class Situation(NamedTuple):
     may_be_fed_back: bool  # Its rows from memory may have been read from the folder.
     is_on_course: Callable[[Earlier], bool]  # Since that write there has been no retry, and no new run.
     are_functions_same: Callable[[Earlier], bool]  # Nothing that they used has changed.
+    stems_from: Callable[[Earlier, Earlier], bool]  # The first's rows come from the second's, by any way.
 
 
 def same_write(new: WriteNote, now: Situation) -> Earlier | None:
@@ -213,5 +215,11 @@ def _is_in_folder(earlier: Earlier, now: Situation) -> bool:
     later = now.history[(at := now.history.index(earlier)) + 1 :]
     if not later or not now.is_intact or at < now.last_foreign:
         return False
-    is_replaced = any(_starts_over(each, earlier.note) for each in later)
-    return not is_replaced or any(each.is_kept_by_once for each in later)
+    old = earlier.note
+
+    def replaces_it(other: Earlier) -> bool:
+        """Rows from memory may have been read from it, unless they are the same call's next round."""
+        may_be_its = other.note.rows and other.note.place.lines != old.place.lines
+        return _starts_over(other, old) and not may_be_its and not now.stems_from(other, earlier)
+
+    return not any(map(replaces_it, later)) or any(each.is_kept_by_once for each in later)
