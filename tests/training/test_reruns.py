@@ -1,5 +1,6 @@
 """A submitted program that is started again gets each call's own result, and repeats no finished work."""
 
+import polars as pl
 import pytest
 
 from tests.training.restarting import PRELUDE, answer_of

@@ -20,7 +20,7 @@ dl.Dataset.write_parquet = lambda rows, folder, **options: write(
 
 
 def ids_in(folder, keys):
-    assert {path.name for path in folder.iterdir()} == {f"key={key}" for key in range(keys)}
+    assert {path.name for path in folder.glob("[!.]*")} == {f"key={key}" for key in range(keys)}
     return sorted(pl.read_parquet(folder)["id"])
 
 

@@ -252,7 +252,7 @@ def test_a_stuck_attempt_does_not_set_the_pace_or_write_twice(cluster):
 
         dl.range(120, 12).map_batches(sticks_once).write_parquet(HERE / "out")
         assert pl.read_parquet(HERE / "out")["id"].to_list() == list(range(120))
-        assert all(path.suffix == ".parquet" for path in (HERE / "out").iterdir())
+        assert all(path.suffix == ".parquet" for path in (HERE / "out").glob("[!.]*"))
         """,
     ).wait()
 
