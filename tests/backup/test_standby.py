@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from drumline.control.backup_failures import RETRY_S
 from drumline.control.backup_service import SILENCE_S
 from drumline.control.controller import NEWCOMERS_WAIT_S
-from drumline.control.records.interface import COPIED_START
 from drumline.errors import ClusterUnavailableError
 from drumline.protocol.backup_messages import AdoptRuns, AwaitKeys, AwaitRemoval, BackupProgress
 from drumline.protocol.control_messages import CloseJob, DeleteCheckpoint, DriverEnded, FindCheckpoint
@@ -97,7 +96,9 @@ def test_records_that_were_rolled_back_unnoticed_answer_nothing_before_the_backu
         step(cluster)
 
 
-@pytest.mark.parametrize("restarts", [(), (f"{COPIED_START}1",)], ids=["rolled back", "three copied folders"])
+@pytest.mark.parametrize(
+    "restarts", [(), ("a start without a quorum",)], ids=["rolled back", "three copied folders"]
+)
 def test_old_records_answer_nothing_while_the_backup_is_away(cluster, restarts):
     with_old_records(cluster, *restarts)
     cluster.backup = Backup(is_begun=False)

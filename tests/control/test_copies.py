@@ -304,12 +304,26 @@ def test_a_holder_whose_answer_was_lost_brings_the_commit_back_and_condemns_noth
     assert saved_step(bench) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="of two hosts, either may have booted again")
-def test_a_host_that_returned_with_new_nodes_is_one_host_once_the_other_is_removed():
+@pytest.mark.parametrize("has_folders", [True, False])
+def test_a_host_that_returned_under_new_ids_is_one_host_once_the_other_is_removed(has_folders):
+    """With a new name, new addresses and empty folders, nothing tells it from a third host."""
     bench = Bench(nodes=4, hosts=2)
     for id in "n0", "n2":
         move_to_new_node(bench, id, "after the boot")
+        bench.nodes[f"new-{id}"].witness = messages.Witness(id, 0) if has_folders else None
     bench.register("new-n0"), bench.register("new-n2")
     for id in "n1", "n3":
         bench.kill(id), bench.send(messages.RemoveNode(id)).result()
-    assert admits_a_gang(bench)
+    assert admits_a_gang(bench) == has_folders
+
+
+@pytest.mark.parametrize("is_clone", [False, True])
+def test_a_folder_that_returns_under_a_new_id_retires_the_old_one_unless_that_is_alive(is_clone):
+    bench = Bench(nodes=4, hosts=2)
+    bench.restart_controller(reporting=["n1", "n3", *(["n0", "n2"] if is_clone else [])])
+    for id in "n0", "n2":
+        node = bench.nodes[f"new-{id}"] = type(bench.nodes[id])(NodeInfo(f"new-{id}", 0, "", "", "new", 2, 0))
+        node.witness = messages.Witness(id, 0)
+        bench.register(node.info.id)
+    assert bench.send(messages.FindCheckpoint("nightly")).result() is None
+    assert ("n0" in [node.id for node in bench.status().nodes]) == is_clone

@@ -15,7 +15,9 @@ from drumline.control.records.etcd.rejoin import (
     Standing,
     StartEmpty,
     StayDown,
+    can_follow,
     choose_action,
+    name_start,
 )
 from drumline.control.records.etcd.wal import LogEnd
 
@@ -110,3 +112,24 @@ def test_a_member_whose_disk_is_stuck_counts_as_absent():
         "c1": running(heard["c1"]),
     }
     assert choose_action("c2", IDS, heard, 0) == Resume()
+
+
+@pytest.mark.parametrize(
+    ("end", "followed", "is_heard", "keeps_seat"),
+    [
+        ((5, 90), {"earlier"}, True, True),
+        ((5, 99), {"earlier"}, True, True),
+        ((5, 100), {"earlier"}, True, False),
+        ((5, 90), {"earlier"}, False, False),
+        ((5, 90), set(), True, False),
+        ((5, 90), None, True, False),
+    ],
+)
+def test_the_last_to_start_follows_only_a_start_that_saw_its_log_and_has_all_of_it(
+    end, followed, is_heard, keeps_seat
+):
+    last = stopped("c2", end, followed=None if followed is None else frozenset(followed))
+    start = name_start("abc", stopped("c0", (5, 99), followed=frozenset({"earlier"})), [last] * is_heard)
+    assert can_follow(last, [start]) == keeps_seat
+    assert not can_follow(last, [start, "a later start"])
+    assert not can_follow(stopped("c2", (4, 80), followed=last.followed), [start])

@@ -97,7 +97,6 @@ def test_starts_that_failed_for_a_while_are_tried_again_while_the_third_is_away(
     trio.wait_for_writes()
 
 
-@pytest.mark.xfail(strict=True, reason="the last to start has not followed the start of the other two")
 def test_all_keep_their_seats_through_a_power_cut(trio):  # noqa: F811
     """Until it is promoted, the loss of another leaves two sound controllers with no quorum."""
     before = [member_id(trio, id) for id in IDS]

@@ -61,7 +61,6 @@ class Controller:
         may_be_old = lone or not restarts <= cluster.checked_restarts
         self._state = state = ClusterState(term, outbox, stored, may_be_old, nonce, wall_clock)
         self._membership, self._allocator, self._restarts = state.membership, state.allocator, restarts
-        state.membership.await_the_dead()
         self._vouching = Vouching(state)
         state.jobs.may_start = lambda job: self._is_current or self._vouching.knows_job(job)
         self.board, self._moves = StatusBoard(state), Moves(state)
@@ -214,7 +213,7 @@ class Controller:
                 f"`drumline confirm-records`. Its records may be old, since {doubt.reason}, and nodes that "
                 "are away may hold newer checkpoints. Start every node first"
             )
-        nodes = ", ".join(sorted(self._membership.awaited)[:10])
+        nodes = ", ".join(sorted(self._membership.unheard)[:10])
         return (
             f"all but one of the nodes {nodes} to return or be removed: they may know of newer checkpoints. "
             "`drumline remove-node` gives one up"

@@ -67,6 +67,8 @@ class NodeService:
             self.node_died(id, "it was shut down" if was_stopped else "it has started again", was_stopped)
         if not is_continuing:
             self._jobs.check_newcomer(id, request.versions)
+            if (former := membership.former_id(request)) and former in membership.expected:
+                self.node_died(former, "it has started again under another id")
         info = request.node if is_continuing else membership.join(request)
         member = membership.connect(info, call.peer, request.processor)
         self._outbox.reply(call, info.incarnation)

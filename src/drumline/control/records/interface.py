@@ -14,7 +14,6 @@ from drumline.rpc.sockets import split_address
 PORTS_PER_CONTROLLER = 4
 MAX_KEYS_PER_WRITE = 100
 MAX_BYTES_PER_WRITE = 2**20
-COPIED_START = "copied-"  # Begins the name of a restart from files that were all copies.
 RESTORED_KEY = "restored"  # The store adds this record when it finds that its files came from a backup.
 
 

@@ -21,11 +21,13 @@ from drumline.control.records.etcd.rejoin import (
     Standing,
     StartEmpty,
     StayDown,
+    can_follow,
     choose_action,
+    name_start,
 )
 from drumline.control.records.etcd.term import HEAD_KEY, Head, check_not_behind, check_records
 from drumline.control.records.etcd.wal import read_log_end
-from drumline.control.records.interface import COPIED_START, ControllerPeer, RecordsError
+from drumline.control.records.interface import ControllerPeer, RecordsError
 from drumline.rpc.certificates import Credentials
 from drumline.rpc.retry import every
 
@@ -172,21 +174,19 @@ class EtcdMember:
             case Resume():
                 log.info("no quorum is running, so starting from this disk")
         if isinstance(action, Resume | StartEmpty):
-            heard = [self.standing, *current_standings(contacts).values()]
-            are_copies = not any(each and (each.sealed or each.serving) for each in heard)
-            self.restarts.add((COPIED_START if are_copies else "") + secrets.token_hex(8))
+            mine, others = self.standing or Standing(), current_standings(contacts).values()
+            self.restarts.add(name_start(secrets.token_hex(8), mine, others))
         self._is_damaged = False  # Until it has been checked again.
         self._process.start(members, founding=action == Bootstrap())
         return keeps_seat
 
     async def _may_keep_seat(self, sponsor: str, contacts: Mapping[str, Contact]) -> bool:
         """Then there is no moment at which the loss of another would leave no quorum."""
-        mine, followed = self.standing, await asyncio.to_thread(self._process.read_restarts)
+        mine = self.standing
         if not (mine and mine.log and mine.sealed) or mine.damaged or self._has_failed_to_return:
             return False
-        # Only a start without a quorum can begin another history, which Raft would mix with this log.
         reports = [contact.report for contact in contacts.values()]
-        if followed is None or not all(report and report.restarts <= followed for report in reports):
+        if not all(report and can_follow(mine, report.restarts) for report in reports):
             return False
         try:
             for id in contacts:  # Having answered, each holds every write that this disk may have forgotten.
@@ -305,7 +305,8 @@ class EtcdMember:
         unreadable = end is None and self._process.has_log and not running
         damaged = unreadable or self._failed_starts >= FAILED_STARTS_FOR_DAMAGE or self._is_damaged
         history = await asyncio.to_thread(self._process.read_history) if end else None
-        return Standing(running, False, end, damaged, self._process.sealed, seats, history)
+        followed = await asyncio.to_thread(self._process.read_restarts) if end else None
+        return Standing(running, False, end, damaged, self._process.sealed, seats, history, followed=followed)
 
     async def _seats(self, client: EtcdClient) -> dict[str, ListedMember]:
         seats = await client.seats()

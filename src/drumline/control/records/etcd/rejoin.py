@@ -6,7 +6,7 @@ members compare logs and only a bare majority starts, the longest log first, so 
 but to elect a member with every acknowledged write.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec import Struct
 
@@ -38,6 +38,7 @@ class Standing(Struct, frozen=True):
     seats: dict[str, ListedMember] = {}  # The member list as it sees it while it runs, by controller.
     history: History | None = None  # None if it has no log.
     is_stuck: bool = False  # Its disk has not answered for `LONGEST_ABSENCE_S`.
+    followed: frozenset[str] | None = None  # The starts without a quorum that its log has followed.
 
     @property
     def rank(self) -> tuple[bool, int, int]:
@@ -71,6 +72,24 @@ class StartEmpty(Struct, frozen=True):
 
 
 Action = StayDown | Bootstrap | Replace | Resume | StartEmpty
+
+
+def name_start(prefix: str, mine: Standing, others: Iterable[Standing]) -> str:
+    """For a start without a quorum. It lists the others' logs that this one is known to go on from."""
+    same_history = (each for each in others if each.followed is not None and each.followed == mine.followed)
+    covered = (each.log for each in same_history if each.log and each.rank <= mine.rank)
+    return " ".join([prefix, *map(_stamp, covered)])
+
+
+def can_follow(mine: Standing, starts: Iterable[str]) -> bool:
+    """Any other start may have begun another history, which Raft would mix with this log."""
+    if mine.followed is None or mine.log is None:
+        return False
+    return all(start in mine.followed or _stamp(mine.log) in start.split() for start in starts)
+
+
+def _stamp(log: LogEnd) -> str:
+    return f"{log.member_id:x}:{log.term}:{log.index}"
 
 
 def choose_action(
