@@ -2,8 +2,6 @@
 
 import re
 
-import pytest
-
 from drumline.control.records.etcd.member import FAILED_STARTS_FOR_DAMAGE
 from tests.control.test_records_etcd import call_etcd, member_id, trio  # noqa: F401
 from tests.support.records_trio import IDS
