@@ -73,7 +73,10 @@ def down(dir: Dir = None) -> None:
 
 
 def _sync_before_down(cluster: LocalCluster) -> None:
-    shape, running = cluster.folder.read_shape(), cluster.running()
+    try:
+        shape, running = cluster.folder.read_shape(), cluster.running()
+    except LaunchError:  # A damaged file must not keep it from stopping. Its leader still syncs on SIGTERM.
+        return
     if not (shape and shape.backup and running):
         return
     advice = "Keep its folder until `drumline up` and `drumline backup sync` have succeeded"
