@@ -6,9 +6,8 @@
 
 **Cause.** A repeated header among numbers is taken for the seam of two joined files.
 
-**Fix.** None is possible without the user's word. These are the very bytes of two files that `cat` joined, which 0.4.0 promised
-to read with no option. Keeping the row would turn their numbers into text, and a refusal would stop them. With `pl.String` for
-the columns, the row is kept.
+**Fix.** These are the very bytes of two files that `cat` joined, so only the user knows. Release 0.5.0 left the line out, which spared joined files an option. Now a line that only
+guessed types tell from a row is refused, and `repeated_headers="skip"` lifts that. A chosen type, a byte-order mark or a title still settles it. The option is no part of a
+run's fingerprint, so a half-finished run resumes with it, and a job that 0.5.0 began needs none.
 
-**Test.** `tests/data/test_silent_changes.py`: `test_a_row_of_texts_that_equals_the_header_is_kept_or_refused`, an expected
-failure.
+**Test.** `tests/data/test_silent_changes.py`: `test_a_row_of_texts_that_equals_the_header_needs_the_users_word`.

@@ -10,4 +10,4 @@ read it.
 **Fix.** Only an eighth or ninth digit makes the guess nanoseconds, so a seventh is dropped, as in Polars and 0.4.0. No type holds
 both it and the year 9999. Choosing by the sample was tried, and still failed on a rare such date in the middle of a file.
 
-**Test.** `tests/data/test_silent_changes.py`: `test_times_with_seven_digits_may_stand_beside_the_last_day`.
+That fix lost the digit in silence, and [was undone](seventh-digit-dropped.md).

@@ -1,7 +1,6 @@
 """No reader drops a row or changes a value without a word."""
 
 import bz2
-import contextlib
 import datetime as dt
 import json
 import lzma
@@ -251,13 +250,19 @@ def test_a_structs_field_does_not_lend_its_statistics_to_a_column_with_its_path(
     assert read(table, predicate=pl.col("a.b") < -10).height == 99_989
 
 
-@pytest.mark.xfail(
-    strict=True, reason="among guessed numbers, a row that equals the header is taken for a repeat of it"
-)
-def test_a_row_of_texts_that_equals_the_header_is_kept_or_refused(tmp_path):
-    rows = pl.DataFrame([("1", "7"), ("code", "size"), ("3", "9")], ["code", "size"], orient="row")
-    with contextlib.suppress(dl.InputError):
-        assert read(dl.read_csv(write(tmp_path / "a.csv", rows.write_csv()))).height == 3
+@pytest.mark.parametrize("columns", [None, ["size"]])
+def test_a_row_of_texts_that_equals_the_header_needs_the_users_word(tmp_path, columns, monkeypatch):
+    path = write(tmp_path / "a.csv", "code,size\n1,7\ncode,size\n3,9\n")
+
+    def height(**options):
+        return read(dl.read_csv(path, **options), columns=columns).height
+
+    with pytest.raises(dl.InputError, match=r"line 3.*repeated_headers"):
+        height()
+    assert height(repeated_headers="skip") == height(schema_overrides={"code": pl.Int64}) == 2
+    assert height(schema_overrides=[pl.String, pl.String]) == 3
+    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")  # As in a job that 0.5.0 began.
+    assert height() == 2
 
 
 @pytest.mark.parametrize("change", [0o040, 0])
@@ -297,9 +302,11 @@ def test_a_last_line_that_is_no_record_needs_no_line_end(tmp_path, tail):
     assert read(dl.read_csv(tmp_path, comment_prefix="#")).height == 3
 
 
-def test_times_with_seven_digits_may_stand_beside_the_last_day(tmp_path):
+def test_times_with_seven_digits_beside_the_last_day_need_a_type(tmp_path):
     path = write(tmp_path / "a.csv", "t,n\n2027-01-04T10:00:00.1234567,1\n9999-12-31T00:00:00.0000000,2\n")
-    assert read(dl.read_csv(path, try_parse_dates=True)).height == 2
+    with pytest.raises(dl.InputError, match=r"line 3.*pl.Datetime\('us'\)"):
+        read(dl.read_csv(path, try_parse_dates=True))
+    assert read(dl.read_csv(path, schema_overrides={"t": pl.Datetime("us")})).height == 2
 
 
 def test_hive_schema_leaves_a_stored_column_alone(tmp_path):
@@ -313,17 +320,25 @@ def test_a_trailing_slash_names_the_folder_beside_an_object(s3_store):
     assert read(dl.read_csv("s3://bucket/days/", storage_options=s3_store.options())).rows() == [(2,)]
 
 
-def test_the_last_day_may_lie_beyond_the_sample(tmp_path):
+def test_version_5_drops_a_seventh_digit_and_so_takes_the_last_day(tmp_path, monkeypatch):
+    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")
     times = ["2027-01-04T10:00:00.1234567"] * 200_000
     times[77_777] = "9999-12-31T23:59:59.9999999"
     path = write(tmp_path / "a.csv", pl.DataFrame({"t": times, "n": 1}).write_csv())
     assert read(dl.read_csv(path, try_parse_dates=True))["t"].dt.year().max() == 9999
 
 
-@pytest.mark.xfail(strict=True, reason="nanoseconds would refuse the year 9999, which .NET writes too")
 def test_a_guessed_time_keeps_its_seventh_digit(tmp_path):
     path = write(tmp_path / "a.csv", "t,n\n2027-01-04T10:00:00.1234567,1\n")
     assert read(dl.read_csv(path, try_parse_dates=True))["t"].dt.nanosecond().item() == 123_456_700
+
+
+def test_a_seventh_digit_beyond_the_sample_is_not_dropped(tmp_path):
+    times = ["2027-01-04T10:00:00.1234560"] * 200_000
+    times[77_777] = "2027-01-04T10:00:00.1234567"
+    path = write(tmp_path / "a.csv", pl.DataFrame({"t": times, "n": 1}).write_csv())
+    with pytest.raises(dl.InputError, match="has nanoseconds"):
+        read(dl.read_csv(path, try_parse_dates=True))
 
 
 def test_one_json_file_shows_the_order_of_all_files_dates(tmp_path):

@@ -46,7 +46,6 @@ SAVED_AS = {
     "blank lines below": CLEAN + "\n \n,\n",
     "empty rows in a sheet with a title": "Counts,,,\n" + CLEAN.replace("\n42", "\n,,,\n42") + ",,,\n",
     "header again": CLEAN.replace("\n42", "\n\ufeffstop,name,riders,km\r\n42"),
-    "header again in capitals": CLEAN.replace("\n42", "\nSTOP,Name,Riders,KM\n42"),
     "every field quoted": "".join('"' + line.replace(",", '","') + '"\n' for line in CLEAN.splitlines()),
     "plus sign": CLEAN.replace(",12,", ",+12,"),
     "NA": CLEAN.replace(",,", ",NA,"),
@@ -65,6 +64,16 @@ def test_a_saved_form_gives_the_clean_rows_alone_and_among_clean_files(tmp_path,
     for sampled in (1, 2):
         both = dl.read_csv([clean, saved], infer_schema_files=sampled)
         assert_frame_equal(read(both), pl.concat([ROWS, ROWS]))
+
+
+@pytest.mark.parametrize("split_bytes", [7, 1 << 20])
+def test_a_header_may_come_again_in_capitals(tmp_path, split_bytes):
+    path = write(tmp_path / "a.csv", CLEAN.replace("\n42", "\nSTOP,Name,Riders,KM\n42"))
+    for options in ({"schema": ROWS.schema}, {"repeated_headers": "skip"}):
+        assert_frame_equal(read(dl.read_csv(path, **options), split_bytes), ROWS)
+        assert_frame_equal(read(dl.read_csv(path, **options), split_bytes, ["name"]), ROWS.select("name"))
+    with pytest.raises(dl.InputError, match="repeated_headers"):
+        read(dl.read_csv(path), split_bytes)
 
 
 @pytest.mark.parametrize("seed", range(60))
@@ -129,9 +138,8 @@ def test_a_row_that_resembles_the_header_is_a_row(tmp_path, caplog, has_header, 
 @pytest.mark.parametrize("split_bytes", [7, 1 << 20])
 def test_a_skipped_row_comes_again_only_below_a_header(tmp_path, split_bytes):
     def rows(text):
-        return read(
-            dl.read_csv(write(tmp_path / "a.csv", text), skip_rows_after_header=1), split_bytes
-        ).rows()
+        path = write(tmp_path / "a.csv", text)
+        return read(dl.read_csv(path, skip_rows_after_header=1, repeated_headers="skip"), split_bytes).rows()
 
     assert rows("a,b\nx,y\nv,w\nx,y\n") == [("v", "w"), ("x", "y")]
     assert rows("a,b\nx,NA\nv,1\nx,NA\n") == [("v", 1), ("x", None)]

@@ -8,6 +8,7 @@ import polars as pl
 from polars._typing import PolarsDataType, SchemaDict
 
 from drumline.data.dataset import MAX_BLOCKS, Dataset, check_count
+from drumline.data.io import times
 from drumline.data.io.csv import CsvFormat
 from drumline.data.io.csv_empty_rows import EmptyRows
 from drumline.data.io.csv_header import HeaderOptions
@@ -63,6 +64,7 @@ def read_csv(
     empty_string_is_null: bool = True,
     empty_rows: EmptyRows = "auto",
     total_rows: Literal["auto", "keep"] = "auto",
+    repeated_headers: Literal["auto", "skip"] = "auto",
     last_line_end: Literal["auto", "optional"] = "auto",
     truncate_ragged_lines: bool = False,
     ignore_errors: bool = False,
@@ -90,6 +92,7 @@ def read_csv(
         check_count("read_csv", "infer_schema_length", infer_schema_length, least=0)
     _check_choice("read_csv", "empty_rows", empty_rows, get_args(EmptyRows))
     _check_choice("read_csv", "total_rows", total_rows, ("auto", "keep"))
+    _check_choice("read_csv", "repeated_headers", repeated_headers, ("auto", "skip"))
     _check_choice("read_csv", "last_line_end", last_line_end, ("auto", "optional"))
     choices = {"has_header": has_header, "separator": separator, "decimal_comma": decimal_comma}
     stated = [option for option, value in choices.items() if value is not None]
@@ -103,7 +106,7 @@ def read_csv(
         quote=_byte("quote_char", quote_char) if quote_char else None,
         comment=comment_prefix.encode() if comment_prefix else None,
     )
-    decoder = Decoder(encoding, syntax.eol)
+    decoder, version = Decoder(encoding, syntax.eol), version_of_new_queries()
     format = CsvFormat(
         header=HeaderOptions(
             syntax=syntax,
@@ -129,6 +132,8 @@ def read_csv(
         stated=tuple(stated),
         dated=tuple(folded(name) for name in chosen if chosen[name] in (pl.Date, pl.Datetime)),
         keeps_totals=total_rows == "keep",
+        skips_headers=repeated_headers == "skip" or version < Version.V0_6,
+        finer_digits=times.NANOSECONDS if version >= Version.V0_6 else times.NANOSECONDS_OF_0_5,
         needs_line_end=None if last_line_end == "auto" else False,
     )
     listing = Listing(source, glob, storage_options, leftovers)
@@ -142,7 +147,7 @@ def read_csv(
         schema, schema_overrides, infer_schema_files, hive_partitioning, hive_schema, include_file_paths
     )
     files = FileSource(listing, format, options)
-    if try_parse_dates and version_of_new_queries() < Version.V0_5:  # For the sides that keys had then.
+    if try_parse_dates and version < Version.V0_5:  # For the sides that keys had then.
         files = files.without_guessed_nanoseconds()
     if isinstance(null_values, Mapping) and extra_columns == "raise":  # Else the files may have more.
         stored = [name for name in files.schema if name not in files.hive]

@@ -89,6 +89,8 @@ class CsvFormat:
     stated: Names  # The options that the user set, and that are therefore not questioned.
     dated: Names  # The columns that the user made dates, which does not say whether the day comes first.
     keeps_totals: bool
+    skips_headers: bool  # Also those that only guessed types tell from a row.
+    finer_digits: str  # A pattern for the times that are guessed to be in nanoseconds.
     needs_line_end: bool | None  # None until the sampled files have shown whether they end with one.
 
     operator = "read_csv"
@@ -182,7 +184,9 @@ class CsvFormat:
     def _sample_rows(self, data: bytes, layout: Layout) -> _Rows:
         """Empty rows and repeats of the header say nothing of types, so the read judges them."""
         lenient = replace(self, empty_rows="skip") if len(layout.names) > 1 else self
-        return lenient._rows(layout.syntax.tidy(data), layout, Tally(), lambda line: False, set())
+        return lenient._rows(
+            layout.syntax.tidy(data), layout, Tally(), set(), lambda line: False, lambda line: False
+        )
 
     def _check_chosen_dates(self, text: Text, layout: Layout, names: Sequence[str]) -> None:
         if not (data := text.ahead(layout.syntax, SMALL_FILE_BYTES)):
@@ -213,7 +217,7 @@ class CsvFormat:
             if point := advice.on_points(texts[name], needs_zero=layout.syntax.separator != b";"):
                 raise RecordError(int(rows.starts[point[0]]), point[1])
         worded = [name for name, kinds in found.items() if Kind.WORD in kinds] if self.try_parse_dates else []
-        for name, dtype in values.time_types(texts[worded]).items() if worded else ():
+        for name, dtype in values.time_types(texts[worded], self.finer_digits).items() if worded else ():
             if dtype == times.SHORT_YEARS:
                 found[name][dtype] = found[name][Kind.WORD]
                 continue
@@ -335,9 +339,9 @@ class CsvFormat:
             frame = quickly(data, names)
             if frame is not None and _is_whole(frame, data, layout):
                 return frame
-        rows = self._rows(
-            data, layout, request.tally, cache(partial(self._fits, layout, request.schema)), notes
-        )
+        chosen = {name: each for name, each in request.schema.items() if name not in unstated}
+        fits = (cache(partial(self._fits, layout, each)) for each in (request.schema, chosen))
+        rows = self._rows(data, layout, request.tally, notes, *fits)
         if not rows.data:
             return pl.DataFrame(schema=types)
         if is_plain and not (is_tried and rows.data is data):
@@ -377,11 +381,12 @@ class CsvFormat:
     ) -> bool:
         names = [each.name for each in frame if times.may_be_changed(each)]
         coarse = [each.name for each in frame if each.dtype == pl.Datetime and each.name in guessed]
-        if coarse and may_contain(rows, times.NANOSECONDS):
+        if coarse and may_contain(rows, self.finer_digits):
             names = list(dict.fromkeys(names + coarse))
         texts = self._polars(rows, layout, dict.fromkeys(layout.names, pl.String), names) if names else None
         return texts is not None and any(
-            next(times.changes(texts[name], frame[name].dtype, name in guessed), None) for name in names
+            next(times.changes(texts[name], frame[name].dtype, name in guessed, self.finer_digits), None)
+            for name in names
         )
 
     def _fits(self, layout: Layout, schema: Mapping[str, Any], line: bytes) -> bool:
@@ -413,7 +418,9 @@ class CsvFormat:
                 cause = advice.on_value(text, name, dtype, name in request.guessed, layout.notation)
                 problems.append((row, advice.on_unnamed_value(text) if name in padding else cause))
             for which, cause in (
-                times.changes(texts, dtype, name in request.guessed) if times.is_dated(dtype) else ()
+                times.changes(texts, dtype, name in request.guessed, self.finer_digits)
+                if times.is_dated(dtype)
+                else ()
             ):
                 if not self.ignore_errors:
                     row = which.arg_true()[0]
@@ -427,7 +434,13 @@ class CsvFormat:
         return pl.DataFrame({column.name: column for column in columns})
 
     def _rows(
-        self, data: bytes, layout: Layout, tally: Tally, can_be_row: Callable[[bytes], bool], notes: set[str]
+        self,
+        data: bytes,
+        layout: Layout,
+        tally: Tally,
+        notes: set[str],
+        can_be_row: Callable[[bytes], bool],
+        fits_chosen_types: Callable[[bytes], bool],
     ) -> _Rows:
         """Leaves out comments, and lines that are no rows. Refuses unsound records."""
         syntax, names = layout.syntax, layout.names
@@ -442,6 +455,10 @@ class CsvFormat:
         is_row = (records.fields != 0) & ~is_empty
         repeats = csv_repeats.find(data, records, layout, can_be_row)
         is_row[repeats.no_rows] = False
+        if repeats.no_rows and not self.skips_headers:
+            certain = csv_repeats.find(data, records, layout, fits_chosen_types).no_rows
+            if doubtful := {*repeats.no_rows} - {*certain}:
+                raise RecordError(int(records.starts[min(doubtful)]), advice.HEADER_AGAIN)
         if repeats.has_header_as_row and len(names) > 1:
             notes.add(advice.HEADER_KEPT)
         kept = is_row & (records.fields > 0 if self.ragged else records.fields == len(names))

@@ -35,6 +35,11 @@ EMPTY_ROWS_KEPT = (
     "lines of separators alone were read as rows of nulls. If they are a spreadsheet's empty rows, pass "
     "empty_rows='skip'. empty_rows='keep' keeps them without this message."
 )
+HEADER_AGAIN = (
+    "this line equals the header, and does not fit the types that were guessed. If files were joined, pass "
+    'repeated_headers="skip", or state the types. If it is a row, give the columns pl.String in '
+    "schema_overrides=."
+)
 HEADER_KEPT = (
     "a line that equals the header was read as a row, since it fits the columns' types. If files were "
     "joined, leave it out with filter()."

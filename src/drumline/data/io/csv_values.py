@@ -112,12 +112,12 @@ def _by_size(cells: pl.DataFrame) -> dict[Kind, pl.DataFrame]:
     }
 
 
-def time_types(texts: pl.DataFrame) -> dict[str, Any]:
+def time_types(texts: pl.DataFrame, finer: str) -> dict[str, Any]:
     """The columns in which Polars finds only dates or times, with a type for each, or `SHORT_YEARS`."""
     rows = b"-\n" + _present(texts).write_csv().encode()
     guessed = pl.scan_csv(rows, skip_lines=1, try_parse_dates=True, infer_schema_length=None)
     types = zip(texts, guessed.collect_schema().dtypes(), strict=True)
-    return {each.name: times.guessed_type(each, dtype) for each, dtype in types if dtype.is_temporal()}
+    return {each.name: times.guessed_type(each, dtype, finer) for each, dtype in types if dtype.is_temporal()}
 
 
 def type_of(name: str, evidence: Collection[Any]) -> Any:
