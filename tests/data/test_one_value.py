@@ -369,15 +369,37 @@ def test_a_functions_files_have_one_schema(tmp_path, keys):
     assert_frame_equal(dl.read_parquet(tmp_path).collect(), rows.collect(), check_row_order=not keys)
 
 
-@pytest.mark.xfail(strict=True, raises=dl.PlanError, reason="a function's types are not learned for a run")
-def test_a_run_takes_a_functions_column_that_has_only_nulls_in_a_block():
+@pytest.mark.parametrize("shuffle", [False, True])
+@pytest.mark.parametrize(
+    ("value", "dtype"),
+    [(1.5, "float64"), (dt.datetime(2027, 1, 1), "datetime64[us]"), ((1.5, 2.5), "float32")],
+)
+def test_a_run_takes_a_functions_column_that_has_only_nulls_in_a_block(value, dtype, shuffle):
     def tip(frame):
-        return frame.with_columns(tip=pl.Series([1.5 if n >= 100 else None for n in frame["id"]]))
+        if frame["id"][0] < 1990:
+            return frame.with_columns(tip=None)
+        kind = pl.Array(pl.Float32, 2) if isinstance(value, tuple) else None
+        return frame.with_columns(tip=pl.Series([value] * frame.height, dtype=kind))
 
     def fit(gang):
-        return {str(batch["tip"].dtype) for epoch in gang.epochs(1) for batch in epoch.batches(50)}
+        tips = [batch["tip"] for epoch in gang.epochs(2) for batch in epoch.batches(50)]
+        return {str(each.dtype) for each in tips}, np.isnan(np.concatenate(tips)).mean()
 
-    assert dl.train(fit, dl.range(200, 2).map_batches(tip), workers=1).values == [{"float64"}]
+    rows = dl.range(2000, 200).map_batches(tip)
+    assert dl.train(fit, rows, workers=1, shuffle=shuffle).values == [({dtype}, 0.995)]
+
+
+def test_a_run_makes_no_further_pass_for_a_column_that_is_always_null(tmp_path):
+    def noted(frame):
+        with open(tmp_path / "calls", "a") as calls:
+            calls.write(".")
+        return frame.with_columns(tip=None)
+
+    def fit(gang):
+        return {each for epoch in gang.epochs(1) for batch in epoch.batches(50) for each in batch["tip"]}
+
+    assert dl.train(fit, dl.range(1000, 100).map_batches(noted), workers=1).values == [{None}]
+    assert len((tmp_path / "calls").read_text()) == 100
 
 
 def test_fill_null_leaves_no_null_in_half_floats_as_in_0_4():

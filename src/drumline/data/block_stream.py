@@ -9,6 +9,7 @@ from drumline.data import origins
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.pinning import Pinned, pin
 from drumline.data.logical.plan import Plan, walk
+from drumline.data.null_columns import NullColumns, Retyper
 from drumline.data.operators.blocks import Compressor, Encoder, WriteEncoded
 from drumline.data.operators.context import Sink
 from drumline.data.planner import record
@@ -19,10 +20,11 @@ from drumline.data.scheduler.stage import Stage
 from drumline.data.stored_block import Block, Blocks
 from drumline.runtime.session import Session
 
-__all__ = ["Block", "BlockStream", "Encoder", "Plan", "open_block_stream"]
+__all__ = ["Block", "BlockStream", "Encoder", "Plan", "Retyper", "open_block_stream"]
 
 LAST = "last"
 PARTITIONS_PER_CHECK = 256
+PARTITIONS_FOR_TYPES = 32  # Made early if a column has only nulls so far. It may have no value in any.
 RAW_SHARE = 3 / 4  # Of one host's stores. Rows that take less stay uncompressed.
 
 
@@ -33,6 +35,7 @@ async def open_block_stream(
     name: str,
     saved: bytes | None,
     compress: Compressor | None = None,
+    retype: Retyper | None = None,
 ) -> "BlockStream":
     """Lists the input. `name` is unique in the job.
 
@@ -41,7 +44,7 @@ async def open_block_stream(
     known = None if saved is None else await asyncio.to_thread(record.decode, saved)
     pinned = await asyncio.to_thread(pin, plan, None if known is None else known.pins)
     origin = None if known else await asyncio.to_thread(origins.origin_of, pinned)
-    stream = BlockStream(session, pinned, partial(WriteEncoded, encode, compress), name, known)
+    stream = BlockStream(session, pinned, partial(WriteEncoded, encode, compress), name, known, retype)
     if origin:
         stream.choose(origins.CHOICE, origin)
     return stream
@@ -57,6 +60,7 @@ class BlockStream(Query):
         make_sink: Callable[..., Sink],
         name: str,
         saved: record.QueryRecord | None,
+        retype: Retyper | None = None,
     ) -> None:
         super().__init__(session, pinned, name, saved)
         self.fingerprint = pinned.fingerprint
@@ -69,6 +73,9 @@ class BlockStream(Query):
         self._evenly = False
         self._second_copies: SecondCopies | None = None
         self._writer = record.RecordWriter(self.saved, self.stages)
+        self._nulls = NullColumns(retype) if retype and pinned.plan.schema is None else None
+        self._for_types: Sequence[int] = ()  # No partition is ready until these show the missing types.
+        self.watchers.append(self._note_types)
 
     async def start(self) -> int:
         """Runs what must come before the last stage, and returns the number of partitions."""
@@ -87,7 +94,7 @@ class BlockStream(Query):
         """What to have ready, most urgent first. Nothing else is made, and lost ones are made again."""
         self._wanted = partitions = list(partitions)
         if self._stage is not None:
-            self.demand(self._stage, [*partitions, *self._ahead])
+            self.demand(self._stage, [*self._for_types, *partitions, *self._ahead])
 
     async def make_ahead(self, partitions: Sequence[int], room_bytes: int, seconds: float) -> None:
         """Makes these too, for so long at most, if all of the stage would fit."""
@@ -127,7 +134,7 @@ class BlockStream(Query):
         return stage is not None and any(stage.outputs[at] for at in stage.missing.intersection(self._wanted))
 
     def ready(self, partition: int) -> bool:
-        return self._stage is not None and partition not in self._stage.missing
+        return self._stage is not None and partition not in self._stage.missing and not self._for_types
 
     def known(self, partition: int) -> Sequence[Block] | None:
         """The partition's blocks, if it was ever made. In another thread, their places may be out of date."""
@@ -141,7 +148,7 @@ class BlockStream(Query):
         return Blocks(
             stage.group,
             partition,
-            output,
+            self._nulls.typed(output) if self._nulls else output,
             address(holder) if holder else "",
             address(second) if second else "",
         )
@@ -187,8 +194,20 @@ class BlockStream(Query):
         except Exception as error:
             self.fail(error)
             raise
+        self._note_types(self._stage, range(len(self._stage.outputs)))
         self.want(self._wanted)
         return self._stage
+
+    def _note_types(self, stage: Stage, made: Sequence[int]) -> None:
+        if self._nulls is None or stage is not self._stage:
+            return
+        self._nulls.note(stage.outputs[each] for each in made)
+        last, count = len(stage.outputs) - 1, PARTITIONS_FOR_TYPES
+        spread = {last * each // (count - 1) for each in range(count)} if self._nulls.lacks_types else ()
+        unmade = sorted(each for each in spread if stage.outputs[each] is None)
+        if bool(unmade) != bool(self._for_types):
+            self._for_types = unmade
+            asyncio.get_running_loop().call_soon(lambda: self.want(self._wanted))
 
     def _is_on_one_machine(self) -> bool:
         return len(set(map(machine_of, self.engine.session.nodes.values()))) == 1

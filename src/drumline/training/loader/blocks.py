@@ -7,7 +7,7 @@ their place and lengths. So any range of rows is one byte range of records, and 
 
 import math
 import pickle
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import lru_cache
 from itertools import chain
 from typing import Any, Literal
@@ -75,6 +75,9 @@ class BlockLayout:
         used = int(ends[-1, -1])
         data = bytes(heap[:used])
         for at, column in enumerate(self.heap_columns):
+            if column.dtype != "O":  # It has only nulls here: see `retype`.
+                arrays[column.name] = np.full((len(records), *column.shape), None, column.dtype)
+                continue
             places = zip(ends[:, at].tolist(), lengths[:, at].tolist(), strict=True)
             load = column.loader()
             values = [None if n == _NULL_LENGTH else load(data[end - n : end]) for end, n in places]
@@ -98,6 +101,20 @@ def read_note(note: bytes) -> tuple[bytes, Labels]:
     """Return what `layout_of` reads, and the block's labels."""
     read = msgspec.msgpack.decode(note, type=_Note)
     return msgspec.msgpack.encode(read.columns), read.labels
+
+
+def retype(note: bytes, shown: Mapping[str, bytes]) -> bytes:
+    """Give columns of nulls the type that they have in other blocks' notes, if that has a NaN or NaT."""
+
+    def typed(column: Column) -> Column:
+        others = msgspec.msgpack.decode(shown[column.name], type=_Note).columns
+        other = next(each for each in others if each.name == column.name)
+        has_nulls = np.dtype(other.dtype).kind in "fmM"
+        return Column(column.name, other.dtype, other.shape, column.stored) if has_nulls else column
+
+    read = msgspec.msgpack.decode(note, type=_Note)
+    columns = tuple(typed(each) if each.name in shown else each for each in read.columns)
+    return msgspec.msgpack.encode(_Note(columns, read.labels))
 
 
 def encode(frame: pl.DataFrame) -> tuple[list[Any], bytes]:

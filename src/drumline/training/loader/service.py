@@ -66,9 +66,9 @@ async def open_blocks(
     """With `saved`, the rules are of the version that its run began with."""
     if saved is not None:
         rules, saved = read_header(saved, rules)
-    encode = BLOCK_FORMATS[rules.version].encode
+    format = BLOCK_FORMATS[rules.version]
     compress = partial(chunks.compress, rules) if rules.chunk_bytes else None
-    return await open_block_stream(session, plan, encode, name, saved, compress), rules
+    return await open_block_stream(session, plan, format.encode, name, saved, compress, format.retype), rules
 
 
 class RowService:

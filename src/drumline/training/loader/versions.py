@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from drumline.data.block_stream import Encoder
+from drumline.data.block_stream import Encoder, Retyper
 from drumline.errors import ResumeError
 from drumline.training.loader import blocks, version1
 from drumline.training.loader.blocks import Columns, Labels
@@ -18,11 +18,12 @@ class BlockFormat(NamedTuple):
     encode: Encoder
     read_note: Callable[[bytes], tuple[bytes, Labels]]
     merge_columns: Callable[[Columns | None, Columns], Columns]
+    retype: Retyper | None = None
 
 
 BLOCK_FORMATS = {
     1: BlockFormat(version1.encode, version1.read_note, version1.widen),
-    2: BlockFormat(blocks.encode, blocks.read_note, blocks.same_types),
+    2: BlockFormat(blocks.encode, blocks.read_note, blocks.same_types, blocks.retype),
 }
 
 
