@@ -93,4 +93,4 @@ epoch plan. `with_row_index` refuses as soon as it has counted the rows.
 Sums reach their limits with large values, on each physical path. One test scans 2³² real rows, which took 8 s. The epoch plan is tested
 with blocks that are only row counts.
 
-**Not covered.** The manual lists the [arithmetic that is not checked](../docs/datasets.md#integer-arithmetic). A run keeps the arithmetic of the version that it began with.
+**Not covered.** A run keeps the arithmetic of the version that it began with.

@@ -10,4 +10,4 @@
 NaNs without a word, and its saved runs could not resume, since the selector is in their fingerprints. Both are worse than a filled
 column. No default can be like Polars and like 0.4.0.
 
-**Test.** `tests/data/test_one_value.py`: `test_fill_null_leaves_no_null_in_half_floats_as_in_0_4`, and after it an expected failure for each type.
+**Test.** `tests/data/test_one_value.py`: `test_fill_null_leaves_no_null_in_half_floats_as_in_0_4`.

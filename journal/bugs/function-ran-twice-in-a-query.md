@@ -21,3 +21,5 @@ deterministic programs, and this takes a function that breaks the manual's rule.
 
 **Test.** `tests/data/test_one_value.py`: `test_a_function_that_is_not_deterministic_has_one_value_in_a_query`, and the tests
 after it, of which two are expected failures.
+
+What stayed open here was closed by [a later fix](function-had-two-values.md).

@@ -16,3 +16,5 @@ from one under another name is not noticed: it may be the month, whose side has 
 
 **Test.** `tests/data/test_old_sides.py`: `test_version_4_gives_a_guessed_time_its_side_of_then`, with an expected failure, and
 the test before it. `test_a_model_of_0_4_is_not_scored_on_days_with_a_short_year`, with an expected failure, and the test after it.
+
+What stayed open here was closed by [splitting by values](../split-by-values.md), which also replaced some of these tests.

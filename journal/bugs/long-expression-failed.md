@@ -11,3 +11,5 @@ Planners that fall back when a tree is too deep still do, since saved runs depen
 refused, as in 0.4.0, and one with a selector is not checked. Planning takes a second or more for 100 terms.
 
 **Test.** `tests/data/test_arithmetic.py`: the tests with `a_hundred_terms`, of which two are expected failures.
+
+What stayed open here was closed by later fixes, for [windows](long-window-refused.md) and [selectors](unchecked-arithmetic.md).

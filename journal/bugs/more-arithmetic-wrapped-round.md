@@ -21,3 +21,5 @@ expressions its type went by the number of rows, and the check changed types or 
 time unit; no attempt was made at those.
 
 **Test.** `tests/data/test_arithmetic.py`: the tests of `other_kinds`, and those after them, with expected failures for what is unchecked.
+
+What stayed open here was closed by [a later fix](unchecked-arithmetic.md).

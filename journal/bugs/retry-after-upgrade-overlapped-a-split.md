@@ -13,3 +13,5 @@ begun on it. Its workers are told so when they start, and get `DRUMLINE_DATASET_
 At first a task's split used the present version in both cases. A variable that is set after connecting still stays behind.
 
 **Test.** `tests/data/test_old_sides.py`: `test_a_job_that_0_4_began_keeps_the_sides_of_then`, and the two after it, of which one is an expected failure.
+
+What stayed open here was closed by [splitting by values](../split-by-values.md), which also replaced some of these tests.

@@ -17,3 +17,5 @@ the files spares a nightly job that only loads last night's model. It costs each
 in a file of the user's own is not noticed.
 
 **Test.** `tests/data/test_old_sides.py`.
+
+What stayed open here was closed by [splitting by values](../split-by-values.md), which also replaced some of these tests.

@@ -20,3 +20,5 @@ Sorting the function's frames instead would undo any order that it gave them.
 
 **Test.** `tests/data/test_one_value.py`: `test_a_split_does_not_go_by_the_order_of_a_functions_frame`. `tests/data/test_old_sides.py`:
 `test_two_programs_get_disjoint_sides_after_any_unordered_function`, with its expected failures, and the test after it.
+
+What stayed open here was closed by [splitting by values](../split-by-values.md), which also replaced some of these tests.

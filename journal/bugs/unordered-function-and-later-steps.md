@@ -21,3 +21,5 @@ the last shuffle of a `materialize()`, or before an earlier one, is not run agai
 
 **Test.** `tests/data/test_old_sides.py`: `test_two_programs_get_disjoint_sides_after_any_unordered_function`,
 `test_two_programs_get_disjoint_sides_after_an_unordered_function_and_another` and the three after it. The open cases are expected failures.
+
+What stayed open here was closed by [splitting by values](../split-by-values.md), which also replaced some of these tests.

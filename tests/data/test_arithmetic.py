@@ -168,36 +168,58 @@ def ticks(values, dtype=None):
         lambda rows: rows.select(pl.struct(sold, x=big) - pl.struct(sold=unsold, x=big)),
         lambda rows: rows.select(pl.struct(cents, x=1) * 2 * pl.struct(cents=sold / 2, x=cents)),
         lambda rows: rows.group_by("key").agg((pl.struct(cents) + pl.struct(cents)).first()),
-        pytest.param(
-            lambda rows: rows.select(pl.struct(cents) * pl.when(sold > 0).then(2)),
-            marks=pytest.mark.xfail(strict=True, reason="its type goes by the number of rows"),
-        ),
-        pytest.param(
-            lambda rows: rows.select(pl.struct(x=big.cast(pl.Int128)) * big * big),
-            marks=pytest.mark.xfail(strict=True, reason="no type is wider"),
-        ),
-        pytest.param(
-            lambda rows: rows.select(ticks(big, pl.Datetime("ms")).dt.cast_time_unit("ns")),
-            marks=pytest.mark.xfail(strict=True, reason="a cast is no arithmetic to the checks"),
-        ),
+        lambda rows: rows.select(pl.struct(cents) * pl.when(sold > 0).then(2)),
+        lambda rows: rows.select(ticks(big, pl.Datetime("ms")).dt.cast_time_unit("ns")),
         lambda rows: rows.select(ticks(big) * 100),
+        lambda rows: rows.select(pl.struct(cents, big).struct.with_fields(pl.field(["cents", "big"]) * 2)),
+        lambda rows: rows.group_by("key").agg((pl.col(pl.Int32) * 2).sort().first()),
+        lambda rows: rows.group_by("key").agg(pl.col(pl.Int32).sum().clip(0, float("inf"))),
+        lambda rows: rows.group_by("key").agg(sold.gather(cents * 4 % 2)),
+        lambda rows: rows.group_by("key").agg((cents * 2).map_batches(lambda each: each, pl.Int32)),
+        lambda rows: rows.filter((ticks(big) * 100).is_in([dt.timedelta(0)])),
+        lambda rows: rows.select((big * 0 - 2**62 - 2**62) // (c("key") - 1)),
+        lambda rows: rows.with_columns(low=pl.lit(-128, pl.Int8)).select(c("low") // -1),
+        lambda rows: rows.select(pl.duration(seconds=big)),
+        lambda rows: rows.select(pl.concat_list(ticks(big * 9), ticks(big * -9)).list.diff()),
+        lambda rows: rows.select(pl.duration(days=sold * 1000, time_unit="ns")),
+        lambda rows: rows.select(ticks(big, pl.Datetime("ns")).dt.offset_by("300y")),
+        lambda rows: rows.select(pl.format("9{}-01-01", sold).str.to_datetime("%Y-%m-%d", time_unit="ns")),
         lambda rows: rows.select(ticks(big, pl.Duration("ms")) * 100),
         lambda rows: rows.select(LAST + ticks(sold)),
         lambda rows: rows.select(ticks(sold, pl.Datetime("ns")) - FIRST + ticks(sold)),
         lambda rows: rows.group_by("key").agg(ticks(sold, pl.Datetime("ns")).max() - FIRST),
-        pytest.param(
-            lambda rows: rows.filter((LAST + ticks(sold)).dt.year() < 2000),
-            marks=pytest.mark.xfail(strict=True, reason="a check would keep the filter from moving"),
-        ),
-        pytest.param(
-            lambda rows: rows.select((pl.col(pl.Int32) * 2).clip(float("-inf"), float("inf"))),
-            marks=pytest.mark.xfail(strict=True, reason="the expression cannot be read back"),
-        ),
+        lambda rows: rows.filter((LAST + ticks(sold)).dt.year() < 2000),
+        lambda rows: rows.select((pl.col(pl.Int32) * 2).clip(float("-inf"), float("inf"))),
     ],
 )
 def test_arithmetic_on_times_and_structs_and_sums_in_lists_must_fit(rows, query):
     with pytest.raises(dl.PlanError, match="does not fit"):
         query(rows).collect()
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        pl.struct(x=big.cast(pl.Int128)) * big * big,
+        pl.concat_list(big.cast(pl.Int128)) * big * big,
+        pl.struct(cents).struct.with_fields(pl.field("cents") * cs.last()),
+        pl.struct(x=cents.map_elements(abs, return_dtype=pl.Int32)) * 2,
+    ],
+    ids=str,
+)
+def test_arithmetic_that_cannot_be_checked_is_refused_unless_it_is_meant_to_wrap(rows, expression):
+    with pytest.raises(dl.PlanError, match="cannot check"):
+        rows.select(expression).collect()
+    wrapping = expression.cast(ROWS.select(expression).dtypes[0], wrap_numerical=True)
+    assert_frame_equal(rows.select(wrapping).collect(), ROWS.select(wrapping))
+
+
+def test_a_mean_across_columns_is_right_though_their_sum_does_not_fit(rows):
+    assert rows.select(pl.mean_horizontal(cents, cents)).collect()["cents"].to_list() == [1.5e9] * 3
+
+
+def test_a_filter_compares_the_true_times_of_a_selector(rows):
+    assert rows.with_columns(at=LAST).filter(cs.datetime() + ticks(sold) < LAST).count() == 0
 
 
 TIME, SPAN = ticks(big, pl.Datetime("ns")), ticks(sold * 1000)
@@ -226,6 +248,23 @@ TIME, SPAN = ticks(big, pl.Datetime("ns")), ticks(sold * 1000)
         (TIME - LAST).dt.total_days() * 2,
         1.5 * SPAN + SPAN.dt.cast_time_unit("ms") * sold,
         pl.when(sold < 0).then(LAST + SPAN),
+        pl.struct(sold) * pl.when(sold > 400).then(0.5),
+        pl.struct(x=sold.cast(pl.Int16)) * pl.when(sold > 400).then(100_000),
+        pl.struct(sold, x=sold / 3).struct.with_fields(pl.field(["sold", "x"]) * 2),
+        pl.struct(sold, unsold).struct.with_fields((pl.field(["sold", "unsold"]) + 1).name.suffix("1")),
+        pl.struct(x=(sold / 3).map_elements(abs, return_dtype=pl.Float64)) * 2,
+        pl.col(pl.Int32).cast(pl.Int64).mul(2).truediv(3).clip(float("-inf"), float("inf")),
+        pl.mean_horizontal(sold, unsold * 2),
+        pl.mean_horizontal(sold.cast(pl.Float32), unsold),
+        -cents // (unsold - 1).cast(pl.Int32),
+        sold // unsold,
+        pl.concat_list(TIME, TIME + SPAN).list.diff(),
+        pl.concat_list(TIME.dt.date(), TIME.dt.date()).list.diff(),
+        TIME.dt.offset_by("1mo") + pl.duration(hours=sold, minutes=unsold / 7),
+        pl.when(sold < 0).then(pl.duration(seconds=big)),
+        pl.format("1{}-01-01 10:00:00.123456789", sold + 280).str.to_datetime(
+            "%F %T%.9f", time_unit="ns", time_zone="Europe/Oslo"
+        ),
     ],
     ids=str,
 )
@@ -366,17 +405,31 @@ def test_the_arithmetic_of_totals_and_windows_over_many_rows_must_fit():
             rows.select(each).collect()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its selector cannot be expanded")
 def test_an_expression_of_a_hundred_terms_and_a_selector_must_fit():
     with pytest.raises(dl.PlanError, match="does not fit"):
         dl.from_polars(WIDE.cast(pl.Int8)).select(cs.by_name("c1", "c2") + LONG["sum"]).collect()
 
 
-@pytest.mark.xfail(strict=True, raises=dl.PlanError, reason="windows are taken apart in JSON")
-def test_a_total_of_a_hundred_terms_is_as_in_polars():
-    assert_frame_equal(
-        dl.from_polars(WIDE).select(LONG["sum"].sum()).collect(), WIDE.select(LONG["sum"].sum())
-    )
+@pytest.mark.parametrize("kind", ["sum", "alternatives"])
+def test_a_total_or_window_of_a_hundred_terms_is_as_in_polars(kind):
+    long, key = LONG[kind].cast(pl.Int64), c("c2")
+    for each in (
+        long.sum(),
+        long.filter(long > 0).mean(),
+        long - long.mean().over(key),
+        long.cum_sum().over(key, order_by=long),
+        long.shift().fill_null(strategy="max"),
+        long.rank(),
+        key.sum().over(long),
+        (long.sum() + long).max(),
+        sum(c(f"c{n}").max() for n in range(100)),
+    ):
+        assert_frame_equal(dl.from_polars(WIDE).select(each).collect(), WIDE.select(each))
+
+
+def test_a_total_of_a_hundred_terms_must_fit():
+    with pytest.raises(dl.PlanError, match="does not fit"):
+        dl.from_polars(WIDE.cast(pl.Int8)).select(LONG["sum"].max()).collect()
 
 
 def test_a_late_choice_need_not_fit_in_rows_that_an_earlier_one_takes():

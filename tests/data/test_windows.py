@@ -112,9 +112,9 @@ def test_a_refusal_shows_only_what_the_user_wrote(wrong):
     assert "__drumline" not in str(refusal.value)
 
 
-def test_a_window_in_a_very_deep_expression_is_refused_with_a_remedy():
-    with pytest.raises(dl.PlanError, match="two steps"):
-        dl.from_polars(ROWS).select(sum([x] * 200).shift())
+def test_a_window_in_a_very_deep_expression_is_as_in_polars(connected):
+    deep = sum([x] * 200).shift()
+    assert_frame_equal(dl.from_polars(ROWS).select(deep).collect(), ROWS.select(deep))
 
 
 def test_a_function_after_a_window_still_sees_whole_keys(connected, monkeypatch):

@@ -87,5 +87,10 @@ class Version(IntEnum):
         """Whether integer arithmetic, products and rolling sums fail rather than wrap round."""
         return self >= Version.V0_5
 
+    @property
+    def checks_all_arithmetic(self) -> bool:
+        """Whether arithmetic that cannot be checked is refused. Version 5 left some unchecked."""
+        return self >= Version.V0_6
+
 
 CURRENT = max(Version)

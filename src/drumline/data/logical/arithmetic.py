@@ -15,15 +15,23 @@ from typing import TypeVar
 
 import polars as pl
 
-from drumline.data.logical import overflow
+from drumline.data.logical import overflow, wrapping_functions
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.expressions import is_constant, narrowed, with_operands
-from drumline.data.logical.overflow import with_children
 from drumline.data.logical.plan import Plan, without_rows
-from drumline.data.logical.selectors import columns_of, has_several, with_kept_name
+from drumline.data.logical.selectors import (
+    columns_of,
+    expanded,
+    has_several,
+    with_all_children,
+    with_children,
+    with_kept_name,
+)
 from drumline.data.logical.struct_types import computed_type, with_true_types
 from drumline.data.logical.time_comparisons import (
     NANOSECONDS,
+    compared_times,
+    is_run,
     may_wrap_as_time,
     mend_times,
     nanoseconds_in,
@@ -32,6 +40,7 @@ from drumline.data.logical.time_comparisons import (
 from drumline.data.logical.trees import (
     Tree,
     deep_recursion,
+    finite_tree,
     from_deep_tree,
     readable_tree,
     rewrite,
@@ -39,7 +48,8 @@ from drumline.data.logical.trees import (
     to_tree,
 )
 from drumline.data.logical.window_nodes import Totals, Window, name_of
-from drumline.data.operators.codec import DataType, map_leaves
+from drumline.data.operators.codec import DataType, leaves_of, map_leaves
+from drumline.data.versions import Version
 from drumline.errors import PlanError
 
 Node = TypeVar("Node", bound=Plan)
@@ -48,9 +58,15 @@ _MAY_WRAP = re.compile(
     r'"op": ?"(?:Plus|Minus|Multiply)"|"(?:Product|CumProd|Pow|SumHorizontal|SumBy|Diff)"|"function": ?"Sum"'
     r'|"(?:List|Array)Expr": ?"Sum"|"function": ?"(?:Abs|Negate)"|"evaluation":.*?"(?:Sum|CumSum)"'
 )
+# The lowest integer over -1 wraps round, so only a divisor that is plainly not -1 needs no check.
+_DIVISION = r'"FloorDivide",(?! ?"right": ?\{"Literal": ?\{"Dyn": ?\{"\w+": ?\d)'
+_MAY_WRAP_AT_ALL = re.compile(f"{_MAY_WRAP.pattern}|{_DIVISION}|{wrapping_functions.PATTERN}")
 _SUMS = re.compile(r'\{"(?:Sum|CumSum)":')
 _FAILED_CAST = re.compile(r"(?s)conversion from `i128` to `([iu])(\d+)` failed.*?values: \[(-?\d+)")
 _FAILED_PRODUCT = re.compile(r"(?s)conversion from `i16` to `i8` failed.*?values: \[31415\b")
+_FAILED_TIME = re.compile(
+    r"conversion from `(?:date|datetime|duration)\b[^`]*` to `(?:datetime|duration)[^`]*` failed.*"
+)
 _WRAPPING = "Plus", "Minus", "Multiply"
 _TAKE_WIDE = (
     "Eq",
@@ -80,33 +96,46 @@ def refusal(error: BaseException) -> PlanError | None:
             "a product, a power, a time, a struct's field or a result of 128 bits does not fit in its type. "
             f'{_ADVICE} Give a time a coarser unit, with dt.cast_time_unit("us").'
         )
+    if found := _FAILED_TIME.search(str(error)):
+        return PlanError(f"a time does not fit in its new unit, so keep a coarser one: {found[0]}")
     if found := _FAILED_CAST.search(str(error)):
         dtype = f"{'U' * (found[1] == 'u')}Int{found[2]}"
         return PlanError(f"a result is {found[3]}, which does not fit in {dtype}. {_ADVICE}")
     return None
 
 
-def may_wrap(expression: pl.Expr) -> bool:
-    """Whether `checked` may change it, given a schema."""
-    return bool(_MAY_WRAP.search(expression.meta.serialize(format="json")))
+def _pattern(version: Version) -> re.Pattern[str]:
+    return _MAY_WRAP_AT_ALL if version.checks_all_arithmetic else _MAY_WRAP
+
+
+def may_wrap(expressions: Sequence[pl.Expr], version: Version) -> bool:
+    """Whether `checked` may change any, given a schema."""
+    return any(_pattern(version).search(each.meta.serialize(format="json")) for each in expressions)
 
 
 def checked(
-    expressions: Sequence[pl.Expr], schema: pl.Schema, keys: Sequence[str] = (), checks_times: bool = True
+    expressions: Sequence[pl.Expr],
+    schema: pl.Schema,
+    version: Version,
+    keys: Sequence[str] = (),
+    is_filter: bool = False,
 ) -> tuple[pl.Expr, ...]:
     """The same columns with the same types. With `keys`, they are the aggregates of a `group_by`."""
     results: list[pl.Expr] = []
     with deep_recursion():
         for expression in expressions:
-            outputs = columns_of(expression, schema, keys) if may_wrap(expression) else []
-            checker = _Checker(schema, None, checks_times)
+            outputs = columns_of(expression, schema, keys, version) if may_wrap([expression], version) else []
+            checker = _Checker(schema, version, is_filter)
             changed = [_checked(with_true_types(each, schema), checker) for each in outputs]
             results += [expression] if all(a is b for a, b in zip(changed, outputs, strict=True)) else changed
     return tuple(results)
 
 
 def _checked(expression: pl.Expr, checker: "_Checker", is_window: bool = False) -> pl.Expr:
-    if not may_wrap(expression) or (given := readable_tree(expression)) is None or has_several(given):
+    if not may_wrap([expression], checker.version):
+        return expression
+    if (given := readable_tree(expression)) is None or has_several(given):
+        checker.refuse_what_may_wrap(finite_tree(expression.meta.serialize(format="json")))
         return expression
     given = rewrite(given, with_kept_name)
     tree = with_operands(given, checker.window_call) if is_window else checker.exact(given)
@@ -119,7 +148,7 @@ def _checked(expression: pl.Expr, checker: "_Checker", is_window: bool = False) 
     )
 
 
-def with_checks(node: Node, schema: pl.Schema) -> Node:
+def with_checks(node: Node, schema: pl.Schema, version: Version) -> Node:
     """A row-wise node or one of totals, for an input of this schema. Its own schema stays."""
     match node:
         case nodes.Filter(predicate=predicate):
@@ -128,8 +157,7 @@ def with_checks(node: Node, schema: pl.Schema) -> Node:
             field = "expressions"
         case _:
             return node
-    # A filter on times must still move towards its source: see `time_comparisons.py`.
-    made = checked(given, schema, checks_times=field != "predicate")
+    made = checked(given, schema, version, is_filter=field == "predicate")
     if len(made) == len(given) and all(a is b for a, b in zip(made, given, strict=True)):
         return node
     object.__setattr__(other := copy.copy(node), field, made[0] if field == "predicate" else made)
@@ -141,24 +169,25 @@ class CheckedOnArrival:
     """Applies a node that follows a function, whose types only its frames show."""
 
     node: nodes.Computation
+    version: Version
     _last: tuple[pl.Schema, nodes.Computation] | None = None
 
     def __call__(self, rows: pl.LazyFrame) -> pl.LazyFrame:
         if (schema := rows.collect_schema()) != (self._last and self._last[0]):
             self.node.apply(rows).collect_schema()  # So that Polars' own complaints come first.
-            mend_times(node := copy.copy(with_checks(self.node, schema)), schema)
+            mend_times(node := copy.copy(with_checks(self.node, schema, self.version)), schema)
             self._last = schema, node
         assert self._last is not None
         return self._last[1].apply(rows)
 
 
-def window_with_checks(node: Window, schema: pl.Schema) -> tuple[Window, list[pl.Expr]]:
+def window_with_checks(node: Window, schema: pl.Schema, version: Version) -> tuple[Window, list[pl.Expr]]:
     """The window with wide or further results, and the selection that checks them and gives its own."""
     calls, outputs, rows = list[pl.Expr](), list(node.outputs), without_rows(schema)
     results, plain = [pl.selectors.by_name(schema).as_expr()], rows
     with deep_recursion():
         for call in node.expressions:
-            checker, result = _Checker(rows.collect_schema()), pl.col(name := name_of(call))
+            checker, result = _Checker(rows.collect_schema(), version), pl.col(name := name_of(call))
             dtype = (plain := plain.with_columns(call)).collect_schema()[name]
             rows = rows.with_columns(call := _checked(call, checker, is_window=True))
             calls.append(call)
@@ -168,7 +197,7 @@ def window_with_checks(node: Window, schema: pl.Schema) -> tuple[Window, list[pl
                     outputs.append(floats)
                     result = _unless(_differs(result, pl.col(floats)), result)
             results += [result.cast(dtype)] * (name in node.outputs)
-    keys, order_by = checked(node.keys, schema), checked(node.order_by, schema)
+    keys, order_by = checked(node.keys, schema, version), checked(node.order_by, schema, version)
     return replace(
         node, keys=keys, order_by=order_by, expressions=tuple(calls), outputs=tuple(outputs)
     ), results
@@ -179,18 +208,26 @@ class _Checker:
     """Rewrites trees. A *wide* one is an Int128 that stands for a narrower integer."""
 
     schema: pl.Schema
+    version: Version
+    is_filter: bool = False  # Its comparisons of times get no check: see `time_comparisons.py`.
     # The rows whose values are used. Polars computes both branches of a `when` for every row.
     guard: pl.Expr | None = None
-    checks_times: bool = True
     is_seen: bool = False  # A Python function gets the values, also those of the other rows.
 
     @property
     def _unguarded(self) -> "_Checker":
         return replace(self, guard=None)
 
+    @property
+    def _is_thorough(self) -> bool:
+        return self.version.checks_all_arithmetic
+
+    def _may_wrap(self, node: Tree) -> bool:
+        return bool(_pattern(self.version).search(json.dumps(node)))
+
     def exact(self, node: Tree) -> Tree:
         """With the node's own type."""
-        if not _MAY_WRAP.search(json.dumps(node)):
+        if not self._may_wrap(node):
             return node
         if (wide := self._wide(node)) is not None:
             fitted = self._guarded(from_deep_tree(wide)).cast(self._type(node))
@@ -204,6 +241,8 @@ class _Checker:
                 return node
             case {"Cast": cast} if self._type(node).is_numeric() and (wide := self._wide(cast["expr"])):
                 return {"Cast": cast | {"expr": to_tree(self._guarded(from_deep_tree(wide)))}}
+            case _ if self.is_filter and self._is_thorough and compared_times(node, self._type):
+                return with_operands(node, self._compared)
             case {"BinaryExpr": {"op": op}} if op in _TAKE_WIDE and self._takes_wide(node):
                 return with_operands(node, lambda each: self._wide(each) or self.exact(each))
             case {"Function": {"function": {"Boolean": {"IsBetween": _}}, "input": inputs}} if all(
@@ -214,9 +253,7 @@ class _Checker:
                 place = to_tree(from_deep_tree(place).cast(pl.Int64)) if self._wide(place) else place
                 return {"Function": call | {"input": [self.exact(lists), self.exact(place)]}}
             case {"BinaryExpr": {"op": "And" | "Or" as op} as both} if self._type(node) == pl.Boolean:
-                first, second = (
-                    ("left", "right") if _MAY_WRAP.search(json.dumps(both["right"])) else ("right", "left")
-                )
+                first, second = ("left", "right") if self._may_wrap(both["right"]) else ("right", "left")
                 known = from_deep_tree(tree := self.exact(both[first])).cast(pl.Boolean)
                 is_open = (known if op == "And" else ~known).fill_null(True)
                 later = self._within(is_open) if len(json.dumps(tree)) <= _GUARD_CHARACTERS else self
@@ -230,6 +267,8 @@ class _Checker:
                 return self._product(node)
             case {"Eval": {"variant": variant}} if tagged(variant)[0] != "Cumulative":
                 return self._within_rows(node)
+            case {"Eval": {"evaluation": evaluation}} if self._may_wrap(evaluation):
+                self._refuse_unless_floats(node)
             case {"AnonymousFunction": _} if not self.is_seen:
                 return replace(self, is_seen=True).exact(node)
             case {"StructEval": _}:
@@ -238,11 +277,56 @@ class _Checker:
                 if (made := self._of_other_types(node)) is not None:
                     return made
             case {"Function": {"function": {"ListExpr": {"Diff": _}}}}:
+                if self._is_thorough and (made := self._of_times(node)) is not None:
+                    return made
                 if (made := self._of_other_types(node)) is not None:
+                    return made
+            case {"Function": {"function": {"MeanHorizontal": _}, "input": inputs}} if self._is_thorough:
+                if (
+                    all(map(self._is_integer, inputs)) and self._type(node) == pl.Float64
+                ):  # It sums them first.
+                    return with_children(node, lambda each: self._wide(each) or _as_wide(self.exact(each)))
+            case {"Function": {"function": {"TemporalExpr": _} | {"StringExpr": _}}} if self._is_thorough:
+                if (made := self._of_times(node)) is not None:
                     return made
         row_wise: list[Tree] = []
         with_operands(node, row_wise.append)
-        return with_children(node, (self if row_wise else self._unguarded).exact)
+        visit = with_all_children if self._is_thorough else with_children
+        return visit(node, (self if row_wise else self._unguarded).exact)
+
+    def refuse_what_may_wrap(self, node: Tree) -> None:
+        """For a tree that cannot be rewritten, so that no part of it can get a check."""
+        if not self._may_wrap(node) or (
+            tagged(node)[0] == "Cast" and node["Cast"]["options"] == "Overflowing"
+        ):
+            return
+        if self._may_wrap(with_all_children(node, lambda _: {"Column": ""})):
+            self._refuse_unless_floats(node)
+        with_all_children(node, self.refuse_what_may_wrap)
+
+    def _refuse_unless_floats(self, node: Tree) -> None:
+        """For arithmetic to which no check can be added."""
+        if self._is_thorough and '{"Hash":' not in json.dumps(node):
+            dtype = self._type(to_tree(pl.struct(from_deep_tree(node))))
+            units = NANOSECONDS if '"Multiply"' in json.dumps(node) else ["ns"]  # As in `may_wrap_as_time`.
+            if any(leaf.is_integer() or unit_of(leaf) in units for leaf in leaves_of(dtype)):
+                raise PlanError(
+                    f"cannot check that {from_deep_tree(node)} fits in its type. Compute it in a step of its "
+                    "own, on one plain column at a time, or cast an operand to floats. If it is meant to "
+                    "wrap round, put it in a cast(dtype, wrap_numerical=True)."
+                )
+
+    def _compared(self, node: Tree) -> Tree:
+        return with_operands(node, self._compared) if is_run(node, self._type) else self.exact(node)
+
+    def _of_times(self, node: Tree) -> Tree | None:
+        dtype = self._type(node)
+        if is_constant(node) or wrapping_functions.where_it_wraps(node["Function"], dtype) is None:
+            return None
+        tree = with_children(node, self.exact)
+        wraps = wrapping_functions.where_it_wraps(tree["Function"], dtype)
+        assert wraps is not None
+        return to_tree(_unless(self._guarded(wraps), from_deep_tree(tree)))
 
     def _within_rows(self, node: Tree) -> Tree:
         """Checks what is evaluated in a row's list or struct, as if its elements or fields were columns."""
@@ -263,13 +347,30 @@ class _Checker:
             tree = _with_inner_columns(given, kind, inner.keys())
             if re.search(r'\{"Field":', json.dumps(tree)) and kind == "StructEval":  # Several at once.
                 return given
-            tree = _Checker(schema := pl.Schema({**self.schema, **inner})).exact(tree)
+            tree = _Checker(schema, self.version).exact(tree)
             if _SUMS.search(json.dumps(tree)) and kind == "Eval":
                 tree = to_tree(overflow.checked(from_deep_tree(tree), schema))
             return rewrite(tree, as_element)
 
-        given = body["evaluation"]
-        made = given if not inner else list(map(check, given)) if kind == "StructEval" else check(given)
+        def as_selector(each: Tree) -> Tree:
+            match each:
+                case {"Field": list(names)}:
+                    return to_tree(pl.selectors.by_name([_INNER + name for name in names]).as_expr())
+            return each
+
+        def by_field(given: Tree) -> list[Tree]:
+            """An evaluation for each field that it makes, since each needs a check for its own type."""
+            is_plain = '{"Field":' not in json.dumps(_with_inner_columns(given, kind, inner.keys()))
+            if (is_plain and not has_several(given)) or not (self._is_thorough and self._may_wrap(given)):
+                return [given]
+            trees = expanded(rewrite(given, as_selector), schema, (), with_all_children)
+            return [rewrite(each, as_element) for each in trees]
+
+        given, schema = body["evaluation"], pl.Schema({**self.schema, **inner})
+        if kind == "StructEval" and inner:
+            made = [check(one) for each in given for one in by_field(each)]
+        else:
+            made = check(given) if inner else given
         outer = outer if made == given else to_tree(self._guarded(from_deep_tree(outer)))
         return {kind: body | {"expr": outer, "evaluation": made}}
 
@@ -281,7 +382,9 @@ class _Checker:
         if is_plain and not re.search(r'Int128|"Function"|"Agg"|"Eval"|"Cast"|"Series"|"Scalar"', text):
             return None  # Asking Polars for the type would take long at each level of a long sum of floats.
         dtype = self._type(node)
-        may_wrap = dtype in _WIDEST or (self.checks_times and may_wrap_as_time(node, dtype))
+        may_wrap = dtype in _WIDEST or (
+            (self._is_thorough or not self.is_filter) and may_wrap_as_time(node, dtype)
+        )
         if may_wrap and not is_constant(node):
             result, floats = self._with_floats(node, unit_of(dtype))
             error = from_deep_tree(floats) - _as_floats(result, dtype, unit_of(dtype))
@@ -289,7 +392,11 @@ class _Checker:
             return to_tree(_unless(self._guarded(wraps), from_deep_tree(result)))
         if isinstance(dtype, pl.Struct):
             return self._of_structs(node)
-        if not dtype.is_nested() or "Struct" in repr(dtype) or map_leaves(dtype, _wide_type) == dtype:
+        if "Struct" in repr(dtype) or any(leaf in _WIDEST or leaf.is_temporal() for leaf in leaves_of(dtype)):
+            if dtype.is_nested():
+                self._refuse_unless_floats(node)
+            return None
+        if not dtype.is_nested() or map_leaves(dtype, _wide_type) == dtype:
             return None
 
         def widened(operand: Tree) -> Tree:
@@ -300,12 +407,16 @@ class _Checker:
 
     def _of_structs(self, node: Tree) -> Tree | None:
         """Polars' own result, once its integer fields equal those of the same run in 128 bits."""
-        # Beside `when(...).then(1)`, which has no type of its own, the type goes by the number of rows.
-        if tagged(node)[0] != "BinaryExpr" or is_constant(node) or '"Ternary"' in json.dumps(node):
+        if tagged(node)[0] != "BinaryExpr" or is_constant(node):
+            return None
+        if '"Ternary"' in json.dumps(node) and not self._is_thorough:
             return None
         # Polars may declare other types than it computes, and the check must not cast to those.
         dtype = computed_type(node, self.schema)
-        if dtype is None or not (paths := list(_narrow_fields(dtype))):
+        paths = [] if dtype is None else list(_narrow_fields(dtype))
+        if dtype is None or len(paths) < sum(e.is_integer() or e.is_temporal() for e in leaves_of(dtype)):
+            self._refuse_unless_floats(node)  # It has a field that cannot be widened.
+        if dtype is None or not paths:
             return None
 
         def run(each: Tree) -> tuple[Tree, Tree]:
@@ -358,13 +469,13 @@ class _Checker:
         if not (_is_link(node) and self._is_integer(node)):
             return None
         text = json.dumps(node)
-        if not _wraps_on_top(node) or '{"Hash":' in text or is_constant(node):
+        if not self._wraps_on_top(node) or '{"Hash":' in text or is_constant(node):
             return None
         dtype = self._type(node)
         return self._widened(node) if dtype.is_integer() and dtype not in _WIDEST else None
 
     def _widened(self, node: Tree) -> Tree:
-        if not _wraps_on_top(node):
+        if not self._wraps_on_top(node):
             return _as_wide(self.exact(node))
         match node:
             case {"Ternary": choice}:
@@ -433,6 +544,16 @@ class _Checker:
             return False
         return self._type(to_tree(from_deep_tree(node) * pl.lit(1).cast(pl.Float32))) == pl.Float32
 
+    def _wraps_on_top(self, node: Tree) -> bool:
+        """Whether the run of links that begins here has one that could wrap."""
+        match node:
+            case {"Ternary": {"truthy": one, "falsy": other}}:
+                return self._wraps_on_top(one) or self._wraps_on_top(other)
+            case {"BinaryExpr": {"op": "FloorDivide", "left": one, "right": other}}:
+                may_negate = self._is_thorough and not _is_other_than_minus_one(other)
+                return may_negate or self._wraps_on_top(one) or self._wraps_on_top(other)
+        return _is_link(node)
+
     def _is_integer(self, node: Tree) -> bool:
         """Asks Polars only about the leaves, since `sum(columns)` has as many levels as columns."""
         match node:
@@ -466,14 +587,8 @@ def _is_link(node: Tree) -> bool:
     return tagged(node)[0] == "Ternary"
 
 
-def _wraps_on_top(node: Tree) -> bool:
-    """Whether the run of links that begins here has one that could wrap."""
-    match node:
-        case {"Ternary": {"truthy": one, "falsy": other}}:
-            return _wraps_on_top(one) or _wraps_on_top(other)
-        case {"BinaryExpr": {"op": "FloorDivide", "left": one, "right": other}}:
-            return _wraps_on_top(one) or _wraps_on_top(other)
-    return _is_link(node)
+def _is_other_than_minus_one(node: Tree) -> bool:
+    return tagged(node)[0] == "Literal" and -1 not in pl.select(from_deep_tree(node)).to_series().to_list()
 
 
 def _with_inner_columns(node: Tree, kind: str, names: Collection[str]) -> Tree:

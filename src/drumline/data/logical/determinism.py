@@ -17,6 +17,7 @@ from drumline.data.logical.trees import (
     Tree,
     deep_recursion,
     finite_tree,
+    from_deep_tree,
     from_tree,
     function_name,
     in_words,
@@ -81,7 +82,7 @@ def made_deterministic(expression: pl.Expr) -> pl.Expr:
         if (fixed := rewrite(tree, _fix)) == tree:
             return expression
     check_rewritable(text)
-    return from_tree(fixed)
+    return from_deep_tree(fixed)
 
 
 def with_ordered_uniques(expression: pl.Expr) -> pl.Expr:

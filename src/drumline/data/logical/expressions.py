@@ -26,7 +26,7 @@ from drumline.data.logical.trees import (
     Tree,
     deep_recursion,
     finite_tree,
-    from_tree,
+    from_deep_tree,
     function_name,
     in_words,
     tagged,
@@ -224,7 +224,7 @@ def _varies(node: Tree, scope: Scope | None) -> bool:
     if kind == "Function" and _is_row_wise_function(body):
         return _function_varies(body, scope)
     if is_constant(node):
-        if pl.select(from_tree(node)).height != 1:
+        if pl.select(from_deep_tree(node)).height != 1:
             raise RefusedError(
                 "a series or range is matched to the rows by position, which a block does not know. "
                 "Give it a key column and join it with dl.from_polars(...)."

@@ -40,7 +40,7 @@ def optimize(plan: Plan, wanted: Wanted = None, version: Version = CURRENT) -> P
     """A rewrite that alters blocks must depend on the `version` of the query's record."""
     plan, splits_filters = _lower(plan, version), not version.is_old
     plan = with_wide_windows(plan) if version.checks_overflow else plan
-    plan = rebuild(plan, _with_checked_arithmetic) if version.checks_arithmetic else plan
+    plan = rebuild(plan, partial(_with_checked_arithmetic, version)) if version.checks_arithmetic else plan
     plan = with_fences(plan, version) if version.has_one_value else plan
     plan = _prune(_push_filters(_scan_apart(plan) if splits_filters else plan, version), wanted)
     for node in walk(plan) if version.checks_arithmetic else ():
@@ -154,10 +154,10 @@ def stored_before(split: Plan) -> list[Materialized]:
     return [] if stored and calls_functions(split) else stored
 
 
-def _with_checked_arithmetic(old: Plan, node: Plan) -> Plan:
+def _with_checked_arithmetic(version: Version, old: Plan, node: Plan) -> Plan:
     """Before filters move, since a check can fail. The planner adds those that need to learn types."""
     if isinstance(node, nodes.Computation) and (schema := node.inputs[0].schema) is not None:
-        return with_checks(node, schema)
+        return with_checks(node, schema, version)
     return node
 
 

@@ -6,7 +6,7 @@ that fails if it does not fit. A 64-bit sum is checked against the same sum in f
 
 import json
 import re
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 
@@ -15,7 +15,7 @@ import polars as pl
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.expressions import narrowed, with_operands
 from drumline.data.logical.plan import Plan, walk, without_rows
-from drumline.data.logical.selectors import with_inputs
+from drumline.data.logical.selectors import with_children, with_inputs
 from drumline.data.logical.trees import NOT_FINITE, Tree, deep_recursion, from_deep_tree, tagged, to_tree
 from drumline.data.logical.window_nodes import Totals, Window, name_of
 from drumline.errors import PlanError
@@ -226,15 +226,6 @@ class _Widener:
         expression = from_deep_tree(node)
         rows = without_rows(narrowed(self.schema, expression) or pl.Schema())
         return rows.select(expression).collect_schema().dtypes()[0]
-
-
-def with_children(node: Tree, change: Callable[[Tree], Tree]) -> Tree:
-    """Leaves out what is evaluated within one row's list or struct."""
-    kind, body = tagged(node)
-    if kind in ("Sort", "Gather", "Slice", "Explode"):
-        role = "expr" if "expr" in body else "input"
-        return {kind: body | {role: change(body[role])}}
-    return with_inputs(node, change)
 
 
 def _is_count(node: Tree) -> bool:

@@ -7,42 +7,28 @@ from contextlib import suppress
 
 import polars as pl
 
-from drumline.data.logical.determinism import RefusedError, check_rewritable
+from drumline.data.logical.determinism import RefusedError
 from drumline.data.logical.expressions import with_operands
 from drumline.data.logical.plan import without_rows
-from drumline.data.logical.trees import Tree, from_deep_tree, from_tree, rewrite, tagged, to_tree
+from drumline.data.logical.trees import (
+    NOT_FINITE,
+    Tree,
+    deep_recursion,
+    from_deep_tree,
+    from_tree,
+    is_deep,
+    readable_tree,
+    rewrite,
+    tagged,
+    to_tree,
+)
+from drumline.data.versions import CURRENT, Version
 
 _SEVERAL = re.compile(r'\{"(?:Selector|SelectFields)":')
 _PREFIX = "__drumline_output_"
+_FURTHER_ROLES = {"Gather": ["expr", "idx"], "Slice": ["input", "offset", "length"], "Rolling": ["function"]}
 
-
-def by_output(expression: pl.Expr, schema: pl.Schema | None, keys: Sequence[str] = ()) -> list[Tree]:
-    """Trees with no selector and no `name.keep()`, also for a `group_by(keys)`. Raises `RefusedError`."""
-    check_rewritable(text := expression.meta.serialize(format="json"))
-    trees = [tree := json.loads(text)]
-    try:
-        from_tree(tree)
-    except pl.exceptions.ComputeError:
-        raise RefusedError(
-            "it is nested too deeply for Polars to rewrite. Compute it in two steps."
-        ) from None
-    if '{"Selector":' in text or (schema is not None and has_several(tree)):
-        if schema is None:
-            raise RefusedError(
-                "beside a window or aggregate, the columns that it stands for must be known before "
-                "map_batches has run. Name each one, or pass schema= to map_batches."
-            )
-        named = zip(expanded(tree, schema, keys), output_names(tree, schema, keys), strict=True)
-        trees = [{"Alias": [each, name]} for each, name in named]
-    return [rewrite(each, with_kept_name) for each in trees]
-
-
-def columns_of(expression: pl.Expr, schema: pl.Schema, keys: Sequence[str] = ()) -> list[pl.Expr]:
-    """An expression for each column that it makes, where that can be worked out, and otherwise itself."""
-    if _SEVERAL.search(expression.meta.serialize(format="json")):
-        with suppress(RefusedError, RecursionError, pl.exceptions.PolarsError, ValueError):
-            return list(map(from_tree, by_output(expression, schema, keys)))
-    return [expression]
+Visit = Callable[[Tree, Callable[[Tree], Tree]], Tree]
 
 
 def with_inputs(node: Tree, change: Callable[[Tree], Tree]) -> Tree:
@@ -66,7 +52,60 @@ def with_inputs(node: Tree, change: Callable[[Tree], Tree]) -> Tree:
     return with_operands(node, change)
 
 
-def expanded(node: Tree, schema: pl.Schema, keys: Sequence[str] = ()) -> list[Tree]:
+def with_children(node: Tree, change: Callable[[Tree], Tree]) -> Tree:
+    """Leaves out what is evaluated within one row's list or struct."""
+    kind, body = tagged(node)
+    if kind in ("Sort", "Gather", "Slice", "Explode"):
+        role = "expr" if "expr" in body else "input"
+        return {kind: body | {role: change(body[role])}}
+    return with_inputs(node, change)
+
+
+def with_all_children(node: Tree, change: Callable[[Tree], Tree]) -> Tree:
+    """Also the places and bounds that choose rows, and the inputs of a function or a rolling window."""
+    kind, body = tagged(node)
+    if kind == "AnonymousFunction":
+        return {kind: body | {"input": list(map(change, body["input"]))}}
+    if kind == "Eval" or kind in _FURTHER_ROLES:
+        return {kind: body | {role: change(body[role]) for role in _FURTHER_ROLES.get(kind, ["expr"])}}
+    return with_children(node, change)
+
+
+def by_output(
+    expression: pl.Expr, schema: pl.Schema | None, keys: Sequence[str] = (), visit: Visit = with_inputs
+) -> list[Tree]:
+    """Trees with no selector and no `name.keep()`, also for a `group_by(keys)`. Raises `RefusedError`."""
+    text = expression.meta.serialize(format="json")
+    if (tree := readable_tree(expression)) is None:
+        raise RefusedError("Polars cannot rewrite it with a NaN or infinity in it. Compute it in two steps.")
+    trees = [tree]
+    if '{"Selector":' in text or (schema is not None and has_several(tree)):
+        if schema is None:
+            raise RefusedError(
+                "beside a window or aggregate, the columns that it stands for must be known before "
+                "map_batches has run. Name each one, or pass schema= to map_batches."
+            )
+        named = zip(expanded(tree, schema, keys, visit), output_names(tree, schema, keys), strict=True)
+        trees = [{"Alias": [each, name]} for each, name in named]
+    return [rewrite(each, with_kept_name) for each in trees]
+
+
+def columns_of(
+    expression: pl.Expr, schema: pl.Schema, keys: Sequence[str] = (), version: Version = CURRENT
+) -> list[pl.Expr]:
+    """An expression for each column that it makes, where that can be worked out, and otherwise itself."""
+    if _SEVERAL.search(text := expression.meta.serialize(format="json")):
+        with suppress(RefusedError, RecursionError, pl.exceptions.PolarsError, ValueError), deep_recursion():
+            if version.checks_all_arithmetic:
+                return list(map(from_deep_tree, by_output(expression, schema, keys, with_all_children)))
+            if not NOT_FINITE.search(text) and not is_deep(json.loads(text)):
+                return list(map(from_tree, by_output(expression, schema, keys)))
+    return [expression]
+
+
+def expanded(
+    node: Tree, schema: pl.Schema, keys: Sequence[str] = (), visit: Visit = with_inputs
+) -> list[Tree]:
     """A tree for each of the node's outputs. Raises `RefusedError`."""
     if not has_several(node):
         return [node]
@@ -76,17 +115,17 @@ def expanded(node: Tree, schema: pl.Schema, keys: Sequence[str] = ()) -> list[Tr
             return [{"Column": name} for name in names]
         case {"Function": {"input": [records], "function": {"StructExpr": {"SelectFields": _}}}}:
             return [
-                to_tree(from_tree(each).struct.field(name))
-                for each in expanded(records, schema, keys)
+                to_tree(from_deep_tree(each).struct.field(name))
+                for each in expanded(records, schema, keys, visit)
                 for name in output_names({kind: body | {"input": [each]}}, schema, keys)
             ]
     inputs: list[Tree] = []
-    with_inputs(node, inputs.append)
-    choices = [expanded(each, schema, keys) for each in inputs]
+    visit(node, inputs.append)
+    choices = [expanded(each, schema, keys, visit) for each in inputs]
 
     def output(at: int) -> Tree:
         chosen = (each[at % len(each)] for each in choices)
-        return with_inputs(node, lambda _: next(chosen))
+        return visit(node, lambda _: next(chosen))
 
     if len(names) == 1 and kind in ("Function", "AnonymousFunction") and inputs:  # Such as `sum_horizontal`.
         trees = [{kind: body | {"input": [tree for each in choices for tree in each]}}]
@@ -104,7 +143,7 @@ def has_several(node: Tree) -> bool:
 
 
 def output_names(node: Tree, schema: pl.Schema, keys: Sequence[str] = ()) -> list[str]:
-    rows, expression = without_rows(schema), from_tree(node)
+    rows, expression = without_rows(schema), from_deep_tree(node)
     if not keys:
         return rows.select(expression).collect_schema().names()
     # Within `agg`, most selectors leave the keys out. The prefix lets one name a key.

@@ -80,6 +80,15 @@ def from_deep_tree(tree: Tree) -> pl.Expr:
         return pl.Expr.deserialize(_binary(tree))
 
 
+def is_deep(tree: Tree) -> bool:
+    """Whether `from_tree` fails on it."""
+    try:
+        from_tree(tree)
+    except pl.exceptions.ComputeError:
+        return True
+    return False
+
+
 def _binary(top: Tree) -> bytes:
     """Polars reads JSON only to a depth of 128, so parts are read apart and joined in its binary form."""
     parts: dict[bytes, Tree] = {}
@@ -150,10 +159,10 @@ class Scope:
     def types(self, node: Tree) -> list[Any]:
         """The type of each of the node's outputs."""
         if self.outer is None:
-            return pl.LazyFrame(schema=self.schema).select(from_tree(node)).collect_schema().dtypes()
+            return pl.LazyFrame(schema=self.schema).select(from_deep_tree(node)).collect_schema().dtypes()
         scope, (kind, body) = self.outer[0], tagged(self.outer[1])
         if kind == "StructEval":
-            probe = to_tree(pl.struct(from_tree(node)).alias(_PROBE))
+            probe = to_tree(pl.struct(from_deep_tree(node)).alias(_PROBE))
             records = scope.types({kind: body | {"evaluation": [probe]}})
             return [field.dtype for record in records for field in record.to_schema()[_PROBE].fields]
         variant = tagged(body["variant"])[0]

@@ -13,7 +13,7 @@ from functools import partial
 import polars as pl
 
 from drumline.data.logical import plan as nodes
-from drumline.data.logical.determinism import RefusedError, made_deterministic
+from drumline.data.logical.determinism import RefusedError, check_rewritable, made_deterministic
 from drumline.data.logical.expressions import (
     check_row_wise,
     check_row_wise_tree,
@@ -28,8 +28,9 @@ from drumline.data.logical.trees import (
     Tree,
     deep_recursion,
     finite_tree,
-    from_tree,
+    from_deep_tree,
     function_name,
+    is_deep,
     tagged,
     to_tree,
 )
@@ -79,17 +80,17 @@ class _Over:
 class _Layer:
     """The calls that will share one plan node."""
 
-    kind: type[Window] | type[Totals]
+    kind: type[Window] | type[Totals] | type[nodes.WithColumns]
     over: _Over
     calls: dict[str, Tree] = field(default_factory=dict)  # By the name of the column that each adds.
 
     def on(self, plan: Plan) -> Plan:
         def expression(tree: Tree) -> pl.Expr:
-            return made_deterministic(from_tree(tree))
+            return made_deterministic(from_deep_tree(tree))
 
         calls = tuple(expression(call).alias(name) for name, call in self.calls.items())
-        if issubclass(self.kind, Totals):
-            return Totals((plan,), calls)
+        if issubclass(self.kind, Totals | nodes.WithColumns):
+            return self.kind((plan,), calls)
         order, descending, nulls_last = zip(*self.over.order, strict=True) if self.over.order else [()] * 3
         keys, order = (tuple(map(expression, trees)) for trees in (self.over.keys, order))
         return self.kind((plan,), keys, order, descending, nulls_last, calls, tuple(self.calls))
@@ -105,6 +106,7 @@ class _Lifter:
         self._operator, self._plan = operator, plan
         self._layers: list[_Layer] = []
         self._totals = _Layer(Totals, _Over())
+        self._is_deep = False  # Of the expression that is being lifted.
 
     def lift_all(self, expressions: Sequence[pl.Expr], may_be_one_row: bool = False) -> Sequence[pl.Expr]:
         is_across = [self._looks_across(each) for each in expressions]
@@ -119,8 +121,12 @@ class _Lifter:
         for expression, has_windows in zip(expressions, is_across, strict=True):
             with refusals(self._operator, expression):
                 if has_windows or '{"Selector":' in expression.meta.serialize(format="json"):
+                    check_rewritable(expression.meta.serialize(format="json"))
                     outputs = by_output(expression, self._plan.schema)
-                    lifted += [from_tree(self._lift_whole(tree, _Over(), is_one_row)) for tree in outputs]
+                    self._is_deep = any(map(is_deep, outputs))
+                    lifted += [
+                        from_deep_tree(self._lift_whole(tree, _Over(), is_one_row)) for tree in outputs
+                    ]
                 else:
                     lifted.append(expression)
         return lifted
@@ -153,12 +159,18 @@ class _Lifter:
             lifted = in_order
         else:
             return with_operands(node, partial(self._lift, over=over, is_one_row=is_one_row))
-        return {"Alias": [lifted, from_tree(node).meta.output_name()]}
+        return {"Alias": [lifted, from_deep_tree(node).meta.output_name()]}
 
     def _lift_whole(self, node: Tree, over: _Over, is_one_row: bool = False) -> Tree:
         """Raises `RefusedError` if any part is not recognised."""
         check_row_wise_tree(lifted := self._lift(node, over, is_one_row))
         return lifted
+
+    def _operand(self, node: Tree, over: _Over) -> Tree:
+        """The planner takes windows apart as JSON, so a long operand becomes a column first."""
+        lifted = self._lift_whole(node, over)
+        is_long = self._is_deep and tagged(lifted)[0] != "Column" and not is_constant(lifted)
+        return self._add(nodes.WithColumns, _Over(), lifted) if is_long else lifted
 
     def _lift_over(self, body: Tree, outer: _Over) -> Tree:
         if outer.is_explicit:
@@ -179,7 +191,7 @@ class _Lifter:
         return self._lift(body["function"], over)
 
     def _key(self, key: Tree) -> list[Tree]:
-        return [] if _is_scalar(key) else [self._lift_whole(key, _Over())]
+        return [] if _is_scalar(key) else [self._operand(key, _Over())]
 
     def _lift_aggregate(self, node: Tree, over: _Over, is_one_row: bool) -> Tree:
         is_plain = True
@@ -192,7 +204,7 @@ class _Lifter:
             if not _is_scalar(values):
                 before = [replace(layer, calls=dict(layer.calls)) for layer in self._layers]
                 try:
-                    return self._lift_whole(values, over)
+                    return self._operand(values, over)
                 except RefusedError:  # `group_by` takes it as it is.
                     self._layers = before
             is_plain &= is_constant(values)
@@ -210,7 +222,7 @@ class _Lifter:
             return rewritten
         if (found := reach_of(node)) is None or any(map(_is_scalar, found[1])):
             return None
-        reach, operands = found[0], [self._lift_whole(each, over) for each in found[1]]
+        reach, operands = found[0], [self._operand(each, over) for each in found[1]]
         if isinstance(reach, Span):
             over = replace(over, order=((operands[-1], False, False),))
         call = node["Function"]
@@ -227,18 +239,18 @@ class _Lifter:
                     return None
             case _:
                 return None
-        values = from_tree(operand)
+        values = from_deep_tree(operand)
         match function:
             case {"CumCount": {"reverse": reverse}}:
                 same = values.is_not_null().cast(pl.get_index_type()).cum_sum(reverse=reverse)
             case {"FillNullWithStrategy": "Min" | "Max" | "Mean" as strategy}:
-                values = from_tree(self._lift_whole(operand, over))
+                values = from_deep_tree(self._operand(operand, over))
                 same = values.fill_null(getattr(values, strategy.lower())().cast(pl.dtype_of(values)))
             case {"Rank": {"options": {"method": method, "descending": descending}}} if method != "Random":
-                operand = self._lift_whole(operand, over)
+                operand = self._operand(operand, over)
                 ties = over.order if method == "Ordinal" else ()
                 over = replace(over, order=((operand, descending, True), *ties))
-                same = _rank_of_sorted(from_tree(operand), method)
+                same = _rank_of_sorted(from_deep_tree(operand), method)
             case _:
                 return None
         return self._lift(to_tree(same), over)
@@ -250,14 +262,14 @@ class _Lifter:
         starts = [at for at, end in enumerate(ends) if bounds == [to_tree(pl.lit(at)), end]]
         if not starts or not (columns := [*over.keys, *(key for key, _, _ in over.order)]):
             return None
-        column = from_tree(columns[0])
+        column = from_deep_tree(columns[0])
         ones = column.is_null().cast(pl.Int64) + column.is_not_null()  # A literal would be a single value.
-        numbers = (ones.cum_sum() - 1 + starts[0]).cast(pl.select(from_tree(node)).dtypes[0])
+        numbers = (ones.cum_sum() - 1 + starts[0]).cast(pl.select(from_deep_tree(node)).dtypes[0])
         return self._lift(to_tree(numbers), over)
 
-    def _add(self, kind: type[Window], over: _Over, call: Tree) -> Tree:
+    def _add(self, kind: type[Window] | type[nodes.WithColumns], over: _Over, call: Tree) -> Tree:
         """Puts the call into the first layer that has its keys and order, and can see what it reads."""
-        read, first = set(from_tree(call).meta.root_names()), 0
+        read, first = set(from_deep_tree(call).meta.root_names()), 0
         for at, layer in enumerate(self._layers):
             if read & layer.calls.keys():
                 first = at if kind is OrderedWindow else at + 1

@@ -270,9 +270,11 @@ class _Operators(NodePlanner):
         if (
             awaits_types
             and isinstance(node, nodes.Computation)
-            and any(map(arithmetic.may_wrap, node.computed))
+            and arithmetic.may_wrap(node.computed, self.query.version)
         ):
-            applied = steps.Operation(node.operator, arithmetic.CheckedOnArrival(cut_loose(node)))
+            applied = steps.Operation(
+                node.operator, arithmetic.CheckedOnArrival(cut_loose(node), self.query.version)
+            )
         keys = flow.properties.whole_keys if flow.keep_frames else ()
         if keys is not None and (self.query.version.cuts_large_frames or not flow.keep_frames):
             if node.operator == "explode":
@@ -353,10 +355,10 @@ class _Operators(NodePlanner):
         def split(schema: pl.Schema | None) -> tuple[tuple[pl.Expr, ...], aggregates.Halves | None]:
             whole = node.aggregates
             if version.checks_arithmetic and schema is not None:
-                whole = tuple(one for each in whole for one in columns_of(each, schema, node.keys))
+                whole = tuple(one for each in whole for one in columns_of(each, schema, node.keys, version))
                 if not isinstance(node, CheckedAggregate):
-                    whole = arithmetic.checked(whole, schema, node.keys)
-            elif version.checks_arithmetic and any(map(arithmetic.may_wrap, whole)):
+                    whole = arithmetic.checked(whole, schema, version, node.keys)
+            elif version.checks_arithmetic and arithmetic.may_wrap(whole, version):
                 return whole, None
             if checks and schema is None and any(map(overflow.needs_types, whole)):
                 return whole, None

@@ -82,15 +82,15 @@ class WindowPlanner:
         if not (self.planner.query.version.checks_arithmetic and isinstance(node, Window | Totals)):
             return await self._build(inputs)
         keys = (*node.keys, *node.order_by) if isinstance(node, Window) else ()
-        if not any(map(arithmetic.may_wrap, (*keys, *node.expressions))):
+        if not arithmetic.may_wrap((*keys, *node.expressions), version := self.planner.query.version):
             return await self._build(inputs)
         if (schema := flow.schema) is None:
             stored = await self.planner.store("input 0", flow)
             node.output_schema(schema := _schema(stored))
             flow = self.planner.reread(stored)
         if isinstance(node, Totals):
-            return await replace(self, node=arithmetic.with_checks(node, schema))._build([flow])
-        window, results = arithmetic.window_with_checks(node, schema)
+            return await replace(self, node=arithmetic.with_checks(node, schema, version))._build([flow])
+        window, results = arithmetic.window_with_checks(node, schema, version)
         flow = await replace(self, node=window)._build([flow])
         return flow.fuse(None, steps.Operation(node.operator, methodcaller("select", results)))
 
