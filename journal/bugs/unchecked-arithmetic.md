@@ -15,3 +15,6 @@ and that is now a `PlanError`.
 **Not covered.** The functions that wrap inside are a list, in `wrapping_functions.py`, and a later Polars may have more.
 
 **Test.** `tests/data/test_arithmetic.py`: `test_arithmetic_on_times_and_structs_and_sums_in_lists_must_fit` and the four tests after it.
+
+**Cost.** Seconds for versions 5 and 6, alternately in one program on 2 nodes of 2 slots: the best, median and worst of seven, at a load of about 35 on 32 cores. The nightly job's rows
+from 0.5 GB took 1.13, 1.23, 1.57 and 1.15, 1.21, 1.44. The greatest `a // b` of 20 million stored rows, which now divides in 128 bits, took 0.10, 0.11, 0.12 and 0.16, 0.17, 0.19.

@@ -69,7 +69,7 @@ class Version(IntEnum):
 
     @property
     def calls_functions_once(self) -> bool:
-        """Whether every function is planned alone, so that all its uses in a query take the same rows."""
+        """Whether a query has one copy of each function, so that all its uses take the same rows."""
         return self >= Version.V0_6
 
     @property

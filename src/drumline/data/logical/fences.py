@@ -21,20 +21,22 @@ from drumline.data.versions import Version
 
 def with_fences(plan: Plan, version: Version) -> Plan:
     """`plan` is lowered. Each fenced node is still there once, however many parts of the query use it."""
+    fenced, behind = set(_fenced_nodes(plan)), set[Plan]()
+    # A function behind a fence gets one too, since each part of the query would otherwise have a copy of it.
+    for node in reversed(list(walk(plan))) if version.calls_functions_once else ():
+        behind.update(node.inputs if node in fenced or node in behind else ())
+    fenced.update(node for node in behind if isinstance(node, nodes.MapBatches))
     apart: dict[Plan, Plan] = {}
-    for node in _fenced_nodes(plan, version):
+    for node in filter(fenced.__contains__, walk(plan)):
         apart[node] = _own_copy(node, apart)
     return _own_copy(plan, apart) if apart else plan
 
 
-def _fenced_nodes(plan: Plan, version: Version) -> Iterator[Plan]:
+def _fenced_nodes(plan: Plan) -> Iterator[Plan]:
     loose: set[Plan] = set()  # The nodes whose order depends on the rest of the query.
     for node in walk(plan):
-        # Draws and functions go by partitions too, which depend on whether their input is shared.
-        is_apart = isinstance(node, Draw) or (
-            version.calls_functions_once and isinstance(node, nodes.MapBatches)
-        )
-        if is_apart or (not loose.isdisjoint(node.inputs) and _goes_by_order(node, loose)):
+        # A draw goes by partitions too, which depend on whether its input is shared.
+        if isinstance(node, Draw) or (not loose.isdisjoint(node.inputs) and _goes_by_order(node, loose)):
             yield node
         elif shuffles_by_hash(node) or not loose.isdisjoint(_giving_order(node)):
             loose.add(node)
