@@ -89,9 +89,10 @@ class CsvFormat:
     stated: Names  # The options that the user set, and that are therefore not questioned.
     dated: Names  # The columns that the user made dates, which does not say whether the day comes first.
     keeps_totals: bool
-    skips_headers: bool  # Also those that only guessed types tell from a row.
-    finer_digits: str  # A pattern for the times that are guessed to be in nanoseconds.
     needs_line_end: bool | None  # None until the sampled files have shown whether they end with one.
+    # The defaults are for a reader that 0.5.0 pickled, as in a checkpoint.
+    skips_headers: bool = True  # Also those that only guessed types tell from a row.
+    finer_digits: str = times.NANOSECONDS_OF_0_5  # Finds the times that are guessed to be in nanoseconds.
 
     operator = "read_csv"
     is_columnar = False

@@ -308,7 +308,7 @@ class _Checker:
         """For arithmetic to which no check can be added."""
         if self._is_thorough and '{"Hash":' not in json.dumps(node):
             dtype = self._type(to_tree(pl.struct(from_deep_tree(node))))
-            units = NANOSECONDS if '"Multiply"' in json.dumps(node) else ["ns"]  # As in `may_wrap_as_time`.
+            units = [*NANOSECONDS] if '"Multiply"' in json.dumps(node) else ["ns"]  # As for single times.
             if any(leaf.is_integer() or unit_of(leaf) in units for leaf in leaves_of(dtype)):
                 raise PlanError(
                     f"cannot check that {from_deep_tree(node)} fits in its type. Compute it in a step of its "

@@ -15,6 +15,7 @@ from drumline.data.logical.lowered import Read
 from drumline.data.logical.plan import Filter, Plan, without_rows
 from drumline.data.logical.selectors import columns_of, has_several
 from drumline.data.logical.trees import Tree, deep_recursion, from_deep_tree, readable_tree, to_tree
+from drumline.data.operators.codec import DataType
 
 NANOSECONDS = {"ns": 1, "us": 10**3, "ms": 10**6}
 _HAS_ARITHMETIC = re.compile('"op":"(?:Plus|Minus|Multiply)"')
@@ -24,7 +25,7 @@ _COMPARISONS = "Eq", "EqValidity", "NotEq", "NotEqValidity", "Lt", "LtEq", "Gt",
 TypeOf = Callable[[Tree], pl.DataType]
 
 
-def unit_of(dtype: pl.DataType) -> str | None:
+def unit_of(dtype: DataType) -> str | None:
     return dtype.time_unit if isinstance(dtype, pl.Datetime | pl.Duration) else None
 
 
