@@ -75,8 +75,9 @@ def train(
     shared |= {"valid_sets": list(names), "having an init_score": train_set.init_score is None}
     require_same(gang, shared, SAME_VALUE)
     trainer = _LightGBMTrainer(gang, settled, train_set, dict(zip(names, valid_sets, strict=True)))
+    of_trees = {name: value for name, value in settled.items() if name not in NOT_OF_TREES}
     min_delta = float(settled.get("early_stopping_min_delta", 0))
-    return boost(gang, trainer, num_boost_round, early_stopping_rounds, objective, feval, min_delta)
+    return boost(gang, trainer, num_boost_round, early_stopping_rounds, objective, feval, of_trees, min_delta)
 
 
 def load_booster(checkpoint: Checkpoint) -> lgb.Booster:

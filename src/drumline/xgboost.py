@@ -84,7 +84,7 @@ def train(
     connect(gang)
     _check_matrices(gang, dtrain, evals)
     trainer = _XGBoostTrainer(gang, params, dtrain, evals, maximize, early_stopping_rounds is not None)
-    return boost(gang, trainer, num_boost_round, early_stopping_rounds, obj, custom_metric)
+    return boost(gang, trainer, num_boost_round, early_stopping_rounds, obj, custom_metric, shared)
 
 
 def load_booster(checkpoint: Checkpoint) -> xgb.Booster:

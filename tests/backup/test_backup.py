@@ -63,7 +63,7 @@ def test_a_new_cluster_loads_starts_from_and_resumes_runs_with_their_bits(make_c
     assert new.cli("checkpoints", "list").stdout.count("the backup") == 3
     assert new.run(LOAD, "monday").stdout == "r1 finished\n"
     assert train(new, "wednesday", "init_from='monday'").wait().stdout == warm != clean
-    resumed = train(new, "monday", "resume=True").wait()
+    resumed = train(new, "monday", "resume=True, changed=['slow']").wait()
     assert resumed.stdout == clean
     assert re.search(r"resumes from step \d+, which is from the backup and [\d min]+ s old", resumed.stderr)
     assert new.run(LOAD, "monday").stdout == "r5 finished\n"

@@ -112,13 +112,15 @@ def test_a_finished_model_gets_more_rounds_by_resume_or_init_from(connected, lib
     run(library, train={"name": (name := f"first-{library}")}, rounds=5)
     warm, _ = run(library, train={"init_from": name}, rounds=7, crash_at=5)
     assert (warm["model"], warm["steps"]) == (whole["model"], 7)
-    assert run(library, train={"name": name, "resume": True})[0] == whole
+    assert run(library, train={"name": name, "resume": True, "changed": ["options"]})[0] == whole
 
 
 @each_library
 def test_a_gang_of_another_size_goes_on_with_the_model(connected, library):
     first, _ = run(library, train={"name": (name := f"resized-{library}")}, rounds=5)
-    found, facts = run(library, train={"name": name, "resume": True, "workers": 2, "changed": ["workers"]})
+    found, facts = run(
+        library, train={"name": name, "resume": True, "workers": 2, "changed": ["workers", "options"]}
+    )
     assert (found["model"][0], facts["first"]) == (12, 5)
     assert found["metrics"]["held-own"][-1] < first["metrics"]["held-own"][-1]
 

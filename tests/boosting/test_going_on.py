@@ -30,7 +30,7 @@ def test_xgboosts_best_model_keeps_its_categories():
         assert booster.inplace_predict(some).round().tolist() == [70, 90]
 
 
-def with_lightgbm(name, rounds, params, resume=True, weight=1, crashes_at=None):
+def with_lightgbm(name, rounds, params, resume=True, weight=1, crashes_at=None, changed=()):
     lgb = pytest.importorskip("lightgbm")
     import drumline.lightgbm
     from tests.training.programs import crash_once_saved
@@ -45,7 +45,9 @@ def with_lightgbm(name, rounds, params, resume=True, weight=1, crashes_at=None):
         own = {"objective": objective, "verbosity": -1}
         return drumline.lightgbm.train(gang, own | params, lgb.Dataset(share["x"], share["y"]), rounds)
 
-    return dl.train(fit, rows(), workers=2, name=name, resume=resume, checkpoint_every=4).values[0]
+    return dl.train(
+        fit, rows(), workers=2, name=name, resume=resume, changed=changed, checkpoint_every=4
+    ).values[0]
 
 
 def trees(booster, count=None):
@@ -54,10 +56,12 @@ def trees(booster, count=None):
 
 def test_lightgbm_adds_to_the_saved_trees_after_an_edit():
     goss, slower = {"data_sample_strategy": "goss", "learning_rate": 0.5}, {"learning_rate": 0.25}
-    longer = []
+    longer, named = [], ["learning_rate", "crashes_at"]
     for name, crashes_at in ("edited", None), ("edited and lost", 12):
         first = with_lightgbm(name, 10, goss, resume=False)
-        longer.append(with_lightgbm(name, 15, goss | slower, crashes_at=crashes_at))
+        with pytest.raises(dl.ResumeError, match=r"params\.learning_rate was 0\.5, and is now 0\.25"):
+            with_lightgbm(name, 15, goss | slower)
+        longer.append(with_lightgbm(name, 15, goss | slower, crashes_at=crashes_at, changed=named))
         assert longer[-1].current_iteration() == 15 and trees(longer[-1], 10) == trees(first)
     assert trees(longer[0]) == trees(longer[1])
 

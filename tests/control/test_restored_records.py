@@ -16,12 +16,12 @@ TRAIN = """
     import drumline as dl
 
     def fit(gang):
-        first, weights = gang.step, np.zeros(1)
+        weights = np.zeros(1)
         gang.track(weights=weights)
         for epoch in gang.epochs(int(sys.argv[1])):
             for batch in epoch.batches(5):
                 weights += gang.all_reduce(np.ones(1))
-        return first
+        return gang._steps._start.step
 
     print(dl.train(fit, dl.range(100), workers=2, name="m", resume=sys.argv[1] != "1").values[0])
 """

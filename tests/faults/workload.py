@@ -47,6 +47,12 @@ def hold(folder, point):
         time.sleep(0.002)
 
 
+class Start:
+    """What describes one start of `fit`. In its variables, these would get their first values back."""
+
+    __per_process__ = ("generation", "recorder", "token", "first_text")
+
+
 def fit(gang, job, folder, epochs, holds, attempt_id=None):
     if "DRUMLINE_TRIAL" in os.environ:  # Its steps are of another run, which saves nothing for this one.
         (folder := folder / "trials").mkdir(exist_ok=True)
@@ -66,25 +72,26 @@ def fit(gang, job, folder, epochs, holds, attempt_id=None):
     first_state = state_of(gang.step, **saved_state(gang) or tracked)
     has_slot = bool(current_worker().lease.slots)
     recorder.add((Copied if is_copy else Began)(generation, rank, os.getpid(), token, first_state, has_slot))
-    first_text = repr(first_state)  # Of what set-up makes, only numbers and strings may differ in a new copy.
+    Start.generation, Start.recorder, Start.token = generation, recorder, token
+    Start.first_text = repr(first_state)
     sent = np.zeros(2 * size + len(model.sums), np.float32)
-    sent[rank] = token
     for epoch in gang.epochs(epochs):
         for batch in epoch.batches(BATCH_ROWS):
             if rank == 0 and str(gang.step) in holds:
                 hold(folder, gang.step)
-            if not lineage or lineage[-1][0] != generation:
-                assert repr(state_of(gang.step, **tracked)) == first_text
-                lineage.append((generation, gang.step))
+            if not lineage or lineage[-1][0] != Start.generation:
+                assert repr(state_of(gang.step, **tracked)) == Start.first_text
+                lineage.append((Start.generation, gang.step))
+            sent[rank] = Start.token
             sent[size + rank], sent[2 * size :] = gang.step, model.backward(batch["x"], batch["y"])
             got = gang.all_reduce(sent)
             tokens, steps, sums = got[:size].tolist(), got[size : 2 * size].tolist(), got[2 * size :]
             last["loss"] = model.update(sums)
             inputs = [batch["row_id"], batch["x"], batch["y"]]
             eaten[0] = int(digest_of(eaten, *inputs), 16)
-            where, ids = (generation, rank, epoch.index, gang.step), batch["row_id"].tobytes()
+            where, ids = (Start.generation, rank, epoch.index, gang.step), batch["row_id"].tobytes()
             after = state_of(gang.step + 1, **tracked).digest
-            recorder.add(Stepped(*where, ids, tokens, steps, digest_of(sums), after))
+            Start.recorder.add(Stepped(*where, ids, tokens, steps, digest_of(sums), after))
             gang.report(loss=last["loss"])
         (folder / f"logged-to-{attempt_id}").touch()
     if rank == 0 and "end" in holds:
@@ -106,7 +113,7 @@ def resume_or_begin(train):
     """What a user does after the program was killed. A wrong "there is none" shows in the record."""
     while True:
         try:
-            return train(resume=True)
+            return train(resume=True, changed=["holds"])
         except dl.ResumeError as error:
             if "no saved checkpoint" in str(error) or "before it saved" in str(error):
                 return train()

@@ -1,11 +1,11 @@
-"""What a run's first set-up assigned below `track`. Running this module writes the fixture anew."""
+"""What a run's first set-up assigned below `track`. Release 0.5.0 wrote the fixture."""
 
 from pathlib import Path
 
 import numpy as np
 
 from drumline.pickled import loads
-from drumline.training.member.first_set_up import FirstSetUp
+from drumline.training.member.set_up.old_assignments import FirstSetUp
 
 FIXTURE = Path(__file__).with_name("assignments-4.bin")
 
@@ -17,14 +17,5 @@ def tracked():
 
 def test_stored_assignments_are_made_again():
     set_up, state = tracked()
-    assert set_up.make_up(loads(FIXTURE.read_bytes())) == ["state.mean", "state.groups"]
+    set_up.make_up(loads(FIXTURE.read_bytes()))
     assert state["mean"] == 2.5 and state["groups"][0] is state["weights"]
-
-
-if __name__ == "__main__":
-    import pickle
-
-    set_up, state = tracked()
-    state["mean"] = 2.5
-    state["groups"].append(state["weights"])
-    FIXTURE.write_bytes(pickle.dumps(set_up.assignments(), 5))

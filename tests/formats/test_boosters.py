@@ -47,7 +47,7 @@ def gang_of_one(tracker, step, snapshots):
         all_reduce=lambda array: array,
         _steps=SimpleNamespace(
             track_booster=lambda objects: tracker.track(objects, at_once=True),
-            rounds=lambda count, _, __, top: rounds(tracker, step, snapshots, count, top),
+            rounds=lambda count, _, __, top, terms: rounds(tracker, step, snapshots, count, top),
         ),
     )
 

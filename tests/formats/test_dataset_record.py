@@ -20,7 +20,7 @@ from drumline.data.logical.optimizer import node_keys, optimize
 from drumline.data.logical.plan import ByRow
 from drumline.data.planner import query, record, sizes
 from drumline.data.resuming import rematerialized
-from tests.training.programs import order_sensitive
+from tests.training.programs import began_at, order_sensitive
 
 pytestmark = pytest.mark.usefixtures("connected")
 c = pl.col
@@ -161,7 +161,7 @@ def test_an_old_run_on_materialized_rows_resumes(monkeypatch, version):
     old = f"old {version}"
 
     def fit(gang, stops):
-        began_at, state = gang.step, np.zeros(1, np.int64)
+        state = np.zeros(1, np.int64)
         gang.track(state=state)
         for epoch in gang.epochs(1):
             for batch in epoch.batches(500_000):
@@ -170,10 +170,10 @@ def test_an_old_run_on_materialized_rows_resumes(monkeypatch, version):
                         raise RuntimeError(f"stopped after step {dl.load_checkpoint(old).step} was saved")
                     time.sleep(0.05)
                 state[:] = state * 31 + batch["id"] @ np.arange(len(batch["id"]))
-        return began_at, state.item()
+        return began_at(gang), state.item()
 
     def train(name, stops=False, resume=False):
-        options = {"workers": 1, "name": name, "checkpoint_every": 10, "resume": resume}
+        options = {"workers": 1, "name": name, "checkpoint_every": 10, "resume": resume, "changed": ["stops"]}
         return dl.train(partial(fit, stops=stops), rows().materialize(), **options).values
 
     with monkeypatch.context() as patch:

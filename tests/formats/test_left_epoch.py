@@ -1,11 +1,10 @@
-"""An epoch that was left, with a saved operand. Running this module writes the fixtures anew."""
+"""An epoch that was left, with a saved operand. Release 0.5.0 wrote the fixtures."""
 
 import sys
 from pathlib import Path
 from types import FunctionType
 
 import msgspec
-from msgspec.structs import replace
 
 from drumline.training.checkpoints.format import LeftEpoch, Position, RankState
 from drumline.training.member.tracking import Tracker
@@ -61,22 +60,12 @@ def test_a_stored_operand_comes_back():
     assert found == (7000 if sys.version_info[:2] == (3, 11) else 9000, 5)
 
 
-def test_the_rows_limits_and_flags_of_a_run_that_stopped_open():
-    final, resumed = msgspec.msgpack.decode(STOPPED.read_bytes(), type=tuple[RankState, RankState])
+def test_the_rows_and_limits_of_a_run_that_stopped_open():
+    final, _ = msgspec.msgpack.decode(STOPPED.read_bytes(), type=tuple[RankState, RankState])
     assert final.left_epoch == LeftEpoch(POSITION, None, "it was not seen", rows=24)
-    assert (final.limits, resumed.old_flags) == ({"fit.max_steps": 13}, {"fit.is_done": "True"})
+    assert final.limits == {"fit.max_steps": 13}
 
 
-def test_a_state_without_those_passes_over_its_rows_and_has_no_limits_or_flags():
+def test_a_state_without_those_passes_over_its_rows_and_has_no_limits():
     final, _ = stored()
-    assert (final.left_epoch.rows, final.limits, final.old_flags) == (None, {}, {})
-
-
-if __name__ == "__main__":
-    run(tracker := Tracker(), 7, 3)
-    state, pieces = tracker.taken
-    final = replace(state, carried=None, left_epoch=LeftEpoch(POSITION, state))
-    FIXTURE.write_bytes(msgspec.msgpack.encode((final, pieces)))
-    unseen = LeftEpoch(POSITION, None, "it was not seen", rows=24)
-    final = replace(final, left_epoch=unseen, limits={"fit.max_steps": 13})
-    STOPPED.write_bytes(msgspec.msgpack.encode((final, replace(state, old_flags={"fit.is_done": "True"}))))
+    assert (final.left_epoch.rows, final.limits) == (None, {})

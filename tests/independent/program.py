@@ -132,6 +132,7 @@ def main():
             name=run,
             seed=7,
             resume=options.resume,
+            changed=["generation", "stall_at"],
             checkpoint_every=options.every,
         )
         outcome = {"values": result.values, "steps": result.steps, "generations": result.generations}

@@ -21,13 +21,12 @@ PROGRAM = """
     def fit(gang):
         total = np.zeros(1)
         gang.track(total=total)
-        began = gang.step
         for epoch in gang.epochs(int(epochs)):
             for batch in epoch.batches(10):
                 total += gang.all_reduce(np.ones(1))
                 if command == "stall" and gang.step >= 6:
                     time.sleep(600)
-        return began
+        return gang._steps._start.step
 
     print(dl.connect(**json.loads(size)).dir)
     if command == "idle":
@@ -37,7 +36,8 @@ PROGRAM = """
         print("loaded", dl.load_checkpoint(name).state["total"][0])
     else:
         rows, resume = dl.range(200), command == "resume"
-        result = dl.train(fit, rows, workers=2, name=name or None, resume=resume, checkpoint_every=2)
+        options = {"checkpoint_every": 2, "changed": ["command"]}
+        result = dl.train(fit, rows, workers=2, name=name or None, resume=resume, **options)
         print("from", result.values[0], "to", result.steps)
 """
 

@@ -1,7 +1,9 @@
 """Pieces of training functions that the gang's tests share."""
 
+import ast
 import contextlib
 import os
+import re
 import time
 from pathlib import Path
 
@@ -20,6 +22,22 @@ def crash_once_saved(gang, name, step, at=None):
                 if dl.load_checkpoint(name, running=True).step == step:
                     os._exit(1)
             time.sleep(0.02)
+
+
+def began_at(gang):
+    """The step that this generation went on from. A copy of `gang.step` would get its first value back."""
+    return gang._steps._start.step
+
+
+def naming_edits(train, changed=()):
+    """Call `train(changed=...)`, which must be refused, and again with the list that the refusal gives."""
+    try:
+        train(changed=list(changed))
+    except dl.ResumeError as error:
+        if not (found := re.search(r"pass changed=(\[.*?\]) to train", str(error))):
+            raise
+        return train(changed=ast.literal_eval(found[1]))
+    raise AssertionError("the edit was not refused")
 
 
 def order_sensitive(epochs, size=10, at_step=lambda gang: None):

@@ -15,7 +15,7 @@ def lose_machine():
 
 def summing(factor=1):
     def fit(gang):
-        began_at, total = gang.step, np.zeros(1)
+        total = np.zeros(1)
         gang.track(total=total)
         if "DRUMLINE_TRIAL" not in os.environ:
             with open(top / "begun", "a") as begun:
@@ -25,7 +25,7 @@ def summing(factor=1):
                 while gang.step == 5 and (top / "hold").exists():
                     time.sleep(0.02)
                 total += factor * batch["id"].sum()
-        return began_at, total.item()
+        return gang._steps._start.step, total.item()
     return fit
 
 def train_and_lose_machine(rows, fit=None, name="held", before_loss=lambda: None, **options):

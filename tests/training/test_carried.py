@@ -16,7 +16,7 @@ import pytest
 import drumline as dl
 from drumline.training.member.carried.bytecode import site_at
 from drumline.training.member.carried.frames import calls_below
-from tests.training.programs import REPOSITORY, crash_once_saved
+from tests.training.programs import REPOSITORY, began_at, crash_once_saved
 
 TRAINER = """
 class Trainer:
@@ -105,7 +105,11 @@ def test_a_resume_of_the_same_code_is_checked_each_time(connected, tmp_path):
 
 @pytest.mark.parametrize(
     ("rate", "options", "is_told"),
-    [(2, {}, True), (1, {"workers": 1}, False), (1, {"deterministic": False}, False)],
+    [
+        (2, {"changed": ["rate"]}, True),
+        (1, {"workers": 1, "changed": ["workers"]}, False),
+        (1, {"deterministic": False}, False),
+    ],
 )
 def test_other_code_or_another_size_may_give_other_steps(connected, tmp_path, capsys, rate, options, is_told):
     stop_with_hidden_state(tmp_path)
@@ -134,7 +138,7 @@ def fit(gang):
 
 dl.connect()
 options = dict(workers=1, name="lazy", checkpoint_every=4, max_restarts=0, resume=len(sys.argv) > 1)
-print(dl.train(fit, dl.range(50), **options).values[0])
+print(dl.train(fit, dl.range(50), changed=["RATE"], **options).values[0])
 """
     cluster.write("RATE = 1", "lazy_settings.py")
     assert "GangFailedError" in cluster.run(program, check=False).stderr
@@ -205,12 +209,12 @@ def test_constants_and_writers_are_not_stored(connected):
 
 def test_a_loop_with_hidden_progress_is_saved_between_epochs(connected, capsys):
     def fit(gang):
-        began_at, seen = gang.step, []
+        seen = []
         for epoch in gang.epochs(2):
             for number, _ in zip(itertools.count(), epoch.batches(5)):
                 crash_once_saved(gang, "zipped", 10, at=17)
                 seen.append(number)
-        return began_at, seen
+        return began_at(gang), seen
 
     assert train(fit, "zipped").values[0] == (10, [*range(10), *range(10)])
     assert "reads through zip()" in capsys.readouterr().err
@@ -245,7 +249,7 @@ def test_more_epochs_go_on_from_the_loops_end_with_edited_constants(connected):
         return history
 
     train(first, "edited")
-    assert train(renamed, "edited", resume=True).values[0] == [1, 1, 5]
+    assert train(renamed, "edited", resume=True, changed=["rate"]).values[0] == [1, 1, 5]
 
 
 def test_passing_over_the_saved_epoch_is_an_error(connected):

@@ -76,7 +76,9 @@ def test_a_constant_that_is_set_below_track_follows_an_edit():
         return layer.p
 
     dl.train(lambda gang: fit(gang, 1, 0.1), workers=1, name="dropout")
-    assert dl.train(lambda gang: fit(gang, 2, 0.4), workers=1, name="dropout", resume=True).values == [0.4]
+    assert dl.train(
+        lambda gang: fit(gang, 2, 0.4), workers=1, name="dropout", resume=True, changed=["p"]
+    ).values == [0.4]
 
 
 def test_complex_tensors_are_reduced():

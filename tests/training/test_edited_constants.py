@@ -1,4 +1,4 @@
-"""What the loop changed is restored, and what it left alone comes from set-up, wherever it lies."""
+"""A named edit applies from the checkpoint on, wherever its value lies. All else keeps its saved value."""
 
 import argparse
 import random
@@ -6,17 +6,24 @@ from functools import partial
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import drumline as dl
-from tests.training.programs import crash_once_saved
+from tests.training.programs import crash_once_saved, naming_edits
 
 pytestmark = pytest.mark.usefixtures("connected")
 
 
-def resumed(fit, name, first, second, workers=(2, 2)):
+def resumed(fit, name, first, second, workers=(2, 2), is_edit=True):
     dl.train(lambda gang: fit(gang, *first), dl.range(120), workers=workers[0], name=name)
-    options = {"workers": workers[1], "name": name, "resume": True, "changed": ["workers"]}
-    return dl.train(lambda gang: fit(gang, *second), dl.range(120), **options).values
+    options = {"workers": workers[1], "name": name, "resume": True}
+    train = partial(dl.train, lambda gang: fit(gang, *second), dl.range(120), **options)
+    return (naming_edits(train, ["workers"]) if is_edit else train(changed=["workers"])).values
+
+
+def resumed_after_edit(fit, options):
+    train = partial(dl.train, lambda gang: fit(gang, True), dl.range(120), resume=True, **options)
+    return naming_edits(train).values
 
 
 @pytest.mark.parametrize("tracks", [False, True])
@@ -42,7 +49,7 @@ def test_a_constant_beside_a_counter_follows_an_edit_and_the_size(tracks):
     assert resumed(fit, f"beside {tracks}", (1, 0.1), (2, 0.2), (2, 3)) == [({(0.2, 3)}, {4})] * 3
 
 
-def test_tracked_state_that_code_below_the_loop_changed_still_wins():
+def test_code_below_the_loop_does_not_feed_a_resume():
     def fit(gang, epochs, rate):
         gang.track(state=(state := {"rate": rate, "runs": 0}))
         for epoch in gang.epochs(epochs):
@@ -51,7 +58,7 @@ def test_tracked_state_that_code_below_the_loop_changed_still_wins():
         state["runs"] += 1
         return state
 
-    assert resumed(fit, "below", (1, 0.1), (2, 0.2))[0] == {"rate": 0.2, "runs": 2}
+    assert resumed(fit, "below", (1, 0.1), (2, 0.2))[0] == {"rate": 0.2, "runs": 1}
 
 
 def scheduled(gang, epochs, kind, tracks=False, by_hand=False):
@@ -113,7 +120,7 @@ def test_ranks_that_join_a_single_one_get_their_own_streams_and_constants():
         return state["rank"], [len(set(each)) for each in zip(*draws, strict=True)], weights.item()
 
     expected = [(rank, [3, 3, 3, 1], 2 * sum(range(120))) for rank in range(3)]
-    assert resumed(fit, "streams", (1,), (2,), (1, 3)) == expected
+    assert resumed(fit, "streams", (1,), (2,), (1, 3), is_edit=False) == expected
 
 
 def test_a_tracked_name_follows_its_array_into_a_scalar():
@@ -141,7 +148,7 @@ def test_an_edited_function_above_the_batch_loop_takes_effect_in_mid_epoch():
     options = {"workers": 2, "name": "function", "checkpoint_every": 2, "max_restarts": 0}
     with pytest.raises(dl.GangFailedError):
         dl.train(lambda gang: fit(gang, False), dl.range(120), **options)
-    assert dl.train(lambda gang: fit(gang, True), dl.range(120), resume=True, **options).values == [2, 2]
+    assert resumed_after_edit(fit, options) == [2, 2]
 
 
 @pytest.mark.parametrize("workers", [(3, 2), (2, 3)])
@@ -183,14 +190,15 @@ def test_a_warm_start_does_not_replace_a_figure_that_the_other_run_never_changed
         assert values == [{"best": 2.0, "mean": 3.0}]
 
 
-def test_a_tracked_table_whose_codes_changed_places_stays_with_the_weights():
+def test_a_tracked_table_whose_codes_changed_places_is_refused():
     def fit(gang, epochs, modes):
         gang.track(codes=(codes := {mode: code for code, mode in enumerate(modes)}))
         for _ in gang.epochs(epochs):
             pass
         return codes
 
-    assert resumed(fit, "codes", (1, "abc"), (2, "cab"))[0] == {"a": 0, "b": 1, "c": 2}
+    with pytest.raises(dl.ResumeError, match=r"codes\.a was 0, and is now 1"):
+        resumed(fit, "codes", (1, "abc"), (2, "cab"), is_edit=False)
 
 
 def test_a_list_that_set_up_reloads_is_not_doubled():
@@ -216,7 +224,7 @@ def test_a_single_ranks_state_that_is_reset_before_it_is_read_lets_the_gang_grow
                 meter["total"] += int(batch["id"].sum())
         return sum(gang.all_gather(meter["total"]))
 
-    assert resumed(fit, "reset", (1,), (2,), (1, 2)) == [7140] * 2
+    assert resumed(fit, "reset", (1,), (2,), (1, 2), is_edit=False) == [7140] * 2
 
 
 def test_choosing_another_function_in_mid_epoch_leaves_the_first_as_it_is():
@@ -233,11 +241,7 @@ def test_choosing_another_function_in_mid_epoch_leaves_the_first_as_it_is():
     options = {"workers": 2, "name": "chosen", "checkpoint_every": 2, "max_restarts": 0}
     with pytest.raises(dl.GangFailedError):
         dl.train(lambda gang: fit(gang, False), dl.range(120), **options)
-    assert dl.train(lambda gang: fit(gang, True), dl.range(120), resume=True, **options).values[0] == (
-        3,
-        9,
-        3,
-    )
+    assert resumed_after_edit(fit, options)[0] == (3, 9, 3)
 
 
 @pytest.mark.parametrize("make", [np.array, list, dict.fromkeys])
@@ -257,7 +261,7 @@ def test_choosing_another_table_in_mid_epoch_leaves_the_first_as_it_is(make):
     options = {"workers": 2, "name": f"table {make.__name__}", "checkpoint_every": 2, "max_restarts": 0}
     with pytest.raises(dl.GangFailedError):
         dl.train(lambda gang: fit(gang, False), dl.range(120), **options)
-    found = dl.train(lambda gang: fit(gang, True), dl.range(120), resume=True, **options).values[0]
+    found = resumed_after_edit(fit, options)[0]
     assert found == [2, 2, 1, 2, 3, 4]
 
 
@@ -285,25 +289,35 @@ def test_a_checkpoint_without_set_ups_constants_follows_a_longer_scheduler(kind,
     pytest.importorskip("torch")
 
     def fit(gang, epochs):
-        rates = scheduled(gang, epochs, kind, tracks)
-        gang._tracker._schedulers = None  # As release 0.4.0 saved it.
-        return rates
+        as_release_4(gang)
+        return scheduled(gang, epochs, kind, tracks)
 
     [longer] = dl.train(lambda gang: fit(gang, 6), dl.range(120), workers=1).values
-    assert resumed(fit, f"old {kind} {tracks}", (3,), (6,))[0] == longer
+    assert resumed(fit, f"old {kind} {tracks}", (3,), (6,), is_edit=False)[0] == longer
+
+
+def as_release_4(gang):
+    """Its checkpoints have no record of set-up, or of its schedulers."""
+    capture, snapshots = gang._tracker.capture, gang._steps._snapshots
+
+    def without(*arguments, **keywords):
+        state, pieces = capture(*arguments, **keywords)
+        return replace(state, set_up=None), pieces
+
+    gang._tracker.capture, snapshots.keep_made = without, lambda *_: None
 
 
 def test_a_checkpoint_without_set_ups_constants_follows_a_longer_function():
     torch = pytest.importorskip("torch")
 
     def fit(gang, epochs):
+        as_release_4(gang)
         optimiser = torch.optim.SGD([torch.zeros(1, requires_grad=True)], lr=1.0)
         scheduler, rates = torch.optim.lr_scheduler.LambdaLR(optimiser, lambda at: 1 - at / epochs), []
         for _ in gang.epochs(epochs):
             rates.append(optimiser.param_groups[0]["lr"])
             optimiser.step()
             scheduler.step()
-        gang._tracker._schedulers = None
         return rates[2:]
 
-    assert resumed(fit, "old function", (2,), (4,))[0] == [0.5, 0.25]
+    assert resumed(fit, "old function", (2,), (4,), is_edit=False)[0] == [0.5, 0.25]

@@ -1,6 +1,14 @@
-"""What set-up puts into tracked objects only when the run is new is there in every generation."""
+"""Whatever set-up makes at a later start, the run goes on with what it made at the first."""
 
+import cProfile
+import datetime
+import os
+import tempfile
+import time
 import types
+import uuid
+import weakref
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -58,12 +66,26 @@ def test_it_comes_back_after_each_restart(read):
     assert dl.load_checkpoint(read).state["stats"]["mean"] == 2.5
 
 
-@pytest.mark.parametrize("workers", [2, 3])
-def test_a_resume_keeps_it_and_follows_an_edit_beside_it(workers, capfd):
-    train(lambda gang: fills(gang, epochs=1), name := f"resumed by {workers}")
-    resumed = train(lambda gang: fills(gang, rate=0.5), name, workers, resume=True)
-    assert resumed.values == train(lambda gang: fills(gang, rate=0.5), workers=workers).values
-    assert "which set-up did not assign again" in capfd.readouterr().err
+def test_a_resume_of_the_same_program_keeps_it():
+    def at_step(gang):
+        if gang.step == 9 and not gang._steps.is_resumed:  # The snapshot of step 8 has waited for step 4's.
+            raise SystemError("interrupted")
+
+    def fit(gang):
+        return fills(gang, at_step=at_step)
+
+    with pytest.raises(dl.TaskError, match="interrupted"):
+        train(fit, "same")
+    assert train(fit, "same", resume=True).values == train(fills).values
+
+
+def test_a_resume_of_another_program_is_told_which_values_to_keep():
+    train(lambda gang: fills(gang, epochs=1), "edited")
+    with pytest.raises(dl.ResumeError, match=r"stats\.mean was 2\.5, and is now 0\.0"):
+        train(lambda gang: fills(gang, rate=0.5), "edited", resume=True, changed=["rate"])
+    kept = [f"not {each}" for each in ("mean", "bins", "to do", "scale", "codes", "edges")]
+    resumed = train(lambda gang: fills(gang, rate=0.5), "edited", resume=True, changed=["rate", *kept])
+    assert resumed.values == train(lambda gang: fills(gang, rate=0.5)).values
 
 
 def test_an_optimiser_that_only_a_new_run_loads_goes_on_with_the_models_parameters():
@@ -95,80 +117,155 @@ def test_an_optimiser_that_only_a_new_run_loads_goes_on_with_the_models_paramete
     )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="to assign the placeholder again leaves no trace"
-)
-def test_an_edit_below_track_may_give_a_value_its_placeholder_again():
-    def fit(gang, epochs, is_on):
-        gang.track(options=(options := {"is on": False}))
-        options["is on"] = is_on
-        print("from step", gang.step)
-        for _ in gang.epochs(epochs):
-            used = options["is on"]
-        return used
+def restarted(make, name, use=lambda made: repr(made), generations=2):
+    """Returns what `use` gave in the first step and in the last."""
 
-    train(lambda gang: fit(gang, 1, True), "placeholder")
-    assert not train(lambda gang: fit(gang, 2, False), "placeholder", resume=True).values[0]
+    def fit(gang):
+        made, seen = make(gang), []
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, name, 4)
+                seen.append(use(made))
+        return seen[0], seen[-1]
+
+    result = train(fit, name)
+    assert result.generations == generations
+    return result.values[0]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="set-up shows no sign that it knows its generation"
-)
+class Box:
+    def __init__(self, **attributes):
+        vars(self).update(attributes)
+
+    def __repr__(self):
+        return repr(vars(self))
+
+
+MADE = {
+    "a copy of the step": lambda gang: gang.step,
+    "numbers from it": lambda gang: (
+        gang.step + 8,
+        0.5**gang.step,
+        [max(0, 3 - gang.step)],
+        np.int32(gang.step),
+    ),
+    "the generation": lambda gang: {"boost": gang.generation / 2, "is first": not gang.generation},
+    "a longer list": lambda gang: [0] * (gang.step + 1),
+    "a much longer list": lambda gang: [*range(100 * gang.step)],
+    "another order": lambda gang: dict.fromkeys("ab" if gang.step else "ba"),
+    "a set": lambda gang: {gang.step, 99},
+    "arrays": lambda gang: (np.full(3, gang.step), np.zeros(gang.step + 1)),
+    "an object": lambda gang: [Box, None if gang.step else Box(mean=np.ones(2), inner=Box(pair=(1, [2])))],
+    "a choice": lambda gang: (tables := ([1], [2]), tables[bool(gang.step)]),
+    "unseeded numbers": lambda gang: (np.random.default_rng().random(), uuid.uuid4().hex, os.urandom(4)),
+    "a duration": lambda gang: -time.perf_counter() + time.perf_counter(),
+}
+
+
+@pytest.mark.parametrize("what", MADE)
+def test_the_first_value_comes_back(what):
+    first, last = restarted(MADE[what], what)
+    assert first == last
+
+
 def test_it_comes_back_if_set_up_tells_a_new_run_by_a_file(tmp_path):
+    def make(gang):
+        is_new = not (marker := tmp_path / str(gang.rank)).exists()
+        marker.touch()
+        return {"mean": 2.5 * is_new}
+
+    assert restarted(make, "marker") == ("{'mean': 2.5}",) * 2
+
+
+def test_a_frozen_layer_stays_frozen():
+    torch = pytest.importorskip("torch")
+
+    def make(gang):
+        return torch.nn.Linear(1, 1).requires_grad_(bool(gang.step))
+
+    assert restarted(make, "frozen", lambda layer: layer.weight.requires_grad) == (False, False)
+
+
+def test_what_describes_the_process_stays_new(tmp_path):
+    def make(gang):
+        folder, table = tempfile.mkdtemp(dir=tmp_path), Box()
+        clocks = time.time(), time.monotonic() + 3600, time.perf_counter_ns(), datetime.datetime.now()
+        return *clocks, os.getpid(), folder, Path(folder, "later"), ({id(table): 1}, table)
+
+    def use(made):
+        assert made[-1][0][id(made[-1][1])] and made[4] == os.getpid()
+        return made[:-1]
+
+    first, last = restarted(make, "own", use)
+    assert all(one != other for one, other in zip(first, last, strict=True))
+
+
+def test_a_log_may_be_named_and_opened_by_the_step(tmp_path):
     def fit(gang):
-        gang.track(stats=(stats := {"mean": 0.0}))
-        if not (tmp_path / "begun").exists():
-            (tmp_path / "begun").touch()
-            stats["mean"] = 2.5
+        print("from step", gang.step, "in generation", gang.generation)
+        own = tmp_path / f"{gang.rank}-from-{gang.step}"
+        with open(tmp_path / f"{gang.rank}-all", "a" if gang.step else "w", buffering=1) as log:
+            for epoch in gang.epochs(1):
+                for _ in epoch.batches(10):
+                    crash_once_saved(gang, "logs", 4)
+                    print(gang.step, file=log)
+                    own.write_text(str(gang.step))
+
+    assert train(fit, "logs", 1).generations == 2
+    assert (tmp_path / "0-all").read_text().split() == [*map(str, range(12))]
+    assert [(tmp_path / f"0-from-{step}").read_text() for step in (0, 4)] == ["3", "11"]
+
+
+def test_a_large_constant_that_set_up_makes_otherwise_is_named():
+    with pytest.raises(dl.ResumeError, match=r"set-up makes another fit\.made than when the run began"):
+        restarted(lambda gang: np.full(100_000, float(gang.step)), "large", lambda made: made[0])
+
+
+def test_a_large_array_that_the_loop_has_changed_comes_back_whole():
+    def use(made):
+        made[0] += 1
+        return made[:2].tolist()
+
+    assert restarted(lambda gang: np.full(100_000, gang.step), "changed", use) == ([1, 0], [6, 0])
+
+
+def test_a_large_buffer_that_nothing_has_written_yet_is_not_refused():
+    def make(gang):
+        np.full(10_000, gang.step + 0.5)  # The next array gets this one's memory.
+        return np.empty(10_000)
+
+    assert restarted(make, "unwritten", len, generations=3) == (10_000, 10_000)
+
+
+def test_a_secret_is_not_stored_and_stays_new():
+    def make(gang):
+        return {"api_token": f"a secret of generation {gang.generation}"}
+
+    def use(made):
+        return made["api_token"][-1]
+
+    assert restarted(make, "secret", use) == ("0", "1")
+
+
+def test_a_profiler_round_the_loop_does_not_stop_checkpoints():
+    def fit(gang):
+        with cProfile.Profile() as profile:
+            for epoch in gang.epochs(1):
+                for _ in epoch.batches(10):
+                    crash_once_saved(gang, "profiled", 4)
+        return gang._steps._start.step, bool(profile.getstats())
+
+    assert train(fit, "profiled", step_timeout=60, max_restarts=1).values[0] == (4, True)
+
+
+def test_tracked_state_may_hold_a_proxy_of_something_that_has_gone():
+    def fit(gang):
+        gang.track(state=(state := {"w": np.zeros(1), "owner": weakref.proxy(np.zeros(1))}))
         for epoch in gang.epochs(1):
             for _ in epoch.batches(10):
-                crash_once_saved(gang, "file", 4)
-        return stats["mean"]
+                crash_once_saved(gang, "proxy", 4)
+                state["w"] += 1
+        return state["w"].item()
 
-    assert train(fit, "file", 1).values == [2.5]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="to assign the placeholder again leaves no trace"
-)
-def test_a_restart_may_give_a_value_its_placeholder_again():
-    def fit(gang):
-        gang.track(state=(state := {"left": 0}))
-        state["left"] = max(0, 3 - gang.step)
-        for epoch in gang.epochs(1):
-            for _ in epoch.batches(10):
-                crash_once_saved(gang, "left", 4)
-        return state["left"]
-
-    assert train(fit, "left").values == [0, 0]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cache looks like any assignment")
-def test_a_cache_that_only_a_new_run_filled_follows_an_edit():
-    def fit(gang, epochs, rate):
-        gang.track(state=(state := {"rate": rate}))
-        if gang.step == 0:
-            state.setdefault("half", rate / 2)
-        for epoch in gang.epochs(epochs):
-            for _ in epoch.batches(10):
-                used = state.setdefault("half", rate / 2)
-        return used
-
-    train(lambda gang: fit(gang, 1, 2.0), "cache")
-    assert train(lambda gang: fit(gang, 2, 20.0), "cache", resume=True).values == [10, 10]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like what only a new run assigns")
-def test_ranks_that_join_a_single_one_take_nothing_that_set_up_gives_only_to_rank_0():
-    def fit(gang, epochs):
-        gang.track(state=(state := {"log": ""}))
-        print("from step", gang.step)
-        if gang.rank == 0:
-            state["log"] = "log.txt"
-        for epoch in gang.epochs(epochs):
-            for _ in epoch.batches(10):
-                pass
-        return state["log"]
-
-    train(lambda gang: fit(gang, 1), "joined", 1)
-    assert train(lambda gang: fit(gang, 2), "joined", 2, resume=True).values == ["log.txt", ""]
+    assert train(fit, "proxy").values == [6, 6]
+    assert dl.load_checkpoint("proxy").state["state"]["w"] == 6

@@ -1,6 +1,4 @@
-"""`break`, `return` and a held iterator end a loop as its normal end does."""
-
-import io
+"""`break`, `return` and a held iterator end a loop cleanly."""
 
 import numpy as np
 import pytest
@@ -13,58 +11,6 @@ pytestmark = pytest.mark.usefixtures("connected")
 
 def train(fit, name=None, **options):
     return dl.train(fit, dl.range(100), workers=2, name=name, **options)
-
-
-def first_then_resumed(fit, name):
-    train(lambda gang: fit(gang, 2, True), name)
-    return train(lambda gang: fit(gang, 4, False), name, resume=True).values[0]
-
-
-def test_a_run_that_returned_in_mid_epoch_goes_on_where_it_stopped():
-    def fit(gang, epochs, stops):
-        steps, seen = 0, []
-        for number, epoch in enumerate(gang.epochs(epochs)):
-            first = steps
-            for i, _ in enumerate(epoch.batches(5)):  # noqa: B007
-                if stops and steps == 14:
-                    return None
-                steps += 1
-            seen.append((number, first, i + 1))
-        return seen
-
-    assert first_then_resumed(fit, "returned") == [(n, 10 * n, 10) for n in range(4)]
-
-
-@pytest.mark.parametrize("with_bar", [False, True])
-def test_code_below_a_loop_over_held_epochs_does_not_reach_a_resume(with_bar):
-    tqdm = pytest.importorskip("tqdm").tqdm
-
-    def fit(gang, epochs, stops):
-        total, weight = 0, 1
-        held = tqdm(gang.epochs(epochs), file=io.StringIO()) if with_bar else gang.epochs(epochs)
-        for epoch in held:
-            for _ in epoch.batches(5):
-                total += weight
-            if stops:
-                break
-        weight = 0
-        return total
-
-    assert first_then_resumed(fit, f"held {with_bar}") == 40
-
-
-def test_an_end_that_could_not_be_noticed_is_not_resumed():
-    def fit(gang, epochs, stops):
-        total, weight, pairs = 0, 1, enumerate(gang.epochs(epochs))
-        for _, epoch in pairs:
-            for _ in epoch.batches(5):
-                total += weight
-            if stops:
-                break
-        weight = 0
-
-    with pytest.raises(dl.ResumeError, match="a variable held the iterator"):
-        first_then_resumed(fit, "unnoticed")
 
 
 def test_a_second_for_loop_takes_up_the_epochs():
@@ -124,25 +70,15 @@ def test_a_half_read_validation_pass_does_not_weigh_later_gradients():
     assert first != second and mean == pytest.approx(second / 13)
 
 
-@pytest.mark.parametrize("stops_first", [False, True])
-def test_with_no_data_an_epoch_that_was_left_counts_once_it_has_made_a_call(stops_first):
-    def fit(gang, epochs, last):
-        done = []
+def test_with_no_data_a_loop_that_was_left_is_over():
+    def fit(gang, epochs):
         for epoch in gang.epochs(epochs):
-            if stops_first and epoch.index == last:
+            if gang.all_gather(epoch.index)[0] == 1:
                 break
-            done += gang.all_gather(epoch.index)[:1]
-            if epoch.index == last:
-                break
-        return done
 
-    dl.train(lambda gang: fit(gang, 3, 1), workers=2, name="no data")
-    assert dl.train(lambda gang: fit(gang, 4, 9), workers=2, name="no data", resume=True).values[0] == [
-        0,
-        1,
-        2,
-        3,
-    ]
+    dl.train(lambda gang: fit(gang, 3), workers=2, name="no data")
+    with pytest.raises(dl.ResumeError, match="the run is over"):
+        dl.train(lambda gang: fit(gang, 4), workers=2, name="no data", resume=True)
 
 
 @pytest.mark.parametrize("way", ["next", "iter", "break"])
@@ -170,17 +106,14 @@ def test_a_single_batch_weighs_every_gradient_that_is_taken_from_it(way):
 
 
 def test_closing_the_epochs_ends_a_loop_that_took_them_by_next():
-    def fit(gang, count, stops):
-        total, epochs = 0, gang.epochs(count)
-        while epoch := next(epochs, None):
-            for _ in epoch.batches(5):
-                total += 1
-            if stops:
-                break
+    def fit(gang):
+        epochs = gang.epochs(2)
+        for _ in next(epochs).batches(5):
+            pass
         epochs.close()
-        return total
+        return gang._steps._stage
 
-    assert first_then_resumed(fit, "closed") == 40
+    assert train(fit).values[0] == "left"
 
 
 def test_a_loop_whose_end_could_go_unnoticed_gets_no_second_copy():

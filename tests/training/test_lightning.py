@@ -138,7 +138,7 @@ def test_a_run_goes_on_with_other_workers(connected):
     run = {"data": dl.range(ROWS), "name": "lightning-resized", "checkpoint_every": 2}
     with pytest.raises(dl.TaskError, match="stop"):
         dl.train(partial(fit, stop_at=2), workers=3, **run)
-    assert dl.train(fit, workers=1, resume=True, changed=["workers"], **run).values == [
+    assert dl.train(fit, workers=1, resume=True, changed=["workers", "stop_at"], **run).values == [
         sorted([*range(ROWS)] * 2)
     ]
 

@@ -2,12 +2,14 @@
 
 import importlib.util
 import sys
+from functools import partial
+from pathlib import Path
 
 import polars as pl
 import pytest
 
 import drumline as dl
-from tests.training.programs import crash_once_saved
+from tests.training.programs import REPOSITORY, crash_once_saved, naming_edits
 
 pytestmark = [
     pytest.mark.skipif(not importlib.util.find_spec("lightning"), reason="needs Lightning"),
@@ -112,7 +114,9 @@ def test_a_resume_finds_state_after_a_scheduler_and_a_callback_are_added():
         return made.global_step, count.steps, gang.step
 
     train(lambda gang: fit(gang, 2, False), name="edited")
-    assert train(lambda gang: fit(gang, 3, True), name="edited", resume=True).values[0] == (12, 12, 12)
+    assert naming_edits(partial(train, lambda gang: fit(gang, 3, True), name="edited", resume=True)).values[
+        0
+    ] == (12, 12, 12)
 
 
 def test_a_setting_that_a_callback_changed_survives_a_restart():
@@ -177,3 +181,38 @@ def test_each_accumulated_batch_is_weighed_by_its_own_rows():
     slope, lengths = dl.train(fit, dl.range(37), workers=2).values[0]
     assert len({a == b for a, b in lengths}) == 2
     assert -slope == pytest.approx(sum(b / (a + b) for a, b in lengths) / 3)
+
+
+def test_more_epochs_do_not_undo_an_early_stop():
+    def fit(gang, epochs):
+        from lightning.pytorch.callbacks import LambdaCallback
+
+        def stop(trainer, _):
+            trainer.should_stop = trainer.current_epoch == 1
+
+        trainer(gang, epochs, callbacks=[LambdaCallback(on_train_epoch_end=stop)]).fit(line())
+
+    assert train(lambda gang: fit(gang, 3), name="stopped").steps == 8
+    assert train(lambda gang: fit(gang, 5), name="stopped", resume=True).steps == 8
+
+
+def test_another_setting_of_the_trainer_must_be_named():
+    def fit(gang, epochs, clip):
+        trainer(gang, epochs, gradient_clip_val=clip).fit(line())
+
+    train(lambda gang: fit(gang, 1, 0.5), name="clip")
+    with pytest.raises(dl.ResumeError, match=r"gradient_clip_val was 0\.5, and is now 2\.0"):
+        train(lambda gang: fit(gang, 2, 2.0), name="clip", resume=True)
+    options = {"name": "clip", "resume": True, "changed": ["gradient_clip_val"]}
+    assert train(lambda gang: fit(gang, 2, 2.0), **options).steps == 8
+
+
+def test_a_release_of_lightning_that_the_extra_excludes_is_refused(monkeypatch):
+    import lightning
+
+    from drumline.lightning import releases
+
+    assert f'"lightning{releases.SUPPORTED}"' in Path(REPOSITORY, "pyproject.toml").read_text()
+    monkeypatch.setattr(lightning, "__version__", "2.5.6")
+    with pytest.raises(ImportError, match=r"2\.5\.6 is installed"):
+        importlib.reload(releases)

@@ -51,7 +51,7 @@ def test_a_checkpoint_in_mid_epoch_has_the_weights_that_a_helper_will_return(kee
     )
 
 
-def test_a_constant_from_the_step_is_the_same_after_restarts_and_new_in_a_resume():
+def test_a_constant_from_the_step_is_the_same_after_restarts_and_named_in_a_resume():
     def fit(gang, epochs):
         ends, early = {"warm-up": gang.step + 10}, 0
         decay_from = gang.step + 8
@@ -66,7 +66,8 @@ def test_a_constant_from_the_step_is_the_same_after_restarts_and_new_in_a_resume
         return early, gang.generation
 
     assert train(lambda gang: fit(gang, 1), "constant")[0] == (1008, 2)
-    assert train(lambda gang: fit(gang, 2), "constant", resume=True)[0] == (2016, 0)
+    resumed = train(lambda gang: fit(gang, 2), "constant", resume=True, changed=["decay_from", "not ends"])
+    assert resumed[0] == (1016, 0)
 
 
 def test_an_iterator_over_a_dicts_values_sees_later_changes():
@@ -184,16 +185,16 @@ def test_a_copy_stays_with_whatever_else_set_up_made_of_the_step():
         assert train(fit, fit.__name__)[0] == list(range(12))
 
 
-def test_a_float_that_was_zero_takes_its_new_value_though_set_up_read_the_step():
+def test_a_copy_of_the_generation_stays_new_and_other_numbers_come_back():
     def fit(gang):
-        began_at, boost = gang.step, gang.generation / 2
+        first, boost, generation = gang.step, gang.generation / 2, gang.generation
         for epoch in gang.epochs(1):
             for _ in epoch.batches(5):
                 used = boost
                 crash_once_saved(gang, "zero", 4)
-        return began_at, used
+        return first, used, generation
 
-    assert train(fit, "zero")[0] == (4, 0.5)
+    assert train(fit, "zero")[0] == (0, 0.0, 1)
 
 
 def test_an_integer_from_set_ups_step_stays_with_all_that_was_made_of_it():

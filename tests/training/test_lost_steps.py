@@ -141,4 +141,4 @@ def test_a_resume_goes_on_after_a_setting_of_set_up_is_mended(connected, tmp_pat
         with pytest.raises(dl.GangFailedError, match="came out differently"):
             attempt("1", resume=True)
     else:
-        assert attempt("1", resume=True) == 2 * (24 - first)
+        assert attempt("1", resume=True, changed=["rate"]) == 2 * (24 - first)

@@ -2,8 +2,6 @@
 
 import os
 import sys
-import time
-import weakref
 
 import numpy as np
 import polars as pl
@@ -72,19 +70,6 @@ def test_boosting_notices_codes_that_differ_by_rank():
     assert train(fit)[0] < 0.1
 
 
-@known("only an integer that has moved just as the step has is taken back")
-def test_any_number_from_set_ups_step_is_the_same_after_a_restart():
-    def fit(gang):
-        rate, total = 0.5**gang.step, 0
-        for epoch in gang.epochs(1):
-            for _ in epoch.batches(5):
-                crash_once_saved(gang, "constant", 4)
-                total += rate
-        return total
-
-    or_refused(lambda: train(fit, "constant"), 12)
-
-
 @known("only an array with exactly one place for each earlier code is taken for a table")
 def test_a_warm_start_notices_other_codes_for_a_table_with_spare_rows():
     def night(cities, **options):
@@ -95,33 +80,6 @@ def test_a_warm_start_notices_other_codes_for_a_table_with_spare_rows():
 
     night("OOR", name="cities")
     or_refused(lambda: night("RRO", init_from="cities"), "refused")
-
-
-@known("a copy of gang.step itself says where this generation began")
-def test_a_warm_up_that_counts_from_set_ups_step_is_the_same_after_a_restart():
-    def fit(gang):
-        first, early = gang.step, 0
-        for epoch in gang.epochs(1):
-            for _ in epoch.batches(5):
-                crash_once_saved(gang, "copy", 4)
-                early += gang.step - first < 8
-        return early
-
-    or_refused(lambda: train(fit, "copy"), 8)
-
-
-@known("whatever else set-up makes anew may have been made of that integer")
-@pytest.mark.parametrize("other", ["copy", "clock"])
-def test_an_integer_from_set_ups_step_is_taken_back_beside_another_new_value(other):
-    def fit(gang):
-        began, decay_from, early = gang.step if other == "copy" else time.time(), gang.step + 8, 0
-        for epoch in gang.epochs(1):
-            for _ in epoch.batches(5):
-                crash_once_saved(gang, f"beside a {other}", 4)
-                early += gang.step < decay_from
-        return early, began
-
-    assert train(fit, f"beside a {other}")[0][0] == 8
 
 
 @known("these steps are not compared with the lost ones")
@@ -144,7 +102,7 @@ def test_hidden_state_is_noticed_where_bits_may_differ(why):
     if why == "an edit":
         with pytest.raises(dl.TaskError):
             train(lambda gang: fit(gang, True), why, 1)
-    options = {"deterministic": why != "not deterministic", "resume": why == "an edit"}
+    options = {"deterministic": why != "not deterministic", "resume": why == "an edit", "changed": ["stops"]}
     assert train(lambda gang: fit(gang, False), why, 1, **options) == [78]
 
 
@@ -231,15 +189,3 @@ def test_an_old_boosting_run_gives_a_metric_all_rows():
         ours.train(gang, {}, rows, 2, evals=[(rows, "own")], custom_metric=highest)
 
     assert dl.train(fit, dl.range(120), workers=2).metrics["own-highest"][-1] == 1
-
-
-@known("asking for its class raises ReferenceError", raises=dl.TaskError)
-def test_tracked_state_may_hold_a_proxy_of_something_that_has_gone():
-    def fit(gang):
-        state = {"w": np.zeros(1), "owner": weakref.proxy(np.zeros(1))}
-        gang.track(state=state)
-        for _ in gang.epochs(2):
-            state["w"] += 1
-        return state["w"].item()
-
-    assert dl.train(fit, workers=1).values == [2]

@@ -141,6 +141,7 @@ def test_an_edited_expression_goes_on_only_if_its_operands_need_no_restore(conne
         return total
 
     options = {"workers": 2, "name": f"edited {is_literal}", "checkpoint_every": 4, "max_restarts": 0}
+    options["changed"] = ["is_edited"]
     with pytest.raises(dl.GangFailedError):
         dl.train(lambda gang: fit(gang, False), dl.range(100), resume=False, **options)
     with (

@@ -10,7 +10,7 @@ import pytest
 
 import drumline as dl
 from drumline.training.member.snapshots import Snapshots
-from tests.training.programs import crash_once_saved
+from tests.training.programs import began_at, crash_once_saved
 from tests.training.test_resizing import Stop, stop_once_saved
 
 pytestmark = pytest.mark.usefixtures("connected")
@@ -65,9 +65,9 @@ def test_init_from_fills_every_generation_from_one_checkpoint_even_once_that_is_
         train(partial(warm, name="tuesday", stop=16), "tuesday", init_from="monday")
     assert Stop.__name__ in str(stopped.value)
     connected.cli("checkpoints", "delete", "monday")
-    assert train(partial(warm, name=None), "tuesday", resume=True, changed=["workers"], workers=1).values == [
-        (20, 20 + 16 + 8)
-    ]
+    assert train(
+        partial(warm, name=None), "tuesday", resume=True, changed=["workers", "name", "stop"], workers=1
+    ).values == [(20, 20 + 16 + 8)]
 
 
 def restructured(gang, name, how, tracks, stop=None):
@@ -110,7 +110,7 @@ def test_an_object_whose_structure_has_changed_comes_back(how, tracks, step, req
     if how == "stop":
         with pytest.raises(dl.TaskError, match="Stop"):
             train(partial(fit, how=how), name)
-        result = train(partial(fit, how=None), name, resume=True)
+        result = train(partial(fit, how=None), name, resume=True, changed=["how"])
     else:
         assert (result := train(partial(fit, how=how), name)).generations == 2
     assert result.values == train(partial(fit, how=None), None).values
@@ -170,12 +170,12 @@ def test_an_epochs_first_state_is_handed_over_once():
 def test_a_snapshot_in_an_epoch_whose_first_state_was_not_kept_waits_for_its_end():
     def fit(gang):
         Snapshots.wants_start = lambda *_, **__: False
-        began_at, total = gang.step, 0
+        total = 0
         for epoch in gang.epochs(3):
             for _ in epoch.batches(5):
                 crash_once_saved(gang, "short", 20, at=27)
                 total += 1
-        return began_at, total
+        return began_at(gang), total
 
     assert train(fit, "short").values[0] == (20, 30)
 

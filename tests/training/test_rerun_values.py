@@ -15,7 +15,7 @@ USING_A_VALUE = """
 value = 2 if again else 1
 
 def fit(gang):
-    began_at, total = gang.step, np.zeros(1)
+    total = np.zeros(1)
     SET_UP
     gang.track(total=total)
     for epoch in gang.epochs(EPOCHS):
@@ -28,7 +28,7 @@ def fit(gang):
 """
 
 
-def using(set_up="", epochs="1", factor="1", result="began_at, total.item()"):
+def using(set_up="", epochs="1", factor="1", result="gang._steps._start.step, total.item()"):
     parts = {"SET_UP": set_up, "EPOCHS": epochs, "FACTOR": factor, "RESULT": result}
     program = USING_A_VALUE
     for place, code in parts.items():
@@ -50,7 +50,7 @@ UNFINISHED = {
     "a time that is not compared": ("time.time()", {}, "deterministic=False", True),
     "first state": (UUID, {"set_up": f"total += {MATTERS}"}, "", False),
     "epochs": (UUID, {"epochs": MATTERS}, "", False),
-    "later steps": (UUID, {"factor": f"{MATTERS} if gang.step > 3 else 1"}, "shuffle=False", False),
+    "later steps": (UUID, {"factor": f"{MATTERS} if gang.step > 3 else 1"}, "shuffle=False", True),
     "a number": ("value", {"epochs": "2", "factor": "value ** epoch.index"}, "", False),
     "a text": ("f'schedule {value}'", {}, "", False),
 }
@@ -102,7 +102,7 @@ def test_a_run_that_was_refused_for_a_value_gives_the_right_total_in_a_retry(clu
 
 def test_a_run_with_a_fresh_id_goes_on_with_a_smaller_gang(make_cluster):
     program = f"""import uuid
-{using(result="began_at", factor="0").replace("total += ", "total += 1 + ")}
+{using(result="gang._steps._start.step", factor="0").replace("total += ", "total += 1 + ")}
 value, node = uuid.uuid4().hex, os.getppid()
 lose_machine = lambda: os.killpg(os.getpgid(node), signal.SIGKILL)
 dl.train = lambda *arguments, train=dl.train, **options: train(*arguments, **options | {{"workers": 3}})
@@ -283,7 +283,7 @@ def trained(epochs, **options):
     value = epochs
     return dl.train(fit, dl.range(100), workers=1, name="night", **options).values[0]
 
-result = trained(2, resume=True) if again else trained(1)
+result = trained(2, resume=True, changed=["value"]) if again else trained(1)
 lose_machine(), answer(result)
 """
     assert answer_of(cluster, program) == [2 * TOTAL]

@@ -33,7 +33,7 @@ def stop_once_saved(gang, name, step):
 def train(fit, name, workers, data=None, **options):
     rows = data or dl.range(ROWS, blocks=7)
     if options.get("resume"):
-        options.setdefault("changed", ["workers", "batch_size"])
+        options.setdefault("changed", ["workers", "batch_size", "stop", "at_step"])
     return dl.train(fit, rows, workers=workers, name=name, checkpoint_every=1, **options)
 
 
@@ -244,7 +244,7 @@ def test_an_edited_constant_reaches_the_function_that_runs_the_saved_epoch():
         return fit
 
     stopped(make(3, 0.1), "edited", 2)
-    assert train(make(None, 0.2), "edited", 2, resume=True).values == [0.2, 0.2]
+    assert train(make(None, 0.2), "edited", 2, resume=True, changed=["rate", "stop"]).values == [0.2, 0.2]
 
 
 def test_a_modules_constant_is_not_blamed_for_an_item_that_set_up_code_assigns():

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 import drumline as dl
-from tests.training.programs import crash_once_saved, order_sensitive
+from tests.training.programs import began_at, crash_once_saved, order_sensitive
 
 pytestmark = pytest.mark.usefixtures("connected")
 
@@ -19,7 +19,6 @@ def test_every_kind_of_state_returns_at_its_point_in_the_loop(step):
 
     def make(name, crash_at):
         def fit(gang):
-            began_at = gang.step
             weights, rng = np.zeros(4), np.random.default_rng(gang.rank)
             totals, history = {"rows": 0}, []
             gang.track(weights=weights, rng=rng, totals=totals, history=history)
@@ -35,7 +34,7 @@ def test_every_kind_of_state_returns_at_its_point_in_the_loop(step):
                     totals["rows"] += len(batch["id"])
                 crash_once_saved(gang, name, crash_at)
                 history.append((totals["rows"], random.random()))
-            return began_at, weights.tolist(), history
+            return began_at(gang), weights.tolist(), history
 
         return fit
 
@@ -50,13 +49,13 @@ def test_every_kind_of_state_returns_at_its_point_in_the_loop(step):
 
 def test_the_default_interval_saves_along_the_way():
     def fit(gang):
-        began_at, count = gang.step, np.zeros(1)
+        count = np.zeros(1)
         gang.track(count=count)
         for epoch in gang.epochs(10**9):
             for _ in epoch.batches(1):
                 count += 1
                 if gang.generation:
-                    return began_at, count[0]
+                    return began_at(gang), count[0]
                 if gang.rank == 0 and gang.step % 100 == 99 and is_saved():
                     os._exit(1)
 
@@ -66,8 +65,8 @@ def test_the_default_interval_saves_along_the_way():
         except dl.ResumeError:
             return False
 
-    began_at, count = dl.train(fit, dl.range(1000), workers=2, name="paced").values[0]
-    assert began_at == count - 1 > 0
+    first, count = dl.train(fit, dl.range(1000), workers=2, name="paced").values[0]
+    assert first == count - 1 > 0
 
 
 def test_state_that_one_rank_alone_tracks_is_saved():
@@ -183,7 +182,7 @@ def test_a_rebound_model_comes_back_whatever_is_tracked(tracks):
     name = f"rebinds {tracks}"
 
     def fit(gang):
-        began_at, w = gang.step, np.zeros(1)
+        w = np.zeros(1)
         constant, count = np.ones(1), np.zeros(1)
         names = ("w", "constant", "count")
         gang.track(
@@ -194,7 +193,7 @@ def test_a_rebound_model_comes_back_whatever_is_tracked(tracks):
                 w = w + 1
                 count += 1
                 crash_once_saved(gang, name, 8)
-        return began_at, w[0]
+        return began_at(gang), w[0]
 
     result = dl.train(fit, dl.range(100), workers=2, name=name, checkpoint_every=2)
     assert (result.values, result.generations) == ([(8, 10)] * 2, 2)

@@ -62,7 +62,7 @@ def test_a_failed_run_goes_on_after_its_bug_is_fixed():
 
     with pytest.raises(dl.TaskError):
         train(order_sensitive(3, at_step=bug), "fixed", checkpoint_every=5)
-    fixed = train(order_sensitive(3, at_step=past_the_start), "fixed", resume=True)
+    fixed = train(order_sensitive(3, at_step=past_the_start), "fixed", resume=True, changed=["at_step"])
     assert fixed == train(order_sensitive(3), "straight")
 
 
@@ -119,7 +119,9 @@ def test_a_running_run_is_refused_until_its_program_is_interrupted(connected):
         train(order_sensitive(2), "busy", resume=True)
     program.interrupt()
     assert program.wait(check=False).returncode != 0
-    assert train(order_sensitive(2), "busy", resume=True) == train(order_sensitive(2), "straight")
+    assert train(order_sensitive(2), "busy", resume=True, changed=["at_step"]) == train(
+        order_sensitive(2), "straight"
+    )
 
 
 def test_the_validation_rows_may_change():

@@ -26,7 +26,8 @@ def fit(gang):
 resume = sys.argv[1] == "again"
 days = dl.concat([dl.read_parquet(f"days/{day}.parquet") for day in range(25)])
 rows = days.map_batches(lambda frame: frame.select(x=units.convert(pl.col("x"))))
-dl.train(fit, rows, workers=1, name="model", resume=resume, checkpoint_every=22, shuffle=False)
+options = dict(name="model", resume=resume, changed=["resume"])
+dl.train(fit, rows, workers=1, **options, checkpoint_every=22, shuffle=False)
 """
 
 

@@ -11,7 +11,7 @@ PROGRAM = """
 LATE = "{late}"
 
 def fit(gang):
-    began_at, total = gang.step % 20, np.zeros(1)
+    total = np.zeros(1)
     gang.track(total=total)
     factor = int(os.environ["FACTOR"])
     for epoch in gang.epochs(2):
@@ -22,7 +22,7 @@ def fit(gang):
                     time.sleep(0.02)
                 raise RuntimeError("the database is down")
             total += len(batch["id"]) * factor * (late if gang.step > 5 else 1)
-    return began_at, total.item()
+    return gang._steps._start.step % 20, total.item()
 
 rows = dl.range(100)
 tagged = dl.range(1).map_batches(lambda frame: frame + int(os.environ["FACTOR"]), schema=rows.schema)

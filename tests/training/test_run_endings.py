@@ -75,7 +75,9 @@ def old_run(tmp_path, monkeypatch):
 
 
 def resume(path):
-    return dl.train(order_sensitive(1), dl.read_csv(path), workers=1, name=str(path), resume=True)
+    return dl.train(
+        order_sensitive(1), dl.read_csv(path), workers=1, name=str(path), resume=True, changed=["at_step"]
+    )
 
 
 def test_an_old_run_on_files_resumes(old_run):
@@ -100,7 +102,14 @@ def test_the_refusal_names_a_parquet_file_that_was_misread(tmp_path, monkeypatch
         patch.setattr(Inputs, "terms", lambda inputs: old_terms(inputs.training_plan))
         train_until_it_raises(as_misread, "far")
     with pytest.raises(dl.ResumeError, match=r"far\.parquet: times outside .* 'until'"):
-        dl.train(order_sensitive(1), dl.read_parquet(path).select("id"), workers=1, name="far", resume=True)
+        dl.train(
+            order_sensitive(1),
+            dl.read_parquet(path).select("id"),
+            workers=1,
+            name="far",
+            resume=True,
+            changed=["at_step"],
+        )
 
 
 def test_an_old_run_resumes_though_a_column_that_it_does_not_use_has_another_type(tmp_path, monkeypatch):
@@ -115,7 +124,12 @@ def test_an_old_run_resumes_though_a_column_that_it_does_not_use_has_another_typ
         )
         train_until_it_raises(rows.filter(True).select("id"), "padded")
     resumed = dl.train(
-        order_sensitive(1), rows.filter(True).select("id"), workers=1, name="padded", resume=True
+        order_sensitive(1),
+        rows.filter(True).select("id"),
+        workers=1,
+        name="padded",
+        resume=True,
+        changed=["at_step"],
     )
     assert resumed == dl.train(order_sensitive(1), rows.select("id"), workers=1)
 
@@ -133,7 +147,7 @@ def as_0_3(monkeypatch):
 
 
 def resumed(rows, name):
-    return dl.train(order_sensitive(1), rows, workers=1, name=name, resume=True)
+    return dl.train(order_sensitive(1), rows, workers=1, name=name, resume=True, changed=["at_step"])
 
 
 def test_a_run_of_0_3_that_left_out_empty_rows_resumes_only_if_they_are_skipped(tmp_path, as_0_3):

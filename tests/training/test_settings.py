@@ -14,7 +14,7 @@ from tqdm import tqdm
 
 import drumline as dl
 from drumline.training.member.settings import Settings
-from tests.training.programs import crash_once_saved
+from tests.training.programs import began_at, crash_once_saved
 
 
 def installed_library():
@@ -26,7 +26,7 @@ def installed_library():
 def test_what_the_loop_changed_before_the_checkpoint_shows_below_the_loop(connected):
     def train(name, crash_at):
         def fit(gang):
-            began_at, library, bar = gang.step, installed_library(), tqdm(file=io.StringIO())
+            library, bar = installed_library(), tqdm(file=io.StringIO())
             os.environ.update(GONE="at first", OWN=str(gang.generation))
             gang.best = 0
             for epoch in gang.epochs(2):
@@ -41,7 +41,15 @@ def test_what_the_loop_changed_before_the_checkpoint_shows_below_the_loop(connec
             assert os.environ["OWN"] == str(gang.generation)
             environment = os.environ.get("PHASE"), os.environ.get("GONE")
             settings = np.geterr()["divide"], str(decimal.Decimal(1) / 3)
-            return began_at, environment, settings, bar.n, inner.n, gang.best, library.generator.random()
+            return (
+                began_at(gang),
+                environment,
+                settings,
+                bar.n,
+                inner.n,
+                gang.best,
+                library.generator.random(),
+            )
 
         return dl.train(fit, dl.range(100), workers=2, name=name, checkpoint_every=2).values
 

@@ -11,6 +11,7 @@ from drumline.boosting.ranks import SAME_VALUE, first_difference, gathered, requ
 from drumline.errors import Error, ResumeError
 from drumline.runtime.arguments import whole_number
 from drumline.training.api import Checkpoint, Gang
+from drumline.training.member.set_up.check import Terms
 
 B = TypeVar("B", covariant=True)
 Callback = Callable[..., Any] | None
@@ -143,11 +144,13 @@ def boost(
     patience: int | None,
     objective: Callback,
     metric: Callback,
+    params: dict[str, Any],
     min_delta: float = 0,
 ) -> B:
     """Run the rounds that remain, until a followed score has not improved for `patience` of them.
 
     The user's two functions are variables of this frame, so that checkpoints carry whatever they change.
+    `params` has the settings that decide the trees, and a resume must name an edit of one.
     """
     count = whole_number(count, "num_boost_round", 1)
     if patience is not None:
@@ -163,7 +166,8 @@ def boost(
     if not gang.step or not patience or saved.evaluated not in (None, evaluated):
         saved.best_rounds, saved.bests = None, {}
     saved.evaluated = evaluated
-    for step in gang._steps.rounds(count, trainer.rows, state.watch, sys._getframe(1)):
+    terms = Terms(settings={"params": dict(sorted(params.items()))}, own_limits=["boost.patience"])
+    for step in gang._steps.rounds(count, trainer.rows, state.watch, sys._getframe(1), terms):
         number = saved.first_round + step
         oldest = min((best for best, _ in saved.bests.values()), default=number)
         if patience and number - oldest >= patience:

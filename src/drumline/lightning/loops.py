@@ -60,7 +60,7 @@ class FitLoop(_FitLoop):
         self._settings = settings = Settings(self.trainer)
         # Checkpoints name an object by the first of these variables that holds it.
         by_role, carried = self._by_role(), self._carried()
-        for epoch in steps.epochs(self._epochs(), is_open=True):
+        for epoch in steps.open_epochs(self._epochs(), self._names_of_limits(by_role)):
             settings.apply()
             if gang._count_batches(self._batch_size) != self.loader.last_given:
                 self._combined_loader = None  # The number of workers has changed, so Lightning asks again.
@@ -144,6 +144,13 @@ class FitLoop(_FitLoop):
             *(each._duration for each in self._timers()),
         ]
 
+    def _names_of_limits(self, by_role: dict[str, object]) -> list[str]:
+        """Where `run`'s variables have them. Edits go by role, so `carried` is passed over too."""
+        names = ["settings.max_epochs", "settings.min_epochs", "batches.max_steps", "batches.min_steps"]
+        stoppers = [role for role, each in by_role.items() if isinstance(each, EarlyStopping)]
+        names += [f"{role}.{name}" for role in stoppers for name in STOPPER_LIMITS]
+        return ["run.carried", *(f"by_role.{name}" for name in names)]
+
     def _note_end(self) -> None:
         weights = self.trainer.lightning_module.state_dict(keep_vars=True)
         tensors = {name: each for name, each in weights.items() if isinstance(each, torch.Tensor)}
@@ -151,9 +158,12 @@ class FitLoop(_FitLoop):
         self._end.limits = self._limits()
 
     def _go_on_from_end(self) -> None:
-        """If a run that had ended is given other limits, they are asked again, as in Lightning's resume."""
+        """If a run that had ended is given other limits, they are asked again.
+
+        More epochs or steps do not undo a callback's stop, since one longer run would have stopped there too.
+        """
         if self._end.limits and self._end.limits != self._limits():
-            self.stopping.is_asked = False
+            self.stopping.is_asked &= self._end.limits[2:] == self._limits()[2:]
             if not self.done:
                 self.trainer.lightning_module.load_state_dict(self._end.weights, strict=False)
                 self._end.limits = self._end.weights = None

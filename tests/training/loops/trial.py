@@ -99,8 +99,12 @@ class Trial:
             sys.path.append(folder)
             function = fit or importlib.import_module(module).fit
             function.__globals__.update(fault=fault, EPOCHS=epochs)
-            began_at, value, held = gang.step, function(gang), function.__globals__["ended_with"]
-            return began_at, exactly(value), {name: _as_saved(each) for name, each in held.items()}
+            value, held = function(gang), function.__globals__["ended_with"]
+            return (
+                gang._steps._start.step,
+                exactly(value),
+                {name: _as_saved(each) for name, each in held.items()},
+            )
 
         result = dl.train(
             run,

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterator
+from typing import Literal
 
 import msgspec
 from msgspec import Struct
@@ -11,13 +12,15 @@ from drumline.durable import Versioned
 from drumline.errors import ResumeError
 from drumline.training.loader.resizing import Resize, Resizes
 
-VERSION = 4
+VERSION = 5
 # Smaller pieces travel in messages and lie in the manifest, which saves a file and an fsync for each.
 MAX_INLINE_BYTES = 16 * 2**10
 # These cannot be saved, but between two steps they hold nothing that set-up does not give them again.
 STATELESS = ("(lock)", "(RLock)", "(Struct)")
 # Nor are these worth a warning: other locks, log writers and progress bars.
 _HARMLESS = re.compile(r"\((Condition|\w*Semaphore|\w*[Ww]riter|\w*Handler|TextIOWrapper|tqdm\w*)\)$")
+# What ended a loop. It is "cut" if the epochs ran out, but the function had left the last one's batches.
+EndedBy = Literal["limit", "cut", "own code"]
 
 
 class Position(Struct, frozen=True):
@@ -96,10 +99,10 @@ class EpochStart(Struct, frozen=True):
 
 
 class LeftEpoch(Struct, frozen=True):
-    """Where `break` or `return` left the batches of the loop's last epoch."""
+    """Where a finished run goes on: where Drumline ended its loop or, in format 4, where the function did."""
 
     position: Position
-    state: "RankState | None"  # As a checkpoint in mid-epoch has it.
+    state: "RankState | None"  # As a checkpoint there has it. Only format 4 may lack it.
     obstacle: str | None = None  # Why there is none. The rest of the epoch then starts from the final state.
     rows: int | None = None  # As `RankState` has them there. If None, the rest of the epoch is passed over.
 
@@ -133,14 +136,16 @@ class RankState(Struct, frozen=True):
     set_up: Packed | None = None  # The constants of tracked objects and schedulers, as the loop began.
     codes: dict[str, tuple[int, str]] = {}  # Of the training rows' vocabularies: see `data.codes`.
     left_epoch: LeftEpoch | None = None  # Only in a final checkpoint.
-    limits: dict[str, int] = {}  # Likewise, if the loop was left early: see `member.limits`.
-    old_flags: dict[str, str] = {}  # In an epoch that a finished run had left: see `member.limits`.
+    limits: dict[str, int] = {}  # Only format 4 has these: the integers that may have ended its loop.
+    # The rest are new in format 5.
+    made: Packed | None = None  # What set-up made: see `member.set_up.check`.
+    ended_by: EndedBy | None = None  # Only in a final checkpoint.
 
     per_rank: list[str] | None = None  # The names given to `track_per_rank`. New in format 5.
 
     def digests(self) -> Iterator[str]:
         carried = self.carried.packed() if self.carried else ()
-        others = self.anchors, self.generators, self.value, self.marks, self.shapes, self.set_up
+        others = self.anchors, self.generators, self.value, self.marks, self.shapes, self.set_up, self.made
         for packed in (*self.tracked.values(), *others, *carried):
             if packed:
                 yield from packed.digests()

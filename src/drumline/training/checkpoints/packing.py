@@ -4,6 +4,7 @@ import gc
 import io
 import pickle
 import sys
+import weakref
 from collections import OrderedDict
 from collections.abc import Mapping
 from types import SimpleNamespace
@@ -26,6 +27,8 @@ MOST_LEVELS, MOST_IN_LEVEL, MOST_IN_SEQUENCE = 8, 10_000, 512
 
 class _Pickler(ModulePickler):
     def reducer_override(self, obj: Any) -> Any:
+        if type(obj) in weakref.ProxyTypes and not _is_alive(obj):
+            return weakref.proxy, (set(),)  # Nothing else holds that set.
         # PyTorch's own pickles hold memory addresses, so equal models would never be stored once.
         torch = sys.modules.get("torch")
         if torch and type(obj) is torch.Tensor and _is_plain(obj, torch):
@@ -37,6 +40,13 @@ class _Pickler(ModulePickler):
         noted = self.memo.copy().values()
         kinds = {kind for kind in {type(obj) for _, obj in noted} if issubclass(kind, set | frozenset)}
         return [obj for _, obj in sorted(each for each in noted if type(each[1]) in kinds)] if kinds else []
+
+
+def _is_alive(proxy: Any) -> bool:
+    try:
+        return bool(proxy.__class__)
+    except ReferenceError:
+        return False
 
 
 def bytes_of(tensor: Any) -> np.ndarray:

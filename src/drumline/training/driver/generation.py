@@ -40,6 +40,7 @@ from drumline.training.failures import GenerationLostError, SpreadError
 from drumline.training.messages import Launch, MemberProgress, Sender, SnapshotTaken, StepSummary
 from drumline.training.move_messages import AwaitRelays, HandedOver, LeftLoop, StateDigested
 from drumline.training.relay_messages import FromRelay
+from drumline.training.repeats import RepeatAgainError
 
 OUTPUT_WAIT_S = 1.0
 
@@ -249,6 +250,11 @@ class Generation:
                 return self._copies.on_message(connection, message)
             case StepSummary() if not self._outcome.done():
                 self._on_summary(message)
+            case messages.SetUpDiffers(names=names, look=look):
+                self._owner.earlier_look = look
+                again = RepeatAgainError(f"set-up made another {names}, which it may do at every start")
+                self.handle(state.DriverFailed(again))
+                return None
             case messages.FilesUsed() if (reports := self._owner.call.files_used) is not None:
                 reports.append(message)
             case messages.MemberHeartbeat(awaits_call=True):

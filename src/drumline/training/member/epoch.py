@@ -25,8 +25,10 @@ class Reading:
     limit: int | None = None  # The most batches that the epoch has.
     ahead: tuple[Batch, int] | None = None
 
-    def take(self) -> tuple[Batch, int] | None:
-        taken, self.ahead = self.peek(), None
+    def take(self) -> tuple[Batch, int]:
+        """Call once `peek` has found one."""
+        taken, self.ahead = self.ahead, None
+        assert taken
         return taken
 
     def peek(self) -> tuple[Batch, int] | None:

@@ -37,17 +37,13 @@ class EpochValues:
         snapshots.start_cost_s += monotonic() - began
         return leaves, marks
 
-    def edited(self, marks: Marks) -> list[str]:
-        """The names whose values were others when the checkpoint's epoch came here, if it says so."""
-        return [name for name, mark in marks.items() if self.saved_marks and mark not in self.saved_marks]
-
     def restore(
         self,
         resumption: Resumption,
         leaves: dict[str, Leaf],
         marks: Marks,
         is_resized: bool,
-        is_resumed: bool,
+        is_edited: bool,
     ) -> None:
         """Call after `note`, in the checkpoint's epoch."""
         saved, first, made, choices = resumption.state, self.saved_marks, {}, {}
@@ -55,7 +51,7 @@ class EpochValues:
             self._snapshots.marks = None
             if is_resized:
                 _refuse("its epoch", "began under release 0.3.0. Change the size in a later epoch")
-        elif saved.epoch_start and (is_resized or is_resumed):
+        elif saved.epoch_start and (is_resized or is_edited):
             made = {name: _copy_of(leaves[name]) for name, mark in marks.items() if mark not in first}
             choices = dict(each for mark, each in self._choices.items() if mark not in first)
         elif saved.epoch_start:
@@ -66,7 +62,7 @@ class EpochValues:
             self._tracker.carrier.assign({name: choices[name] for name in kept if name in choices})
         if made:
             self._part(leaves, made)
-            self._renew(made, is_resized)
+            self._renew(made, is_resized, bool(saved.made))
 
     def _chosen(self) -> dict[int, tuple[str, Any]]:
         """The variables that hold objects of set-up, by a mark of which one. Leaves name each object once."""
@@ -99,14 +95,14 @@ class EpochValues:
                 del made[each]
         carrier.assign(variables)
 
-    def _renew(self, made: dict[str, tuple[Any, Any]], is_resized: bool) -> None:
+    def _renew(self, made: dict[str, tuple[Any, Any]], is_resized: bool, is_named: bool) -> None:
         carrier = self._tracker.carrier
         leaves = leaves_of(variables := carrier.live_variables(), self._tracker.objects)
         for name, mark in marks_of({name: leaves[name] for name in made if name in leaves}).items():
             value, new = leaves[name].value, made[name][0]
             if mark in self.saved_marks:
                 is_replaced = _replace(leaves[name], *made[name]) or self._give_code(value, new)
-                if not is_replaced and is_resized:
+                if not is_replaced and (is_resized or is_named):
                     _refuse(name, "cannot be replaced. Compute it inside the batch loop")
         carrier.assign(variables)
 
@@ -174,5 +170,5 @@ def _is_constant(value: Any) -> bool:
 
 def _refuse(name: str, why: str) -> None:
     raise ResumeError(
-        f"the run's size has changed, and {name} {why}, or resume at the old size. The checkpoint is kept"
+        f"the run's size or code has changed, and {name} {why}, or undo the change. The checkpoint is kept"
     )

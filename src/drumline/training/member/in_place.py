@@ -15,7 +15,7 @@ import numpy as np
 
 from drumline.training.checkpoints import set_layouts
 from drumline.training.member.carried import random_states
-from drumline.training.member.carried.kinds import PLAIN, are_plain, extras, kind_of, put_back
+from drumline.training.member.carried.kinds import PLAIN, are_plain, extras, is_dead_proxy, kind_of, put_back
 
 Anchors = dict[Hashable, tuple[object, "Anchors"]]  # By key: the object that was there, and its own.
 Kept = dict[Hashable, "Kept"]  # The keys that still hold their anchor.
@@ -41,6 +41,7 @@ def find_anchors(obj: object, _parents: frozenset[int] = frozenset()) -> Anchors
     return {
         key: (child, find_anchors(child, parents))
         for key, child in inside.items()
+        if not is_dead_proxy(child)
         if is_restorable(child) or isinstance(child, tuple | deque) or _is_plain_instance(child)
     }
 
@@ -93,7 +94,7 @@ def _overwrite_container(target: Any, saved: Any, kept: Kept) -> None:
 
 
 def children(obj: object) -> Mapping[Any, Any]:
-    if type(obj) in PLAIN or _is_leaf(obj):
+    if type(obj) in PLAIN or is_dead_proxy(obj) or _is_leaf(obj):
         return {}
     if isinstance(obj, dict):
         return obj

@@ -57,7 +57,7 @@ class WholeState:
                 return "value"
             if type(obj) is csv.DictWriter:
                 return "attributes"
-            return "whole" if isinstance(obj, set | frozenset) or _is_flat(obj) else kind_of(obj)
+            return "whole" if issubclass(type(obj), set | frozenset) or _is_flat(obj) else kind_of(obj)
 
         parts: defaultdict[str, list[object]] = defaultdict(list)
         names: dict[Path, str] = {}
@@ -91,7 +91,7 @@ class WholeState:
     def _describe(self, name: str, found: Found, passed_over: Collection[int]) -> object:
         """What the walk does not show of it."""
         obj = found.obj
-        if isinstance(obj, set | frozenset):  # Its order may go by addresses.
+        if issubclass(type(obj), set | frozenset):  # Its order may go by addresses.
             members = (self._of_objects({name: each}, {id(obj), *passed_over}) for each in obj)
             return sorted(repr(each) for each in (obj if are_plain(obj) else members))
         if _is_flat(obj):

@@ -56,6 +56,9 @@ class TrialMember(Member):
         with open(os.devnull, "wb") as nowhere:
             os.dup2(nowhere.fileno(), 1)
             os.dup2(nowhere.fileno(), 2)
+        if start := launch.resumption:  # It tries the new values, so it gets no record of the first.
+            start = structs.replace(start, state=structs.replace(start.state, made=None))
+            launch = structs.replace(launch, resumption=start)
         self._launch = launch
         if start := launch.resumption:
             saved = structs.replace(start.saved, artifact=structs.replace(start.saved.artifact, final=False))

@@ -19,7 +19,7 @@ def arrays_in(obj: Any, path: Path = ()) -> Iterator[tuple[Path, Any]]:
     kind = kind_of(obj)
     if kind == "array":
         yield path, obj
-    elif isinstance(obj, (dict, list, tuple)) and len(path) < 6:
+    elif issubclass(type(obj), (dict, list, tuple)) and len(path) < 6:
         if are_plain(obj.values() if isinstance(obj, dict) else obj):
             return
         for key, child in contents(obj, kind).items():

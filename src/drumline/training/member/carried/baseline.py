@@ -87,7 +87,7 @@ class Baseline:
             cls: Any = type(obj)
             node = self.nodes[id(obj)] = SeenObject(obj, kind, path, held, edges, cls)
             node.extras = extras(obj) if has_extras(cls) else None
-            if isinstance(obj, set | frozenset) and kind != "whole":
+            if issubclass(type(obj), set | frozenset) and kind != "whole":
                 node.layout, node.is_unordered = layout_of(obj), is_unordered(obj)
             if kind == "array":
                 self._note_array(node, saved_anyway)
@@ -98,7 +98,7 @@ class Baseline:
             elif cls is Globals:
                 self._imported |= dict.fromkeys(imported_names(obj.code))
                 edges |= {f"<import {module.__name__}>": module for module in _own(imported_names(obj.code))}
-            elif isinstance(obj, pl.DataFrame | pl.Series):
+            elif issubclass(type(obj), pl.DataFrame | pl.Series):
                 node.copy = obj.clone()  # It shares the memory until either changes.
             elif kind == "whole" and (state := buffers.state_of(obj)) is not None:
                 node.copy = state

@@ -11,7 +11,7 @@ from drumline.training.checkpoints.packing import bytes_of
 from drumline.training.member.carried import arrays
 from drumline.training.member.carried.arrays import Path
 from drumline.training.member.carried.baseline import saves_itself
-from drumline.training.member.carried.kinds import PLAIN, are_plain, contents, kind_of
+from drumline.training.member.carried.kinds import PLAIN, are_plain, contents, is_dead_proxy, kind_of
 from drumline.training.member.in_place import has_state_dict, state_of
 
 MOST_NAMED_ENTRIES = 64  # A larger container of plain values is one value.
@@ -24,6 +24,8 @@ def numbers_in(
 
     With `is_quiet`, no `state_dict` that the user wrote is called, since it may change something.
     """
+    if is_dead_proxy(obj):
+        return
     kind = kind_of(obj)
     if isinstance(obj, np.ndarray):
         if obj.dtype.kind in "biufc":

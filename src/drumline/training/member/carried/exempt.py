@@ -15,12 +15,15 @@ _LOCKS = """_thread.lock _thread.RLock threading.Condition threading.Semaphore t
     multiprocessing.synchronize"""
 _LOGGERS = """logging loguru structlog torch.utils.tensorboard tensorboard tensorboardX wandb mlflow comet_ml
     neptune clearml aim dvclive lightning.fabric.loggers.logger.Logger prometheus_client"""
+_PROFILERS = "_lsprof torch.profiler torch.autograd.profiler pyinstrument line_profiler viztracer"
 _PROGRESS_BARS = "tqdm rich progressbar alive_progress fastprogress"
 # These hold nothing between two steps.
 _IDLE = """weakref.ReferenceType weakref.ProxyType weakref.CallableProxyType _abc threadpoolctl
     contextlib._GeneratorContextManager contextlib._BaseExitStack concurrent.futures.thread
     functools.cached_property"""
-_EXEMPT = frozenset(f"{_FILES} {_CONNECTIONS} {_LOCKS} {_LOGGERS} {_PROGRESS_BARS} {_IDLE}".split())
+_EXEMPT = frozenset(
+    f"{_FILES} {_CONNECTIONS} {_LOCKS} {_LOGGERS} {_PROFILERS} {_PROGRESS_BARS} {_IDLE}".split()
+)
 # These never change, so set-up makes them again. One that the loop made would be lost.
 _CONSTANT = frozenset(
     {"_struct.Struct", "numpy.ufunc", "torch.jit.ScriptFunction", "torch.ScriptMethod"}

@@ -197,6 +197,11 @@ def referent_of(weak: Any) -> Any:
         return None
 
 
+def is_dead_proxy(obj: object) -> bool:
+    """Any look at such a proxy raises, even that of `isinstance`."""
+    return type(obj) in weakref.ProxyTypes and referent_of(obj) is None
+
+
 @functools.cache
 def has_extras(cls: Any) -> bool:
     """Say whether instances can have attributes beside what their kind covers, as a list's subclass can."""

@@ -48,9 +48,9 @@ def put_in_slot(leaf: Leaf, value: Any) -> bool:
 
 def is_flat(value: Any) -> bool:
     """Say whether it is a container whose entries get no names."""
-    if isinstance(value, set | frozenset):
+    if issubclass(type(value), set | frozenset):
         return True
-    if not isinstance(value, dict | list | tuple | deque) or len(value) <= MOST_NAMED_ENTRIES:
+    if not issubclass(type(value), dict | list | tuple | deque) or len(value) <= MOST_NAMED_ENTRIES:
         return False
     return len(value) > MOST_ENTRIES or are_plain(value.values() if isinstance(value, dict) else value)
 
@@ -62,7 +62,7 @@ def summary_of(value: Any) -> Any:
         return hex(value) if type(value) is int else repr(value)  # Python refuses to print a huge number.
     if kind == "array":
         return arrays.digest_of(value)
-    if isinstance(value, set | frozenset):
+    if issubclass(type(value), set | frozenset):
         return sorted(repr(each) if kind_of(each) in ("value", "link") else "" for each in value)
     if is_flat(value) and are_plain(value) and (not isinstance(value, dict) or are_plain(value.values())):
         return repr(value)  # A pickle would also show which equal strings are one object.

@@ -11,7 +11,7 @@ from collections.abc import Mapping
 from types import BuiltinMethodType, FrameType, MethodDescriptorType, MethodType, WrapperDescriptorType
 from typing import Any
 
-from drumline.training.member.carried.bytecode import iterator_place, site_at
+from drumline.training.member.carried.bytecode import site_at
 from drumline.training.member.carried.exempt import is_exempt
 
 PREFIX = "<operand "
@@ -23,12 +23,6 @@ def read(frame: FrameType) -> dict[str, Any]:
     """The frame must be on the caller's stack. Native methods and those of files need no saving."""
     slots = _slots(frame).items()
     return {name: each for name, slot in slots if not _is_made_again(each := _object_in(slot))}
-
-
-def awaited_iterator(frame: FrameType) -> Any:
-    """That of the `for` or `yield from` at which a frame on the caller's stack waits, or else None."""
-    place = iterator_place(frame.f_code, frame.f_lasti)
-    return None if place is None else _object_in(_stack_slot(frame, place))
 
 
 def _object_in(slot: ctypes.c_size_t) -> Any:

@@ -62,6 +62,7 @@ class ChangeReader(StoredUnpickler):
         self._baseline, self._entries, self._data, self._epoch_at = baseline, len(streams), data, epoch_at
         self._arrays: dict[int, Any] = {}
         self._has_gaps = False
+        self.refilled: set[int] = set()  # The baseline's arrays and instances that got saved contents.
 
     def apply(self, variables: Mapping[str, Any]) -> dict[str, Any]:
         """Restore the baseline's objects in place, and return the values for the frames' variables."""
@@ -92,6 +93,8 @@ class ChangeReader(StoredUnpickler):
             # Up to 0.3.0, a subclass's own methods had to keep its attributes in step with its contents.
             is_exact = bool(of_extras or not change or node.kind not in ("mapping", "sequence"))
             self._restore(node, change, is_exact)
+            if change and change[0] is not None and node.kind in ("array", "whole"):
+                self.refilled.add(id(node.obj))
             if is_exact:
                 self._restore_extras(node, *(of_extras or ({}, [], None)))
         for node in nodes.values():  # Last, since a key's hash may depend on what has just been restored.

@@ -54,4 +54,4 @@ def walk(
 
 def is_unordered(obj: Any) -> bool:
     """Say whether it is a set whose members have other places in another process, and so have no path."""
-    return isinstance(obj, set | frozenset) and any(map(is_hashed_by_address, obj))
+    return issubclass(type(obj), set | frozenset) and any(map(is_hashed_by_address, obj))

@@ -218,7 +218,7 @@ class ChangeWriter(ModulePickler):
         if type(obj) is CellType and (variable := variable_of(obj, self._frames)):
             return "cell", *variable
         kind = kind_of(obj)
-        if kind in ("sequence", "link") and isinstance(obj, set | frozenset):
+        if kind in ("sequence", "link") and issubclass(type(obj), set | frozenset):
             self._sets[id(obj)] = obj
         if kind in CONTAINERS or type(obj) is FunctionType or isinstance(obj, type):
             return None

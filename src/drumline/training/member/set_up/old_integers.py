@@ -1,4 +1,4 @@
-"""Integers that set-up computes from `gang.step`, such as a warm-up's end. A restart must not move them."""
+"""For checkpoints of format 4: integers that set-up computed from `gang.step`, such as a warm-up's end."""
 
 from collections.abc import Collection, Mapping
 from typing import Any
@@ -15,10 +15,10 @@ def pin(
     variables: dict[str, Any],
     fixed: Mapping[str, Any],
     step: int,
-    first: Integers | None,
+    first: Integers,
     exempt: Collection[int],
-) -> Integers:
-    """Take back the integers that have moved just as the step has. Returns `first`, for checkpoints.
+) -> None:
+    """Take back the integers that have moved just as the step has.
 
     That is done only if it gives the first set-up's state. Anything else that differs may be made of them.
     """
@@ -26,14 +26,11 @@ def pin(
     now = {name: leaf.value for name, leaf in leaves.items() if type(leaf.value) is int}
     rest = marks_of({name: leaf for name, leaf in leaves.items() if name not in now})
     now[_REST] = xxh3_64_intdigest(repr(sorted(rest.values())).encode())
-    if not first:
-        return step, now
     first_step, then = first
     if now.keys() != then.keys():
-        return first
+        return
     moved = [name for name in now if now[name] != then[name]]
     if all(now[name] - then[name] == step - first_step and now[name] not in exempt for name in moved):
         taken = [name for name in moved if put_in_slot(leaves[name], then[name])]
         for name in taken if taken != moved else ():  # One lies in a tuple, say.
             put_in_slot(leaves[name]._replace(value=then[name]), now[name])
-    return first

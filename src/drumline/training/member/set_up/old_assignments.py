@@ -1,15 +1,12 @@
-"""What set-up puts into tracked objects only when a run is new, as under `if gang.step == 0:`."""
+"""For checkpoints of format 4: what set-up put into tracked objects only when the run was new."""
 
 import io
-import sys
-import warnings
-from collections.abc import Hashable, Mapping
+from collections.abc import Mapping
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from drumline.errors import ResumeError
 from drumline.pickled import StoredUnpickler
-from drumline.runtime.serialization import ModulePickler
 from drumline.training.member.carried import instances
 from drumline.training.member.carried.baseline import MISSING, MOST_ENTRIES, is_same
 from drumline.training.member.carried.kinds import CONTAINERS, Kind, contents, kind_of, put_back
@@ -51,17 +48,8 @@ class FirstSetUp:
         is_large = type(obj) in (dict, list, set, tuple) and len(obj) > MOST_ENTRIES
         return "fixed" if is_large else kind_of(obj)
 
-    def assignments(self) -> Assignments | None:
-        """Without those whose values cannot be copied to another process."""
-        found = self._assigned()
-        if not self._pickled(found):
-            found = {place: value for place, value in found.items() if self._pickled(value)}
-        orders = {path: list(self._now(path)) for path in {path for path, key in found if key is not None}}
-        data = self._pickled((found, orders)) if found else None
-        return (list(found), data) if data else None
-
-    def make_up(self, saved: Assignments) -> list[str]:
-        """Make those of the saved assignments that this set-up has passed over, and name them."""
+    def make_up(self, saved: Assignments) -> None:
+        """Make those of the saved assignments that this set-up has passed over."""
         own, (places, data) = self._assigned(), saved
         touched = {path for path, _ in own}
         missed = [
@@ -71,7 +59,7 @@ class FirstSetUp:
             if (path not in touched if key is None else (path, key) not in own)
         ]
         if not missed:
-            return []
+            return
         names = [".".join(map(str, path if key is None else (*path, key))) for path, key in missed]
         try:
             values, orders = _Unpickler(data, self._seen).load()
@@ -91,7 +79,6 @@ class FirstSetUp:
         for path, held in wanted.items():
             in_order = {key: held[key] for key in orders.get(path, ()) if key in held} | held
             put_back(self._seen[path].obj, self._seen[path].kind, in_order)
-        return names
 
     def _assigned(self) -> dict[Place, Any]:
         """The value for a key is in a list, which is empty if the key was deleted."""
@@ -109,31 +96,6 @@ class FirstSetUp:
 
     def _now(self, path: Path) -> dict[Any, Any]:
         return contents(self._seen[path].obj, self._seen[path].kind)
-
-    def _pickled(self, value: object) -> bytes | None:
-        try:
-            with warnings.catch_warnings(action="ignore"):
-                _Pickler(stream := io.BytesIO(), self._paths).dump(value)
-        except Exception:  # Any object's own code may raise.
-            return None
-        return stream.getvalue()
-
-
-class _Pickler(ModulePickler):
-    """It names the objects that `track` saw, such as the parameters in an optimiser's new groups."""
-
-    def __init__(self, stream: io.BytesIO, paths: Mapping[int, Path]) -> None:
-        super().__init__(stream, protocol=5)
-        self._paths, self._torch = paths, sys.modules.get("torch")
-
-    def persistent_id(self, obj: Any) -> Hashable:
-        if path := self._paths.get(id(obj)):
-            return repr(path)
-        is_own_function = type(obj) is FunctionType and kind_of(obj) == "attributes"
-        is_parameter = self._torch and isinstance(obj, self._torch.nn.Parameter)
-        if is_own_function or is_parameter or isinstance(obj, io.IOBase):
-            raise TypeError("a copy of it would not be the one that the function uses")
-        return None
 
 
 class _Unpickler(StoredUnpickler):

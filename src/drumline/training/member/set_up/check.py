@@ -1,0 +1,362 @@
+"""Holds a start to the contract: set-up's first values come back, and an edit must be named."""
+
+import ctypes
+import sys
+from collections.abc import Collection, Hashable, Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+from xxhash import xxh3_64_hexdigest
+
+from drumline.errors import ResumeError
+from drumline.training.checkpoints.format import Packed
+from drumline.training.checkpoints.packing import pack, unpack
+from drumline.training.collectives.group import CollectiveGroup
+from drumline.training.member.carried import arrays
+from drumline.training.member.driver_link import DriverLink
+from drumline.training.member.set_up import own_values, record
+from drumline.training.member.set_up.first_values import FirstValues, value_of
+from drumline.training.member.set_up.inputs import ReadVariables
+from drumline.training.member.set_up.loop_code import LoopCode, Reach
+from drumline.training.member.set_up.record import Pair, Record, compare, record_of
+from drumline.training.member.tracking import Tracker
+from drumline.training.messages import Launch, SetUpDiffers
+from drumline.training.repeats import some_of
+
+MOST_EDITS_SHOWN = 12
+NOT = "not "  # Before a name in `changed`, it keeps the first value.
+_M_PERTURB = -6
+Limits = tuple[int | None, ...]
+
+
+@dataclass
+class Terms:
+    """What the loop was given, beside its variables."""
+
+    limits: Limits = ()  # A resume may have others, under any name that the loop itself does not read.
+    settings: dict[str, Any] = field(default_factory=dict)  # Of a trainer. They count as values of set-up.
+    own_limits: Collection[str] = ()  # The names of a trainer's limits, which need no naming either.
+    bars_edits: str | None = None  # Why no edit can apply, even if it is named.
+
+
+class SetUpCheck:
+    """Owns the record of what set-up made. Make it before the training function runs.
+
+    A difference that is not known to be an edit is looked at in one more start, before the run is refused for
+    it. What differs there again is no edit. Then the first value comes back or, if it was not kept, the new
+    one stays.
+    """
+
+    def __init__(self, launch: Launch, link: DriverLink, group: CollectiveGroup, tracker: Tracker) -> None:
+        self._link, self._group, self._tracker = link, group, tracker
+        self._spec, resumption = launch.spec, launch.resumption
+        self._is_copy = launch.hand_over is not None  # Its whole state is compared with its twin's instead.
+        self._is_resumed = bool(resumption and resumption.saved.artifact.owner != launch.sender.run)
+        self._is_resized = bool(resumption and resumption.is_resized)
+        self._saved = resumption.state if resumption else None
+        self._first: dict[str, Any] = {}
+        if self._saved and self._saved.made:
+            self._first = unpack(self._saved.made, tracker.saved_pieces)
+        looks = self._spec.earlier_look
+        self._earlier_look = looks[group.rank] if len(looks) == group.size else None
+        self._began, self._variables = own_values.clocks(), ReadVariables()
+        self._now = Record([])
+        self._look: dict[str, str] = {}  # Of all that differs.
+        self._lost: list[Pair] = []  # Not put back, so the checkpoint must overwrite them.
+        self._taken: list[Pair] = []  # The named edits.
+        self._unsteady: set[str] = set(self._first.get("unsteady", ()))
+        self._new_arrays: dict[tuple[Any, ...], Any] = {}  # Of those, the tracked constants.
+        self._has_edited_value = False
+        self._tracked_memory: set[Hashable] = set()
+        self._settings: dict[str, Any] = {}
+        self.told: dict[str, int] = {}  # What set-up has read of `gang.step` and `gang.generation`.
+        self._batch_size = resumption.position.batch_size if resumption else None
+        # The edits that were taken for that of the batch size, with their new values and descriptions.
+        self._sizes: dict[str, tuple[str, str]] = {}
+        self.edits: list[str] = []  # Of any rank.
+        self.notices: list[str] = []
+        # An earlier release kept no record, so it is not known what a resume has edited.
+        self.is_unchecked = bool(self._saved and not self._first)
+        if self._earlier_look is not None:  # So that memory which nothing has written differs again.
+            ctypes.CDLL(None).mallopt(_M_PERTURB, 0x5A)
+
+    @property
+    def knows_restart(self) -> bool:
+        return bool(self.told)
+
+    @property
+    def first_limits(self) -> Limits:
+        return tuple(self._first.get("limits", ()))
+
+    def at_loop_start(self, terms: Terms) -> tuple[Packed, dict[str, memoryview]] | None:
+        """Call before the baseline is made. Returns the record for checkpoints."""
+        inputs = repr((self._variables.stop(), self._tracker.files.of_set_up))
+        if self._earlier_look is not None:
+            ctypes.CDLL(None).mallopt(_M_PERTURB, 0)
+        if self._tracker.sees_tracked_early:  # Its set-up sees saved state.
+            return None
+        code, process = (
+            LoopCode(self._tracker.carrier.labelled_calls()),
+            own_values.this_process(self._began, self.told),
+        )
+        self._settings = terms.settings | code.digests()
+        self._now = self._record(keeps_values=True)
+        program = self._spec.code and (self._spec.code, xxh3_64_hexdigest(inputs.encode(errors="replace")))
+        if self._first:
+            self._settle(
+                code, terms, process, is_same_program=bool(program) and program == self._first["program"]
+            )
+        made = {
+            "record": self._now.encode(),
+            "process": tuple(process),
+            "workers": self._group.size,
+            "program": program,
+            "limits": terms.limits,
+            "unsteady": sorted(self._unsteady),
+            "python": sys.version_info[:2],
+        }
+        pieces: dict[str, memoryview] = {}
+        return pack(made, "the record of set-up", pieces), pieces
+
+    def after_baseline(self) -> None:
+        """A restore takes an array's unwritten elements from set-up, which must not be done with these."""
+        for pair in self._lost:
+            if node := self._tracker.carrier.baseline.nodes.get(id(self._now.array_at(pair.now))):
+                node.copy = None
+
+    def after_restore(self, is_last: bool) -> None:
+        """The last restore is that of the checkpoint's step. Then this is a collective call."""
+        restored = self._now
+        if self._taken or (self._lost and is_last):
+            restored = self._record()
+        changed = (
+            {pair.path: pair for pair in compare(self._now, restored)[0]} if restored is not self._now else {}
+        )
+        overruled = [pair for pair in self._taken if not self._applies(pair, changed, restored)]
+        if not is_last:
+            return
+        refilled, lost = self._tracker.carrier.refilled, []
+        for pair in self._lost:
+            is_refilled = pair.now is not None and id(self._now.objects[pair.now]) in refilled
+            if not (is_refilled or any(pair.path[: at + 1] in changed for at in range(len(pair.path)))):
+                lost.append(pair.name)
+        self._lost, self._taken, self._new_arrays, self._now = [], [], {}, Record([])
+        if self._first and not self._is_copy:
+            self._judge_restore(lost, [pair.name for pair in overruled])
+        self._first = {}
+
+    def check_batch_size(self, size: int) -> None:
+        """A number that was the batch size is covered by that name only if it still is."""
+        if others := {name: change for name, (now, change) in self._sizes.items() if now != str(size)}:
+            raise ResumeError(_refusal(others, self._spec.changed, None))
+        self._sizes = {}
+
+    def _record(self, keeps_values: bool = False) -> Record:
+        carrier, tracker = self._tracker.carrier, self._tracker
+        roots = tracker.objects | carrier.live_variables() | self._settings
+        room = record.TELLING_BYTES if self.knows_restart else record.ALL_KEPT_BYTES
+        self._tracked_memory = tracker.tracked_memory()
+        return record_of(roots, self._tracked_memory, room * keeps_values)
+
+    def _settle(
+        self, code: LoopCode, terms: Terms, process: own_values.Process, is_same_program: bool
+    ) -> None:
+        first = Record.decode(self._first["record"])
+
+        def differences() -> tuple[list[Pair], dict[int, int]]:
+            pairs, partners = compare(first, self._now)
+            return [
+                each for each in pairs if not self._stays_new(each, first, process, is_same_program)
+            ], partners
+
+        pairs, partners = differences()
+        self._look = {pair.name: self._summary(pair) for pair in pairs}
+        back = pairs
+        if self._is_resumed:
+            back = self._judge_edits(first, pairs, code, terms, is_same_program)
+        elif self._is_resized:  # The run chose its size itself, before it was lost.
+            back = []
+        if not back:
+            return
+        FirstValues(first, self._now, partners).put_back(back)
+        self._tracker.carrier.assign(self._now.objects[0])
+        self._now, wanted = self._record(keeps_values=True), {pair.path for pair in back}
+        left = differences()[0]
+        taken = {pair.path for pair in self._taken}
+        self._taken = [pair for pair in left if pair.path in taken]
+        for pair in left:
+            if self._is_tracked_array(pair):
+                continue
+            if pair.first is None and len(pair.path) == 1:  # The first start had no use for this variable.
+                continue
+            if any(pair.path[: at + 1] in wanted for at in range(len(pair.path))):
+                self._lost.append(pair)
+                self._look.setdefault(pair.name, self._summary(pair))
+        self._unsteady |= {pair.name for pair in self._lost if self._differs_again(pair.name)}
+
+    def _stays_new(
+        self, pair: Pair, first: Record, process: own_values.Process, is_same_program: bool
+    ) -> bool:
+        if self._is_code(pair, first):  # Whether a program that starts again is the same is judged elsewhere.
+            if not self._is_resumed:
+                return not is_same_program or pair.path[0] in self._settings
+            return is_same_program and self._first["python"] != sys.version_info[:2]
+        if pair.first is None or pair.now is None or first.nodes[pair.first].kind != "value":
+            return False
+        if self._summary(pair).startswith(record.OF_ENVIRONMENT) and not self._is_resumed:
+            return first.nodes[pair.first].summary.startswith(record.OF_ENVIRONMENT)  # Each node has its own.
+        values = value_of(first.nodes[pair.first]), self._now.objects[pair.now]
+        if own_values.is_own(values, (own_values.Process(*self._first["process"]), process)):
+            return True
+        is_no_edit = not self._is_resumed or self._differs_again(pair.name, self._summary(pair))
+        return (is_no_edit or (is_same_program and self.knows_restart)) and own_values.names_own_file(*values)
+
+    def _is_code(self, pair: Pair, first: Record) -> bool:
+        if len(pair.path) == 1 and str(pair.path[0]).endswith("()"):
+            return True
+        if pair.first is None or pair.now is None:
+            return False
+        cls = first.nodes[pair.first].cls
+        return cls == self._now.nodes[pair.now].cls and cls.startswith("builtins:function")
+
+    def _judge_edits(
+        self, first: Record, pairs: list[Pair], code: LoopCode, terms: Terms, is_same_program: bool
+    ) -> list[Pair]:
+        """Returns the differences that are no edits. A collective call."""
+        back, unnamed, named = [], {}, []
+        reach = code.reach_in(self._now) if pairs else None
+        is_of_step = is_same_program and self.knows_restart and not self._is_resized
+        trained = self._trained_arrays(first, pairs)
+        kept = [each.removeprefix(NOT) for each in self._spec.changed if each.startswith(NOT)]
+        for pair in pairs:
+            assert reach
+            is_code = self._is_code(pair, first)
+            name = pair.name.removesuffix("()") + "()" * is_code
+            then, now = record.shown(first, pair.first), record.shown(self._now, pair.now)
+            change = f"was {then}, and is now {now}" if then != now else "has other contents"
+            is_named = _is_among(name, self._spec.changed) and not terms.bars_edits
+            if self._is_resized:  # Rank 0's set-up is compared for all, since they have its record.
+                is_named |= (is_same_program and not self.knows_restart) or bool(self._group.rank)
+                is_named |= (then, now) == (str(self._first["workers"]), str(self._group.size))
+            is_size = then == str(self._batch_size) and reach.has(pair)
+            if is_size and not is_named and "batch_size" in self._spec.changed:
+                is_named, self._sizes[name] = True, (now, change)
+            if pair.path in trained or (_is_among(name, kept) and not is_code):
+                back.append(pair)
+            elif _is_among(name, terms.own_limits):
+                continue
+            elif is_named:
+                if reach.has(pair):
+                    named.append(name)
+                    self._taken.append(pair)
+            elif is_of_step or self._differs_again(pair.name):
+                back += [] if self._is_resized else [pair]  # Its first value may be of the old size.
+            elif reach.has(pair) and not self._is_a_limit(pair, first, terms, reach):
+                unnamed[name] = "has been edited" if is_code else change
+        for pair in filter(self._is_tracked_array, self._taken):
+            self._new_arrays[pair.path] = arrays.copy_of(self._now.array_at(pair.now))
+        found = self._group.all_gather((unnamed, named), "epochs")
+        self.edits = sorted({name for each in found for name in each[1]})
+        if unnamed := {name: what for each in reversed(found) for name, what in each[0].items()}:
+            self._look_again(some_of(unnamed.keys()))
+            raise ResumeError(_refusal(unnamed, self._spec.changed, terms.bars_edits))
+        if is_of_step and (names := [p.name for p in back if p.path not in trained]):
+            self.notices.append(f"keeps {some_of(set(names))} as its first set-up made them")
+        return back
+
+    def _is_a_limit(self, pair: Pair, first: Record, terms: Terms, reach: Reach) -> bool:
+        """As `config["epochs"]` is, if the loop does not have that key."""
+        if not (pair.first and pair.now and pair.above and pair.above.now) or pair.path[-1] in reach.words:
+            return False
+        if type(self._now.objects[pair.above.now]) is not dict or first.nodes[pair.first].kind != "value":
+            return False
+        summaries = first.nodes[pair.first].summary, self._summary(pair)
+        return summaries in zip(map(repr, self.first_limits), map(repr, terms.limits), strict=False)
+
+    def _trained_arrays(self, first: Record, pairs: list[Pair]) -> set[tuple[Any, ...]]:
+        """Tracked arrays that the loop has changed. How set-up fills those has ceased to matter."""
+        found = {
+            pair.path: first.nodes[pair.first].summary
+            for pair in filter(self._is_tracked_array, pairs)
+            if pair.first and first.nodes[pair.first].kind == "array"
+        }
+        if not found:
+            return set()
+        saved = {record.summary_of_array(each) for each in self._tracker.saved_arrays()}
+        return {path for path, summary in found.items() if summary not in saved}
+
+    def _is_tracked_array(self, pair: Pair) -> bool:
+        array = self._now.array_at(pair.now)
+        return array is not None and arrays.memory_of(array) in self._tracked_memory
+
+    def _applies(self, pair: Pair, changed: Mapping[tuple[Any, ...], Pair], restored: Record) -> bool:
+        """False if the loop had changed that value since. A tracked constant is given its new one again."""
+        holders = (pair.path[: at + 1] for at in range(len(pair.path)))
+        if not (undone := next((changed[each] for each in holders if each in changed), None)):
+            self._has_edited_value |= pair.now is not None and self._now.nodes[pair.now].kind == "value"
+            return True
+        if undone.path == pair.path and undone.now and (new := self._new_arrays.get(pair.path)) is not None:
+            return arrays.fill(restored.objects[undone.now], new)
+        above: Pair | None = pair
+        while above and above.path:
+            if above.now and self._tracker.follows_edit_of(self._now.objects[above.now]):
+                return True
+            above = above.above
+        return False
+
+    def _judge_restore(self, lost: list[str], overruled: list[str]) -> None:
+        lost = [name for name in lost if name not in self._unsteady]
+        overruled = [] if self._is_resized else overruled
+        found = self._group.all_gather((lost, overruled, self._has_edited_value), "epochs")
+        if names := {name for each in found for name in each[0]}:
+            self._look_again(some_of(names))
+            raise ResumeError(
+                f"set-up makes another {some_of(names)} than when the run began, and Drumline has no copy of "
+                "the first, which is large or cannot be put back. Make it alike at every start, or track it. "
+                "The checkpoint is kept"
+            )
+        if not (names := {name for each in found for name in each[1]}):
+            return
+        if not any(each[2] for each in found):
+            raise ResumeError(
+                f"{some_of(names)} has another first value, but the loop has changed it since, so the edit "
+                "cannot apply. Assign it in the loop, or start a new run. The checkpoint is kept"
+            )
+        self.notices.append(f"keeps the saved {some_of(names)}, which its loop has changed")
+
+    def _summary(self, pair: Pair) -> str:
+        return "" if pair.now is None else self._now.nodes[pair.now].summary
+
+    def _differs_again(self, name: str, summary: str | None = None) -> bool:
+        now = self._look.get(name) if summary is None else summary
+        return (self._earlier_look or {}).get(name, now) != now
+
+    def _look_again(self, names: str) -> None:
+        """Have the gang start once more, unless this is that start. A collective call."""
+        if self._earlier_look is None:
+            looks = self._group.all_gather(self._look, "epochs")
+            self._link.halt(None if self._group.rank else SetUpDiffers(self._link.sender, names, looks))
+
+
+def _is_among(name: str, given: Collection[str]) -> bool:
+    """A given name stands for all that have its words in a row, so `lr` does for `fit.args.lr`."""
+    return any(f".{each}." in f".{name}." for each in given)
+
+
+def _refusal(edits: dict[str, str], given: Collection[str], barred: str | None) -> str:
+    names = sorted(edits, key=lambda name: (name.count("."), name))
+    lines = [f"  {name} {edits[name]}" for name in names[:MOST_EDITS_SHOWN]]
+    if (more := len(names) - len(lines)) > 0:
+        lines.append(f"  and {more} more")
+        names = list(dict.fromkeys(".".join(name.split(".")[:2]) for name in names))
+    advice = (
+        f"To apply them from the checkpoint on, pass changed={[*given, *names]} to train. Otherwise undo the "
+        "edit, or start a new run with init_from"
+    )
+    if values := [NOT + name for name in names if not name.endswith("()")]:
+        advice += (
+            ". If a value differs only because set-up saw a later gang.step or a file of this run, write its "
+            f"name as {values[0]!r} to keep the first"
+        )
+    head = "the loop's code or values are not those that the run was saved with:"
+    return "\n".join([head, *lines, f"{f'But {barred}' if barred else advice}. The checkpoint is kept"])

@@ -1,0 +1,138 @@
+"""The code of the loop, and which of set-up's values that code can reach. Only those can be edits."""
+
+import argparse
+import dis
+import itertools
+import re
+from collections.abc import Iterable, Iterator, Mapping
+from inspect import CO_GENERATOR
+from types import CodeType, FunctionType, ModuleType, SimpleNamespace
+from typing import Any
+
+from xxhash import xxh3_64_hexdigest
+
+from drumline.runtime.ownership import is_users
+from drumline.training.member.carried import bytecode
+from drumline.training.member.carried.frames import ActiveCall
+from drumline.training.member.carried.kinds import Globals
+from drumline.training.member.carried.marks import summary_of
+from drumline.training.member.set_up.record import Pair, Record
+
+# Code that uses one of these can read a value without naming it.
+_READ_ANY = frozenset(
+    {"getattr", "vars", "__dict__", "asdict", "astuple", "attrgetter", "globals", "locals", "eval", "exec"}
+)
+_UNCOUNTED = ("NOP", "EXTENDED_ARG", "NOT_TAKEN")  # They come and go with the layout of the lines.
+
+
+class LoopCode:
+    """Make it where the loop begins, from the calls that wait for the first epoch, by their labels."""
+
+    def __init__(self, calls: Mapping[str, ActiveCall]) -> None:
+        self._parts: dict[str, list[dis.Instruction]] = {}  # Of the user's functions.
+        self._running: dict[CodeType, list[dis.Instruction]] = {}
+        is_inside = False  # Whether the loop has been found in a function that this one called.
+        for label, (frame, site) in reversed(list(calls.items())):
+            part = bytecode.loop_at(frame.f_code, site.offset)
+            if not (part or is_inside):
+                part = bytecode.following(frame.f_code, site.offset)
+            elif part and not frame.f_code.co_flags & CO_GENERATOR:
+                is_inside = True
+            if is_users(frame.f_globals.get("__name__")):
+                self._parts[label] = self._running[frame.f_code] = part
+
+    def digests(self) -> dict[str, str]:
+        """By function. Lines do not count, and neither does the code above and below the loop."""
+        return {f"{label}()": _digest(part) for label, part in self._parts.items() if part}
+
+    def reach_in(self, record: Record) -> "Reach":
+        return Reach(record, {label: set(_words(part)) for label, part in self._parts.items()}, self._running)
+
+
+class Reach:
+    """A variable, a global or an attribute of a plain record is read only by code that has its name."""
+
+    def __init__(
+        self, record: Record, words: dict[str, set[str]], running: Mapping[CodeType, list[dis.Instruction]]
+    ) -> None:
+        self._record, self._by_frame = record, words
+        self.words: set[str] = set().union(*words.values())
+        self._reached, known = {0}, -1
+        while known != len(self.words):  # Each function that is reached brings its own words.
+            known, waiting = len(self.words), list(self._reached)
+            while waiting:
+                for step, child in record.nodes[index := waiting.pop()].edges.items():
+                    if child not in self._reached and self._follows(index, step):
+                        self._reached.add(child)
+                        waiting.append(child)
+                        if type(function := record.objects[child]) is FunctionType:
+                            code = function.__code__
+                            self.words.update(_words(running.get(code) or dis.get_instructions(code)))
+
+    def has(self, pair: Pair) -> bool:
+        assert pair.above and pair.above.now is not None
+        if pair.now in self._reached:
+            return True
+        return pair.above.now in self._reached and self._follows(pair.above.now, pair.path[-1])
+
+    def _follows(self, index: int, step: Any) -> bool:
+        if type(step) is not str:
+            return True
+        if not index:
+            label, _, name = step.partition(".")
+            words = self._by_frame.get(label)
+            return words is None or not name.isidentifier() or name in words or bool(words & _READ_ANY)
+        obj = self._record.objects[index]
+        if type(obj) is Globals and not self._is_of_a_frame(obj):
+            return True
+        if step.startswith(("<", "__")) or not _is_read_by_name(obj):
+            return True
+        return step in self.words or not self.words.isdisjoint(_READ_ANY)
+
+    def _is_of_a_frame(self, found: Globals) -> bool:
+        return any(self._record.objects[at] is found for at in self._record.nodes[0].edges.values())
+
+
+def _is_read_by_name(obj: Any) -> bool:
+    """False if a library's code may read it, as that of a base class can."""
+    cls = obj if issubclass(type(obj), type) else type(obj)
+    if cls in (Globals, ModuleType, SimpleNamespace, argparse.Namespace):
+        return True
+    return all(is_users(base.__module__) for base in cls.__mro__[:-1]) and cls is not object
+
+
+def _words(instructions: Iterable[dis.Instruction]) -> Iterator[str]:
+    for each in instructions:
+        if type(each.argval) is CodeType:
+            yield from _words(dis.get_instructions(each.argval))
+        elif each.opname.startswith(("LOAD_", "STORE_FAST_LOAD", "IMPORT_FROM")):
+            found = each.argval if isinstance(each.argval, tuple | frozenset) else (each.argval,)
+            yield from (part for word in found if type(word) is str for part in _parts_of(word))
+
+
+def _parts_of(word: str) -> list[str]:
+    """A format such as "{0.rate}" names an attribute too."""
+    return [word, *word.replace("}", ".").replace(":", ".").split(".")] if "{" in word else [word]
+
+
+def _digest(part: Iterable[dis.Instruction]) -> str:
+    counted = [each for each in part if each.opname not in _UNCOUNTED]
+    places = {each.offset: at for at, each in enumerate(counted)}
+    described: list[object] = []
+    for each in counted:
+        if each.opcode in dis.hasjrel:
+            described.append((each.opname, places.get(each.argval)))
+        elif each.opcode in dis.haslocal or each.opcode in dis.hasfree:
+            # Which instruction reaches a variable depends on the code outside the loop too.
+            names = each.argval if type(each.argval) is tuple else (each.argval,)
+            actions = re.findall("LOAD|STORE|DELETE", each.opname)
+            described += itertools.zip_longest(actions, names)
+        else:
+            described.append((each.opname, _of(each.argval)))
+    return xxh3_64_hexdigest(ascii(described).encode())
+
+
+def _of(argument: Any) -> object:
+    if type(argument) is CodeType:
+        return _digest(dis.get_instructions(argument))
+    return summary_of(argument) if type(argument) is frozenset else ascii(argument)

@@ -1,0 +1,282 @@
+"""What set-up has made, as a graph that another process can compare with its own."""
+
+import contextlib
+import io
+import os
+import pickle
+import warnings
+import zlib
+from collections import OrderedDict, deque
+from collections.abc import Collection, Hashable, Mapping
+from dataclasses import dataclass, field
+from types import FunctionType, ModuleType
+from typing import Any, NamedTuple
+
+import numpy as np
+from xxhash import xxh3_64_hexdigest
+
+from drumline.runtime.serialization import ModulePickler
+from drumline.training.member.carried import arrays, instances
+from drumline.training.member.carried.exempt import is_exempt
+from drumline.training.member.carried.kinds import PLAIN, Globals, Kind, are_plain, kind_of
+from drumline.training.member.carried.marks import is_flat, summary_of
+from drumline.training.member.carried.walk import Found, Path, walk
+from drumline.training.member.set_up import own_values
+
+# Past these sizes there is only a digest, so that checkpoints stay small.
+KEPT_BYTES, ALL_KEPT_BYTES = 2**16, 2**18
+TELLING_BYTES = 2**24  # In place of both, for all but arrays, if set-up can tell that it is a restart.
+MOST_SHOWN = 60
+# Any variable may be a secret, so of a longer text that is the value of one there is only a digest.
+SHORTEST_HIDDEN, OF_ENVIRONMENT = 16, "the value of an environment variable"
+KEY, ENTRY, REQUIRES_GRAD = "<key>", "<entry>", "requires_grad"
+_IMMUTABLE = ("value", "link", "fixed")
+
+
+class Node(NamedTuple):
+    cls: str  # With its own name, for a function, a class or a module.
+    kind: str  # A `Kind`, or "exempt" for what each process has its own of.
+    summary: str  # Equal for equal objects, apart from their edges.
+    edges: dict[Hashable, int]
+    held: int  # How many of the first edges are its contents.
+    kept: Any  # A plain value in a list, or a pickle. For a large array, its type and shape.
+
+
+@dataclass
+class Record:
+    """Node 0 stands for the roots. `objects` has each node's, in the process that made the record."""
+
+    nodes: list[Node]
+    objects: list[Any] = field(default_factory=list)
+
+    def encode(self) -> bytes:
+        return zlib.compress(pickle.dumps(list(map(tuple, self.nodes)), 5), 1)
+
+    def array_at(self, index: int | None) -> Any:
+        """None if there is no array."""
+        return self.objects[index] if index and self.nodes[index].kind == "array" else None
+
+    @classmethod
+    def decode(cls, data: bytes) -> "Record":
+        return cls([Node(*each) for each in pickle.loads(zlib.decompress(data))])
+
+
+class Pair(NamedTuple):
+    """The nodes that two records have in one place. None if one of them has nothing there."""
+
+    path: Path
+    first: int | None
+    now: int | None
+    above: "Pair | None"
+
+    @property
+    def name(self) -> str:
+        """As the user would write it. A global goes by its own name."""
+        words = ".".join(str(step[1] if type(step) is tuple else step) for step in self.path).split(".")
+        if "<globals>" in words[:-1]:
+            words = words[len(words) - words[::-1].index("<globals>") :] or words
+        return ".".join(word for word in words if word not in ("cell_contents", "<class>", "<globals>"))
+
+
+def record_of(roots: dict[str, Any], saved_anyway: Collection[Hashable] = (), room: int = 0) -> Record:
+    """`room` is for copies of objects. Arrays whose memory is `saved_anyway` need none."""
+    return _Recorder(saved_anyway, room).record(roots)
+
+
+def summary_of_array(array: Any) -> str:
+    is_short = arrays.is_dense(array) and array.ndim and 0 < array.nbytes <= 32
+    digest = _digest((str(array.dtype), tuple(array.shape), arrays.digest_of(array)))
+    return f"{array.tolist()} #{digest}" if is_short else digest
+
+
+def class_name(cls: type) -> str:
+    return f"{cls.__module__}:{cls.__qualname__}"
+
+
+def compare(first: Record, now: Record) -> tuple[list[Pair], dict[int, int]]:
+    """Returns the places that differ, and for each of `first`'s mutable objects its counterpart."""
+    differing: list[Pair] = []
+    partners: dict[int, int] = {}
+    taken: set[int] = set()
+    queue = deque([Pair((), 0, 0, None)])
+    while queue:
+        pair = queue.popleft()
+        one = None if pair.first is None else first.nodes[pair.first]
+        other = None if pair.now is None else now.nodes[pair.now]
+        if any(each and each.kind == "exempt" for each in (one, other)):
+            continue
+        if pair.first is None or pair.now is None or not (one and other) or one.cls != other.cls:
+            differing.append(pair)
+            continue
+        if one.kind not in _IMMUTABLE:
+            if pair.first in partners or pair.now in taken:
+                if partners.get(pair.first) != pair.now:
+                    differing.append(pair)
+                continue
+            partners[pair.first] = pair.now
+            taken.add(pair.now)
+        if (one.kind, one.summary) != (other.kind, other.summary) or _has_other_order(one, other):
+            differing.append(pair)
+        if one.kind == other.kind:
+            for step in one.edges | other.edges:
+                queue.append(Pair((*pair.path, step), one.edges.get(step), other.edges.get(step), pair))
+    return differing, partners
+
+
+def shown(record: Record, index: int | None) -> str:
+    if index is None:
+        return "absent"
+    node = record.nodes[index]
+    if node.kind == "value" or (node.kind == "array" and node.summary.startswith("[")):
+        return node.summary.partition(" #")[0]
+    return node.cls.rpartition(":")[2] if " " in node.cls else f"a {node.cls.rpartition(':')[2]}"
+
+
+def _has_other_order(one: Node, other: Node) -> bool:
+    if one.kind != "mapping" or list(one.edges) == list(other.edges):
+        return False
+    return [each for each in one.edges if each in other.edges] != [
+        each for each in other.edges if each in one.edges
+    ]
+
+
+class _Recorder:
+    def __init__(self, saved_anyway: Collection[Hashable], room: int) -> None:
+        self._saved_anyway, self._room = saved_anyway, room
+        self._secrets, self._variables = own_values.secrets(), set(os.environ.values())
+        self._folder = os.path.join(os.getcwd(), "")  # The program's is another on each node.
+
+    def record(self, roots: dict[str, Any]) -> Record:
+        made = Record([Node("roots", "attributes", "", {}, len(roots), None)], [roots])
+        by_path: dict[Path, int] = {}
+        by_id: dict[int, int] = {}
+        children: list[tuple[Path, Mapping[Any, Any]]] = [((), roots)]
+        for found in walk(roots, _classify, with_values=True):
+            by_path[found.path] = by_id[id(found.obj)] = len(made.nodes)
+            made.nodes.append(self._node(found))
+            made.objects.append(found.obj)
+            children.append((found.path, found.edges))
+        for node, (path, edges) in zip(made.nodes, children, strict=True):
+            for step, child in edges.items():
+                node.edges[step] = by_path.get((*path, step)) or by_id[id(child)]
+        return made
+
+    def _node(self, found: Found) -> Node:
+        """It may change the edges that the walk takes."""
+        path, obj, kind, held, edges, _ = found
+        cls: Any = type(obj)
+        name = class_name(cls)
+        if kind == "value":
+            return self._value(obj, name, path[-1])
+        if (kind in ("fixed", "whole") and is_exempt(obj)) or (
+            kind == "fixed" and name.startswith("drumline.")
+        ):
+            edges.clear()
+            return Node(name, "exempt", "", {}, 0, None)
+        if issubclass(cls, FunctionType | type | ModuleType) or (kind == "fixed" and callable(obj)):
+            name += f" {getattr(obj, '__qualname__', None) or getattr(obj, '__name__', '')}"
+        summary, kept, count = "", None, len(held)
+        if kind == "attributes":
+            for own in held.keys() & _per_process(obj):
+                del edges[own]
+                count -= 1
+        if kind == "array":
+            summary, kept = self._array(obj)
+            if not isinstance(obj, np.ndarray):
+                edges[REQUIRES_GRAD] = obj.requires_grad
+        elif kind == "generator":  # Every checkpoint holds its state.
+            kept = self._pickled(obj) if self._room > ALL_KEPT_BYTES else None
+        elif kind == "mapping":
+            edges |= _by_place(obj, held, edges)
+        elif kind in ("whole", "fixed") or cls is FunctionType:
+            summary = _digest(summary_of(obj))
+            if kind == "whole" and (_is_plain(obj) if is_flat(obj) else self._room > ALL_KEPT_BYTES):
+                kept = self._pickled(obj)
+            if kind == "whole" and (attributes := instances.attributes_of(obj)):
+                rest = dict(edges)
+                edges.clear()
+                edges |= {key: each for key, each in attributes.items() if type(each) in PLAIN}
+                count = len(edges)
+                edges |= rest
+        return Node(name, kind, summary, {}, count, kept)
+
+    def _value(self, value: Any, name: str, step: Hashable) -> Node:
+        if type(value) in (str, bytes) and own_values.is_secret(str(step), value, self._secrets):
+            return Node(name, "exempt", "", {}, 0, None)
+        if type(value) is str and len(value) >= SHORTEST_HIDDEN and value in self._variables:
+            return Node(name, "value", f"{OF_ENVIRONMENT} #{_digest(value)}", {}, 0, None)
+        summary = repr(value) if type(value) is int and abs(value) < 2**256 else summary_of(value)
+        summary = summary.replace(self._folder, "").replace(self._folder[:-1] + "'", ".'")
+        if len(summary) <= MOST_SHOWN and type(value) in (bool, float, int, str, type(None)):
+            return Node(name, "value", summary, {}, 0, [value])
+        kept = self._pickled(value, is_counted=len(summary) > 4096)
+        if len(summary) > MOST_SHOWN:
+            summary = f"{summary[:MOST_SHOWN]}... #{_digest(summary)}"
+        return Node(name, "value", summary, {}, 0, kept)
+
+    def _array(self, array: Any) -> tuple[str, Any]:
+        if not arrays.is_dense(array):
+            return summary_of_array(array), None
+        form = str(array.dtype), tuple(array.shape)
+        if arrays.is_read_only(array) and array.nbytes > TELLING_BYTES:  # Such as a mapped file.
+            return str(form), None
+        summary = summary_of_array(array)
+        if array.nbytes > KEPT_BYTES or arrays.memory_of(array) in self._saved_anyway:
+            return summary, form
+        return summary, self._pickled(arrays.copy_of(array)) or form
+
+    def _pickled(self, obj: object, is_counted: bool = True) -> bytes | None:
+        most = self._room if self._room > ALL_KEPT_BYTES or not is_counted else min(self._room, KEPT_BYTES)
+        if is_counted and most <= 0:
+            return None
+        with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
+            ModulePickler(stream := _Bounded(max(most, KEPT_BYTES * (not is_counted))), protocol=5).dump(obj)
+            self._room -= stream.tell() * is_counted
+            return stream.getvalue()
+        return None
+
+
+class _Bounded(io.BytesIO):
+    def __init__(self, most: int) -> None:
+        super().__init__()
+        self._most = most
+
+    def write(self, data: Any) -> int:
+        if self.tell() + memoryview(data).nbytes > self._most:
+            raise OverflowError
+        return super().write(data)
+
+
+def _classify(_: Path, obj: Any) -> Kind:
+    return "whole" if is_flat(obj) else kind_of(obj)
+
+
+def _per_process(obj: Any) -> Collection[str]:
+    """The names that a module or a class declares to be each process's own."""
+    if not issubclass(type(obj), Globals | ModuleType | type):
+        return ()
+    names: Collection[str] = (obj.namespace if type(obj) is Globals else vars(obj)).get("__per_process__", ())
+    return names
+
+
+def _is_plain(flat: Any) -> bool:
+    """Else a copy would have other objects in it."""
+    return are_plain(flat) and (not isinstance(flat, dict) or are_plain(flat.values()))
+
+
+def _by_place(obj: Any, held: dict[Any, Any], edges: dict[Hashable, Any]) -> dict[Hashable, Any]:
+    """Keys that each process makes its own of, as `id` does and PyTorch for hooks, go by their places.
+
+    Returns the edges to keys that are objects.
+    """
+    is_of_hooks = type(obj) is OrderedDict and all(map(callable, held.values()))
+    if any(type(key) is int and (is_of_hooks or own_values.is_address(key)) for key in held):
+        steps = list(edges.items())
+        edges.clear()
+        edges |= {(ENTRY, at) if at < len(held) else step: each for at, (step, each) in enumerate(steps)}
+        return {}
+    return {(KEY, at): key for at, key in enumerate(held) if type(key) not in PLAIN}
+
+
+def _digest(summary: object) -> str:
+    return xxh3_64_hexdigest(ascii(summary).encode())

@@ -1,0 +1,154 @@
+"""A resume refuses an edit that the loop can see, with its old and new values, unless `changed` names it."""
+
+import argparse
+import os
+import time
+import uuid
+
+import numpy as np
+import pytest
+
+import drumline as dl
+
+pytestmark = pytest.mark.usefixtures("connected")
+
+PROGRAM = """
+RATE, EPOCHS, ARGS = {rate}, {epochs}, argparse.Namespace(epochs={epochs}, decay={decay}, resume={resume})
+CONFIG = {{"epochs": {epochs}, "size": 10}}
+
+def penalty(weights):
+    return {penalty} * weights
+
+def describe():
+    return "{description}"
+
+def fit(gang):
+    gang.track(weights=(weights := np.full(1, {first})), scales=(scales := np.full(1, {scale})))
+    describe()
+    {above}
+    for epoch in gang.epochs({count}):
+        for batch in epoch.batches(CONFIG["size"]):
+            weights += RATE * scales * {factor} + ARGS.decay + penalty(weights)
+            {step}
+    return weights.item(), EPOCHS, "{below}"
+"""
+FIRST = {"rate": 1.0, "epochs": 1, "decay": 0.0, "resume": False, "penalty": 0, "description": "a"}
+FIRST |= {"first": 0.0, "scale": 1.0, "above": "", "count": "EPOCHS", "factor": 1, "step": "", "below": ""}
+
+
+def train(name, resume=False, changed=(), **edits):
+    space = {"__name__": "__main__", "np": np, "argparse": argparse, "time": time, "uuid": uuid, "os": os}
+    exec(PROGRAM.format(**FIRST | {"epochs": 1 + resume, "resume": resume} | edits), space)
+    return dl.train(space["fit"], dl.range(40), workers=2, name=name, resume=resume, changed=changed)
+
+
+@pytest.mark.parametrize(
+    ("edit", "name", "said", "weight"),
+    [
+        ({"rate": 2.0}, "RATE", "RATE was 1.0, and is now 2.0", 6),
+        ({"decay": 0.5}, "decay", "ARGS.decay was 0.0, and is now 0.5", 5),
+        ({"scale": 3.0}, "scales", "scales was [1.0], and is now [3.0]", 8),
+        ({"factor": 4}, "fit()", "fit() has been edited", 10),
+        ({"penalty": 1}, "penalty()", "penalty() has been edited", 11),
+    ],
+)
+def test_an_edit_is_refused_until_it_is_named(edit, name, said, weight):
+    train(name)
+    for changed in [], ["another"]:
+        with pytest.raises(dl.ResumeError) as refusal:
+            train(name, True, changed, **edit)
+        assert said in str(refusal.value) and str(refusal.value).count("\n") == 2
+    assert dl.load_checkpoint(name).step == 2
+    assert train(name, True, [name], **edit).values[0][0] == weight
+    assert train(name, True, **edit, epochs=3).steps == 6  # It is the run's own value by now.
+
+
+@pytest.mark.parametrize("count", ["EPOCHS", "ARGS.epochs", 'CONFIG["epochs"]', "literal"])
+def test_more_epochs_and_what_the_loop_cannot_read_need_no_name(count):
+    train(count, count=count.replace("literal", "1"))
+    edits = {"description": "b", "below": "new", "first": 9.0, "above": "print('set-up')"}
+    resumed = train(count, True, count=count.replace("literal", "2"), **edits)
+    assert (resumed.values[0], resumed.generations) == ((4, 2, "new"), 1)
+
+
+def test_a_number_of_epochs_that_the_loop_reads_is_an_edit():
+    step = "weights *= epoch.index < EPOCHS - 1"
+    train("reads", step=step)
+    with pytest.raises(dl.ResumeError, match="EPOCHS was 1, and is now 2"):
+        train("reads", True, step=step)
+
+
+def test_one_name_does_not_let_another_edit_pass():
+    train("two")
+    with pytest.raises(dl.ResumeError, match=r"pass changed=\['RATE', 'ARGS.decay'\]"):
+        train("two", True, ["RATE"], rate=2.0, decay=0.5)
+
+
+def test_what_differs_at_every_start_is_no_edit():
+    above = "began, salt, seen = time.time(), uuid.uuid4().int, set()"
+    options = {"above": above, "step": "seen.add(salt); assert len(seen) == 1 and began"}
+    train("unsteady", **options)
+    assert train("unsteady", True, **options).values[0][0] == 4
+
+
+def test_another_first_value_of_what_the_loop_changes_cannot_apply():
+    step = "left -= 1; weights *= left > 0"
+    train("countdown", above="left = 3", step=step)
+    with pytest.raises(dl.ResumeError, match=r"fit\.left has another first value, but the loop has changed"):
+        train("countdown", True, ["left"], above="left = 5", step=step)
+
+
+def test_a_value_that_the_loop_assigns_from_an_edited_one_follows_it():
+    options = {
+        "above": "group = {'rate': RATE}",
+        "step": "group['rate'] = RATE / 2; weights[0] = group['rate']",
+    }
+    train("assigned", **options)
+    assert train("assigned", True, ["RATE", "rate"], rate=4.0, **options).values[0][0] == 2
+
+
+def test_the_name_batch_size_covers_only_the_number_that_is_the_batch_size():
+    def train(limit, size, patience, **options):
+        def fit(gang):
+            for epoch in gang.epochs(1, max_steps=limit):
+                for _ in epoch.batches(size):
+                    gang.report(patience=patience)
+
+        return dl.train(fit, dl.range(100), workers=1, name="sized", **options).steps
+
+    train(2, 10, 10)
+    with pytest.raises(dl.ResumeError, match=r"fit\.patience was 10, and is now 3"):
+        train(None, 20, 3, resume=True, changed=["batch_size"])
+    assert train(None, 20, 10, resume=True, changed=["batch_size"]) == 6
+
+
+def test_an_edit_needs_steps_to_apply_to():
+    train("finished")
+    with pytest.raises(dl.ResumeError, match=r"(?s)RATE was 1.0.*no steps left"):
+        train("finished", True, ["RATE"], rate=2.0, epochs=1)
+
+
+def test_a_file_that_set_up_reads_is_an_edit_even_if_set_up_prints_its_step(tmp_path):
+    def fit(gang):
+        print("from step", gang.step)
+        rate, total = float((tmp_path / "rate").read_text()), 0
+        for epoch in gang.epochs(3):
+            for _ in epoch.batches(10):
+                if gang.step == 5 and rate == 1:
+                    raise SystemError("interrupted")
+                total += rate
+        return total
+
+    options = {"workers": 1, "name": "file", "checkpoint_every": 2}
+    (tmp_path / "rate").write_text("1")
+    with pytest.raises(dl.TaskError, match="interrupted"):
+        dl.train(fit, dl.range(40), **options)
+    (tmp_path / "rate").write_text("2")
+    with pytest.raises(dl.ResumeError, match=r"fit\.rate was 1\.0, and is now 2\.0"):
+        dl.train(fit, dl.range(40), resume=True, **options)
+
+
+@pytest.mark.parametrize("changed", ["rate", [1]])
+def test_changed_must_be_a_list_of_names(changed):
+    with pytest.raises(TypeError, match="a list of names"):
+        train("bad", True, changed)
