@@ -18,6 +18,7 @@ Checkpoints that this leader has committed prune their predecessors and get thir
 **A wrong first guess.** At first a job that had attached again could also restart its gang freely. Two of the simulation's first 1,000 seeds then resumed behind a
 saved step. A driver is a witness only if it is asked: its request now carries the newest step that it knows, and waits if the records have less. Its word
 does not carry over to the job's next attempt, or to others who load the run, until it has saved under this leader.
+The simulation rolls back only disks that believe every node alive. With that restriction lifted and rollbacks four times as frequent, 4,000 seeds passed.
 
 **The backup is a second witness.** A finished run or key is in it before anyone hears that it has finished. So once it has been listed, names of finished
 runs and new keys pass, and a nightly job with a backup is not stopped by two forgotten dead nodes. Conversely, until it has been listed those answers wait
