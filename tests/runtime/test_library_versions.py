@@ -28,10 +28,7 @@ def test_each_part_of_a_namespace_package_has_its_own_version(install, tmp_path)
     assert (installed_version("units"), found) == (None, ["1.2", "3.4"])
 
 
-INDIRECT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the named modules are compared")
-
-
-@pytest.mark.parametrize("preloaded", ["units", pytest.param("wrapper", marks=INDIRECT)])
+@pytest.mark.parametrize("preloaded", ["units", "wrapper"])
 def test_two_versions_of_a_preloaded_library_are_refused(make_cluster, preloaded):
     c = make_cluster(up=False)
     for version in 1, 2:
@@ -48,13 +45,15 @@ def test_two_versions_of_a_preloaded_library_are_refused(make_cluster, preloaded
     assert "the library units is version" in c.run(program, check=False).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only workers are compared with each other")
 def test_a_program_with_another_version_than_its_workers_is_refused(make_cluster):
     c, sites = make_cluster(up=False), []
     for version in 1, 2:
         c.write("units.py,,", f"site{version}/units-{version}.0.dist-info/RECORD")
         sites.append({"PYTHONPATH": str(c.write(f"FACTOR = {version}", f"site{version}/units.py").parent)})
     c.cli("up", "--nodes=1", "--slots=1", "--memory=64MB", env=sites[0])
-    program = "import drumline as dl, units\n"
-    program += "print(units.FACTOR, dl.get(dl.remote(lambda: units.FACTOR).remote()))"
-    assert c.run(program, check=False, env=sites[1]).stdout != "2 1\n"
+    in_worker = "dl.get(dl.remote(lambda: __import__('units').FACTOR).remote())"
+    for program in f"import units; {in_worker}", f"{in_worker}; import units":
+        error = c.run(f"import drumline as dl; {program}", check=False, env=sites[1]).stderr
+        assert "the library units is version" in error and "2.0 in the program" in error
+    script = c.write(f"import drumline as dl, units; print('both have', units.FACTOR, {in_worker})")
+    assert "both have 2 2" in c.cli("submit", "--env", f"PYTHONPATH={sites[1]['PYTHONPATH']}", script).stdout

@@ -4,8 +4,6 @@ import asyncio
 import shutil
 from unittest.mock import Mock
 
-import pytest
-
 from drumline.protocol.node_messages import Echo
 from drumline.protocol.types import Artifact, NodeInfo
 from drumline.rpc import frames
@@ -45,7 +43,7 @@ def test_a_member_that_loses_its_link_for_refs_costs_a_restart(shared_cluster):
         dl.get(ref := dl.put(1))
         if gang.generation == 0 and gang.rank == 1:
             client = worker_client()
-            client._thread.call_soon(client._deliver.args[0].abort)
+            client._thread.call_soon(client._deliver.__self__.connection.abort)
         return gang.all_reduce(np.array([dl.get(ref) + dl.get(ref)]))[0]
     print(dl.train(fit, workers=2).values[0])
     """
@@ -191,7 +189,6 @@ def test_no_more_nodes_are_asked_to_store_a_program_while_its_bytes_are_leaving(
     assert sorted(stored) == sorted(asked)
 
 
-@pytest.mark.xfail(strict=True, reason="a program never connects to a worker again")
 def test_an_actor_outlasts_a_reset_of_the_link_to_its_node(shared_cluster):
     program = """
     import asyncio
@@ -218,3 +215,43 @@ def test_an_actor_outlasts_a_reset_of_the_link_to_its_node(shared_cluster):
     print(dl.get(total.add.remote(), timeout=20))
     """
     assert shared_cluster.run(HEAD + program).stdout == "2\n"
+
+
+def test_an_actor_runs_each_call_once_while_all_its_links_are_reset_again_and_again(shared_cluster):
+    program = """
+    import asyncio, itertools, os
+
+    @dl.remote(max_restarts=-1, max_retries=-1)
+    class Total:
+        count = 0
+
+        def add(self, uses_refs):
+            self.count += dl.get(dl.put(1)) if uses_refs else 1
+            return self.count
+
+        def end(self):
+            print("last words", flush=True)
+            os._exit(7)
+
+    async def reset():
+        for turn in range(60):
+            kinds = (
+                [link.connection for link in session.workers._links.values()],
+                list(session.manager._requesters),
+                list(session.node_links._answering),
+            )
+            for connection in kinds[turn % 3]:
+                connection.abort()
+            await asyncio.sleep(0.03)
+
+    session, plain, joined = dl.connect(), Total.remote(), Total.options(max_restarts=0).remote()
+    counts = [dl.get([plain.add.remote(False), joined.add.remote(True)])]
+    (resets := threading.Thread(target=session.run, args=[reset()])).start()
+    while resets.is_alive():
+        refs = [[each.add.remote(each is joined) for _ in range(5)] for each in (plain, joined)]
+        counts += zip(*map(dl.get, refs))
+    print(all(a == b == count for count, (a, b) in enumerate(counts, 1)))
+    joined.end.remote()
+    print(dl.get(dl.exit_of(joined)).is_confirmed)
+    """
+    assert shared_cluster.run(HEAD + program).stdout == "True\n[Total] last words\nTrue\n"

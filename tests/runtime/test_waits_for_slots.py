@@ -18,7 +18,7 @@ def test_a_rank_that_waits_for_its_own_gangs_slots_times_out_with_the_cause(shar
     dl.train(fit, dl.range(slots), workers=slots, step_timeout=4, max_restarts=0)
     """
     error = shared_cluster.run(program, check=False, timeout=40).stderr
-    assert "step_timeout passed" in error and "that only its own job can free" in error
+    assert "step_timeout passed" in error and "and none has them free" in error
 
 
 @pytest.mark.parametrize("has_seen_it", [False, True])
@@ -96,35 +96,19 @@ def test_a_rank_times_out_too_behind_a_group_or_a_task_that_waits(cluster, group
     assert "step_timeout passed" in cluster.run(program, check=False, timeout=20).stderr
 
 
-def test_a_group_that_has_ended_with_its_actor_makes_no_stall_of_a_wait(make_cluster):
-    c = make_cluster(nodes=2, slots=1)
-    waiting = c.start("""
-    import os, time, drumline as dl
-    Scorer = dl.remote(type("Scorer", (), {"score": lambda self: 1})).options(slots=1)
+def test_a_wait_for_a_call_that_has_its_slots_is_no_stall(shared_cluster):
+    shared_cluster.run("""
+    import time, drumline as dl
+    Scorer = dl.remote(type("Scorer", (), {"score": lambda self, seconds: time.sleep(seconds)}))
+    dl.get((scorer := Scorer.options(slots=1).remote()).score.remote(0))
     def fit(gang):
         for epoch in gang.epochs(1):
             for _ in epoch.batches(1):
-                open("waiting", "w").close()
-                dl.get(Scorer.remote().score.remote())
-    helper = Scorer.options(lease=(group := dl.reserve(2)).leases[0]).remote()
-    dl.get(helper.score.remote()), dl.kill(helper), print("ended", flush=True)
-    while not os.path.exists("taken"):
-        time.sleep(0.05)
+                dl.get(scorer.score.remote(8))  # Well past `step_timeout`.
     dl.train(fit, dl.range(1), workers=1, step_timeout=2, max_restarts=0)
-    """).wait_for_output("ended")
-    c.start("""
-    import os, time, drumline as dl
-    def hold(gang):
-        open("taken", "w").close()
-        while not os.path.exists("waiting"):
-            time.sleep(0.05)
-        time.sleep(8)  # Well past the other's `step_timeout`.
-    dl.train(hold, workers=1)
     """)
-    waiting.wait()
 
 
-@pytest.mark.xfail(strict=True, reason="only an actor shows that a group has not ended")
 def test_a_rank_times_out_behind_a_group_without_actors(make_cluster):
     program = """
     import drumline as dl
@@ -141,7 +125,6 @@ def test_a_rank_times_out_behind_a_group_without_actors(make_cluster):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="a job does not know that another's gang is waiting too")
 def test_two_gangs_whose_ranks_wait_for_each_others_slots_time_out(make_cluster):
     c = make_cluster(nodes=2, slots=1)
     program = """

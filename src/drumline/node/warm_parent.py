@@ -60,9 +60,12 @@ def _load(modules: Iterable[str]) -> None:
     if not (missing := [name for name in modules if name not in sys.modules]):
         return
     gc.disable()
+    known = set(sys.modules) if WORKER_MODULE in sys.modules else None
     for name in missing:
         with contextlib.suppress(Exception):  # A worker that needs it fails alike, and can tell the user.
             import_module(name)
+    if known:
+        sys.modules[WORKER_MODULE].note_preloaded(sys.modules.keys() - known)
     gc.freeze()  # A collection in a worker would otherwise copy every page that holds an object.
     gc.enable()
     linux.return_free_memory()
@@ -70,7 +73,8 @@ def _load(modules: Iterable[str]) -> None:
 
 def serve(node: socket.socket, key: bytes, libraries: list[str], ahead: Sequence[str]) -> None:
     """`ahead` is imported in the first idle moment, or for the first worker that needs more than tasks do."""
-    _load([WORKER_MODULE, *libraries])
+    _load([WORKER_MODULE])
+    _load(libraries)
     main = import_module(WORKER_MODULE).main
     decoder = msgspec.msgpack.Decoder(ForkOrder)
     orders = select.poll()

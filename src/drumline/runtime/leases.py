@@ -71,10 +71,6 @@ class LeasePool:
     def lacks_slots(self) -> bool:
         return bool(self._count) and not self._listed
 
-    @property
-    def held_for_good(self) -> list[Lease]:
-        return list(self._listed.values()) if self._kind == "actor" else []
-
     def tell(self, again: bool = False) -> None:
         avoid = self._pools.health.avoided
         # A lease that cannot be stopped yet still counts at the controller, but does no work.

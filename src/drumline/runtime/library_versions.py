@@ -1,23 +1,40 @@
-"""A job's workers must all import one version of each library, or its results would mix several."""
+"""A job's program and workers must import one version of each library, or its results would mix several."""
 
 import os
+import sys
+from collections.abc import Sequence
+
+from drumline.runtime.ownership import installed_version
 
 EXCEPTIONS_VARIABLE = "DRUMLINE_MIXED_LIBRARIES"
 
 
 class LibraryVersions:
-    """The driver's record of the first version of each library that a worker has imported."""
+    """The driver's record of the first version of each library that the job has imported."""
 
     def __init__(self) -> None:
-        self._first: dict[str, tuple[str, str]] = {}  # With its node.
+        self._first: dict[str, tuple[str, str]] = {}  # With where that was.
 
     def objection(self, module: str, version: str, node: str) -> str | None:
-        first, where = self._first.setdefault(module, (version, node))
+        """To a worker's import."""
+        if module not in self._first and module in sys.modules:
+            parent = sys.modules.get(module.rpartition(".")[0])
+            if own := installed_version(module, list(parent.__path__) if parent else None):
+                self._first[module] = own, "in the program"
+        return self._compare(module, version, f"on node {node}")
+
+    def objection_to_program(self, module: str, folders: Sequence[str] | None) -> str | None:
+        """To its import of a library that a worker has imported first."""
+        version = module in self._first and installed_version(module, folders and list(folders))
+        return self._compare(module, version, "in the program") if version else None
+
+    def _compare(self, module: str, version: str, place: str) -> str | None:
+        first, where = self._first.setdefault(module, (version, place))
         excepted = os.environ.get(EXCEPTIONS_VARIABLE, "").replace(",", " ").split()
         if version == first or any(f"{module}.".startswith(f"{each}.") for each in excepted):
             return None
         return (
-            f"the library {module} is version {version} on node {node}, and {first} on node {where}. "
-            f"Install one version on all nodes, or if that does not matter, run the program with "
+            f"the library {module} is version {version} {place}, and {first} {where}. "
+            f"Install one version everywhere, or if that does not matter, run the program with "
             f"{EXCEPTIONS_VARIABLE}={module}"
         )

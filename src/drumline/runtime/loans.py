@@ -24,9 +24,6 @@ class Loans:
         if only_wait:
             self._tell(only_wait, is_waiting)
 
-    def is_lent(self, lease: str) -> bool:
-        return lease in self._waits
-
     def forget(self, lease: str) -> None:
         """The lease is ending. It stays lent until then, so that its borrowers are not preempted in vain."""
         self._waits.pop(lease, None)

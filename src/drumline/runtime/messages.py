@@ -21,7 +21,7 @@ class Setup(Request[None], id=701):
     """The first request to a worker."""
 
     environment: Environment
-    preloaded: tuple[str, ...] = ()
+    outlasts_resets: bool = False  # As the user's actors do, whose state nothing can make again.
 
 
 class Module(Struct, frozen=True):

@@ -8,7 +8,7 @@ import linecache
 import os
 import sys
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from importlib.abc import MetaPathFinder
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
@@ -109,6 +109,8 @@ class ModuleLibrary(MetaPathFinder):
 
     def find_spec(self, fullname: str, path: Sequence[str] | None, target: ModuleType | None = None) -> None:
         """Finds nothing, but sees the program import a module again, as `importlib.reload` does."""
+        if objection := self._versions.objection_to_program(fullname, path):
+            raise Error(objection)
         if (known := self._modules.get(fullname)) and known.path:
             with contextlib.suppress(OSError):
                 if (source := Path(known.path).read_bytes()) != known.source or target:
@@ -219,18 +221,31 @@ class _DriverFinder(MetaPathFinder):
 
 
 def _compare_library(name: str, folders: Sequence[str] | None = None) -> None:
-    """Raises if another of the job's workers has another version."""
     if version := installed_version(name, folders):
-        module = call_patiently(None, FindModule(name, current_worker().node.id, version))
-        if module and module.refusal:
-            raise Error(module.refusal)
+        _compare_version(name, version)
 
 
-def compare_preloaded(modules: Sequence[str]) -> None:
+def _compare_version(name: str, version: str) -> None:
+    """Raises if the job's program or another of its workers has another version."""
+    module = call_patiently(None, FindModule(name, current_worker().node.id, version))
+    if module and module.refusal:
+        raise Error(module.refusal)
+
+
+_preloaded: dict[str, str] = {}  # The versions of the libraries that a warm parent has imported.
+
+
+def note_preloaded(modules: Iterable[str]) -> None:
+    """In a warm parent, so that no worker pays for reading the versions."""
+    for name in modules:
+        if "." not in name and name not in sys.stdlib_module_names and (version := installed_version(name)):
+            _preloaded[name] = version
+
+
+def compare_preloaded() -> None:
     """The node imported them before it knew the job."""
-    for name in dict.fromkeys(each.partition(".")[0] for each in modules):
-        if name != "drumline":
-            _compare_library(name)
+    for name, version in _preloaded.items():
+        _compare_version(name, version)
 
 
 def adopt_environment(environment: Environment) -> None:
@@ -239,6 +254,8 @@ def adopt_environment(environment: Environment) -> None:
     if environment.variables:
         os.environ.update(environment.variables)
         time.tzset()
+        first = environment.variables.get("PYTHONPATH", "").split(os.pathsep)
+        sys.path[:0] = [entry for entry in first if os.path.isabs(entry)]
     if environment.script:
         _remember_lines(*environment.script)
     sys.path += [entry for entry in environment.import_path if entry not in sys.path]

@@ -1,6 +1,7 @@
 """Connections to the nodes that a program uses, probed so that it learns which links are down."""
 
 import asyncio
+import weakref
 from collections.abc import Callable
 
 from drumline.protocol.node_messages import Echo
@@ -20,7 +21,9 @@ class NodeLinks:
     def __init__(self, cluster: ClusterLink, health: NodeHealth) -> None:
         self._cluster, self._health = cluster, health
         self.on_lost: list[Callable[[str, str], None]] = []  # Given the node and why.
+        self.on_reset: list[Callable[[str], None]] = []  # Given the node, which is being dialled again.
         self._openings: dict[str, asyncio.Task[Connection | None]] = {}
+        self._answering = weakref.WeakSet[Connection]()
         cluster.on_nodes(self._on_nodes)
 
     def watch(self, node_id: str) -> None:
@@ -78,7 +81,17 @@ class NodeLinks:
         except ConnectionLostError:
             asyncio.get_running_loop().call_soon(on_lost)
             return None
-        connection.on_close(on_lost)
+
+        def on_close() -> None:
+            """A reset is no loss. But a link that has never answered, or has fallen silent, is lost."""
+            if self._openings.get(node.id) is opening and connection in self._answering:
+                self._openings[node.id] = self._cluster.spawn(self._open(node))
+                for callback in self.on_reset:
+                    callback(node.id)
+            else:
+                on_lost()
+
+        connection.on_close(on_close)
         self._cluster.spawn(self._probe(node.id, connection))
         return connection
 
@@ -87,6 +100,7 @@ class NodeLinks:
 
         def on_answer(answer: asyncio.Future[bytes]) -> None:
             if not answer.exception() and not connection.closed:
+                self._answering.add(connection)
                 self._health.set_reachable(node_id, True)
 
         while not connection.closed:
@@ -99,6 +113,7 @@ class NodeLinks:
                     break
                 silent = silent + 1 if connection.received_bytes == before else 0
             else:
+                self._answering.discard(connection)
                 connection.abort()
 
     def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:

@@ -26,20 +26,31 @@ from drumline.runtime.cluster_link import ClusterLink
 from drumline.runtime.loans import Loans
 from drumline.runtime.messages import Environment, Setup
 from drumline.runtime.node_links import RETRY_INTERVAL_S, NodeLinks
+from drumline.runtime.tasks.messages import Define, Resume, RunCalls
+from drumline.runtime.tasks.numbered import Numbered
 
 # The node knows best why a worker ended, so other signs of the end wait this long for its notice.
 NOTICE_GRACE_S = 2.0
 LAST_OUTPUT_TIMEOUT_S = 1.0
+REDIAL_PAUSE_S = 0.2
 
 
 class WorkerLink:
     """One leased worker, seen from the program that holds its lease."""
 
-    def __init__(self, lease: Lease, node: NodeInfo, label: str) -> None:
-        self.lease, self.node, self.label = lease, node, label
+    def __init__(self, lease: Lease, node: NodeInfo, label: str, outlasts_resets: bool) -> None:
+        self.lease, self.node, self.label, self.outlasts_resets = lease, node, label, outlasts_resets
+        self.numbered, self.is_resuming = Numbered[Define | RunCalls](), False
         self.connection: Connection | None = None
         self.end: asyncio.Future[WorkerEnded] = asyncio.get_running_loop().create_future()
         self.is_end_confirmed = False  # By its node.
+
+    def send(self, message: Define | RunCalls) -> None:
+        assert self.connection
+        if self.outlasts_resets:
+            self.numbered.sending(message)
+        if not self.is_resuming:
+            self.connection.notify(message)
 
     def note_end(self, end: WorkerEnded, is_confirmed: bool) -> None:
         self.is_end_confirmed = is_confirmed
@@ -71,16 +82,23 @@ class WorkerLinks:
         self.muted: set[str] = set()  # Leases whose workers' output is not printed.
         cluster.routes.add(WorkerOutput, self._on_output)
         cluster.routes.add(WorkerEnded, lambda _, end: self._finish(end, is_confirmed=True))
+        cluster.routes.add(Resume, self._on_resumed)
         nodes.on_lost.append(self._on_node_lost)
+        nodes.on_reset.append(self._on_node_reset)
 
-    async def start(self, lease: Lease, label: str, preload: Preload = PLAIN) -> WorkerLink:
+    def link_of(self, lease: str) -> WorkerLink | None:
+        return self._links.get(lease)
+
+    async def start(
+        self, lease: Lease, label: str, preload: Preload = PLAIN, outlasts_resets: bool = False
+    ) -> WorkerLink:
         """Raises `ActorDiedError` if the worker or its lease ends first."""
         allow_many_files()  # Again, since a library may have set a limit of its own since `connect`.
         node = await self._cluster.live_node(lease.node)
         if node is None:
             self.stop(lease)
             raise ActorDiedError(f"{label or 'a worker'} could not start: node {lease.node} is dead")
-        self._links[lease.id] = link = WorkerLink(lease, node, label)
+        self._links[lease.id] = link = WorkerLink(lease, node, label, outlasts_resets)
         try:
             with BackgroundTasks() as tasks:
                 either: list[asyncio.Future[Any]] = [tasks.spawn(self._start(link, preload)), link.end]
@@ -141,9 +159,62 @@ class WorkerLinks:
             connection = await connect(started.address, cluster.key, cluster.routes, timeout_s=None)
         except ConnectionLostError:
             return self.on_hang_up(lease)
-        connection.on_close(lambda: self.on_hang_up(lease))
-        connection.notify(Setup(self.environment, preload.libraries))
+        connection.notify(Setup(self.environment, link.outlasts_resets))
+        self._use(link, connection, started.address)
+
+    def _use(self, link: WorkerLink, connection: Connection, address: str) -> None:
+        def on_close() -> None:
+            if link.outlasts_resets and not (link.end.done() or self._cluster.closed):
+                link.is_resuming = True
+                self._cluster.spawn(self._dial_again(link, address))
+            else:
+                self.on_hang_up(link.lease)
+
         link.connection = connection
+        connection.on_close(on_close)
+
+    async def _dial_again(self, link: WorkerLink, address: str) -> None:
+        """The actor answers once its present call has ended. If it has died, nothing listens."""
+
+        async def dial() -> Connection:
+            async for _ in attempts_async(NOTICE_GRACE_S, REDIAL_PAUSE_S):
+                with contextlib.suppress(ConnectionLostError):
+                    return await connect(address, self._cluster.key, self._cluster.routes, None)
+            return await connect(address, self._cluster.key, self._cluster.routes, None)
+
+        with BackgroundTasks() as tasks:
+            dialing = tasks.spawn(dial(), is_awaited=True)
+            either: list[asyncio.Future[Any]] = [dialing, link.end]
+            await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
+            if not dialing.done() or dialing.exception():
+                return self.on_hang_up(link.lease)
+        if link.end.done():
+            return dialing.result().abort()
+        dialing.result().notify(Resume(link.lease.id, link.numbered.received))
+        self._use(link, dialing.result(), address)
+
+    def _on_resumed(self, connection: Connection, resume: Resume) -> None:
+        if link := self._links.get(resume.lease):
+            link.is_resuming = False
+            for message in link.numbered.missed(resume.received):
+                connection.notify(message)
+
+    def _on_node_reset(self, node_id: str) -> None:
+        """Other workers' connections may have gone too, for which their work must not be blamed."""
+        for link in [link for link in self._links.values() if link.node.id == node_id]:
+            if link.outlasts_resets and link.connection:
+                self._cluster.spawn(self._listen_again(link.lease))
+            else:
+                self._lose(link.lease, "the link to its machine was reset")
+
+    async def _listen_again(self, lease: Lease) -> None:
+        """A node sends a worker's output and end to whoever last asked to start it."""
+        try:
+            await self._nodes.call(lease.node, StartWorker(self._cluster.caller, lease.id, PLAIN))
+        except ConnectionLostError:
+            pass  # The next reset or the node's loss follows.
+        except Error:
+            self._lose(lease, "it ended while its machine was out of reach")
 
     async def _stop(self, lease: Lease) -> None:
         request = StopWorker(self._cluster.caller, lease.id)
@@ -178,5 +249,8 @@ class WorkerLinks:
 
     def _on_node_lost(self, node_id: str, why: str) -> None:
         for link in [link for link in self._links.values() if link.node.id == node_id]:
-            self._finish(WorkerEnded(link.lease.id, "machine lost", why))
-            self.stop(link.lease)
+            self._lose(link.lease, why)
+
+    def _lose(self, lease: Lease, why: str) -> None:
+        self._finish(WorkerEnded(lease.id, "machine lost", why))
+        self.stop(lease)

@@ -8,15 +8,14 @@ import threading
 import weakref
 from collections import deque
 from collections.abc import Callable
-from functools import partial
 
 from drumline.errors import Error
-from drumline.rpc.connection import Connection, Routes, connect
-from drumline.runtime.context import WorkerContext, current_worker, end_worker
+from drumline.runtime.context import WorkerContext, current_worker
 from drumline.runtime.local_store import LocalStore
 from drumline.runtime.loop_thread import FORKED, WAKE_INTERVAL_S, LoopThread
 from drumline.runtime.tasks import messages as m
 from drumline.runtime.tasks.references import ReferenceTable
+from drumline.runtime.tasks.uplink import Uplink
 
 clients_by_driver: "weakref.WeakValueDictionary[str, Client]" = weakref.WeakValueDictionary()
 _joining = threading.Lock()
@@ -161,23 +160,9 @@ def joined_client() -> Client | None:
 def _join_driver(worker: WorkerContext) -> Client:
     if os.getpid() != worker.pid:  # Its end would be taken for the worker's.
         raise Error(FORKED)
-    thread, driver = LoopThread(), worker.environment.driver
-
-    async def join() -> Client:
-        routes = Routes()
-        connection = await connect(driver, worker.key, routes, timeout_s=None)
-        connection.on_close(lambda: end_worker("its connection to the program"))
-        first_id = await connection.call(m.RegisterWorker(worker.lease))
-        client = Client(driver, worker.caller.job, thread, first_id, partial(_send, connection))
-        routes.add(m.Answer, lambda _, answer: client.on_answer(answer))
-        return client
-
-    return thread.run(join())
-
-
-def _send(connection: Connection, orders: list[m.Order]) -> None:
-    try:
-        connection.notify(m.OrderBatch(orders))
-    except Error:  # Together they are more than a frame holds. No single order is.
-        _send(connection, orders[: len(orders) // 2])
-        _send(connection, orders[len(orders) // 2 :])
+    thread, uplink = LoopThread(), Uplink(worker)
+    client = Client(
+        worker.environment.driver, worker.caller.job, thread, thread.run(uplink.join()), uplink.send
+    )
+    uplink.on_answer = client.on_answer
+    return client

@@ -139,6 +139,7 @@ class CreateActor(_Compact, tag=10):
     handle: bytes
     lease: Lease | None = None  # Without one, the actor gets leases of its own.
     preload: Preload = PLAIN
+    is_users: bool = False
 
 
 class FindActor(_Compact, tag=11):
@@ -205,11 +206,13 @@ class RegisterWorker(Request[int], id=901):
 
 class OrderBatch(Request[None], id=902):
     orders: list[Order]
+    answers: int = 0  # How many its sender has got.
 
 
 class Answer(Request[None], id=903):
     ticket: int
     values: list[Value | None]
+    batches: int = 0  # How many its sender has got. With the ticket 0 it says only that.
 
 
 class Define(Request[None], id=904):
@@ -225,9 +228,24 @@ class FetchPart(Request[bytes], id=907):
 
 class RunCalls(Request[None], id=905):
     calls: list[TaskSpec]
+    reports: int = 0  # How many `Reported` its sender has got.
 
 
 class Reported(Request[None], id=906):
     """A worker that has joined reports among its `OrderBatch` instead, behind its holds on refs."""
 
     report: Report
+
+
+class Resume(Request[None], id=908):
+    """The first message from each end of a new connection to an actor, after a reset of the last."""
+
+    lease: str
+    received: int  # How many messages its sender has got, after `Setup` and apart from these.
+
+
+class RejoinWorker(Request[int], id=909):
+    """After a reset of an actor's connection to the program. Returns how many batches that has got."""
+
+    lease: str
+    answers: int

@@ -222,7 +222,7 @@ class ActorClass(_RemoteCode):
         call.actor, call.name = client.new_ids(1), options.label or ""
         description = pickle.dumps((code.name, _methods(code.target), options.max_retries, options.inline))
         placement = options.lease, Preload(tuple(options.preload), options.threads)
-        order = CreateActor(0, call, options.max_restarts, options.name, description, *placement)
+        order = CreateActor(0, call, options.max_restarts, options.name, description, *placement, not is_own)
         if options.name is None:
             client.post(order)
         elif client.ask(order):

@@ -7,12 +7,12 @@ import time
 from collections import deque
 from typing import Any, NamedTuple
 
-from drumline.rpc.channel import Channel
 from drumline.rpc.frames import ConnectionLostError
 from drumline.runtime.modules import compare_preloaded
 from drumline.runtime.serialization import unpack
 from drumline.runtime.tasks import values
 from drumline.runtime.tasks.client import joined_client, worker_client
+from drumline.runtime.tasks.driver_channel import DriverChannel
 from drumline.runtime.tasks.fresh_start import FreshStart
 from drumline.runtime.tasks.messages import (
     MAX_INLINE_BYTES,
@@ -44,8 +44,9 @@ class Runner:
     thread exists only in workers that have been sent more than one call at once.
     """
 
-    def __init__(self, channel: Channel, lease: str, preloaded: tuple[str, ...] = ()) -> None:
-        self._channel, self._lease, self._preloaded = channel, lease, preloaded
+    def __init__(self, channel: DriverChannel, lease: str) -> None:
+        self._channel, self._lease = channel, lease
+        self._has_compared = False
         self.start = FreshStart()
         self._actor: Any = None
         self._queue: deque[TaskSpec] = deque()
@@ -75,8 +76,9 @@ class Runner:
 
     def _perform(self, call: TaskSpec) -> tuple[Outcome, list[ObjectRef[Any]]]:
         try:
-            if call.role == "constructor":
-                compare_preloaded(self._preloaded)
+            if not self._has_compared:
+                compare_preloaded()
+                self._has_compared = True
             if call.setting:
                 self.start.begin(call)
             if call.watch:
@@ -139,7 +141,7 @@ class Runner:
         if client := joined_client():
             client.post(report)
         else:
-            self._channel.notify(Reported(report))
+            self._channel.send(Reported(report))
 
     def _watch_batch(self) -> None:
         if self._in_batch is None:

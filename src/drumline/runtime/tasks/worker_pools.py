@@ -38,8 +38,8 @@ class JobState:
         # Each lasts while a process may call it, or a task or an actor may run again.
         self.definitions = weakref.WeakValueDictionary[str, Definition]()
         self.owners: dict[str, WorkerOwner] = {}  # By lease.
-        # Of those leases, the ones whose workers give orders, each with what ends its waits.
-        self.joined: dict[str, Callable[[], None]] = {}
+        # Of those leases, the ones whose workers give orders, each with what to tell if its end is confirmed.
+        self.joined: dict[str, Callable[[bool], None]] = {}
         self.readers: defaultdict[str, set[str]] = defaultdict(set)  # The nodes with a copy of each object.
         self.cluster_slots = self.waiting_workers = 0
 
@@ -67,17 +67,16 @@ class _StartedWorker:
         self._knows: set[str] = set()
 
     def send(self, tasks: list[TaskRecord]) -> None:
-        assert self.link.connection
         for task in tasks:
             task.runs += 1
             for definition in task.definition, task.setting:
                 if definition and definition.key not in self._knows:
                     unused = self._knows.difference(self._job.definitions)
                     self._knows ^= {*unused, definition.key}
-                    self.link.connection.notify(Define(replace(definition, parts=(), held=()), list(unused)))
+                    self.link.send(Define(replace(definition, parts=(), held=()), list(unused)))
             if task.call.inputs:
                 self._job.note_reader(self.link.node.id, task.call.inputs)
-        self.link.connection.notify(RunCalls([task.call for task in tasks]))
+        self.link.send(RunCalls([task.call for task in tasks], self.link.numbered.received))
 
 
 async def _run_worker(
@@ -87,10 +86,11 @@ async def _run_worker(
     on_started: Callable[[_StartedWorker], None],
     label: str = "",
     preload: Preload = PLAIN,
+    outlasts_resets: bool = False,
 ) -> ActorExit:
     """Start a worker on its lease, pass its reports to its owner, and return how it ended."""
     try:
-        link = await job.workers.start(lease, label, preload)
+        link = await job.workers.start(lease, label, preload, outlasts_resets)
     except ActorDiedError as error:
         return ActorExit("not started", str(error))
     job.owners[lease.id] = owner
@@ -98,9 +98,9 @@ async def _run_worker(
     job.act(owner)
     end = await asyncio.shield(link.end)
     del job.owners[lease.id]
-    if (end_waits := job.joined.pop(lease.id, None)) and not link.is_end_confirmed:
-        end_waits()  # A lost machine closes nothing, and the calls that it waited for must end.
-        if lease.kind != "gang" and lease.node in job.pools.cluster.nodes:
+    if on_end := job.joined.pop(lease.id, None):
+        on_end(link.is_end_confirmed)
+        if not link.is_end_confirmed and lease.kind != "gang" and lease.node in job.pools.cluster.nodes:
             await job.workers.give_up(lease)  # Before its calls run again.
     return ActorExit(end.cause, link.death(), end.detail, link.is_end_confirmed)
 
@@ -231,6 +231,8 @@ class ActorSupervisor:
     def on_report(self, report: Report) -> None:
         if self._lease is None or self._lease.id != report.lease:
             return self._job.discard(report)
+        if self._worker:  # It is sent one batch at a time.
+            self._worker.link.numbered.confirm_all()
         tasks = self.calls.reported([outcome.call for outcome in report.outcomes])
         for task, outcome in zip(tasks, report.outcomes, strict=True):
             self._job.references.settle(task, outcome.values)
@@ -300,7 +302,9 @@ class ActorSupervisor:
             if self._lease is lease:
                 self._worker = worker
 
-        end = await _run_worker(self._job, self, lease, on_started, self.name, self.order.preload)
+        end = await _run_worker(
+            self._job, self, lease, on_started, self.name, self.order.preload, self.order.is_users
+        )
         self._processes -= 1
         if self._lease is lease:
             self._end(end, for_good=False)

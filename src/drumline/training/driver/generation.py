@@ -259,7 +259,7 @@ class Generation:
                 reports.append(message)
             case messages.MemberHeartbeat(awaits_call=True):
                 member, manager = self._leases[message.sender.rank], self._session.manager
-                if need := manager and manager.unmet_need(member.id, self._leases):
+                if need := manager and manager.unmet_need(member.id):
                     message.line, message.awaits_call = f"{message.line} ({need})", False
             case messages.MemberMetrics():
                 self._recorder.add(message.sender.rank, message.metrics)

@@ -1,0 +1,72 @@
+"""A worker's connection from the program that leased it."""
+
+import contextlib
+import select
+import threading
+
+from drumline.rpc.auth import Gate
+from drumline.rpc.channel import Channel
+from drumline.rpc.frames import ConnectionLostError
+from drumline.runtime.messages import Setup
+from drumline.runtime.tasks.messages import Define, Reported, Resume, RunCalls
+from drumline.runtime.tasks.numbered import Numbered
+
+
+class DriverChannel:
+    """An actor whose connection is reset waits for the program to dial again, until its node ends it."""
+
+    def __init__(self, gate: Gate, lease: str) -> None:
+        while not (callers := gate.admit(timeout_s=60)):
+            pass
+        self._gate, self._lease, self._channel = gate, lease, Channel(callers[0])
+        self._numbered, self._sending = Numbered[Reported](), threading.Lock()
+        self.setup: Setup = self._channel.receive(Setup)
+        self._ready = select.poll()
+        if self.setup.outlasts_resets:
+            self._ready.register(gate, select.POLLIN)
+            self._ready.register(self._channel, select.POLLIN)
+        else:
+            gate.close()
+
+    def receive(self) -> RunCalls | Define:
+        """Raises `ConnectionLostError` if the worker should end."""
+        if not self.setup.outlasts_resets:
+            return self._next()
+        while True:
+            if self._gate.fileno() in dict(self._ready.poll()):
+                for caller in self._gate.admit():
+                    with contextlib.suppress(ConnectionLostError):
+                        self._resume(Channel(caller))
+                continue
+            try:
+                request = self._next()
+            except ConnectionLostError:
+                self._ready.unregister(self._channel)
+                continue
+            self._numbered.received += 1
+            if isinstance(request, RunCalls):
+                with self._sending:
+                    self._numbered.confirm(request.reports)
+            return request
+
+    def send(self, report: Reported) -> None:
+        if not self.setup.outlasts_resets:
+            return self._channel.notify(report)
+        with self._sending, contextlib.suppress(ConnectionLostError):
+            self._channel.notify(self._numbered.sending(report))
+
+    def _next(self) -> RunCalls | Define:
+        request: RunCalls | Define = self._channel.receive(RunCalls, Define)
+        return request
+
+    def _resume(self, channel: Channel) -> None:
+        received = channel.receive(Resume).received
+        with self._sending:
+            with contextlib.suppress(KeyError):
+                self._ready.unregister(self._channel)
+            self._channel.close()
+            self._channel = channel
+            self._ready.register(channel, select.POLLIN)
+            channel.notify(Resume(self._lease, self._numbered.received))
+            for report in self._numbered.missed(received):
+                channel.notify(report)

@@ -1,0 +1,73 @@
+"""A worker's connection to its job's task manager, for the orders of its own code."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+
+from drumline.errors import Error
+from drumline.rpc.connection import Connection, Routes, connect
+from drumline.rpc.frames import ConnectionLostError
+from drumline.rpc.retry import attempts_async
+from drumline.runtime.context import WorkerContext, end_worker
+from drumline.runtime.tasks import messages as m
+from drumline.runtime.tasks.numbered import Numbered
+
+REJOIN_FOR_S, REJOIN_PAUSE_S = 10.0, 0.2
+
+
+class Uplink:
+    """Runs on its client's loop. After a reset the worker ends, unless it is one of the user's actors."""
+
+    connection: Connection
+    on_answer: Callable[[m.Answer], None]
+
+    def __init__(self, worker: WorkerContext) -> None:
+        self._worker, self._routes = worker, Routes()
+        self._numbered = Numbered[m.OrderBatch]()
+        self._rejoining: asyncio.Task[None] | None = None
+        self._routes.add(m.Answer, self._on_answer)
+
+    async def join(self) -> int:
+        """Return the first id that the worker may give out."""
+        await self._connect(None)
+        self.connection.on_close(self._on_close)
+        return await self.connection.call(m.RegisterWorker(self._worker.lease))
+
+    def send(self, orders: list[m.Order]) -> None:
+        batch = m.OrderBatch(orders, self._numbered.received)
+        if not self._rejoining:
+            try:
+                self.connection.notify(batch)
+            except Error:  # Together they are more than a frame holds. No single order is.
+                self.send(orders[: len(orders) // 2])
+                return self.send(orders[len(orders) // 2 :])
+        if self._worker.outlasts_resets:
+            self._numbered.sending(batch)
+
+    async def _connect(self, timeout_s: float | None) -> None:
+        worker = self._worker
+        self.connection = await connect(worker.environment.driver, worker.key, self._routes, timeout_s)
+
+    def _on_answer(self, _: Connection, answer: m.Answer) -> None:
+        if self._worker.outlasts_resets:
+            self._numbered.confirm(answer.batches)
+        if answer.ticket:
+            self._numbered.received += 1
+            self.on_answer(answer)
+
+    def _on_close(self) -> None:
+        if not self._worker.outlasts_resets:
+            end_worker("its connection to the program")
+        self._rejoining = asyncio.create_task(self._rejoin())
+
+    async def _rejoin(self) -> None:
+        with contextlib.suppress(Error):  # The program has given this worker up.
+            async for _ in attempts_async(REJOIN_FOR_S, REJOIN_PAUSE_S):
+                with contextlib.suppress(ConnectionLostError):
+                    await self._connect(REJOIN_FOR_S)
+                    request = m.RejoinWorker(self._worker.lease.id, self._numbered.received)
+                    for batch in self._numbered.missed(await self.connection.call(request)):
+                        self.connection.notify(batch)
+                    self._rejoining = None
+                    return self.connection.on_close(self._on_close)
+        end_worker("its connection to the program")
