@@ -1,5 +1,34 @@
 # What workers inherit from the program
 
+## Since 0.6.0: a copy of everything
+
+**The problem.** 0.5.0 sent only what had changed since a module's import, and read the source to tell settings from state. Five known issues were wrong guesses of that reading.
+Two more silent results followed from its manual: a task kept the first value of a script's global, and `RATE=0.5 python train.py` trained with the default, since an import's own values never travelled.
+
+**The contract** is in [the manual](../docs/tasks.md#variables-of-your-modules): everything travels, and the program states what must not.
+
+| Question | Options that lost | Chosen |
+|---|---|---|
+| How the copy is cut | One pickle for all keeps sharing, but every worker must then import every module, PyTorch included, and each change sends all again | A pickle for each variable. Those whose pickles meet the same object form a group with one pickle. A worker fetches a module's sheet when it imports the module |
+| How a worker takes it | Rebinding every variable cuts ties to libraries (a handler on its logger, `argparse.SUPPRESS`), and sends a table that the import loads to every worker | The worker pickles its own value, and keeps it if the digest is equal. Sets are pickled sorted, so that this holds across hash seeds |
+| What cannot be pickled | Refusing the call hits every module with a client. Leaving the whole variable behind loses `config.rate` beside `config.lock` | A hole in the pickle, which the worker fills from the same place in its own value, or with a stand-in that raises when used |
+| What a task leaves behind | Keeping it is quick for lazy caches, but makes results depend on placement | It is undone before the next task. A lazy cache needs one line |
+| What an import on a worker sees | The call's values make a registry refuse its own entry as a duplicate | The small values that it saw in the program. The call's come afterwards |
+| A flag that says "set up" | The prototype refused flags that a module's function flips, which reads bytecode | It travels. If the connection beside it is then None, the error says what to list |
+| A call at the top of an imported module | Refusing any call during a worker's import breaks a module that collects its vocabulary at its top | That module's code goes by value, like the script's. Only a worker's import of it is refused |
+
+**Seeing changes.** Pickling at each call would take 67 ms for a dict of 200,000 entries. So a watch keeps the objects that the pickler met, and compares the addresses of all that they refer to, with one call of `gc.get_referents`.
+That is exact for small Python values and arrays. Large ones and native objects are compared in full at a burst's first two calls, at each further call while they keep changing, and at the next `get`, which raises if it finds a change that calls may have missed.
+A budget of time was rejected, since the same program would then be right on one night and refused on the next.
+A worker cannot refuse, so it looks in full after a function's first two runs and after any that changed something, and otherwise within 5% of its time.
+
+**Wrong guesses.** The first version passed over empty `__dict__`s, and lost the first attribute that a setter gave an object. A cached function was reused after another definition had refilled the class that both share.
+cloudpickle also refills a class when an instance comes back to the program, which froze the globals of the program's own methods, so a class now keeps its state where it was defined.
+
+RATES
+
+## Until 0.5.0: judging from source
+
 Workers import the user's modules from their source. A program also changes its folder, and assigns to its modules, between calls.
 Each call therefore names a *setting*: the folder, and the differences between each module's variables and what its import left. A setting travels like a function,
 once to each worker, and the lineage keeps it, so a task that runs again sees what it first saw.
@@ -15,7 +44,7 @@ once to each worker, and the lineage keeps it, so a task that runs again sees wh
 A module is imported on a worker under the differences that its import saw in the program, so `from settings import RATE` copies the same value in both.
 Code that an import adds to a registry stays behind, because the worker's own import adds it again.
 
-## Settings and state
+### Settings and state
 
 A worker that inherits `ready = True` skips its own set-up, and one that inherits a counter repeats ids. But `configure(rate=2)` must arrive.
 Both are a module's function changing the module's variable. They differ in whether the worker runs that function too.
@@ -36,7 +65,7 @@ The price is that a loader which workers could call, but do not, is dropped. A r
 What the program assigns, or hands to a setter, travels although workers may change it too. That lets `DEVICE = "cpu"` outlast a getter with a lazy default. This exception is the part that remains a guess, so it is narrow.
 The value must be plain data, all that the module's setters stored must travel, and the setter must not do other work that a worker would then skip.
 
-## Cost
+### Cost
 
 The comparison reads every variable of the user's modules at each `remote` call of a function or class, and not at an actor's methods. That took 52 µs for 21 modules with 800 variables in all (the best of five runs of `timeit`, on a busy host). It stops at 2,000 entries
-for a variable, and at libraries' objects. It samples an array over 256 KiB, and hashes it only for a query, a gang, an actor or a function's first call. [The manual](../docs/tasks.md#variables-of-your-modules) lists what that misses.
+for a variable, and at libraries' objects. It samples an array over 256 KiB, and hashes it only for a query, a gang, an actor or a function's first call.

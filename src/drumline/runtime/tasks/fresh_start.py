@@ -45,7 +45,7 @@ class FreshStart:
         self._last_task: str | None = None  # Its function's key.
         self._checked: str | None = None  # Likewise, once it has been looked at.
         self._queries: set[tuple[str, ...]] = set()
-        self._keys: tuple[str, ...] = ()
+        self._key = ""  # Of the present setting.
         self._folder: str | None = None
         self._variables = Copy({}, {})
         self._next_thorough = 0.0
@@ -62,30 +62,31 @@ class FreshStart:
 
     def begin(self, call: TaskSpec) -> None:
         """A query's later blocks go on with what its earlier ones have left, such as a loaded model."""
-        is_other = call.setting[:1] != self._keys[:1]
+        is_other = call.setting[0] != self._key
         if call.role == "method":
             if not is_other and call.setting in self._queries:
                 return
             self._queries.add(call.setting)
         if is_other:
             self._folder, self._variables = received(self._definitions[call.setting[0]].code)
-            self._keys = call.setting
+            self._key = call.setting[0]
         folders.enter(self._folder)
-        last, began = self._functions.get(self._last_task or ""), time.monotonic()
+        key, self._last_task = self._last_task, None
+        last, began = self._functions.get(key or ""), time.monotonic()
         is_rationed = last and last.clean_runs >= THOROUGH_RUNS and began < self._next_thorough
-        look = Look.QUICK if is_rationed and call.function == self._last_task else Look.THOROUGH
-        if is_spoilt := bool(last and last.has_changed(look)):
-            del self._functions[self._last_task or ""]
-            if last and last.replacements is not None:
-                follower.forget_lent()
-        is_spoilt |= follower.follow(self._variables, look)
+        look = Look.QUICK if is_rationed and call.function == key else Look.THOROUGH
+        is_spoilt = last is not None and last.has_changed(look)
+        if last and is_spoilt and last.replacements is not None:
+            follower.forget_lent()
+        if follower.follow(self._variables, look) and last:
+            last.clean_runs = -1
         if look is Look.THOROUGH:
             self._next_thorough = began + (time.monotonic() - began) / THOROUGH_SHARE
-        if last:
-            last.clean_runs = 0 if is_spoilt else last.clean_runs + 1
-            if self._last_task not in self._definitions:
-                self._functions.pop(self._last_task or "", None)
-        self._checked, self._last_task = self._last_task, None
+        if key and last:
+            last.clean_runs += 1
+            if is_spoilt or key not in self._definitions:
+                del self._functions[key]
+        self._checked = key
 
     def function(self, call: TaskSpec) -> Callable[..., Any]:
         known, is_task = self._functions.get(call.function), call.role == "task"

@@ -19,7 +19,7 @@ from drumline.runtime.tasks.refs import ObjectRef, foreign_ref
 from drumline.runtime.tasks.setting import SentSetting as SentSetting
 from drumline.runtime.tasks.writing import write_value
 from drumline.runtime.variables.functions import WatchedCode
-from drumline.runtime.variables.pickling import MOST_BYTES
+from drumline.runtime.variables.pickling import MOST_BYTES, digest_of
 from drumline.runtime.variables.watch import Look
 
 # A store dies with its node, so the driver keeps even large arguments itself, within these bounds.
@@ -94,7 +94,7 @@ class _Definable:
             )
         for each in watched.refs:
             each.keep_for_good()
-        key = f"{watched.digest} {self.name}"
+        key = digest_of(f"{watched.digest} {self.name}".encode(errors="replace"))
         client.post(Definition(ref := client.new_ids(1), key, self.name, watched.data))
         present = self._sent.present = watched, key, ObjectRef(client, ref)
         return present[1:]

@@ -36,7 +36,10 @@ class SentSetting:
                 self._parts[key] = earlier._parts[key]
             else:  # A worker names without bytes what the program has already.
                 self._parts[key] = self._define(key, variables.parts.get(key, b""))
-        outline = pickle.dumps((folder, variables.modules, variables.importing), 5)
+        # A sheet that has just changed may do so at every call, and then a fetch would take longest.
+        new = [keys[0] for keys in variables.modules.values() if earlier and keys[0] not in earlier._parts]
+        sheets = {key: variables.parts[key] for key in new if key in variables.parts and len(new) == 1}
+        outline = pickle.dumps((folder, variables.modules, sheets, variables.importing), 5)
         self._outline = self._define(key := digest_of(outline), outline, tuple(self._parts))
         self.keys: tuple[str, ...] = (key,)
 
@@ -65,8 +68,8 @@ _newest: SentSetting | None = None
 
 
 def received(outline: bytes) -> tuple[str | None, Copy]:
-    folder, modules, importing = pickle.loads(outline)
-    return folder, Copy(modules, {}, importing, lambda key: call_patiently(None, FetchPart(key)) or None)
+    folder, modules, sheets, importing = pickle.loads(outline)
+    return folder, Copy(modules, sheets, importing, lambda key: call_patiently(None, FetchPart(key)) or None)
 
 
 class Folders:

@@ -28,7 +28,8 @@ class _Module:
         self.watch: Watch | None = None  # Of the frame and all items, once a look has found no change.
         self.has_other_objects = True  # Than when the groups were last made.
         self.places: Places
-        self._frame: Watch | None = None
+        self._top: Watch | None = None  # Of its namespace.
+        self._frame: Watch | None = None  # Of its classes and functions.
         self._written: tuple[Sheet, dict[str, bytes]] | None = None
         self._history: bytes | None = None
 
@@ -36,7 +37,7 @@ class _Module:
         """Return whether the quick watches have seen a change."""
         if self.watch and not self.watch.has_changed():
             return False
-        if is_reread := not self._frame or self._frame.has_changed():
+        if is_reread := any(not each or each.has_changed() for each in (self._top, self._frame)):
             self._read()
         items, originals = {}, self.imported.definitions
         for path, value in self.places.values.items():
@@ -51,8 +52,8 @@ class _Module:
         self.items = items
         if is_reread or differing:
             self.watch = self._written = self._history = None
-        elif self._frame and not self.watch:
-            self.watch = Watch.of_all([self._frame, *(each.quick for each in items.values())])
+        elif self._top and self._frame and not self.watch:
+            self.watch = Watch.of_all([self._top, self._frame, *(each.quick for each in items.values())])
         return is_reread or bool(differing)
 
     def drop(self, stale: list[Watched]) -> None:
@@ -97,11 +98,14 @@ class _Module:
         }
 
     def _read(self) -> None:
-        earlier = self.places.per_process if self._frame else {}
-        self.places = Places(self.imported.module)
-        self._frame = Watch(part for holder in self.places.holders.values() for part in frame_of(holder))
-        if threading.active_count() > 1:  # One may have assigned before the watch began.
-            self.places = Places(self.imported.module)
+        module, earlier = self.imported.module, dict(self.places.per_process) if self._frame else {}
+        self._top = Watch([vars(module)])
+        if not self._frame or self._frame.has_changed() or not self.places.follow_assignments():
+            self.places = Places(module)
+            holders = (holder for path, holder in self.places.holders.items() if path)
+            self._frame = Watch(part for holder in holders for part in frame_of(holder))
+            if threading.active_count() > 1:  # One may have assigned before the watch began.
+                self.places = Places(module)
         old, new = (
             {id(each): each for each in own.values() if has_identity(each)}
             for own in (earlier, self.places.per_process)

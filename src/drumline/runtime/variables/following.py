@@ -182,8 +182,12 @@ class Follower:
         capturer.look(Look.QUICK)
         for name in names:
             _delete_others(name, sheet := self._copy.sheet(name))
+            items = capturer.modules[name].items
             for path, entry in sheet.entries.items():
-                if entry.group:
+                is_alone = entry.group and not entry.modules
+                if entry.modules or (
+                    is_alone and self._settled.get((name, path)) != (entry.group, items.get(path))
+                ):
                     groups[entry.group][name, path] = entry
         for key, group in groups.items():
             self._settle_group(key, group, is_in_call)

@@ -29,7 +29,23 @@ class Places:
         self.per_process: dict[Path, Any] = {}
         self._module = module.__name__
         self._seen: set[int] = set()
+        self._variables = vars(module).copy()
         self._add((), module, "")
+
+    def follow_assignments(self) -> bool:
+        """Far quicker than new places. Return False if more has changed than the data in variables."""
+        old, new = self._variables, vars(self.holders[()]).copy()
+        if old.keys() != new.keys():
+            return False
+        for name in [name for name, value in new.items() if value is not old[name]]:
+            if (path := (name,)) in self.per_process:
+                self.per_process[path] = new[name]
+            elif path in self.values and path not in self.definitions and not callable(new[name]):
+                self.values[path] = new[name]
+            else:
+                return False
+        self._variables = new
+        return True
 
     def _add(self, path: Path, holder: Any, qualname: str) -> None:
         self._seen.add(id(holder))

@@ -28,9 +28,12 @@ from drumline.runtime.variables.pickling import Pickle
 from drumline.runtime.variables.places import PER_PROCESS, attributes_of, namespace_of
 from drumline.runtime.variables.recording import record
 
-# What every call of a task compares, for each variable.
-QUICK_ENTRIES, QUICK_BYTES, QUICK_MARKS, SAMPLED_ITEMS = 2000, 2**16, 32, 64
+# A value within these bounds is compared whole at every call of a task.
+EXACT_ENTRIES, EXACT_BYTES, EXACT_ARRAYS = 2000, 2**16, 32
+# Of any other, every call compares only this much.
+QUICK_ENTRIES, QUICK_MARKS, SAMPLED_ITEMS = 48, 2, 64
 SMALL_PICKLE_BYTES = 4096
+FEW_PARTS = 40
 
 _CONTAINERS = dict, list, set, collections.deque
 _SHOWS_ITS_PARTS = {
@@ -50,6 +53,11 @@ _FIXED = (
 )
 _FIXED_IN = "typing", "dataclasses", "numpy.dtypes", "polars.expr", "polars.datatypes", "drumline.runtime"
 _POINTER_BYTES = ctypes.sizeof(ctypes.c_void_p)
+_ITEMS_OFFSET = object.__basicsize__ + _POINTER_BYTES  # In a list, behind its length.
+_pointer_at = ctypes.c_void_p.from_address
+_read_memory: Callable[[Any, int], bytes] = ctypes.PYFUNCTYPE(
+    ctypes.py_object, ctypes.c_void_p, ctypes.c_ssize_t
+)(("PyBytes_FromStringAndSize", ctypes.pythonapi))
 
 Mark = Callable[[], object]
 
@@ -78,7 +86,11 @@ class Watch:
 
     def __init__(self, objects: Iterable[Any], marks: Iterable[Mark] = ()) -> None:
         self._objects, self._marks = tuple(objects), tuple(marks)
-        self._keyed = [each for each in self._objects if issubclass(type(each), dict)]
+        # The collector passes over keys that are texts.
+        keyed = (each for each in self._objects if issubclass(type(each), dict) and dict.__len__(each))
+        self._keys = [
+            each.keys() if type(each) is collections.OrderedDict else dict.keys(each) for each in keyed
+        ]
         self._parts, self._marked = self._present_parts(), self._present_marks()
         self._addresses = _addresses(self._parts)  # They stay their objects' own, since those are kept.
 
@@ -91,14 +103,21 @@ class Watch:
         return None if any(watch.has_changed() for watch in watches) else joined
 
     def has_changed(self) -> bool:
-        if self._objects and _addresses(self._present_parts()) != self._addresses:
-            return True
+        if self._objects:
+            parts = self._present_parts()
+            if len(parts) != len(self._parts) or (
+                any(map(operator.is_not, parts, self._parts))
+                if len(parts) < FEW_PARTS
+                else _addresses(parts) != self._addresses
+            ):
+                return True
         return bool(self._marks) and self._present_marks() != self._marked
 
-    def _present_parts(self) -> tuple[Any, ...]:
+    def _present_parts(self) -> list[Any]:
         parts = gc.get_referents(*self._objects)
-        parts += chain.from_iterable(map(dict.keys, self._keyed))  # The collector passes over texts as keys.
-        return tuple(parts)
+        if self._keys:
+            parts += chain.from_iterable(self._keys)
+        return parts
 
     def _present_marks(self) -> list[object]:
         try:
@@ -107,9 +126,9 @@ class Watch:
             return [object()]
 
 
-def _addresses(parts: tuple[Any, ...]) -> bytes:
+def _addresses(parts: list[Any]) -> bytes:
     """Comparing them with `is` takes four times as long, and `==` takes 1 for True."""
-    return ctypes.string_at(id(parts) + tuple.__basicsize__, len(parts) * _POINTER_BYTES)
+    return _read_memory(_pointer_at(id(parts) + _ITEMS_OFFSET), len(parts) * _POINTER_BYTES)
 
 
 _NOTHING = Watch(())
@@ -147,6 +166,14 @@ def frame_of(holder: Any) -> list[Any]:
     return [holder, vars(holder), *(holder.__closure__ or ())]
 
 
+def _marks(mark: Callable[[Any], object], values: list[Any]) -> list[Mark]:
+    return [functools.partial(mark, each) for each in values]
+
+
+def _version_of(tensor: Any) -> object:
+    return getattr(tensor, "_version", None)
+
+
 def _hash_of(array: Any) -> tuple[Any, ...]:
     return array.shape, xxhash.xxh3_64_digest(array.ravel("K").view("u1"))
 
@@ -180,7 +207,7 @@ class Watched:
         self._burst, self._is_trusted = -1, False
 
     def has_changed(self, look: Look) -> bool:
-        return self.quick.has_changed() or self.has_hidden_change(look)
+        return self.quick.has_changed() or (not self.is_exact and self.has_hidden_change(look))
 
     def has_hidden_change(self, look: Look) -> bool:
         if self.is_exact or look is Look.QUICK:
@@ -217,37 +244,31 @@ class Watched:
         natives = [each for each in self.changing if type(each) in unseen] if unseen else []
         arrays = [each for each in natives if _is_array(each)]
         objects = [each for each in self.changing if type(each) not in unseen or gc.is_tracked(each)]
-        owners = (each for each in objects if type(each).__dictoffset__)
-        objects += list(map(attributes_of, owners))
-        objects = list({id(each): each for each in (*frames, *objects)}.values())
-        quick, skipped = _first_entries(objects)
-        is_small = sum(each.nbytes for each in arrays) <= QUICK_BYTES and len(arrays) <= QUICK_MARKS
-        quick_marks: list[Mark] = [functools.partial(len, each) for each in skipped[:QUICK_MARKS]]
-        quick_marks += (
-            functools.partial(_bytes_of if is_small else _sample_of, each) for each in arrays[:QUICK_MARKS]
+        pairs = ((each, attributes_of(each)) if type(each).__dictoffset__ else (each,) for each in objects)
+        objects = list({id(each): each for each in (*frames, *chain.from_iterable(pairs))}.values())
+        others = [each for each in natives if not _is_array(each)]
+        small = self._small_marks(made, others)
+        marks += small
+        is_seen = len(small) == len(others)
+        is_small = sum(each.nbytes for each in arrays) <= EXACT_BYTES and len(arrays) <= EXACT_ARRAYS
+        self.is_exact = (
+            is_seen and is_small and len(_first_entries(objects, EXACT_ENTRIES)[0]) == len(objects)
         )
-        tensors = (
-            each
-            for each in natives
-            if type(each).__module__.startswith("torch") and hasattr(each, "_version")
-        )
-        quick_marks += [functools.partial(getattr, each, "_version") for each in tensors][:QUICK_MARKS]
-        is_seen = len(arrays) == len(natives)
-        if not is_seen and (
-            small := self._small_marks(made, [each for each in natives if not _is_array(each)])
-        ):
-            is_seen, marks = True, marks + small
-        self.is_exact = is_seen and is_small and len(quick) == len(objects)
-        if is_seen and not self.is_exact:
-            self._full = Watch(objects, [*marks, *(functools.partial(_hash_of, each) for each in arrays)])
-        return Watch(quick, marks + quick_marks)
+        if self.is_exact:
+            return Watch(objects, [*marks, *_marks(_bytes_of, arrays)])
+        if is_seen:
+            self._full = Watch(objects, [*marks, *_marks(_hash_of, arrays)])
+        quick, skipped = _first_entries(objects, QUICK_ENTRIES)
+        tensors = [each for each in others if type(each).__module__.startswith("torch")]
+        marks += _marks(len, skipped[:QUICK_MARKS]) + _marks(_sample_of, arrays[:QUICK_MARKS])
+        return Watch(quick, marks + _marks(_version_of, tensors[:QUICK_MARKS]))
 
     @staticmethod
     def _small_marks(made: Pickle, natives: list[Any]) -> list[Mark]:
         """Python's own small objects, such as a counter or a text buffer, take microseconds to pickle."""
         if len(natives) > 2 or made.data is None or len(made.data) > SMALL_PICKLE_BYTES:
             return []
-        marks: list[Mark] = [functools.partial(pickle.dumps, each) for each in natives]
+        marks: list[Mark] = _marks(pickle.dumps, natives)
         with contextlib.suppress(Exception):
             if all(type(each).__module__ in _QUICK_MODULES for each in natives) and all(
                 each() for each in marks
@@ -265,15 +286,15 @@ def _is_array(value: Any) -> bool:
     return is_numpys and not value.dtype.hasobject and value.dtype.kind != "T"
 
 
-def _first_entries(objects: list[Any]) -> tuple[list[Any], list[Any]]:
+def _first_entries(objects: list[Any], room: int) -> tuple[list[Any], list[Any]]:
     """The objects that the quick watch has room for, and the containers among them that are too long."""
-    quick, skipped, room = [], [], QUICK_ENTRIES
-    for each in objects[:QUICK_ENTRIES]:
+    quick, skipped = [], []
+    for each in objects[:EXACT_ENTRIES]:
         base = next((kind for kind in _CONTAINERS if issubclass(type(each), kind)), None)
-        if (size := base.__len__(each) if base else 1) <= room:
+        if (size := 1 + (base.__len__(each) if base else 0)) <= room:
             quick.append(each)
             room -= size
-        elif base:
+        elif base and size > QUICK_ENTRIES:
             skipped.append(each)
     return quick, skipped
 
@@ -287,8 +308,8 @@ class Burst:
 
     def end(self) -> None:
         self.number += 1
-        with contextlib.suppress(KeyError):
-            while self.unchecked:
+        while self.unchecked:
+            with contextlib.suppress(KeyError):  # Another thread has taken the last.
                 self.unchecked.pop().verify()
 
 
