@@ -25,8 +25,6 @@ A worker cannot refuse, so it looks in full after a function's first two runs an
 **Wrong guesses.** The first version passed over empty `__dict__`s, and lost the first attribute that a setter gave an object. A cached function was reused after another definition had refilled the class that both share.
 cloudpickle also refills a class when an instance comes back to the program, which froze the globals of the program's own methods, so a class now keeps its state where it was defined.
 
-RATES
-
 ## Until 0.5.0: judging from source
 
 Workers import the user's modules from their source. A program also changes its folder, and assigns to its modules, between calls.

@@ -39,7 +39,7 @@ def _public_names() -> list[str]:
 
 if not TYPE_CHECKING:
     # From now on, so that workers get the user's modules as they were imported, whatever is on disk later.
-    import_module("drumline.runtime.variables.recording").record.begin()
+    import_module("drumline.runtime.variables.finder").begin()
 
     # Nodes and controllers import this package too, and must not pay for NumPy and Polars.
     def __getattr__(name: str) -> Any:

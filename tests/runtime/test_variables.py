@@ -290,6 +290,13 @@ def test_a_large_value_that_changes_in_a_burst_arrives_or_is_named(shared_cluste
     assert run(shared_cluster, program, m=f"TABLE = {table}") == ["[0, 1, 2, 3, 4, 5]", "True", "2"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a burst is compared only at its ends")
+def test_a_change_to_a_large_value_that_is_undone_within_a_burst_arrives(shared_cluster):
+    program = "task = dl.remote(lambda: m.TABLE[999])\n"
+    program += "seen = dl.get([task.remote() for m.TABLE[999] in (0, 0, 0, 2, 0)])"
+    assert answer(shared_cluster, "TABLE = [0] * 10**5", program, "seen[3]") == "2\n"
+
+
 def test_a_stored_copy_is_given_to_a_gang_and_its_query(shared_cluster):
     program = """
     import drumline as dl, stored

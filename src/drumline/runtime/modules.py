@@ -22,6 +22,7 @@ from msgspec.structs import replace
 
 from drumline.errors import Error
 from drumline.protocol.control_messages import DATASET_VERSION_VARIABLE
+from drumline.protocol.sealed_variables import OLD_TOKEN_VARIABLE
 from drumline.protocol.types import SENT_VARIABLES
 from drumline.runtime.context import current_worker, is_old_job
 from drumline.runtime.library_versions import LibraryVersions
@@ -66,7 +67,11 @@ class ModuleLibrary(MetaPathFinder):
             [os.fsencode(str(word)) for word in sys.argv],
             {
                 name: os.environ[name]
-                for name in [*os.environ.get(SENT_VARIABLES, "").split(), DATASET_VERSION_VARIABLE]
+                for name in [
+                    *os.environ.get(SENT_VARIABLES, "").split(),
+                    DATASET_VERSION_VARIABLE,
+                    OLD_TOKEN_VARIABLE,
+                ]
                 if name in os.environ
             },
             is_old_job(),

@@ -13,6 +13,7 @@ from drumline.errors import PicklingError
 from drumline.runtime.context import in_worker
 from drumline.runtime.serialization import dumps, noting_refs, unpicklable
 from drumline.runtime.variables.capturing import Place, capturer
+from drumline.runtime.variables.following import follower
 from drumline.runtime.variables.pickling import MOST_BYTES, NotingPickler, Pickle
 from drumline.runtime.variables.places import PER_PROCESS, per_process_names
 from drumline.runtime.variables.watch import Look, Watched
@@ -66,8 +67,6 @@ def _own_value(name: tuple[str, str], first: bytes) -> Any:
 
 
 def _modules_value(module: str, path: tuple[str, ...]) -> Any:
-    from drumline.runtime.variables.following import follower
-
     return (
         follower.value_of(module, path) if in_worker() else getattr(importlib.import_module(module), path[0])
     )

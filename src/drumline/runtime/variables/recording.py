@@ -4,8 +4,8 @@ import contextlib
 import os
 import sys
 import time
-from collections.abc import Callable, Sequence
-from importlib.machinery import ModuleSpec, SourceFileLoader
+from collections.abc import Callable
+from importlib.machinery import SourceFileLoader
 from types import FunctionType, ModuleType
 
 from drumline.runtime.notebooks import present_cell
@@ -51,7 +51,7 @@ class Imported:
 
 
 class Record:
-    """A process's own modules. It is also the finder that sees them being imported."""
+    """A process's own modules."""
 
     def __init__(self) -> None:
         self.modules: dict[str, Imported] = {}
@@ -61,10 +61,6 @@ class Record:
         self._cell = 0
         self._seen: dict[str, int] = {}  # The id of each module that was looked at.
         self._count = 0  # Of `sys.modules`, when it was last looked through.
-
-    def begin(self) -> None:
-        sys.meta_path.insert(0, self)
-        self.catch_up()
 
     def run(self, module: ModuleType, source: bytes, execute: Callable[[ModuleType], None]) -> Imported:
         self.forget(name := module.__name__)
@@ -104,13 +100,13 @@ class Record:
             self.forget(name)
         for name, module in [each for each in loaded.items() if self._seen.get(each[0]) != id(each[1])]:
             attributes = vars(module) if type(module) is ModuleType else {}
-            is_own = attributes.get("__name__") == name and _is_own(name, attributes.get("__file__"))
-            if is_own and getattr(attributes.get("__spec__"), "_initializing", False):
+            is_users = attributes.get("__name__") == name and is_own(name, attributes.get("__file__"))
+            if is_users and getattr(attributes.get("__spec__"), "_initializing", False):
                 self.importing.add(name)
                 self._count, self.version = 0, self.version + 1
                 continue
             self._seen[name] = id(module)
-            if is_own:
+            if is_users:
                 self.importing.discard(name)
                 self._add(name, module)
         self.importing.intersection_update(sys.modules)
@@ -120,31 +116,8 @@ class Record:
             self.modules[name] = Imported(module, file.read())
         self.version += 1
 
-    def find_spec(
-        self, fullname: str, path: Sequence[str] | None, target: ModuleType | None = None
-    ) -> ModuleSpec | None:
-        finders = list(sys.meta_path)
-        for finder in finders[finders.index(self) + 1 :]:
-            if not hasattr(finder, "find_spec"):
-                return None
-            if spec := finder.find_spec(fullname, path, target):
-                if type(spec.loader) is SourceFileLoader and _is_own(fullname, spec.origin):
-                    spec.loader = _RecordingLoader(fullname, spec.loader.path)
-                return spec
-        return None
 
-
-class _RecordingLoader(SourceFileLoader):
-    def exec_module(self, module: ModuleType) -> None:
-        from drumline.runtime.variables.capturing import capturer  # Importing `drumline` must stay quick.
-
-        before = capturer.history()
-        imported = record.run(module, self.get_data(self.path), super().exec_module)
-        before.pop(name := module.__name__, None)
-        imported.before, imported.after = before, capturer.history([name]).get(name)
-
-
-def _is_own(name: str, path: object) -> bool:
+def is_own(name: str, path: object) -> bool:
     if name.partition(".")[0] in ("drumline", "__main__", "__mp_main__") or not isinstance(path, str):
         return False
     return path.endswith(".py") and not is_installed(path)
