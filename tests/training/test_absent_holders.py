@@ -44,10 +44,7 @@ def read_unless_cut_off(*arguments, read=artifact_client.read_part_blocking):
 
 artifact_client.read_part_blocking = read_unless_cut_off
 """
-# No node does, for the first six tries.
-ALL_CUT_OFF = ONE_NODE_CUT_OFF.replace(
-    "noted.read_text() == node", "noted.write_text(noted.read_text() + '.') <= len(node) + 6"
-)
+ALL_CUT_OFF = ONE_NODE_CUT_OFF.replace("noted.read_text() == node", "True")
 RESUMED = """
     import numpy as np
     import drumline as dl
@@ -109,16 +106,12 @@ def test_the_final_checkpoint_waits_five_minutes_for_a_second_machine(make_clust
         assert "the final checkpoint could not be saved" in program.stderr
 
 
-USED_UP = pytest.mark.xfail(strict=True, reason="each member's failed read counts as a restart")
-
-
-@pytest.mark.parametrize(
-    "links", [ONE_NODE_CUT_OFF, pytest.param(ALL_CUT_OFF, marks=USED_UP)], ids=["one", "all"]
-)
+@pytest.mark.parametrize("links", [ONE_NODE_CUT_OFF, ALL_CUT_OFF], ids=["one", "all"])
 def test_a_gang_outlasts_failed_links_from_its_nodes_to_the_holders(make_cluster, tmp_path, links):
     (tmp_path / "sitecustomize.py").write_text(links)
     cluster = make_cluster(up=False)
     cluster.env["PYTHONPATH"] = str(tmp_path)
     cluster.up(nodes=4, slots=2, memory="64MB")
     program = cluster.run(RESUMED)
-    assert program.stdout.split() == ["2.0", "4.0"] and "connection refused" in program.stderr
+    assert program.stdout.split() == ["2.0", "4.0"] and "restarts from" not in program.stderr
+    assert (tmp_path / "cut off").exists()

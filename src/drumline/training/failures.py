@@ -36,7 +36,6 @@ class GenerationLostError(Exception):
     reason: str
     silent_pair: tuple[str, str] | None = None  # Two nodes that could not talk, or one node twice.
     checkpoint_unreadable: bool = False
-    reader: str | None = None  # The node whose member could not read it, unless that was the program.
 
 
 class YieldedError(GenerationLostError):

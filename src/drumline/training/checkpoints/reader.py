@@ -33,15 +33,15 @@ class CheckpointReader:
 
     async def read(self, objects: Iterable[Packed]) -> dict[str, bytes]:
         digests = {digest for packed in objects for digest in packed.digests()}
-        return {digest: await self._piece(digest) for digest in digests}
+        return {digest: await self.piece(digest) for digest in digests}
 
     async def records(self) -> dict[str, bytes]:
         records = self.manifest.records
-        return {name: b"".join([await self._piece(digest) for digest in records[name]]) for name in records}
+        return {name: b"".join([await self.piece(digest) for digest in records[name]]) for name in records}
 
     async def verify(self) -> None:
         for digest in self.manifest.parts:
-            await self._piece(digest)
+            await self.piece(digest)
 
     async def initial_state(self) -> InitialState:
         state = (ranks := self.manifest.ranks)[0]
@@ -103,7 +103,7 @@ class CheckpointReader:
         pairs = zip(ranks, found, strict=True)
         return found[0].position, [replace(rank, rows=left.rows) for rank, left in pairs]
 
-    async def _piece(self, digest: str) -> bytes:
+    async def piece(self, digest: str) -> bytes:
         if digest in self.manifest.inline:
             return self.manifest.inline[digest]
         return await read_part(self.session.pool, self.saved.holders, self.saved.artifact, digest)

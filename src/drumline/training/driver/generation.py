@@ -241,6 +241,8 @@ class Generation:
                 self._copies.handle(Closing())
             case messages.AwaitRollCall():
                 return self.tasks.spawn(self._await_roll_call())
+            case messages.ReadSavedPiece(digest=digest) if self._start:
+                return self.tasks.spawn(self._start.piece(digest), is_awaited=True)
             case messages.MemberCutOff():
                 self._copies.on_end(message.sender, message.detail, message)
                 return None

@@ -164,8 +164,7 @@ class GenerationState:
             case messages.NoEpochsLeft():
                 return self._end(AlreadyFinishedError())
             case messages.CheckpointUnreadable():
-                node = self._nodes[event.sender.rank]
-                return self._end(GenerationLostError(event.detail, checkpoint_unreadable=True, reader=node))
+                return self._end(GenerationLostError(event.detail, checkpoint_unreadable=True))
             case MemberExited():
                 return self._on_exit(event.exit)
             case MemberCutOff():

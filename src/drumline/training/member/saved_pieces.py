@@ -11,7 +11,7 @@ from drumline.protocol.store_messages import Keep
 from drumline.runtime.context import WorkerContext
 from drumline.storage.artifact_client import read_part_blocking
 from drumline.training.member.driver_link import DriverLink
-from drumline.training.messages import CheckpointUnreadable, Launch, Resumption
+from drumline.training.messages import CheckpointUnreadable, Launch, ReadSavedPiece, Resumption
 
 
 class SavedPieces(Mapping[str, bytes]):
@@ -51,9 +51,17 @@ class SavedPieces(Mapping[str, bytes]):
         store, name = self._worker.store, self._prefix + digest
         with self._alone_on_node(name):
             if not store.holds(name):
-                piece = read_part_blocking(self._worker.key, self._holders, self._artifact, digest)
+                piece = self._read(digest)
                 if not store.put_if_room(name, piece, Keep.RECOVERY):
                     self._in_memory[digest] = piece
+
+    def _read(self, digest: str) -> bytes:
+        """The program has read the manifest, so it can pass on what this node's links cannot."""
+        if self._holders:
+            with contextlib.suppress(DataLostError):
+                return read_part_blocking(self._worker.key, self._holders, self._artifact, digest)
+        self._holders = []
+        return self._link.channel.call(ReadSavedPiece(self._link.sender, digest))
 
     @contextlib.contextmanager
     def _alone_on_node(self, name: str) -> Iterator[None]:
