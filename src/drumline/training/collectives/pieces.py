@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
+from drumline.cgroups import usable_cores
 from drumline.errors import GangFailedError
 from drumline.training.collectives import _atomics
 from drumline.training.collectives._loop import combine
@@ -53,6 +54,7 @@ class PieceTable:
 
     def __init__(self, fd: int, members: int, member: int) -> None:
         self._member, self._own_first = member, [(member + turn) % members for turn in range(members)]
+        self._cores = usable_cores()
         self._lines_at = _PACES_AT + -(-8 * members // _LINE) * _LINE
         self._calls_at = self._lines_at + members * SHELVES * _LINE
         rows_at = self._calls_at + members * MOST_PIECES * _LINE
@@ -81,6 +83,9 @@ class PieceTable:
 
     def take(self, shelf: Shelf, form: Form, piece_rows: int) -> Iterator[Piece]:
         """Yield pieces until none is left on the shelves that are full, beginning with this member's own."""
+        # One more would take a core from another in mid-piece. Those at work will see this one's shelf.
+        if _atomics.add(self._memory, _TAKERS, 0) >= self._cores:
+            return
         pace_s, usual_s = self._paces[self._member], sorted(self._paces)[(len(self._paces) - 1) // 2]
         if pace_s > SLOW * usual_s > 0:
             self._paces[self._member] *= 0.98  # So that one which is left nothing is timed again.

@@ -23,7 +23,7 @@ class Waiting:
         self.spin_s = 0 if self._cores_each < 1 else SPIN_S
 
     def expect_slow_network(self, batch_bytes: int) -> None:
-        if self._cores_each >= 1:
+        if self._cores_each >= 1 / 2:
             has_spare_cores = self._cores_each >= 2 and batch_bytes <= LIGHT_BATCH_BYTES
             self.spin_s = LONG_SPIN_S if has_spare_cores else BRIEF_SPIN_S
 
@@ -31,13 +31,14 @@ class Waiting:
         """Call it before a long sleep, and `unbind` after, so that the user's code is never bound.
 
         A host's members wake together. If they fill it, Linux often puts two on one core, and the whole gang
-        waits for the second. With cores to spare that is rare, and another gang may be on the same ones.
+        waits for the second. Ranks that share slots may even leave one idle.
+        With cores to spare that is rare, and another gang may be on the same ones.
         """
         if self.spin_s == BRIEF_SPIN_S and self._allowed_cores is None:
             allowed = os.sched_getaffinity(0)
-            if len(allowed) / 2 < self._neighbours <= len(allowed):
+            if len(allowed) / 2 < self._neighbours <= 2 * len(allowed):
                 with contextlib.suppress(OSError):  # A sandbox may forbid it.
-                    os.sched_setaffinity(0, [sorted(allowed)[self._place]])
+                    os.sched_setaffinity(0, [sorted(allowed)[self._place % len(allowed)]])
                     self._allowed_cores = allowed
 
     def unbind(self) -> None:
