@@ -1,0 +1,151 @@
+"""A backfill, scoring and publishing end as without a fault, wherever their program is lost or fails."""
+
+import json
+import os
+
+import polars as pl
+import pytest
+
+from tests.data.engine.test_replaced_writers import submit
+
+# An attempt stops at the first of the named points at which none has stopped.
+STEPS = """
+import datetime as dt, json
+import numpy as np
+
+HERE, way, stops, c = pathlib.Path(sys.argv[2]), sys.argv[3], sys.argv[4].split(), pl.col
+seen = {}
+
+def point(name):
+    if name in stops and is_first(f"stopped {name}"):
+        sys.exit(3) if way == "retry" else os.kill(os.getpid(), signal.SIGKILL)
+
+def read(name):
+    return dl.read_parquet(HERE / name)
+
+def write(rows, name):
+    rows.write_parquet(HERE / name, overwrite=True)
+
+def append(rows, name):
+    write(dl.concat([read(name), rows]) if (HERE / name).exists() else rows, name)
+
+def values(name):
+    return sorted(read(name).collect()["v"])
+
+def fit(gang):
+    gang.track(w=(w := np.zeros(1)))
+    for epoch in gang.epochs(1):
+        w += RATE
+
+def score(rows):
+    return rows.with_columns(v=c("v") * int(dl.load_checkpoint(HERE.name).state["w"][0]))
+
+RATE = 3
+"""
+END = """
+(HERE / "seen").write_text(json.dumps(seen))
+"""
+PROGRAMS = {
+    "backfill": (
+        """
+for day in (1, 2):
+    write(dl.range(1).select(v=c("id") + day), "stage")
+    point(f"{day}a")
+    append(read("stage"), "out")
+    point(f"{day}b")
+    seen[day] = values("out")
+""",
+        {"1": [1], "2": [1, 2]},
+        [1, 2],
+    ),
+    "backfill with marks": (
+        """
+for day in [day for day in (1, 2, 3) if not (HERE / f"done {day}").exists()]:
+    append(dl.from_polars(pl.DataFrame({"v": [day]})), "out")
+    point(f"{day}a")
+    (HERE / f"done {day}").touch()
+    point(f"{day}b")
+seen["all"] = values("out")
+""",
+        {"all": [1, 2, 3]},
+        [1, 2, 3],
+    ),
+    "scoring": (
+        """
+seen["before"] = values("out")
+dl.train(fit, workers=1, name=HERE.name)
+point("1a")
+write(read("out").map_batches(score), "scores")
+point("1b")
+write(read("scores"), "out")
+point("2a")
+seen["after"] = values("out")
+""",
+        {"before": [1], "after": [3]},
+        [3],
+    ),
+    "publishing": (
+        """
+seen["before"] = total = sum(values("out"))
+row = pl.DataFrame({"v": [total + 1]}).with_columns(at=dt.datetime.now())
+write(dl.from_polars(row.with_columns(seconds=time.process_time())), "metrics")
+point("1a")
+append(dl.from_polars(row), "history")
+point("1b")
+append(read("history").select("v"), "out")
+point("2a")
+seen["after"] = values("metrics"), values("history")
+""",
+        {"before": 1, "after": [[2], [2]]},
+        [1, 2],
+    ),
+}
+# More than the default are for a search, which takes minutes.
+STOPS = ["1a 2b", "1b 2a"] + ["1a", "1b", "2a", "2b", "3a", "1b 3a"] * bool(os.environ.get("DRUMLINE_ALL_STOPS"))
+
+
+def run(cluster, folder, program, way, stops):
+    for _ in range(len(stops.split()) + 1):
+        options = [f"--key={folder.name}"]
+        job = submit(cluster, STEPS + program + END, folder, way, stops, options=options, check=False)
+        if job.returncode != 3:
+            break
+    return job
+
+
+def begin(folder):
+    (folder / "out").mkdir()
+    pl.DataFrame({"v": [1]}).write_parquet(folder / "out/first.parquet")
+
+
+@pytest.mark.parametrize("stops", STOPS)
+@pytest.mark.parametrize("way", ["loss", "retry"])
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_it_is_right_and_not_refused(shared_cluster, tmp_path, name, way, stops):
+    program, seen, rows = PROGRAMS[name]
+    if "backfill" not in name:
+        begin(tmp_path)
+    job = run(shared_cluster, tmp_path, program, way, stops)
+    assert not job.returncode, job.output
+    assert json.loads((tmp_path / "seen").read_text()) == seen
+    assert sorted(pl.read_parquet(tmp_path / "out")["v"]) == rows
+
+
+def test_an_edited_retry_publishes_its_own_scores_from_memory(shared_cluster, tmp_path):
+    program = """
+RATE = {}
+dl.train(fit, workers=1, name=HERE.name)
+write(dl.from_polars(score(pl.DataFrame({{"v": [1]}}))), "out")
+seen["out"] = values("out")
+sys.exit(3)
+"""
+    for rate in 3, 4:
+        assert run(shared_cluster, tmp_path, program.format(rate), "retry", "").returncode == 3
+        assert pl.read_parquet(tmp_path / "out")["v"].to_list() == [rate]
+
+
+def test_a_retry_does_not_apply_a_change_twice_that_goes_through_polars(shared_cluster, tmp_path):
+    begin(tmp_path)
+    program = "write(dl.from_polars(pl.read_parquet(HERE / 'out') * 2), 'out'); point('1a')"
+    assert "Nothing was written" in run(shared_cluster, tmp_path, program, "retry", "1a").output
+    assert pl.read_parquet(tmp_path / "out")["v"].to_list() == [2]
