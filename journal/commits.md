@@ -17,7 +17,7 @@ A writer lists the table before its input. When its files are staged, it writes 
 current. It settles each rival: it proposes a refusal, and carries out the rival's plan if that came first. It then checks that the table is unchanged, and proposes its own plan.
 Of two writers, at least one sees the other. If both do, the one with the higher name waits up to 5 s, so that they do not stop each other. Only progress depends on that wait.
 
-A plan is carried out by anyone, any number of times: markers in, new files in, old files out, markers out. Markers and files come only by moves from the staging folder, so a
+A plan is carried out by anyone, any number of times: markers in, new files in, old files out, receipt in, markers out. Markers and files come only by moves from the staging folder, so a
 late step finds no source. Deletions name files that the plan lists, with their sizes and times or ETags. A plan of which anything has gone is dropped, and its markers stay.
 
 ## Options that lost
@@ -37,7 +37,7 @@ Amazon's guide to [conditional writes](https://docs.aws.amazon.com/AmazonS3/late
 reference gives 412 for that, and 409, which is to be repeated, for a concurrent request. `tests/data/test_s3.py` checks the 412 on SeaweedFS. Amazon's own service was not tried.
 On a disk the verdict is a folder that is renamed into place, which fails if one with a file is there. That needs no hard links.
 
-A request that the store has accepted and applies much later is not fenced, and nor is a name that another library uses again after a paused writer had listed it as old.
+[Receipts](receipts.md) tell Drumline's readers of a request that the store applies much later. Not fenced is a name that another library uses again after a paused writer had listed it as old.
 
 ## Cost
 
