@@ -6,7 +6,7 @@
 
 **Cause.** [The guard](restart-undid-a-write-under-once.md) refuses any write under a finished key that has been undone.
 
-**Fix.** None. In a trial the compaction's note had its steps, and `once` made that write again without its function. An independent check (a model) wrote another partition after the compaction. The second `unique` saw those rows too, and deleted some for good, so it was undone.
+**Fix.** The tasks' writes now have [receipts](../receipts.md), and are not made again. In an earlier trial the compaction's note had its steps, and `once` made that write again without its function. An independent check (a model) wrote another partition after the compaction. The second `unique` saw those rows too, and deleted some for good, so it was undone.
 Going on without the compaction was rejected: the table would have its duplicates and another order, and so other sides of a split, in silence.
 
-**Test.** `tests/data/engine/test_writes_under_once.py` has the expected failure, and its last test is the one that the trial broke.
+**Test.** `tests/data/engine/test_writes_under_once.py` has the test, and the one that the trial broke.
