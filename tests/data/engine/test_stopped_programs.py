@@ -101,7 +101,9 @@ seen["after"] = values("metrics"), values("history")
     ),
 }
 # More than the default are for a search, which takes minutes.
-STOPS = ["1a 2b", "1b 2a"] + ["1a", "1b", "2a", "2b", "3a", "1b 3a"] * bool(os.environ.get("DRUMLINE_ALL_STOPS"))
+STOPS = ["1a 2b", "1b 2a"] + ["1a", "1b", "2a", "2b", "3a", "1b 3a"] * bool(
+    os.environ.get("DRUMLINE_ALL_STOPS")
+)
 
 
 def run(cluster, folder, program, way, stops):

@@ -15,8 +15,16 @@ from msgspec.structs import replace
 from drumline.data.io.receipts import Receipt, is_within
 from drumline.data.reruns import write_inputs
 from drumline.data.reruns.callers import Caller, Reads
-from drumline.data.reruns.description import is_same_version
-from drumline.data.reruns.write_rules import Earlier, Place, Situation, WriteNote, is_same_run, same_write
+from drumline.data.reruns.description import digest_of, is_same_version
+from drumline.data.reruns.write_rules import (
+    Earlier,
+    Place,
+    Situation,
+    WriteNote,
+    content_of,
+    is_same_run,
+    same_write,
+)
 from drumline.errors import ResumeError
 from drumline.runtime.context import in_worker
 from drumline.runtime.reruns.job_log import MAX_CONTENT_BYTES, JobLog, job_log_of
@@ -52,6 +60,14 @@ class FolderState(NamedTuple):
     is_input_old: bool  # The write reads files there that are older than its process.
 
 
+class InputFiles(NamedTuple):
+    """Those of one write, or all that Drumline did not write."""
+
+    tag: str
+    shape: str  # A digest of their folders and sizes.
+    digest: str  # Of their paths, sizes and times.
+
+
 class Verdict(NamedTuple):
     is_made: bool
     lost_tags: list[str] = []
@@ -77,13 +93,20 @@ class Ledger:
     # Writes.
 
     def begin(
-        self, caller: Caller, note: WriteNote, state: FolderState, reads: Reads, may_be_fed_back: bool
+        self,
+        caller: Caller,
+        note: WriteNote,
+        state: FolderState,
+        reads: Reads,
+        others: list[InputFiles],
+        may_be_fed_back: bool,
     ) -> Verdict:
         """Raises `ResumeError` if it cannot be known whether the write has been made."""
-        note = replace(note, place=(place := _place_of(caller)), keys=place.keys)
+        place = _place_of(caller)
         with self._lock:
             if note.tag in self._verdicts:
                 return self._verdicts[note.tag]
+            note = replace(note, place=place, keys=place.keys, other_files=self._digest_of(others))
             now = self._situation(caller, note, state, reads, may_be_fed_back and not caller.had_raised)
             if found := same_write(_as_copy(note, now, self._is_needed), now):
                 self._come_to(found.note.tag, caller)
@@ -96,10 +119,12 @@ class Ledger:
                 has_lost_steps = any(e.is_ahead and is_same_run(e.note.place, place) for e in now.history)
                 starts_over = note.kind == "plain" or (note.kind == "rewrite" and has_lost_steps)
                 sources = sorted(self.own_tags(reads.tags))[:MOST_SOURCES]
+                content = content_of(note, now)
                 lost = [each.note.tag for each in self._in(note.folder, caller) if each.is_ahead]
                 verdict = Verdict(False, lost, [each.note.tag for each in now.history])
                 self._add(
-                    self._log.new_index(), note := replace(note, starts_over=starts_over, sources=sources)
+                    self._log.new_index(),
+                    note := replace(note, starts_over=starts_over, sources=sources, content=content),
                 )
                 self._callers[note.tag], self._makers[note.tag] = caller, caller.lineage
                 self._answers[note.tag] = self._take_answers(note.folder)
@@ -123,6 +148,13 @@ class Ledger:
 
     def own_tags(self, tags: Iterable[str]) -> set[str]:
         return self._notes.keys() & tags
+
+    def _digest_of(self, inputs: list[InputFiles]) -> str:
+        forms = [
+            (self._notes[each.tag][1].content, each.shape) if each.tag in self._notes else each.digest
+            for each in inputs
+        ]
+        return digest_of(forms) if forms else ""
 
     def _situation(
         self, caller: Caller, note: WriteNote, state: FolderState, reads: Reads, may_be_fed_back: bool

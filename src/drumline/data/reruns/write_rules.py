@@ -45,7 +45,8 @@ class WriteNote(Struct, frozen=True, tag="write 2"):
     readings: list[Reading]
     interval: Interval
     rows: str  # A digest of its rows from memory, in any order, or "".
-    other_files: str  # A digest of the list of its input files, apart from its own folder's, or "".
+    # A digest of its input files, apart from its own folder's, or "". The job's own count by their `content`.
+    other_files: str
     inputs: tuple[str, str]  # Its `input_digests`.
     order: str  # A digest of its rows from memory in their order, and of its refs.
     has_functions: bool
@@ -53,6 +54,7 @@ class WriteNote(Struct, frozen=True, tag="write 2"):
     is_programs: bool  # No worker made it.
     keys: tuple[str, ...] = ()  # As in its place, for `once`.
     sources: list[str] = []  # The tags of the job's writes whose files it reads.
+    content: str = ""  # The tag of the first write that gave these rows. A scratch folder is made again.
     starts_over: bool = False  # Once it is made, the folder's earlier receipts no longer count.
     finished: bool = False
     uses: bytes = b""  # What its functions used, once it has finished.
@@ -106,7 +108,7 @@ def same_write(new: WriteNote, now: Situation) -> Earlier | None:
             f"write_parquet: this job has made the same write over its own input in {new.folder} before, and "
             f"after a lost machine the two could not be told apart. Nothing was written. {_GIVE_KEYS}"
         )
-    doubts = [each for each in ahead if each.note.kind == "rewrite" or _has_same_new_rows(each.note, new)]
+    doubts = [e for e in ahead if e in alike or e.note.kind == "rewrite" or _has_same_new_rows(e.note, new)]
     if doubts := [each for each in doubts if not is_same_run(each.note.place, new.place)]:
         _check_skipped(new, now, doubts)
     return None
@@ -118,12 +120,27 @@ _GIVE_KEYS = (
 )
 
 
+def content_of(new: WriteNote, now: Situation) -> str:
+    """For a write that is to be made. It has an earlier one's rows if only their files have gone."""
+    for each in now.history:
+        old = each.note
+        if each.is_ahead and new.kind == "plain" and _is_equal(old, new) and old.order == new.order:
+            if old.place.round == new.place.round and now.are_functions_same(each):
+                return old.content
+    return new.tag
+
+
 def is_same_run(one: Place, other: Place) -> bool:
     return bool(one.step and other.step and one.step.run == other.step.run)
 
 
 def _same_rewrite(new: WriteNote, now: Situation, alike: list[Earlier]) -> Earlier | None:
-    equal = (each for each in alike if _is_equal(each.note, new) or _has_only_moved_in_time(each.note, new))
+    def is_repeat(old: WriteNote) -> bool:
+        """The write that began a table comes back as an append, if the program asks whether it exists."""
+        has_begun_it = old.kind == "plain" and _has_same_new_rows(old, new)
+        return has_begun_it or _is_equal(old, new) or _has_only_moved_in_time(old, new)
+
+    equal = (each for each in alike if is_repeat(each.note))
     found = next((each for each in equal if now.is_on_course(each) or now.are_functions_same(each)), None)
     return found or next((each for each in alike if _stands(each, new, now)), None)
 
@@ -173,11 +190,11 @@ def _check_skipped(new: WriteNote, now: Situation, doubts: list[Earlier]) -> Non
 
 
 def _is_same_call(old: WriteNote, new: WriteNote) -> bool:
-    """The write that began a table comes back as one that appends, if the program asks whether it exists."""
+    """A rewrite's query may depend on what the table holds, so it is also known by its place."""
     if old.place.step != new.place.step:
         return False
-    has_begun_it = old.kind == "plain" and new.kind == "rewrite" and old.place.lines == new.place.lines
-    return old.query == new.query or (has_begun_it and (bool(new.place.step) or _has_same_new_rows(old, new)))
+    is_here = old.place.lines == new.place.lines if new.place.step else old.place == new.place
+    return old.query == new.query or (new.kind == "rewrite" and old.kind != "compaction" and is_here)
 
 
 def _has_same_new_rows(old: WriteNote, new: WriteNote) -> bool:

@@ -1,14 +1,17 @@
 """`write_parquet` as a program calls it: it is made, unless its receipt shows that it has been."""
 
 import contextlib
+import os
 import secrets
-from collections.abc import Iterator, Mapping
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 from drumline.data import publish
 from drumline.data.io.files import FileSource
 from drumline.data.io.memory import FrameSource
-from drumline.data.io.written_names import tag_in
+from drumline.data.io.storage import File
+from drumline.data.io.written_names import is_part, tag_in
 from drumline.data.logical.fingerprint import plan_form, settings_of, source_form
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.pinning import Pinned, pin
@@ -26,13 +29,14 @@ from drumline.data.reruns.description import (
     input_digests,
     nodes_of,
 )
-from drumline.data.reruns.ledger import FolderState, Ledger, ask, ledger_of
+from drumline.data.reruns.ledger import FolderState, InputFiles, Ledger, ask, ledger_of
 from drumline.data.reruns.listings import FixedFiles
 from drumline.data.reruns.queries import queries_of, with_fixed_files
 from drumline.data.reruns.write_rules import Kind, Place, WriteNote
 from drumline.errors import Error, InputError
 from drumline.runtime.context import in_worker
 from drumline.runtime.reruns.job_log import JobLog, job_log_of
+from drumline.runtime.reruns.opened_folders import is_unopened
 from drumline.runtime.session import Session
 
 
@@ -62,7 +66,9 @@ def write_once(
     is_input_old = min(own_ns, default=0) < note.interval.start * 1e9
     state = FolderState(folder.receipts, folder.whole_writes(), folder.has_rows(), is_input_old)
     # Without `overwrite` the folder had no rows to read.
-    verdict = ask(session, Ledger.begin, caller, note, state, reads_of(files), overwrite)
+    may_be_fed_back = overwrite and not is_unopened(note.folder)
+    others = _by_write(file for file in files if not folder.replaces(file.path))
+    verdict = ask(session, Ledger.begin, caller, note, state, reads_of(files), others, may_be_fed_back)
     if verdict.is_made:
         return None
     own_tags = publish.OwnTags([*verdict.lost_tags, *old_writes.tags_of(log)], verdict.own_tags)
@@ -86,9 +92,8 @@ def _pinned(log: JobLog, plan: Plan, folder: Folder) -> Pinned:
 def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller) -> WriteNote:
     plan, nodes = pinned.plan, nodes_of([pinned.plan])
     files = [file for _, files in listings_of(pinned) for file in files]
-    others = [file[:3] for file in files if not folder.replaces(file.path)]
     kind: Kind = "plain"
-    if len(others) < len(files):
+    if any(folder.replaces(file.path) for file in files):
         only_moves_rows = all(isinstance(n, Scan | Repartition | Sort | Unique | Materialized) for n in nodes)
         kind = "compaction" if only_moves_rows else "rewrite"
     origins = [node.result.query.pinned.plan for node in nodes if isinstance(node, Materialized)]
@@ -103,13 +108,27 @@ def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller) -> WriteN
         described.readings,
         described.interval,
         rows=digest_of([(each.schema, each.unordered_digest()) for each in frames]) if frames else "",
-        other_files=digest_of(others) if others else "",
+        other_files="",  # The ledger knows which writes left them.
         inputs=input_digests([plan]),
         order=digest_of([[each.pin() for each in frames], described.unstable]),
         has_functions=have_functions([plan, *origins] if kind == "rewrite" else [plan]),
         replaces_rows=folder.has_rows(),
         is_programs=not caller.lineage,
     )
+
+
+def _by_write(files: Iterable[File]) -> list[InputFiles]:
+    groups: dict[str, list[File]] = defaultdict(list)
+    for file in files:
+        groups[tag_in(file.path) if is_part(file.path) else ""].append(file)
+    return [
+        InputFiles(
+            tag,
+            digest_of([(os.path.dirname(file.path), file.size) for file in own]) if tag else "",
+            digest_of([file[:3] for file in own]),
+        )
+        for tag, own in groups.items()
+    ]
 
 
 def _settings(node: Plan) -> object:
