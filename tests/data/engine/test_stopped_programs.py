@@ -100,10 +100,9 @@ seen["after"] = values("metrics"), values("history")
         [1, 2],
     ),
 }
-# More than the default are for a search, which takes minutes.
-STOPS = ["1a 2b", "1b 2a"] + ["1a", "1b", "2a", "2b", "3a", "1b 3a"] * bool(
-    os.environ.get("DRUMLINE_ALL_STOPS")
-)
+STOPS = ["1a 2b", "1b 2a"]
+if os.environ.get("DRUMLINE_ALL_STOPS"):  # For a search, which takes minutes.
+    STOPS += ["1a", "1b", "2a", "2b", "3a", "1b 3a"]
 
 
 def run(cluster, folder, program, way, stops):

@@ -122,10 +122,8 @@ class Ledger:
                 content = content_of(note, now)
                 lost = [each.note.tag for each in self._in(note.folder, caller) if each.is_ahead]
                 verdict = Verdict(False, lost, [each.note.tag for each in now.history])
-                self._add(
-                    self._log.new_index(),
-                    note := replace(note, starts_over=starts_over, sources=sources, content=content),
-                )
+                note = replace(note, starts_over=starts_over, sources=sources, content=content)
+                self._add(self._log.new_index(), note)
                 self._callers[note.tag], self._makers[note.tag] = caller, caller.lineage
                 self._answers[note.tag] = self._take_answers(note.folder)
             self._verdicts[note.tag] = verdict

@@ -124,9 +124,9 @@ def content_of(new: WriteNote, now: Situation) -> str:
     """For a write that is to be made. It has an earlier one's rows if only their files have gone."""
     for each in now.history:
         old = each.note
-        if each.is_ahead and new.kind == "plain" and _is_equal(old, new) and old.order == new.order:
-            if old.place.round == new.place.round and now.are_functions_same(each):
-                return old.content
+        is_equal = _is_equal(old, new) and (old.order, old.place.round) == (new.order, new.place.round)
+        if each.is_ahead and new.kind == "plain" and is_equal and now.are_functions_same(each):
+            return old.content
     return new.tag
 
 
