@@ -9,7 +9,14 @@ import polars as pl
 from drumline.data.logical.pinning import Pinned
 from drumline.data.logical.plan import Plan
 from drumline.data.reruns.callers import current_caller, listings_of, reads_of
-from drumline.data.reruns.description import describe, digest_of, fixed_sources, nodes_of, request_form
+from drumline.data.reruns.description import (
+    describe,
+    digest_of,
+    fixed_sources,
+    have_functions,
+    nodes_of,
+    request_form,
+)
 from drumline.data.reruns.ledger import LARGEST_ANSWER_BYTES, Ledger, ask
 from drumline.runtime.context import in_worker
 from drumline.runtime.reruns.job_log import job_log_of
@@ -22,14 +29,15 @@ def answer(session: Session, pinned: Pinned, action: object, run: Callable[[], T
     """`action` tells the queries of one plan apart. A result other than a number or a frame is not kept."""
     if not in_worker() and not job_log_of(session).is_kept:
         return run()
-    reads = reads_of(file for _, files in listings_of(pinned) for file in files)
+    reads = reads_of([files for _, files in listings_of(pinned)])
     if not reads.folders:
         return run()
     described = describe(request_form(pinned.plan))
     # Exact times are readings of the clock. Round ones, such as dates, tell queries apart.
     dates = [each.text for each in described.readings if each.seconds % 60 == 0]
     caller, question = current_caller(), digest_of([action, described.digest, dates])
-    if (kept := ask(session, Ledger.recorded_answer, caller, question, reads)) is not None:
+    has_functions = have_functions([pinned.plan])
+    if (kept := ask(session, Ledger.recorded_answer, caller, question, reads, has_functions)) is not None:
         result: T = pickle.loads(kept)
     else:
         kept = _pickled(result := run())
@@ -39,7 +47,7 @@ def answer(session: Session, pinned: Pinned, action: object, run: Callable[[], T
 
 def check_read(session: Session, plans: Iterable[Plan]) -> None:
     """For a run's input, whose files are fixed."""
-    files = (file for source in fixed_sources(nodes_of(plans)) for file in source.files())
+    files = [source.files() for source in fixed_sources(nodes_of(plans))]
     ask(session, Ledger.check_read, current_caller(), reads_of(files))
 
 

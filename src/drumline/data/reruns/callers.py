@@ -4,14 +4,18 @@ import os
 import pickle
 import sys
 import traceback
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
+
+import msgspec
+import xxhash
 
 from drumline.data.io.files import FileSource
 from drumline.data.io.listing import decode_pins
 from drumline.data.io.s3_client import SCHEME
 from drumline.data.io.storage import File
-from drumline.data.io.written_names import tag_in
+from drumline.data.io.written_names import is_part, tag_in
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.pinning import Pinned
 from drumline.data.reruns.description import digest_of, nodes_of
@@ -48,9 +52,21 @@ class Caller(NamedTuple):
         return any(theirs.get(key, number) != number for key, number in self.lineage)
 
 
+class InputFiles(NamedTuple):
+    """Those of one source that one write has left, or that Drumline did not write."""
+
+    tag: str
+    shape: str  # A digest of their folders and sizes.
+    digest: str  # Of their paths, sizes and times.
+
+
 class Reads(NamedTuple):
     folders: set[str]  # Without links.
-    tags: set[str]  # Of the writes that left the files.
+    inputs: list[InputFiles]
+
+    @property
+    def tags(self) -> set[str]:
+        return {each.tag for each in self.inputs}
 
 
 def current_caller() -> Caller:
@@ -79,8 +95,29 @@ def listings_of(pinned: Pinned) -> Listings:
     return [(source, decode_pins(pin)) for source, pin in pins if isinstance(source, FileSource)]
 
 
-def reads_of(files: Iterable[File]) -> Reads:
-    paths = [file.path for file in files if file.path.endswith(".parquet")]
-    folders = set(map(os.path.dirname, paths))
+def reads_of(sources: Sequence[list[File]]) -> Reads:
+    """It is empty if none of them is a Parquet file."""
+    folders = {
+        os.path.dirname(each.path) for files in sources for each in files if each.path.endswith(".parquet")
+    }
     real = {each if each.startswith(SCHEME) else os.path.realpath(each) for each in folders}
-    return Reads(real, set(map(tag_in, paths)))
+    return Reads(real, inputs_of(sources) if real else [])
+
+
+def inputs_of(sources: Iterable[list[File]]) -> list[InputFiles]:
+    groups: dict[tuple[int, str], list[File]] = defaultdict(list)
+    for at, files in enumerate(sources):
+        for file in files:
+            groups[at, tag_in(file.path) if is_part(file.path) else ""].append(file)
+    return [
+        InputFiles(
+            tag,
+            _quick_digest([(os.path.dirname(file.path), file.size) for file in own]) if tag else "",
+            _quick_digest([file[:3] for file in own]),
+        )
+        for (_, tag), own in groups.items()
+    ]
+
+
+def _quick_digest(value: object) -> str:
+    return xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(value))

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from drumline.data.io.receipts import Receipt, is_within
 from drumline.data.reruns import write_inputs
-from drumline.data.reruns.callers import Caller, Reads
+from drumline.data.reruns.callers import Caller, InputFiles, Reads
 from drumline.data.reruns.description import digest_of, is_same_version
 from drumline.data.reruns.write_rules import (
     Earlier,
@@ -38,6 +38,7 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 MOST_ANSWERS = 1000  # The newest are kept, of those whose rows no write has replaced yet.
+MOST_ANSWER_INPUTS = 1000
 MOST_SOURCES = 10_000  # So that a note has room.
 LARGEST_ANSWER_BYTES = 128 << 10
 
@@ -45,6 +46,7 @@ LARGEST_ANSWER_BYTES = 128 << 10
 class Answer(Struct, frozen=True, array_like=True):
     question: str  # A digest.
     place: Place
+    inputs: set[str]
     pickled: bytes | None  # None if it was too large.
 
 
@@ -58,14 +60,6 @@ class FolderState(NamedTuple):
     whole: set[str]  # The tags of those whose files are all there.
     has_rows: bool
     is_input_old: bool  # The write reads files there that are older than its process.
-
-
-class InputFiles(NamedTuple):
-    """Those of one write, or all that Drumline did not write."""
-
-    tag: str
-    shape: str  # A digest of their folders and sizes.
-    digest: str  # Of their paths, sizes and times.
 
 
 class Verdict(NamedTuple):
@@ -106,7 +100,8 @@ class Ledger:
         with self._lock:
             if note.tag in self._verdicts:
                 return self._verdicts[note.tag]
-            note = replace(note, place=place, keys=place.keys, other_files=self._digest_of(others))
+            other_files = digest_of(self._forms_of(others)) if others else ""
+            note = replace(note, place=place, keys=place.keys, other_files=other_files)
             now = self._situation(caller, note, state, reads, may_be_fed_back and not caller.had_raised)
             if found := same_write(_as_copy(note, now, self._is_needed), now):
                 self._come_to(found.note.tag, caller)
@@ -147,12 +142,14 @@ class Ledger:
     def own_tags(self, tags: Iterable[str]) -> set[str]:
         return self._notes.keys() & tags
 
-    def _digest_of(self, inputs: list[InputFiles]) -> str:
-        forms = [
-            (self._notes[each.tag][1].content, each.shape) if each.tag in self._notes else each.digest
-            for each in inputs
-        ]
-        return digest_of(forms) if forms else ""
+    def _forms_of(self, inputs: Iterable[InputFiles]) -> list[str]:
+        """The same for a folder that has been made again with the same rows."""
+        return [self._notes[e.tag][1].content + e.shape if e.tag in self._notes else e.digest for e in inputs]
+
+    def _is_on_course(self, earlier: Earlier, caller: Caller) -> bool:
+        if earlier.note.tag in self._callers:
+            return not caller.had_raised
+        return earlier.note.interval.end > last_end() and not self._log.has_begun_run
 
     def _situation(
         self, caller: Caller, note: WriteNote, state: FolderState, reads: Reads, may_be_fed_back: bool
@@ -163,10 +160,7 @@ class Ledger:
         ]
         newest_foreign = max((at for at, tag in enumerate(tags) if tag not in self._notes), default=0)
 
-        def is_on_course(earlier: Earlier) -> bool:
-            if earlier.note.tag in self._callers:
-                return not caller.had_raised
-            return earlier.note.interval.end > last_end() and not self._log.has_begun_run
+        is_on_course = functools.partial(self._is_on_course, caller=caller)
 
         def are_functions_same(earlier: Earlier) -> bool:
             if not earlier.note.has_functions or not earlier.note.uses:
@@ -222,12 +216,16 @@ class Ledger:
 
     # Reads.
 
-    def recorded_answer(self, caller: Caller, question: str, reads: Reads) -> bytes | None:
+    def recorded_answer(
+        self, caller: Caller, question: str, reads: Reads, has_functions: bool
+    ) -> bytes | None:
         """What the query gave before a write that is ahead replaced its rows. None if it is to be run."""
         place = _place_of(caller)
         with self._lock:
             if not (ahead := self._ahead(reads, caller)):
                 return None
+            gone = {each.note.tag for each in ahead}
+            kept_inputs = set(self._forms_of(each for each in reads.inputs if each.tag not in gone))
             for each in self._writes_ahead(reads, ahead, caller):
                 tag, where = each.note.tag, (question, place.keys, place.step, place.round)
                 found = [
@@ -238,7 +236,8 @@ class Ledger:
                 if len(found) > self._given[key := (caller.lineage, tag, where)]:
                     answer = found[self._given[key]]
                     self._given[key] += 1
-                    if answer.pickled is None:
+                    is_stale = not kept_inputs <= answer.inputs or (has_functions and self._log.has_begun_run)
+                    if answer.pickled is None or (is_stale and not self._is_on_course(each, caller)):
                         raise _read_between(each.note.folder)
                     if not caller.lineage and (answer.place != place or not place.round.is_named):
                         self._must_come_to.add(tag)
@@ -249,7 +248,8 @@ class Ledger:
 
     def record_answer(self, caller: Caller, question: str, reads: Reads, pickled: bytes | None) -> None:
         with self._lock:
-            self._new_answers.append((reads.folders, Answer(question, _place_of(caller), pickled)))
+            inputs = set(self._forms_of(reads.inputs[:MOST_ANSWER_INPUTS]))
+            self._new_answers.append((reads.folders, Answer(question, _place_of(caller), inputs, pickled)))
 
     def check_read(self, caller: Caller, reads: Reads) -> None:
         """Rows that are ahead are the right ones only if the program has skipped their write."""
@@ -300,8 +300,8 @@ class Ledger:
         taken, room = [], MAX_CONTENT_BYTES - MOST_ANSWERS * 300
         for entry in [each for each in self._new_answers if any(is_within(f, folder) for f in each[0])]:
             self._new_answers.remove(entry)
-            room -= len((answer := entry[1]).pickled or b"")
-            taken.append(answer if room >= 0 else replace(answer, pickled=None))
+            room -= len((answer := entry[1]).pickled or b"") + 40 * len(answer.inputs)
+            taken.append(answer if room >= 0 else replace(answer, inputs=set(), pickled=None))
         return taken
 
     def _writes_ahead(self, reads: Reads, writers: list[Earlier], caller: Caller) -> list[Earlier]:
@@ -309,7 +309,8 @@ class Ledger:
         folders = {each.note.folder for each in writers} | (reads.folders & self._tags.keys())
         found = []
         for writes in (self._in(folder, caller) for folder in folders):
-            start = max((e.number for e in writes if e.note.starts_over and not e.is_ahead), default=-1)
+            passed = (e for e in writes if not e.is_ahead and (e.note.starts_over or not caller.lineage))
+            start = max((each.number for each in passed), default=-1)
             found += [each for each in writes if each.is_ahead and each.number > start]
         return sorted(found, key=lambda each: each.number)
 

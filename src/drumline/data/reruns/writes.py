@@ -1,17 +1,14 @@
 """`write_parquet` as a program calls it: it is made, unless its receipt shows that it has been."""
 
 import contextlib
-import os
 import secrets
-from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 from drumline.data import publish
 from drumline.data.io.files import FileSource
 from drumline.data.io.memory import FrameSource
-from drumline.data.io.storage import File
-from drumline.data.io.written_names import is_part, tag_in
+from drumline.data.io.written_names import tag_in
 from drumline.data.logical.fingerprint import plan_form, settings_of, source_form
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.pinning import Pinned, pin
@@ -20,7 +17,7 @@ from drumline.data.operators.partitions import check_keys
 from drumline.data.output_folder import Folder
 from drumline.data.planner.query import run_query
 from drumline.data.reruns import old_writes, write_inputs
-from drumline.data.reruns.callers import Caller, Listings, current_caller, listings_of, reads_of
+from drumline.data.reruns.callers import Caller, Listings, current_caller, inputs_of, listings_of, reads_of
 from drumline.data.reruns.description import (
     describe,
     digest_of,
@@ -29,7 +26,7 @@ from drumline.data.reruns.description import (
     input_digests,
     nodes_of,
 )
-from drumline.data.reruns.ledger import FolderState, InputFiles, Ledger, ask, ledger_of
+from drumline.data.reruns.ledger import FolderState, Ledger, ask, ledger_of
 from drumline.data.reruns.listings import FixedFiles
 from drumline.data.reruns.queries import queries_of, with_fixed_files
 from drumline.data.reruns.write_rules import Kind, Place, WriteNote
@@ -56,19 +53,19 @@ def write_once(
         own = ledger_of(log).own_tags(each.write.tag for each in folder.receipts)
         return _write(session, pin(plan), folder, tag, overwrite, publish.OwnTags((), own))
     pinned = _pinned(log, plan, folder)
-    caller, files = current_caller(), [file for _, files in listings_of(pinned) for file in files]
-    note = _note_of(pinned, folder, tag, caller)
+    caller, sources = current_caller(), [files for _, files in listings_of(pinned)]
+    own_ns = [file.modified_ns for files in sources for file in files if folder.replaces(file.path)]
+    note = _note_of(pinned, folder, tag, caller, reads_folder=bool(own_ns))
     if log.is_kept and old_writes.was_made(log, pinned.plan, folder, note):
         return None
     if note.kind == "rewrite":
         old_writes.check_tasks_rewrite(caller.scope, folder)
-    own_ns = [file.modified_ns for file in files if folder.replaces(file.path)]
     is_input_old = min(own_ns, default=0) < note.interval.start * 1e9
     state = FolderState(folder.receipts, folder.whole_writes(), folder.has_rows(), is_input_old)
     # Without `overwrite` the folder had no rows to read.
     may_be_fed_back = overwrite and not is_unopened(note.folder)
-    others = _by_write(file for file in files if not folder.replaces(file.path))
-    verdict = ask(session, Ledger.begin, caller, note, state, reads_of(files), others, may_be_fed_back)
+    others = inputs_of([file for file in own if not folder.replaces(file.path)] for own in sources)
+    verdict = ask(session, Ledger.begin, caller, note, state, reads_of(sources), others, may_be_fed_back)
     if verdict.is_made:
         return None
     own_tags = publish.OwnTags([*verdict.lost_tags, *old_writes.tags_of(log)], verdict.own_tags)
@@ -89,11 +86,10 @@ def _pinned(log: JobLog, plan: Plan, folder: Folder) -> Pinned:
     return pin(with_fixed_files(plan))
 
 
-def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller) -> WriteNote:
+def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller, reads_folder: bool) -> WriteNote:
     plan, nodes = pinned.plan, nodes_of([pinned.plan])
-    files = [file for _, files in listings_of(pinned) for file in files]
     kind: Kind = "plain"
-    if any(folder.replaces(file.path) for file in files):
+    if reads_folder:
         only_moves_rows = all(isinstance(n, Scan | Repartition | Sort | Unique | Materialized) for n in nodes)
         kind = "compaction" if only_moves_rows else "rewrite"
     origins = [node.result.query.pinned.plan for node in nodes if isinstance(node, Materialized)]
@@ -115,20 +111,6 @@ def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller) -> WriteN
         replaces_rows=folder.has_rows(),
         is_programs=not caller.lineage,
     )
-
-
-def _by_write(files: Iterable[File]) -> list[InputFiles]:
-    groups: dict[str, list[File]] = defaultdict(list)
-    for file in files:
-        groups[tag_in(file.path) if is_part(file.path) else ""].append(file)
-    return [
-        InputFiles(
-            tag,
-            digest_of([(os.path.dirname(file.path), file.size) for file in own]) if tag else "",
-            digest_of([file[:3] for file in own]),
-        )
-        for tag, own in groups.items()
-    ]
 
 
 def _settings(node: Plan) -> object:
