@@ -103,7 +103,9 @@ def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller, reads_fol
         described.digest,
         described.readings,
         described.interval,
-        rows=digest_of([(each.schema, each.unordered_digest()) for each in frames]) if frames else "",
+        rows=digest_of([(each.schema, each.unordered_digest(_is_fresh)) for each in frames])
+        if frames
+        else "",
         other_files="",  # The ledger knows which writes left them.
         inputs=input_digests([plan]),
         order=digest_of([[each.pin() for each in frames], described.unstable]),
@@ -111,6 +113,12 @@ def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller, reads_fol
         replaces_rows=folder.has_rows(),
         is_programs=not caller.lineage,
     )
+
+
+def _is_fresh(value: object) -> bool:
+    """Whether it is a reading of the clock by this process."""
+    found = describe(value)
+    return any(found.interval.start <= each.seconds <= found.interval.end for each in found.readings)
 
 
 def _settings(node: Plan) -> object:

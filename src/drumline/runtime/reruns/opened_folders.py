@@ -10,6 +10,10 @@ import struct
 import threading
 from collections.abc import Iterable
 
+from drumline.runtime.connecting import connect
+from drumline.runtime.reruns.job_log import AnyNote, job_log_of
+from drumline.runtime.reruns.retries import last_end
+
 _IN_OPEN, _IN_Q_OVERFLOW = 0x20, 0x4000
 _EVENT = struct.Struct("iIII")  # The watch, the mask, a cookie, and the length of the name that follows.
 
@@ -48,9 +52,12 @@ class OpenedFolders:
 _watch: OpenedFolders | None = None
 
 
-def watch(folders: Iterable[str]) -> None:
+def watch_written_folders() -> None:
+    """Call it before the program runs, which may read before it connects."""
     global _watch
-    _watch = OpenedFolders(folders)
+    if last_end():
+        with connect() as session:
+            _watch = OpenedFolders({note.folder for _, note in job_log_of(session).notes(AnyNote)})
 
 
 def is_unopened(folder: str) -> bool:

@@ -13,6 +13,7 @@ from drumline.protocol.types import NONCE_VARIABLE
 from drumline.runtime.context import become_program, is_submitted
 from drumline.runtime.on_import import on_import
 from drumline.runtime.reruns.draws import record_draws
+from drumline.runtime.reruns.opened_folders import watch_written_folders
 from drumline.runtime.reruns.retries import digest_included_files, doubts_at_end
 
 
@@ -50,6 +51,7 @@ if __name__ == "__main__":
     del sys.argv[0]
     become_program()
     digest_included_files(Path(sys.argv[0]))
+    watch_written_folders()
     seed_generators()
     record_draws()
     try:
