@@ -146,7 +146,7 @@ BEGIN = "has_died() or rows(1).write_parquet(TABLE)"
         (
             f"{BEGIN}; rows(2 + has_died()).write_parquet(by := HERE / f'by{{has_died()}}')",
             "at == 2 and scale(0, by)",
-            6,
+            2,
         ),
         (BEGIN, "scale(2)", 16),
     ],
