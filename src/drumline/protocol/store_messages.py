@@ -45,6 +45,10 @@ class MissingObjectError(UnreadableError):
     """The store has answered, and lacks the object."""
 
 
+class BadDiskError(UnreadableError):
+    """The store has answered, and its disk has failed the read or hangs."""
+
+
 class OwnNodeError(ConnectionLostError):
     """A store's client cannot open a connection to that store's node. For a worker, that is its own."""
 

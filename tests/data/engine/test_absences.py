@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import os
 import signal
 import time
 
@@ -86,8 +87,20 @@ def held(frame):
 count = 8_000_000
 rows = dl.range(count, 32).map_batches(noise).repartition(32, by="id").map_batches(held)
 assert rows.collect()["id"].sum() == count * (count - 1) // 2
-assert not session.progress.stages[0].redone_tasks
+print("redone", session.progress.stages[0].redone_tasks)
 """
+# For longer than the leader bears silence, and than the node's warden does.
+SPINS_ON_A_SIGNAL = """
+import signal, time
+
+def spin(*_):
+    ends_at = time.monotonic() + 6
+    while time.monotonic() < ends_at:
+        pass
+
+signal.signal(signal.SIGUSR2, spin)
+"""
+WAITING_GANG = "dl.train(lambda gang: (gang.barrier(), wait_for_fault()), workers=2, max_restarts=0)"
 
 
 def held_shuffle(cluster):
@@ -97,30 +110,55 @@ def held_shuffle(cluster):
 
 
 def troubles(cluster):
-    return [
-        event["kind"] for event in cluster.json("events") if event["kind"] in ("node died", "node shunned")
-    ]
+    events = [(event["kind"], event["subject"]) for event in cluster.json("events")]
+    return [each for each in events if each[0] in ("node died", "node shunned")]
+
+
+@contextlib.contextmanager
+def stalled_disk(cluster, node):
+    """While a file is leased, opening it waits."""
+    with contextlib.ExitStack() as files:
+        files.callback(signal.signal, signal.SIGIO, signal.signal(signal.SIGIO, signal.SIG_IGN))
+        leased = 0
+        for path in cluster.disk(node).glob("**/spill/*"):
+            with contextlib.suppress(OSError):
+                file = files.enter_context(path.open("rb"))
+                leased += fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK) == 0
+        assert leased
+        yield
 
 
 def test_a_store_that_is_slow_again_and_again_costs_only_time(make_cluster):
     """The small form of a collapse: its readers gave up, were blamed, and lost their own outputs."""
     cluster = make_cluster(nodes=4, slots=1, memory="16MB")
-    program, before = held_shuffle(cluster), signal.signal(signal.SIGIO, signal.SIG_IGN)
-    with contextlib.ExitStack() as files:
-        files.callback(signal.signal, signal.SIGIO, before)
-        spilled = [files.enter_context(path.open("rb")) for path in cluster.disk("n3").glob("**/spill/*")]
-        for _ in range(2):  # While a file is leased, opening it waits.
-            leased = 0
-            for file in spilled:
-                with contextlib.suppress(OSError):
-                    leased += fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK) == 0
-            assert leased
+    program = held_shuffle(cluster)
+    for _ in range(2):
+        with stalled_disk(cluster, "n3"):
             go(cluster)
             time.sleep(1.5 * SILENT_SOURCE_S)
-            for file in spilled:
-                with contextlib.suppress(OSError):
-                    fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)
-            time.sleep(0.05)
+        time.sleep(0.05)
+    assert "redone 0" in program.wait().stdout
+    assert troubles(cluster) == []
+
+
+def test_a_disk_that_hangs_gets_its_node_shunned_by_name_and_none_of_its_readers(make_cluster):
+    cluster = make_cluster(nodes=4, slots=1, memory="16MB")
+    program, before = held_shuffle(cluster), scans(cluster)
+    with stalled_disk(cluster, "n3"):
+        go(cluster)
+        wait_for(lambda: troubles(cluster), "an event")
+    program.wait()
+    assert troubles(cluster) == [("node shunned", "n3")]
+    assert scans(cluster) - before <= before / 2
+
+
+def test_a_node_whose_loop_computes_for_seconds_stays_alive_with_its_gang(make_cluster):
+    cluster = make_cluster(up=False)
+    cluster.env |= {"PYTHONPATH": str(cluster.write(SPINS_ON_A_SIGNAL, "hook/sitecustomize.py").parent)}
+    program = start(cluster.up(nodes=2, slots=1), WAITING_GANG).wait_for_output("ready")
+    os.kill(cluster.pid("n1"), signal.SIGUSR2)
+    wait_for(lambda: "one turn of the event loop took" in cluster.log("n1"), "the long turn to end")
+    go(cluster)
     program.wait()
     assert troubles(cluster) == []
 
@@ -131,8 +169,8 @@ def test_a_node_that_is_declared_dead_and_returns_has_nothing_made_again(make_cl
     before = scans(cluster)
     cluster.pause("n3")
     go(cluster)
-    wait_for(lambda: "node died" in cluster.log("c0") or troubles(cluster), "its death")
+    wait_for(lambda: troubles(cluster), "its death")
     time.sleep(1)
     cluster.resume("n3")
     program.wait()
-    assert troubles(cluster) == ["node died"] and scans(cluster) == before
+    assert troubles(cluster) == [("node died", "n3")] and scans(cluster) == before

@@ -20,6 +20,7 @@ from drumline.runtime.session import Session
 RETRY_S = 1.0  # How soon a node that did not answer the driver is asked again.
 # A store that refuses a connection has ended, and the controller is about to say so.
 DEATH_NEWS_S, NEWS_POLL_S = 0.25, 0.01
+PORT_POLL_S = 0.2
 
 
 class Absences:
@@ -109,7 +110,7 @@ class Absences:
         try:
             async with asyncio.timeout(RETURN_S):
                 while not await refuses(node.store_address, RETURN_S):
-                    await asyncio.sleep(RETRY_S)
+                    await asyncio.sleep(PORT_POLL_S)
         except TimeoutError:
             self._health.note_stayed_away(time.monotonic())
         del self._waits[node.id]

@@ -266,7 +266,7 @@ class Engine:
             pass  # `_start_executor` learns why it died, and tells the scheduler.
         except UnreadableError as error:
             self._locations.forget_source(error.source)
-            await self.stores.unreadable(error.source, node)
+            await self.stores.read_failed(error, node)
             self.scheduler.failed(executor, None, time.monotonic())
         except ConnectionLostError:  # A node is failing. Wait a little for the controller to report it.
             await asyncio.sleep(RETRY_S)

@@ -15,11 +15,14 @@ from drumline.errors import Error
 from drumline.protocol.node_messages import Echo
 from drumline.protocol.store_messages import (
     SILENT_SOURCE_S,
+    BadDiskError,
     CopyObjects,
     DeleteObjects,
     ListObjects,
     LostSource,
+    MissingObjectError,
     ObjectInfo,
+    UnreadableError,
 )
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.frames import ConnectionLostError, R, Request
@@ -110,14 +113,19 @@ class Stores:
         for nodes in self._session.nodes.keys() - draining, draining:
             await asyncio.gather(*(self._adopt_from(node, group) for node in nodes))
 
-    async def unreadable(self, source: str, reader: str | None = None) -> None:
+    async def read_failed(self, error: UnreadableError, reader: str | None = None) -> None:
+        """What a store has said itself is never its reader's fault, and a missing object is nobody's."""
+        reader = None if isinstance(error, BadDiskError) else reader
+        await self.unreadable(error.source, reader, may_blame=not isinstance(error, MissingObjectError))
+
+    async def unreadable(self, source: str, reader: str | None = None, may_blame: bool = True) -> None:
         """Find out what a failed read means. Returns once the scheduler knows."""
         if (node := self._node_at(source)) is None:
             return
         if node.id not in self._audits:
             self._audits[node.id] = audit = self._session.spawn(self._audit(node), is_awaited=True)
             audit.add_done_callback(lambda _: self._audits.pop(node.id))
-        if await asyncio.shield(self._audits[node.id]):
+        if await asyncio.shield(self._audits[node.id]) and may_blame:
             self._absences.blame(reader, node.id)
         if self.is_in_use(node.id):
             await asyncio.sleep(FIRST_RETRY_S)

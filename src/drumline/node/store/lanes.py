@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
 from drumline.node.store.read_queue import ReadQueue
-from drumline.protocol.store_messages import QUEUED_EVERY_S, UnreadableError
+from drumline.protocol.store_messages import QUEUED_EVERY_S, BadDiskError
 
 K = TypeVar("K")
 T = TypeVar("T")
@@ -132,7 +132,7 @@ class DiskLane(Lane):
 
     def _check(self, looks: list[int]) -> None:
         if min(looks) * LOOK_S > STUCK_S:
-            raise UnreadableError(f"{self._address} has a disk that has not answered for {STUCK_S:.0f} s")
+            raise BadDiskError(f"{self._address} has a disk that has not answered for {STUCK_S:.0f} s")
 
 
 def _waits_for_disk(work: Callable[[], None]) -> bool:

@@ -16,7 +16,7 @@ from drumline import linux
 from drumline.errors import OutOfSpaceError
 from drumline.node.store.budget import Budget, Do, Effect, Extent
 from drumline.node.store.lanes import DiskLane, Lane, Read
-from drumline.protocol.store_messages import FULL_DISK_RETRY_S, FULL_DISK_TIMEOUT_S, Keep, UnreadableError
+from drumline.protocol.store_messages import FULL_DISK_RETRY_S, FULL_DISK_TIMEOUT_S, BadDiskError, Keep
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.retry import attempts_async
 from drumline.storage import spill_files
@@ -117,7 +117,7 @@ class Space:
         except OSError as error:
             if spill_files.is_damage(error):
                 self._loop.call_soon_threadsafe(self._on_damage, extent)
-            raise UnreadableError(f"{self.address} cannot read a spill file: {error}") from None
+            raise BadDiskError(f"{self.address} cannot read a spill file: {error}") from None
 
     def view(self, extent: Extent, offset: int, length: int) -> memoryview:
         """Of a pinned extent, in place if it is in memory. May wait for the disk."""
