@@ -1,8 +1,7 @@
-"""The files that the loop writes, such as the best model so far. A restart does not rewind them."""
+"""The files that the loop writes, such as the best model so far. A checkpoint holds only its logs."""
 
-import fcntl
+import contextlib
 import os
-import signal
 import stat
 import sys
 from collections.abc import Callable, Mapping
@@ -12,15 +11,19 @@ from typing import Any
 
 from xxhash import xxh3_64
 
-from drumline.data.reruns.side_files import MOST_FILES
 from drumline.errors import GangFailedError
 from drumline.runtime.on_import import on_import
 from drumline.runtime.ownership import is_users
+from drumline.runtime.session_calls import call_in_session
+from drumline.training import written_files
+from drumline.training.member.own_logs import OwnLogs, Saved, lost_path
+from drumline.training.messages import Launch
 
 WRITTEN_EARLIER = "drumline.written_earlier"  # An audit event for each file that a checkpoint knew.
 SET_UP_ENDS = "drumline.set_up_ends"  # Another, once the tracked state can be looked at.
 MOST_SETTINGS_BYTES = 2**20  # Of a larger file that set-up reads, only the size is compared.
-MOST_REPEATED_BYTES = 2**26
+MOST_FILES = 256
+_UNKNOWN_DIGEST = -1
 _EVENTS = frozenset({"open", "os.rename", "os.remove"})
 _Version = tuple[int, int, int] | None  # None if there is no such file.
 
@@ -37,21 +40,32 @@ class OwnFiles:
         self.writes = 0
         self._read_in_set_up: set[str] = set()
         self.of_set_up = ""  # One digest of the files that set-up has read, once it is over.
-        self.checks_logs = True  # Not below the loop, where a run that is fully trained may plot its log.
-        # The files that the loop appends to, and whether each has other lines than a run with no restart.
-        self._logs: dict[str, bool] = {}
-        self.cuts_logs = False  # Only one rank may, or each would cut the same lines.
-        self._lost: dict[str, range] = {}  # The bytes that lost steps added to each, until they come again.
-        self._cutting: str | None = None
+        self._written_in_set_up: set[str] = set()
+        self._logs: OwnLogs | None = None  # Only while files are watched.
+        self._noted: set[str] = set()  # What the program has been told of since the last snapshot.
+        self._lost_notes: list[written_files.Note] = []  # Of this rank's lost steps.
+        self._set_aside: set[str] = set()
 
-    def watch(self, halt_for: Callable[[GangFailedError], object]) -> None:
+    def watch(
+        self, launch: Launch, step: Callable[[], int], halt_for: Callable[[GangFailedError], object]
+    ) -> None:
+        self._sender, self._step = (sender := launch.sender), step
+        self._logs = logs = OwnLogs(self._folder, sender)
+        self._is_first = not (sender.generation or launch.resumption)
+        self._is_from_nothing = not launch.resumption
+        if sender.generation and not sender.copy:
+            notes = call_in_session(None, written_files.notes_since, sender.run, step())
+            self._lost_notes = [note for note in notes if note.rank == sender.rank]
+
         def hook(event: str, arguments: tuple[Any, ...]) -> None:
-            if event in _EVENTS and self.is_in_loop and not isinstance(arguments[0], int):
+            if event not in _EVENTS or isinstance(arguments[0], int) or logs.is_at_work:
+                return
+            if self.is_in_loop:
                 try:
-                    self._on_event(event, arguments, sys._getframe().f_back)
+                    self._on_event(logs, event, arguments, sys._getframe().f_back)
                 except GangFailedError as error:
                     halt_for(error)
-            elif event == "open" and not (self.is_in_loop or self.of_set_up or isinstance(arguments[0], int)):
+            elif event == "open" and not self.of_set_up:
                 self._on_set_up_open(os.fsdecode(arguments[0]), arguments[2], sys._getframe().f_back)
 
         sys.addaudithook(hook)
@@ -63,11 +77,19 @@ class OwnFiles:
             size = (_version_of(path) or (0, 0))[1]
             digest.update(f"{_digest_of(path) if size <= MOST_SETTINGS_BYTES else size} ".encode())
         self.of_set_up = digest.hexdigest()
+        if self._logs:
+            for name in self._logs.held_open(self._written_in_set_up):
+                self._add_log(self._logs, name)
+            if self._is_from_nothing:
+                self.restore_logs({}, has_lost_steps=True)
 
     def _on_set_up_open(self, path: str, flags: int, caller: FrameType | None) -> None:
         is_input = flags & os.O_ACCMODE == os.O_RDONLY and not path.startswith(("/proc/", "/sys/", "/dev/"))
         if is_input and len(self._read_in_set_up) < MOST_FILES and _is_named_by_user(path, caller):
             self._read_in_set_up.add(os.path.abspath(path))
+        is_output = flags & os.O_ACCMODE == os.O_WRONLY and len(self._written_in_set_up) < MOST_FILES
+        if is_output and _is_named_by_user(path, caller):
+            self._written_in_set_up.add(self._name_of(path))
 
     def digests(self) -> dict[str, int]:
         """A file is read only once for each time that it is written."""
@@ -77,37 +99,45 @@ class OwnFiles:
                 self._files[name] = version, _digest_of(path)
         return {name: digest for name, (_, digest) in list(self._files.items()) if digest is not None}
 
-    def log_sizes(self) -> dict[str, int | None]:
-        """None for one that has lines twice, or lacks some."""
-        for name in list(self._lost):
-            self._drop_repeat(name)
-        return {
-            name: None if is_spoilt else self._size_of(name) for name, is_spoilt in list(self._logs.items())
-        }
+    def saved_logs(self) -> dict[str, Saved]:
+        """A file that is still open for writing is a log too, in whatever mode it was opened."""
+        self._noted.clear()
+        if not self._logs:
+            return {}
+        for name in self._logs.held_open([*self._files, *self._logs.names]):
+            self._files.pop(name, None)
+            self._logs.names[name] = None
+        return self._logs.capture()
 
-    def restore_logs(self, sizes: Mapping[str, int | None], has_lost_steps: bool) -> None:
-        for name, size in sizes.items():
-            has_changed = has_lost_steps and size != self._size_of(name)
-            self._logs[name] = size is None or has_changed
-            lost = range(0) if size is None or not has_changed else range(size, self._size_of(name))
-            self._lost.pop(name, None)
-            if self.cuts_logs and 0 < len(lost) <= MOST_REPEATED_BYTES:
-                self._lost[name] = lost
-
-    def _drop_repeat(self, name: str) -> None:
-        """Once the repeated steps have added just what the lost ones did, take their copy off again."""
-        if not (lost := self._lost.get(name)) or self._size_of(name) < lost.stop + len(lost):
+    def restore_logs(self, saved: Mapping[str, Saved], has_lost_steps: bool) -> None:
+        """Also takes back what lost steps wrote to files that the checkpoint does not know."""
+        if not self._logs:
             return
-        self._lost.pop(name, None)
-        self._cutting = path = os.path.join(self._folder, name)
-        try:
-            if name in self._logs and _cut_repeat(path, lost):
-                self._logs[name] = False
-        finally:
-            self._cutting = None
+        first = {note.name: note for note in reversed(self._lost_notes)}
+        logs = dict(saved)
+        # A checkpoint in mid-epoch is restored twice, and `restore` forgets the replaced files each time.
+        self._lost_notes = [note for note in first.values() if not note.is_log and note.size is not None]
+        for name in first.keys() - saved.keys() - self._files.keys():
+            path, note = os.path.join(self._folder, name), first[name]
+            if note.is_log:
+                logs[name] = self._logs.begun_later(name, note.size or 0)
+            elif note.size is None:
+                self._move_aside(name, path)
+            else:
+                self._files[name] = _version_of(path), _UNKNOWN_DIGEST
+                self._unchecked.add(name)
+        self._logs.restore(logs, has_lost_steps)
 
-    def _size_of(self, name: str) -> int:
-        return version[1] if (version := _version_of(os.path.join(self._folder, name))) else 0
+    def _move_aside(self, name: str, path: str) -> None:
+        was_in_loop, self.is_in_loop = self.is_in_loop, False
+        with contextlib.suppress(OSError):
+            os.rename(path, lost_path(path))
+            self._set_aside.add(name)
+        self.is_in_loop = was_in_loop
+
+    def leave_loop(self) -> None:
+        if self._logs:
+            self._logs.look_again()
 
     def restore(self, digests: Mapping[str, int]) -> None:
         self._files = {
@@ -117,51 +147,67 @@ class OwnFiles:
         for name in digests:
             sys.audit(WRITTEN_EARLIER, name)
 
-    def _on_event(self, event: str, arguments: tuple[Any, ...], caller: FrameType | None) -> None:
-        if (path := arguments[0]) is self._cutting:
-            return
-        if self._lost:
-            self._drop_repeat(self._name_of(path))
+    def _on_event(
+        self, logs: OwnLogs, event: str, arguments: tuple[Any, ...], caller: FrameType | None
+    ) -> None:
+        logs.cut_repeat(name := self._name_of(path := arguments[0]))
         if event == "os.rename":
-            self._check(path)
-            self._forget(path)
+            self._before_read(logs, path)
+            self._forget(name)
             self._on_write(arguments[1], caller)
         elif event == "os.remove":
-            self._forget(path)
+            self._forget(name)
         elif (flags := arguments[2]) & os.O_APPEND:  # That makes it a log.
-            is_spoilt = self._logs.get(name := self._name_of(path), False)
-            self._forget(path)
-            if len(self._logs) < MOST_FILES and (is_spoilt or _is_named_by_user(os.fsdecode(path), caller)):
-                self._logs[name] = is_spoilt
+            if flags & os.O_ACCMODE == os.O_RDWR:
+                self._before_read(logs, path)
+            if name in logs.names or _is_named_by_user(os.fsdecode(path), caller):
+                self._add_log(logs, name)
         else:
             if flags & os.O_ACCMODE != os.O_WRONLY and not flags & os.O_TRUNC:
-                self._check(path)
-                self._check_log(path)
+                self._before_read(logs, path)
             if flags & os.O_ACCMODE != os.O_RDONLY:
                 self._on_write(path, caller)
 
-    def _on_write(self, path: Any, caller: FrameType | None) -> None:
-        self._forget(path)
-        if _is_named_by_user(os.fsdecode(path), caller):
-            self._files[self._name_of(path)], self.writes = (None, None), self.writes + 1
-            if len(self._files) > MOST_FILES:
-                self._forget(os.path.join(self._folder, next(iter(self._files))))
+    def _before_read(self, logs: OwnLogs, path: Any) -> None:
+        self._check(path)
+        if not self._is_first:
+            logs.before_read(self._name_of(path))
 
-    def _forget(self, path: Any) -> None:
-        self._unchecked.discard(name := self._name_of(path))
+    def _add_log(self, logs: OwnLogs, name: str) -> None:
+        self._unchecked.discard(name)
         self._files.pop(name, None)
-        self._logs.pop(name, None)
+        if name not in logs.names and len(logs.names) < MOST_FILES:
+            self._note(name, is_log=True)
+            logs.names[name] = None
 
-    def _check_log(self, path: Any) -> None:
-        if not (self._logs and self._logs.get(name := self._name_of(path))):
-            return
-        problem = (
-            f"the training function reads back {name}, to which its loop appends, but since a restart that "
-            "file has the lines of lost steps too, or lacks some. Keep what you read in a variable"
-        )
-        if self.checks_logs:
-            raise GangFailedError(f"{problem}. To go on regardless, resume with deterministic=False")
-        print(f"drumline: {problem}", file=sys.stderr)
+    def _on_write(self, path: Any, caller: FrameType | None) -> None:
+        is_known = (name := self._name_of(path)) in self._files
+        self._forget(name)
+        if _is_named_by_user(os.fsdecode(path), caller):
+            if not is_known:
+                self._note(name, is_log=False)
+            self._files[name], self.writes = (None, None), self.writes + 1
+            if len(self._files) > MOST_FILES:
+                self._forget(next(iter(self._files)))
+        if name in self._set_aside:  # The repeated step writes it again.
+            self._set_aside.discard(name)
+            with contextlib.suppress(OSError):
+                os.remove(lost_path(os.path.join(self._folder, name)))
+
+    def _note(self, name: str, is_log: bool) -> None:
+        """Before the write, since this process may not live to tell of it."""
+        if name not in self._noted and len(self._noted) < MOST_FILES and not self._sender.copy:
+            self._noted.add(name)
+            size = version[1] if (version := _version_of(path := os.path.join(self._folder, name))) else None
+            if version or not os.path.lexists(path):
+                note = written_files.Note(name, self._sender.rank, self._step(), size, is_log)
+                call_in_session(None, written_files.add_note, self._sender.run, note)
+
+    def _forget(self, name: str) -> None:
+        self._unchecked.discard(name)
+        self._files.pop(name, None)
+        if self._logs:
+            self._logs.forget(name)
 
     def _check(self, path: Any) -> None:
         if not self._unchecked or (name := self._name_of(path)) not in self._unchecked:
@@ -193,22 +239,6 @@ class OwnFiles:
             return open_writer(file)
 
         torch.serialization._open_zipfile_writer = watched
-
-
-def _cut_repeat(path: str, lost: range) -> bool:
-    """Cut off the file's end if that is a second copy of those bytes. Returns whether it did."""
-    try:
-        with open(path, "r+b") as file:
-            # A lease is granted only if nothing else has the file open, and makes others wait to open it.
-            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # The usual signal would end this process.
-            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-            file.seek(lost.start)
-            if file.read(len(lost)) != file.read(len(lost) + 1):
-                return False
-            file.truncate(lost.stop)
-    except OSError:
-        return False
-    return True
 
 
 def _is_named_by_user(path: str, frame: FrameType | None) -> bool:

@@ -1,0 +1,219 @@
+"""The files to which the loop appends. If it reads one back, that has the lines of a run with no restart.
+
+Others may append to a log too, so a restart leaves it alone until it is read.
+"""
+
+import contextlib
+import fcntl
+import gc
+import io
+import os
+import signal
+import threading
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from typing import Any, TypeVar
+from weakref import WeakSet
+
+from drumline.errors import GangFailedError
+from drumline.runtime.session_calls import call_in_session
+from drumline.training import written_files
+from drumline.training.messages import Sender
+from drumline.training.written_files import Splice
+
+T = TypeVar("T")
+Saved = bytes | int | None  # As in a `Splice`.
+
+MOST_SAVED_BYTES = 4 << 20  # Of all of a rank's logs.
+MOST_REPEATED_BYTES = 64 << 20
+
+
+class OwnLogs:
+    def __init__(self, folder: str, sender: Sender) -> None:
+        self._folder, self._sender = folder, sender
+        self.names: dict[str, None] = {}
+        self._spliced: dict[str, Splice] = {}  # This rank's, until the program says that the file is right.
+        self._all_spliced: set[str] | None = None  # Any rank's, as of the first read in this part of the run.
+        self._streams: WeakSet[io.IOBase] = WeakSet()
+        self._searched: set[tuple[int, str]] = set()
+        self._own_work = threading.local()
+
+    @property
+    def is_at_work(self) -> bool:
+        """Whether this thread is opening files for this class."""
+        return getattr(self._own_work, "depth", 0) > 0
+
+    def held_open(self, names: Iterable[str]) -> list[str]:
+        """Those that this process has open for writing, with their buffers flushed."""
+        by_path = {os.path.realpath(self._path(name)): name for name in names}
+        found = {(fd, path) for fd, path in _written_descriptors() if path in by_path} if by_path else set()
+        known = {each.fileno() for each in self._open_streams()}
+        # Only the collector can say which object has a descriptor. That is slow, so it is asked once.
+        if new := {fd for fd, _ in found - self._searched} - known:
+            kinds = io.TextIOWrapper, io.BufferedWriter
+            for each in (each for each in gc.get_objects() if type(each) in kinds):
+                with contextlib.suppress(ValueError):  # It is closed, or has no descriptor.
+                    self._streams.update([each] if each.fileno() in new else [])
+        self._searched = found
+        for each in self._open_streams():
+            with contextlib.suppress(ValueError, OSError):  # Its owner meets the error again.
+                each.flush()
+        return [by_path[path] for _, path in found]
+
+    def _open_streams(self) -> Iterator[Any]:
+        for each in list(self._streams):
+            with contextlib.suppress(ValueError):  # It has been detached.
+                yield from () if each.closed else [each]
+
+    def capture(self) -> dict[str, Saved]:
+        saved, room = {}, 0 if self._sender.copy else MOST_SAVED_BYTES  # A copy lags behind its twin's lines.
+        for name in list(self.names):
+            self.cut_repeat(name)
+            saved[name] = now = self._contents(name, room)
+            room -= len(now) if isinstance(now, bytes) else 0
+        return saved
+
+    def _contents(self, name: str, most_bytes: int) -> Saved:
+        with self._locked(name, "rb") if name in self._spliced else contextlib.nullcontext():
+            before, offset = (name in self._spliced and self._splice_of(name)) or Splice(b"", 0)
+            added = self._size_of(name) - offset
+            if before is None or added < 0:
+                return None
+            if isinstance(before, int):
+                return before + added if before == offset else None
+            if len(before) + added > most_bytes:
+                return len(before) + added if len(before) == offset else None
+            return before + self._read(name, offset, added)
+
+    def begun_later(self, name: str, size: int) -> Saved:
+        """What a log had when lost steps first wrote to it."""
+        if size > self._size_of(name):
+            return None
+        return self._read(name, 0, size) if size <= MOST_SAVED_BYTES else size
+
+    def restore(self, saved: Mapping[str, Saved], has_lost_steps: bool) -> None:
+        self.names |= dict.fromkeys(saved)
+        self.held_open(saved)
+        paths = {name: self._path(name) for name in saved}
+        pipes = {name for name, path in paths.items() if os.path.exists(path) and not os.path.isfile(path)}
+        splices = {name: Splice(saved[name], self._size_of(name)) for name in saved.keys() - pipes}
+        self._spliced |= {
+            name: each for name, each in splices.items() if has_lost_steps or each.saved is None
+        }
+        if self._spliced:
+            self._ask(written_files.add_splices, self._sender.rank, self._spliced)
+        self.look_again()
+
+    def look_again(self) -> None:
+        self._all_spliced = None
+
+    def forget(self, name: str) -> None:
+        """It is begun anew, or removed."""
+        self.names.pop(name, None)
+        if name in self._spliced or name in (self._all_spliced or ()):
+            self._settle(name)
+
+    def before_read(self, name: str) -> None:
+        if self._all_spliced is None:
+            self._all_spliced = self._ask(written_files.names_to_splice)
+        if name in self._all_spliced or name in self._spliced:
+            with self._locked(name, "a+b") as file:
+                if splice := self._splice_of(name):
+                    self._put_right(name, file, splice)
+            self._all_spliced.discard(name)
+
+    def _put_right(self, name: str, file: Any, splice: Splice) -> None:
+        self.held_open([name])
+        saved, offset = splice
+        if saved is None or (isinstance(saved, int) and saved != offset) or file is None:
+            raise GangFailedError(
+                f"the training function reads back {name}, to which its loop appends, but since a restart "
+                "that file has the lines of lost steps too, or lacks some. A log is put right only if it has "
+                f"under {MOST_SAVED_BYTES >> 20} MiB and one rank writes it. Keep what you read in a "
+                "variable. To go on regardless, resume with deterministic=False"
+            )
+        if isinstance(saved, bytes) and (displaced := self._read(name, 0, offset)) != saved:
+            with open(lost_path(self._path(name)), "ab") as kept:  # Some may be another program's lines.
+                kept.write(displaced[len(saved) :] if displaced.startswith(saved) else displaced)
+            added = self._read(name, offset, -1)
+            file.truncate(0)
+            file.write(saved + added)
+            file.flush()
+            for fd, path in _written_descriptors():
+                if path == os.path.realpath(self._path(name)):
+                    os.lseek(fd, 0, os.SEEK_END)
+        self._settle(name)
+
+    def cut_repeat(self, name: str) -> None:
+        """Once the repeated steps have added just what the lost ones did, take their copy off again."""
+        if not (splice := self._spliced.get(name)) or splice.saved is None:
+            return
+        start = splice.saved if isinstance(splice.saved, int) else len(splice.saved)
+        lost = splice.offset - start
+        if not (0 < lost <= MOST_REPEATED_BYTES and self._size_of(name) == splice.offset + lost):
+            return
+        with self._working(), contextlib.suppress(OSError), open(self._path(name), "r+b") as file:
+            # A lease is granted only if nothing else has the file open, and makes others wait to open it.
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # The usual signal would end this process.
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            is_intact = isinstance(splice.saved, int) or file.read(start) == splice.saved
+            file.seek(start)
+            if is_intact and file.read(lost) == file.read(lost + 1) and self._splice_of(name) == splice:
+                file.truncate(splice.offset)
+                self._settle(name)
+
+    def _splice_of(self, name: str) -> Splice | None:
+        if (splice := self._ask(written_files.splice_of, name)) is None:
+            self._spliced.pop(name, None)
+        return splice
+
+    def _settle(self, name: str) -> None:
+        self._ask(written_files.drop_splice, name)
+        self._spliced.pop(name, None)
+
+    def _ask(self, function: Callable[..., T], *arguments: object) -> T:
+        return call_in_session(None, function, self._sender.run, self._sender.generation, *arguments)
+
+    @contextlib.contextmanager
+    def _working(self) -> Iterator[None]:
+        self._own_work.depth = getattr(self._own_work, "depth", 0) + 1
+        try:
+            yield
+        finally:
+            self._own_work.depth -= 1
+
+    @contextlib.contextmanager
+    def _locked(self, name: str, mode: str) -> Iterator[Any]:
+        """Keeps other ranks from putting the file right meanwhile. Gives None if it cannot be opened."""
+        with self._working(), contextlib.ExitStack() as stack:
+            file = None
+            with contextlib.suppress(OSError):
+                fcntl.flock(file := stack.enter_context(open(self._path(name), mode)), fcntl.LOCK_EX)
+            yield file
+
+    def _read(self, name: str, start: int, count: int) -> bytes:
+        if count:  # Opening a pipe would wait.
+            with self._working(), contextlib.suppress(OSError), open(self._path(name), "rb") as file:
+                file.seek(start)
+                return file.read(count)
+        return b""
+
+    def _size_of(self, name: str) -> int:
+        return os.path.getsize(path) if os.path.isfile(path := self._path(name)) else 0
+
+    def _path(self, name: str) -> str:
+        return os.path.join(self._folder, name)
+
+
+def lost_path(path: str) -> str:
+    """Where what lost steps wrote to this file is kept."""
+    folder, name = os.path.split(path)
+    return os.path.join(folder, f".{name}.lost")
+
+
+def _written_descriptors() -> list[tuple[int, str]]:
+    found = []
+    for fd in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):
+            if fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_ACCMODE == os.O_WRONLY:
+                found.append((fd, os.readlink(f"/proc/self/fd/{fd}")))
+    return found
