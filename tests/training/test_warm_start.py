@@ -123,7 +123,7 @@ def test_a_grown_table_trains_as_if_it_had_always_had_the_new_codes(kind, is_nes
 
 @pytest.mark.parametrize(
     ("cities", "size", "is_refused"),
-    [("RRO", 3, True), ("OOR", 3, False), ("OOORRP", 3, False), ("RRO", 5, False)],
+    [("RRO", 3, True), ("OOR", 3, False), ("OOORRP", 3, False), ("RRO", 100, True)],
 )
 def test_an_untracked_vocabulary_must_keep_the_codes_of_a_table(connected, cities, size, is_refused):
     def night(cities, **options):
@@ -215,3 +215,22 @@ def test_each_rank_starts_from_its_own_state_or_other_workers_are_refused(connec
     for how in "track_per_rank", "track":
         with pytest.raises(dl.ResumeError, match=r"each of the 2 ranks of run \w+ had its own shard"):
             dl.train(lambda gang, how=how: shards(gang, how), dl.range(200), workers=3, **options)
+
+
+@pytest.mark.parametrize(
+    ("cities", "tracks", "is_refused"),
+    [("RRO", False, True), ("OOOR", False, False), ("OOORRP", False, True), ("OOORRP", True, False)],
+)
+def test_other_codes_in_rows_that_were_written_first_are_noticed(
+    connected, tmp_path, cities, tracks, is_refused
+):
+    def night(cities, **options):
+        rows = dl.from_polars(pl.DataFrame({"city": list(cities)}))
+        (vocabulary := dl.Vocabulary.fit(rows, "city")).transform(rows).write_parquet(tmp_path / cities)
+        state = {"vocabulary": vocabulary} if tracks else {}
+        coded = dl.read_parquet(tmp_path / cities)
+        dl.train(lambda gang: gang.track(table=np.zeros(9), **state), coded, workers=1, **options)
+
+    night("OOR", name="written cities")
+    with pytest.raises(dl.ResumeError, match="codes that 'city' had") if is_refused else nullcontext():
+        night(cities, init_from="written cities")

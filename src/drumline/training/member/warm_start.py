@@ -16,7 +16,7 @@ from drumline.data.api import Scaler, Vocabulary
 from drumline.errors import ResumeError
 from drumline.training.checkpoints.packing import unpack
 from drumline.training.member.carried.arrays import Path, arrays_in
-from drumline.training.member.carried.digests import array_digest, numbers_in
+from drumline.training.member.carried.digests import array_digest
 from drumline.training.member.carried.kinds import PLAIN, kind_of
 from drumline.training.member.in_place import children, has_state_dict, is_array, is_torch, state_of
 from drumline.training.member.tracked_constants import Constants, constants_in
@@ -45,6 +45,7 @@ def initial_states(names: Iterable[str], tracked: Mapping[str, Any], initial: In
         for now, before in _vocabularies(obj, saved[name], {})
         for sizes in _sizes(now, before, f"tracked {name!r}", initial.run)
     }
+    _check_codes(tracked.values(), initial)
     return {name: _fitted(tracked[name], saved[name], growth, {}) for name in names}
 
 
@@ -98,14 +99,16 @@ def check_arrays(name: str, saved: Any, then: Digests, now: Digests, run: str) -
             )
 
 
-def check_codes(name: str, saved: Any, initial: InitialState) -> None:
-    """An array that has a place for each of a column's earlier codes would now get other values' codes."""
-    for column, size in initial.recoded.items():
-        if any(size in each.shape for _, each in numbers_in(saved)):
+def _check_codes(tracked: Iterable[Any], initial: InitialState) -> None:
+    """Any state that was trained on a column's codes may stand for its values, whatever its shape."""
+    checked = {column for obj in tracked for now, _ in _vocabularies(obj, obj, {}) for column in now.values}
+    for column, is_certain in initial.recoded.items():
+        if is_certain or column not in checked:
             raise ResumeError(
-                f"the rows do not keep the codes that {column!r} had in run {initial.run}, so that run's "
-                f"tracked {name!r} would stand for other values. Track the Vocabulary, and fit the next one "
-                "with extends=. Until then, leave out init_from. If the two are unrelated, rename the column"
+                f"the rows {'do' if is_certain else 'may'} not keep the codes that {column!r} had in run "
+                f"{initial.run}, so that run's weights would stand for other values. Track the Vocabulary, "
+                "and fit the next one with extends=. Until then, leave out init_from. If nothing that is "
+                "tracked depends on those codes, rename the column"
             )
 
 
