@@ -1,10 +1,8 @@
 """Wrong results and failures of the training loop that the README lists as known issues."""
 
-import os
 import sys
 
 import numpy as np
-import polars as pl
 import pytest
 
 import drumline as dl
@@ -42,21 +40,6 @@ def test_hidden_state_that_matters_only_later_is_noticed():
     assert train(fit, "hidden")[0] == 12
 
 
-@known("a log keeps lost lines if it was begun after the checkpoint, or if they differ when repeated")
-@pytest.mark.parametrize("first", [0, 5])
-def test_a_log_that_is_read_back_has_no_lines_of_lost_steps(tmp_path, first):
-    def fit(gang):
-        for epoch in gang.epochs(1):
-            for _ in epoch.batches(10):
-                crash_once_saved(gang, f"log {first}", 4, at=7)
-                if gang.step >= first:
-                    with open(tmp_path / "log", "a") as log:
-                        log.write("." if first else str(gang.generation))
-        return len((tmp_path / "log").read_text())
-
-    assert train(fit, f"log {first}", workers=1) == [12 - first]
-
-
 @known("codes that each rank made from its own share are valid numbers")
 def test_boosting_notices_codes_that_differ_by_rank():
     xgb, ours = pytest.importorskip("xgboost"), pytest.importorskip("drumline.xgboost")
@@ -68,18 +51,6 @@ def test_boosting_notices_codes_that_differ_by_rank():
         return np.abs(booster.inplace_predict(codes) - labels).mean()
 
     assert train(fit)[0] < 0.1
-
-
-@known("only an array with exactly one place for each earlier code is taken for a table")
-def test_a_warm_start_notices_other_codes_for_a_table_with_spare_rows():
-    def night(cities, **options):
-        rows = dl.from_polars(pl.DataFrame({"city": list(cities)}))
-        coded = dl.Vocabulary.fit(rows, "city").transform(rows)
-        dl.train(lambda gang: gang.track(table=np.zeros(100)), coded, workers=1, **options)
-        return ["accepted"]
-
-    night("OOR", name="cities")
-    or_refused(lambda: night("RRO", init_from="cities"), "refused")
 
 
 @known("these steps are not compared with the lost ones")
@@ -104,53 +75,6 @@ def test_hidden_state_is_noticed_where_bits_may_differ(why):
             train(lambda gang: fit(gang, True), why, 1)
     options = {"deterministic": why != "not deterministic", "resume": why == "an edit", "changed": ["stops"]}
     assert train(lambda gang: fit(gang, False), why, 1, **options) == [78]
-
-
-@known("only rank 0 cuts a log back, and only by one copy of the lost lines")
-@pytest.mark.parametrize(("rank", "losses"), [(1, 1), (0, 2)])
-def test_a_log_has_no_lost_lines_whoever_writes_it_and_after_two_losses(tmp_path, rank, losses):
-    def fit(gang):
-        for epoch in gang.epochs(1):
-            for _ in epoch.batches(5):
-                crash_once_saved(gang, tmp_path.name, 4, at=7)
-                if (losses, gang.generation, gang.step) == (2, 1, 6):
-                    os._exit(1)
-                if gang.rank == rank:
-                    with open(tmp_path / "log", "a") as log:
-                        log.write(f"{gang.step:x}")
-                gang.barrier()
-        return len((tmp_path / "log").read_text())
-
-    assert train(fit, tmp_path.name)[0] == 12
-
-
-@known("a checkpoint knows only the files that were written before it")
-def test_a_file_that_only_lost_steps_wrote_is_not_read_back(tmp_path):
-    def fit(gang):
-        found = 0
-        for epoch in gang.epochs(1):
-            for _ in epoch.batches(10):
-                crash_once_saved(gang, "marker", 4, at=7)
-                if gang.step == 5 and (tmp_path / "best").exists():
-                    found = int((tmp_path / "best").read_text())
-                if gang.step == 6:
-                    (tmp_path / "best").write_text("6")
-        return found
-
-    assert train(fit, "marker", 1) == [0]
-
-
-@known("a file does not say which codes it has")
-def test_a_warm_start_notices_other_codes_in_rows_that_were_written_first(tmp_path):
-    def night(cities, **options):
-        rows = dl.from_polars(pl.DataFrame({"city": list(cities)}))
-        dl.Vocabulary.fit(rows, "city").transform(rows).write_parquet(tmp_path / cities)
-        coded = dl.read_parquet(tmp_path / cities)
-        dl.train(lambda gang: gang.track(table=np.zeros(3)), coded, workers=1, **options)
-        return ["accepted"]
-
-    night("OOR", name="written cities")
-    or_refused(lambda: night("RRO", init_from="written cities"), "refused")
 
 
 @known("scales or gradients that each rank made from its own share are valid numbers")

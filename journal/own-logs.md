@@ -1,0 +1,32 @@
+# Files that lost steps wrote
+
+## The problem
+
+A loop appends a line to a log in each step or epoch, and code below it reads the log, to plot it or to choose the best epoch. After a restart, the log has the lines of the lost steps too.
+It lacks lines if set-up opened it with `"w"` again, or if the rank is now on another machine. Release 0.5.0 knew only a log's size. It cut off a repeat that was equal byte for byte, and otherwise printed a notice.
+It did not know logs that were held open, or any file that was begun after the checkpoint.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Make the notice an error | It was tried before 0.5.0 and undone. A fully trained run that only plots a log with times in it fails after any restart |
+| Cut the file back at the restart | Other runs of a sweep may append to the same file, and nothing says whose bytes are whose. It also cannot bring lines back |
+| Give readers a corrected view, by replacing `open` | NumPy keeps its own reference to `open`, and the file stays wrong for the program |
+| Judge files by their times | A resume would refuse any file that was made between the two runs |
+| **Save a log's contents, and put the file right only when the loop reads it** | A run that never reads its log changes nothing. One that does gets the lines of a clean run, also on another machine |
+
+## How it works
+
+A checkpoint holds up to 4 MiB of a rank's logs, after their buffers are flushed. At a restore the rank notes the file's size. From then on the right log is the saved contents, followed by what the file has past that size.
+The program keeps these splices, since one rank may read what another writes. Ranks that share a log save it at different moments, so it counts as known only if they agree.
+
+A member tells the program before it first writes a file that its last snapshot did not know. So a restart knows what lost steps began. A new file is renamed, which gives both a marker and a cache
+their state at the checkpoint. We first meant to refuse reading it, but that would have stopped every loop that caches what it computes.
+
+Whatever is taken out of a file is kept beside it, because it may be another program's.
+
+## What stays open
+
+Reads by native code raise no audit event. The notes are in the program's memory, so they go if it is lost with the gang. A copy of a rank lags behind its twin's lines, and so saves only sizes.
+The cost was not timed. It is one call to the program for each new file, and one read of the logs for each snapshot and epoch.
