@@ -389,6 +389,19 @@ def test_a_run_takes_a_functions_column_that_has_only_nulls_in_a_block(value, dt
     assert dl.train(fit, rows, workers=1, shuffle=shuffle).values == [({dtype}, 0.995)]
 
 
+@pytest.mark.xfail(raises=dl.PlanError, reason="only 32 blocks are looked at, and any that are made early")
+def test_a_run_takes_a_column_that_has_a_value_in_one_block_of_thousands():
+    def tip(frame):
+        return frame.with_columns(tip=1.5 if frame["id"][0] == 2998 else None)
+
+    def fit(gang):
+        return {str(batch["tip"].dtype) for epoch in gang.epochs(1) for batch in epoch.batches(50)}
+
+    assert dl.train(fit, dl.range(3000, 3000).map_batches(tip), workers=1, shuffle=False).values == [
+        {"float64"}
+    ]
+
+
 def test_a_run_makes_no_further_pass_for_a_column_that_is_always_null(tmp_path):
     def noted(frame):
         with open(tmp_path / "calls", "a") as calls:
