@@ -330,3 +330,31 @@ def test_a_call_at_the_top_of_an_imported_module_can_use_its_code(shared_cluster
     """
     shared_cluster.write(module, "at_top.py")
     assert shared_cluster.run(f"{top}\nimport at_top", len(top)).stdout == "6 True True\n"
+
+
+@pytest.mark.parametrize(
+    "call", ["dl.train(lambda gang: 1, workers=1)", "dl.range(1).write_parquet('by_import', overwrite=True)"]
+)
+def test_a_worker_does_not_train_or_write_again_by_importing_a_module(shared_cluster, call):
+    shared_cluster.write(f"import drumline as dl\n{call}\ndef one(): return 1", "acts.py")
+    result = shared_cluster.run(
+        "import drumline as dl, acts\ndl.get(dl.remote(acts.one).remote())", check=False
+    )
+    assert "each worker that imports it would do that again" in result.stderr
+
+
+def test_a_job_of_release_0_5_keeps_the_digests_of_its_settings(shared_cluster):
+    program = """
+    import os, drumline as dl, old_settings as m
+    from drumline.data.reruns.description import digest_of
+    os.environ["DRUMLINE_JOB_NONCE"] = "1"
+    m.RATE, m.OPTIONS["shift"], m.SIZES.width, m.Defaults.depth = 2, 5, 3, 4
+    m.WORDS.extend("abc")
+    print(digest_of(m.total))
+    """
+    module = """
+    class Defaults: depth = 0
+    RATE, OPTIONS, WORDS, SIZES, FIXED = 1, {"shift": 0, "other": [1]}, [], Defaults(), 7
+    def total(): return RATE + OPTIONS["shift"] + len(WORDS) + SIZES.width + Defaults.depth + FIXED
+    """
+    assert run(shared_cluster, program, old_settings=module) == ["a77cee18c99df04840f21bd2a7549b3f"]

@@ -3,13 +3,18 @@
 import datetime as dt
 import os
 import time
+from collections.abc import Iterator
+from itertools import chain
 from types import FunctionType
 from typing import Any
 
+from drumline.errors import PicklingError
 from drumline.linux import stat_of
 from drumline.runtime.code_names import READS_ATTRIBUTE, READS_GLOBAL, names_used
-from drumline.runtime.ownership import is_installed_name
-from drumline.runtime.variables.api import Variable
+from drumline.runtime.context import job_release
+from drumline.runtime.ownership import is_installed_name, is_users
+from drumline.runtime.serialization import dumps
+from drumline.runtime.variables.api import Variable, value_at_import
 
 
 def named_by(function: FunctionType, variables: list[Variable], changed: list[Variable]) -> dict[str, Any]:
@@ -19,6 +24,13 @@ def named_by(function: FunctionType, variables: list[Variable], changed: list[Va
     code, own = function.__code__, function.__globals__.get("__name__")
     names = set(names_used(code, READS_GLOBAL))
     attributes = set(names_used(code, (*READS_ATTRIBUTE, "IMPORT_FROM")))
+    if job_release() == 5:
+        parts = (
+            _changed_parts(".".join((each.module, *each.path)), value_at_import(each), each.value)
+            for each in changed
+            if each.path[0] in attributes or (each.module == own and each.path[0] in names)
+        )
+        return dict(sorted(chain.from_iterable(parts)))
     found = [
         each
         for each in variables
@@ -28,6 +40,25 @@ def named_by(function: FunctionType, variables: list[Variable], changed: list[Va
     if changed and not all(map(is_installed_name, names_used(code, ("IMPORT_NAME",)))):
         found += changed
     return dict(sorted({".".join((each.module, *each.path)): each.value for each in found}.items()))
+
+
+def _changed_parts(name: str, old: Any, new: Any) -> Iterator[tuple[str, Any]]:
+    """Release 0.5.0 counted only a dict's or an object's changed entries, as its jobs' notes still do."""
+    is_object = type(old) is type(new) and hasattr(new, "__dict__") and is_users(type(new).__module__)
+    before, now = (vars(old), vars(new)) if is_object else (old, new)
+    if not (isinstance(before, dict) and isinstance(now, dict) and list(now)[: len(before)] == list(before)):
+        yield name, new
+        return
+    for key, value in now.items():
+        if key not in before or not _is_same(before[key], value):
+            yield from _changed_parts(f"{name}.{key}", before.get(key), value)
+
+
+def _is_same(old: Any, new: Any) -> bool:
+    try:
+        return dumps(old, "") == dumps(new, "")
+    except PicklingError:  # A connection or the like, which did not count.
+        return True
 
 
 def without_clock_readings(values: dict[str, Any]) -> dict[str, Any]:

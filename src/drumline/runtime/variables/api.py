@@ -4,7 +4,9 @@ import contextlib
 from collections.abc import Iterator
 from contextvars import ContextVar
 from types import FunctionType, ModuleType
+from typing import Any
 
+from drumline.errors import Error
 from drumline.runtime.context import in_worker
 from drumline.runtime.variables.capturing import capturer
 from drumline.runtime.variables.copies import Copy, Sheet
@@ -14,7 +16,16 @@ from drumline.runtime.variables.own import is_generator
 from drumline.runtime.variables.pickling import Variable
 from drumline.runtime.variables.watch import Look
 
-__all__ = ["Copy", "Variable", "capture", "data_variables", "dumps_function", "using"]
+__all__ = [
+    "Copy",
+    "Variable",
+    "capture",
+    "data_variables",
+    "dumps_function",
+    "refuse_in_a_workers_import",
+    "using",
+    "value_at_import",
+]
 
 _chosen: ContextVar[Copy | None] = ContextVar("variables", default=None)
 
@@ -34,6 +45,24 @@ def using(copy: Copy) -> Iterator[None]:
         yield
     finally:
         _chosen.reset(token)
+
+
+def refuse_in_a_workers_import(what: str) -> None:
+    if follower.is_importing:
+        raise Error(
+            f"a module calls {what} at its top, so each worker that imports it would do that again. "
+            "Put the call in a function, and let the script call that"
+        )
+
+
+def value_at_import(variable: Variable) -> Any:
+    """A copy of what a small variable held then, if it still holds that object. Otherwise None."""
+    imported = capturer.modules[variable.module].imported
+    entry = Sheet.from_bytes(imported.after).entries.get(variable.path) if imported.after else None
+    if entry and imported.made[variable.path][0] == id(variable.value):
+        with contextlib.suppress(Exception):
+            return Copy({}, {}).load(entry, lambda _: None)
+    return None
 
 
 def data_variables() -> tuple[list[Variable], list[Variable]]:

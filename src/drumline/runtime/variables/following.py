@@ -36,6 +36,7 @@ class Follower:
         self._lent: set[str] = set()  # Modules of whose objects functions have been given some.
         self._unknown: dict[str, bool] = {}  # Modules that the caller lacks, and if they changed others.
         self._thread = threading.local()
+        self._passed_on: tuple[Copy, Copy, Copy] | None = None  # Its own, its caller's, and the two in one.
         self.loans = 0
         self.replacements = 0  # Counts the times at which functions' objects may have ceased to be modules'.
 
@@ -92,23 +93,33 @@ class Follower:
     def present(self, look: Look) -> Copy:
         """For a call that this worker makes: its own variables, and its caller's for the other modules."""
         own = capturer.look(look)
-        changed = [
-            name for name in own.modules if self._sheets.get(name, ("", ""))[1] != own.modules[name][0]
-        ]
-        entries = (
-            each
-            for name in changed
-            if name in self._copy.modules
-            for each in self._copy.sheet(name).entries.values()
-        )
-        if missing := self._lent.union(*(each.modules for each in entries)) - own.modules.keys():
-            for name in sorted(missing):  # They share objects that this worker may have changed.
-                importlib.import_module(name)
-            own, changed = capturer.look(look), list(capturer.modules)
-        if not changed and not own.importing:
-            return self._copy
-        modules = {**self._copy.modules, **own.modules}
-        return Copy(modules, own.parts, (*self._copy.importing, *own.importing), self._copy.fetch)
+        if (
+            (passed := self._passed_on)
+            and passed[:2] == (own, self._copy)
+            and self._lent <= own.modules.keys()
+        ):
+            return passed[2]
+        is_same = all(keys[0] == self._sheets.get(name, ("", ""))[1] for name, keys in own.modules.items())
+        copy = self._copy
+        if not is_same or own.importing or not self._lent <= own.modules.keys():
+            while missing := self._partners(own) - sys.modules.keys():
+                for name in sorted(missing):  # They share objects that this worker may have changed.
+                    importlib.import_module(name)
+                own = capturer.look(look)
+            copy = Copy(
+                {**copy.modules, **own.modules}, own.parts, copy.importing + own.importing, copy.fetch
+            )
+        self._passed_on = own, self._copy, copy
+        return copy
+
+    def _partners(self, own: Copy) -> set[str]:
+        sheets = (self._copy.sheet(name) for name in own.modules if name in self._copy.modules)
+        return self._lent.union(*(each.modules for sheet in sheets for each in sheet.entries.values()))
+
+    @property
+    def is_importing(self) -> bool:
+        """Whether this thread is running the top of one of the user's modules."""
+        return bool(getattr(self._thread, "depth", 0))
 
     def run_import(
         self,
@@ -134,6 +145,8 @@ class Follower:
                 )
                 views.append(before)
                 undo.callback(views.pop)
+            undo.callback(setattr, self._thread, "depth", depth := getattr(self._thread, "depth", 0))
+            self._thread.depth = depth + 1
             record.run(module, source, execute)
         if earlier is not None:
             self._unknown[name] = capturer.history(list(earlier)) != earlier

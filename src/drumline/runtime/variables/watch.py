@@ -72,6 +72,8 @@ def is_fixed(kind: type) -> bool:
     """Its objects do not change, or go by name."""
     module = str(kind.__module__)
     is_numpys = module == "numpy" and kind.__name__ not in ("ndarray", "matrix", "memmap", "recarray")
+    if module == "torch" and kind.__name__ in ("device", "dtype"):
+        return True
     return issubclass(kind, _FIXED) or module.startswith(_FIXED_IN) or is_numpys or module == "_collections"
 
 
