@@ -374,16 +374,17 @@ def test_public_state_that_a_helper_sets_up_stays_behind(shared_cluster):
 def test_a_resume_under_another_setting_is_refused_but_not_for_a_start_time(shared_cluster):
     scaling = "RATE, started = 1, 0\ndef scale(rows): return print(started) or rows * RATE"
     program = """
-    import time, drumline as dl, scaling
+    import os, time, drumline as dl, scaling
     def fit(gang):
         gang.track(seen=(seen := []))
         for epoch in gang.epochs(1):
             for batch in epoch.batches(10):
-                assert len(seen) < stop
+                assert len(seen) < 3 or os.path.exists("scaled goes on")
                 seen.append(1)
     data = dl.range(50).map_batches(scaling.scale)
     for scaling.RATE, stop in (2, 3), (3, 9), (2, 9):
         scaling.started = time.time()
+        stop > 3 and open("scaled goes on", "w").close()
         try:
             dl.train(fit, data, workers=1, name="scaled", resume=stop > 3, checkpoint_every=1)
             print("outcome: finished")
