@@ -59,9 +59,12 @@ class Inputs:
 
     def note_call(self, roots: Mapping[str, Any], result_bytes: int) -> None:
         left, running, self._large = max(DIGESTED_BYTES, result_bytes), self.running, {}
+        above: tuple[Path, Any] = (), roots  # Neighbours often have one holder.
         for path, digest in running.items():
-            value = _at(roots, path)
-            if (size := getattr(value, "nbytes", 0) if _is_numbers(value) else 0) > left:
+            if path[:-1] != above[0]:
+                above = path[:-1], _at(roots, path[:-1])
+            value = _at(above[1], path[-1:])
+            if (size := value.nbytes if _is_numbers(value) else 0) > left:
                 self._large[path] = value
             else:
                 running[path], left = _digest(value, digest), left - size
@@ -153,15 +156,14 @@ def _changed(leaf: Leaf, by: float) -> Iterator[None]:
 
 
 def _digest(value: Any, seed: int) -> int:
-    if type(value) is np.ndarray and value.flags.c_contiguous and value.dtype.char in "?bBhHiIlLqQefd":
-        return xxh3_64_intdigest(value.data, seed)
+    if type(value) is np.ndarray and value.dtype.char in "?bBhHiIlLqQefd":
+        return xxh3_64_intdigest(np.ascontiguousarray(value), seed)  # type: ignore[arg-type]
     text = array_digest(value) if _is_numbers(value) else repr(value) if kind_of(value) == "value" else ""
     return xxh3_64_intdigest(text.encode(errors="replace"), seed)
 
 
-def _at(roots: Mapping[str, Any], path: Path) -> Any:
+def _at(obj: Any, path: Path) -> Any:
     """None if the path leads nowhere now. It runs in every call, so the usual steps come first."""
-    obj: Any = roots
     try:
         for step in path:
             if (cls := type(obj)) is CellType:
