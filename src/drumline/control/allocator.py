@@ -22,10 +22,21 @@ class Allocator:
 
     def lend(self, held: HeldLease, lent: bool) -> None:
         if held.lease.kind == "gang":
-            self.table.lend(held, lent)
+            self._lend_member(held, lent)
         else:
             self.pools.lend(held, lent)
         self.fit(held.machine)
+
+    def _lend_member(self, held: HeldLease, lent: bool) -> None:
+        """A rank without slots lends a neighbour's. Its task could not run otherwise, on a full cluster."""
+        held.stands_in = False
+        self.table.lend(held, lent)
+        own = (each for each in held.machine.leases.values() if each.lease.pool == held.lease.pool)
+        team = [each for each in own if each.lease.kind == "gang" and each.lease.rank >= 0]
+        waiting = sum(each.lent for each in team if not each.slots)
+        for number, each in enumerate(e for e in team if e.slots and (e.stands_in or not e.lent)):
+            each.stands_in = number < waiting
+            self.table.lend(each, each.stands_in)
 
     def fit(self, machine: Machine) -> None:
         """Revoke leases on an overdrawn machine. Running tasks are cut short only for a gang."""

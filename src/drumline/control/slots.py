@@ -30,6 +30,7 @@ class HeldLease:
     granted_at: float
     visible: bool = True  # A gang's leases are not sent out until their generation is durable.
     lent: bool = False
+    stands_in: bool = False  # It is lent only for a waiting rank that has no slots of its own.
     take_at: float | None = None  # Set once it is revoked.
 
     @property
