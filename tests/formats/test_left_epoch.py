@@ -5,8 +5,12 @@ from pathlib import Path
 from types import FunctionType
 
 import msgspec
+import pytest
 
+from drumline.errors import ResumeError
 from drumline.training.checkpoints.format import LeftEpoch, Position, RankState
+from drumline.training.member import ending
+from drumline.training.member.carried.marks import Leaf
 from drumline.training.member.tracking import Tracker
 
 FIXTURE = Path(__file__).with_name("left-epoch-4.bin")
@@ -64,6 +68,17 @@ def test_the_rows_and_limits_of_a_run_that_stopped_open():
     final, _ = msgspec.msgpack.decode(STOPPED.read_bytes(), type=tuple[RankState, RankState])
     assert final.left_epoch == LeftEpoch(POSITION, None, "it was not seen", rows=24)
     assert final.limits == {"fit.max_steps": 13}
+
+
+def test_such_a_run_goes_on_only_if_its_exit_is_named():
+    final, _ = msgspec.msgpack.decode(STOPPED.read_bytes(), type=tuple[RankState, RankState])
+    same, higher = ({"fit.max_steps": Leaf(each, None)} for each in (13, 20))
+    assert ending.was_left_early(final, POSITION)
+    assert not ending.check_old_exit(final, same, has_more=False, is_named=False)
+    for leaves, has_more in (higher, False), (same, True):
+        with pytest.raises(ResumeError, match=r"changed=\['exit'\]"):
+            ending.check_old_exit(final, leaves, has_more, is_named=False)
+        assert ending.check_old_exit(final, leaves, has_more, is_named=True)
 
 
 def test_a_state_without_those_passes_over_its_rows_and_has_no_limits():

@@ -1,6 +1,7 @@
 """A resume refuses an edit that the loop can see, with its old and new values, unless `changed` names it."""
 
 import argparse
+import dataclasses
 import os
 import time
 import uuid
@@ -16,6 +17,17 @@ PROGRAM = """
 RATE, EPOCHS, ARGS = {rate}, {epochs}, argparse.Namespace(epochs={epochs}, decay={decay}, resume={resume})
 CONFIG = {{"epochs": {epochs}, "size": 10}}
 
+@dataclasses.dataclass(frozen=True)
+class Options:
+    epochs: int
+    shift: int = 0
+
+class Job:
+    def __init__(self):
+        self.epochs, self.shift = ARGS.epochs, 0
+
+OPTIONS, JOB = Options({epochs}), Job()
+
 def penalty(weights):
     return {penalty} * weights
 
@@ -28,7 +40,7 @@ def fit(gang):
     {above}
     for epoch in gang.epochs({count}):
         for batch in epoch.batches(CONFIG["size"]):
-            weights += RATE * scales * {factor} + ARGS.decay + penalty(weights)
+            weights += RATE * scales * {factor} + ARGS.decay + penalty(weights) + OPTIONS.shift + JOB.shift
             {step}
     return weights.item(), EPOCHS, "{below}"
 """
@@ -37,7 +49,15 @@ FIRST |= {"first": 0.0, "scale": 1.0, "above": "", "count": "EPOCHS", "factor": 
 
 
 def train(name, resume=False, changed=(), **edits):
-    space = {"__name__": "__main__", "np": np, "argparse": argparse, "time": time, "uuid": uuid, "os": os}
+    space = {
+        "__name__": "__main__",
+        "np": np,
+        "argparse": argparse,
+        "dataclasses": dataclasses,
+        "time": time,
+        "uuid": uuid,
+        "os": os,
+    }
     exec(PROGRAM.format(**FIRST | {"epochs": 1 + resume, "resume": resume} | edits), space)
     return dl.train(space["fit"], dl.range(40), workers=2, name=name, resume=resume, changed=changed)
 
@@ -63,7 +83,9 @@ def test_an_edit_is_refused_until_it_is_named(edit, name, said, weight):
     assert train(name, True, **edit, epochs=3).steps == 6  # It is the run's own value by now.
 
 
-@pytest.mark.parametrize("count", ["EPOCHS", "ARGS.epochs", 'CONFIG["epochs"]', "literal"])
+@pytest.mark.parametrize(
+    "count", ["EPOCHS", "ARGS.epochs", "OPTIONS.epochs", "JOB.epochs", 'CONFIG["epochs"]', "literal"]
+)
 def test_more_epochs_and_what_the_loop_cannot_read_need_no_name(count):
     train(count, count=count.replace("literal", "1"))
     edits = {"description": "b", "below": "new", "first": 9.0, "above": "print('set-up')"}

@@ -11,7 +11,7 @@ from drumline.boosting.ranks import SAME_VALUE, first_difference, gathered, requ
 from drumline.errors import Error, ResumeError
 from drumline.runtime.arguments import whole_number
 from drumline.training.api import Checkpoint, Gang
-from drumline.training.member.set_up.check import Terms
+from drumline.training.member.set_up.edits import Terms
 
 B = TypeVar("B", covariant=True)
 Callback = Callable[..., Any] | None

@@ -45,7 +45,8 @@ def stage():
                     time.sleep(0.02)
                 if gang.step == 5 and note_first(node):
                     wait("never")
-    dl.train(fit, dl.range(5), workers=1, name="model", resume=is_saved(), checkpoint_every=2)
+    options = dict(name="model", resume=is_saved(), changed=["node"])
+    dl.train(fit, dl.range(5), workers=1, **options, checkpoint_every=2)
 
 dl.get(stage.remote())
 """

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from drumline.errors import ResumeError
 from drumline.training.checkpoints.format import EndedBy, LeftEpoch, Position, RankState
 from drumline.training.member.carried.marks import Leaf
-from drumline.training.member.set_up.check import Limits
+from drumline.training.member.set_up.edits import Limits
 from drumline.training.member.snapshots import Pieces, Snapshots
 
 OLD_EXIT = "exit"  # In `changed`, it lets a run go on that an earlier release saved after its own exit.

@@ -154,12 +154,6 @@ class Baseline:
         node = self.nodes.get(id(holder))
         return (self.roots if holder is None else node.held if node else {}).get(key, MISSING)
 
-    def is_constant(self, name: str, value: object, slot: tuple[Any, Any] | None) -> bool:
-        """Say whether it is an integer that set-up had left there."""
-        holder, key = slot or (None, name)
-        first = self.held(None if key == name else holder, key)
-        return type(first) is int is type(value) and first == value
-
     def find(self, path: Path) -> Any:
         """Any path to an object will do, so an edit that adds another name for it does no harm."""
         obj = self.roots.get(str(path[0]), MISSING)

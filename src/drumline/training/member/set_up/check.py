@@ -2,8 +2,7 @@
 
 import ctypes
 import sys
-from collections.abc import Collection, Hashable, Mapping
-from dataclasses import dataclass, field
+from collections.abc import Hashable, Mapping
 from typing import Any
 
 from xxhash import xxh3_64_hexdigest
@@ -13,30 +12,19 @@ from drumline.training.checkpoints.format import Packed
 from drumline.training.checkpoints.packing import pack, unpack
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.carried import arrays
+from drumline.training.member.carried.walk import Path
 from drumline.training.member.driver_link import DriverLink
-from drumline.training.member.set_up import own_values, record
+from drumline.training.member.set_up import edits, own_values, record
+from drumline.training.member.set_up.edits import Limits, Terms
 from drumline.training.member.set_up.first_values import FirstValues, value_of
 from drumline.training.member.set_up.inputs import ReadVariables
-from drumline.training.member.set_up.loop_code import LoopCode, Reach
+from drumline.training.member.set_up.loop_code import LoopCode
 from drumline.training.member.set_up.record import Pair, Record, compare, record_of
 from drumline.training.member.tracking import Tracker
 from drumline.training.messages import Launch, SetUpDiffers
 from drumline.training.repeats import some_of
 
-MOST_EDITS_SHOWN = 12
-NOT = "not "  # Before a name in `changed`, it keeps the first value.
 _M_PERTURB = -6
-Limits = tuple[int | None, ...]
-
-
-@dataclass
-class Terms:
-    """What the loop was given, beside its variables."""
-
-    limits: Limits = ()  # A resume may have others, under any name that the loop itself does not read.
-    settings: dict[str, Any] = field(default_factory=dict)  # Of a trainer. They count as values of set-up.
-    own_limits: Collection[str] = ()  # The names of a trainer's limits, which need no naming either.
-    bars_edits: str | None = None  # Why no edit can apply, even if it is named.
 
 
 class SetUpCheck:
@@ -64,16 +52,15 @@ class SetUpCheck:
         self._look: dict[str, str] = {}  # Of all that differs.
         self._lost: list[Pair] = []  # Not put back, so the checkpoint must overwrite them.
         self._taken: list[Pair] = []  # The named edits.
-        self._unsteady: set[str] = set(self._first.get("unsteady", ()))
-        self._new_arrays: dict[tuple[Any, ...], Any] = {}  # Of those, the tracked constants.
+        self._new_arrays: dict[Path, Any] = {}  # Of those, the tracked constants.
+        self._unsteady: set[str] = set(self._first.get("unsteady", ()))  # Lost, and other at every start.
         self._has_edited_value = False
         self._tracked_memory: set[Hashable] = set()
         self._settings: dict[str, Any] = {}
         self.told: dict[str, int] = {}  # What set-up has read of `gang.step` and `gang.generation`.
         self._batch_size = resumption.position.batch_size if resumption else None
-        # The edits that were taken for that of the batch size, with their new values and descriptions.
-        self._sizes: dict[str, tuple[str, str]] = {}
-        self.edits: list[str] = []  # Of any rank.
+        self._sizes: dict[str, tuple[str, str]] = {}  # As `Edits` has them.
+        self.is_edited = False  # On any rank.
         self.notices: list[str] = []
         # An earlier release kept no record, so it is not known what a resume has edited.
         self.is_unchecked = bool(self._saved and not self._first)
@@ -95,10 +82,8 @@ class SetUpCheck:
             ctypes.CDLL(None).mallopt(_M_PERTURB, 0)
         if self._tracker.sees_tracked_early:  # Its set-up sees saved state.
             return None
-        code, process = (
-            LoopCode(self._tracker.carrier.labelled_calls()),
-            own_values.this_process(self._began, self.told),
-        )
+        code = LoopCode(self._tracker.carrier.labelled_calls())
+        process = own_values.this_process(self._began, self.told)
         self._settings = terms.settings | code.digests()
         self._now = self._record(keeps_values=True)
         program = self._spec.code and (self._spec.code, xxh3_64_hexdigest(inputs.encode(errors="replace")))
@@ -126,19 +111,17 @@ class SetUpCheck:
 
     def after_restore(self, is_last: bool) -> None:
         """The last restore is that of the checkpoint's step. Then this is a collective call."""
-        restored = self._now
+        restored, changed = self._now, {}
         if self._taken or (self._lost and is_last):
             restored = self._record()
-        changed = (
-            {pair.path: pair for pair in compare(self._now, restored)[0]} if restored is not self._now else {}
-        )
+            changed = {pair.path: pair for pair in compare(self._now, restored)[0]}
         overruled = [pair for pair in self._taken if not self._applies(pair, changed, restored)]
         if not is_last:
             return
         refilled, lost = self._tracker.carrier.refilled, []
         for pair in self._lost:
             is_refilled = pair.now is not None and id(self._now.objects[pair.now]) in refilled
-            if not (is_refilled or any(pair.path[: at + 1] in changed for at in range(len(pair.path)))):
+            if not (is_refilled or not changed.keys().isdisjoint(_holders(pair))):
                 lost.append(pair.name)
         self._lost, self._taken, self._new_arrays, self._now = [], [], {}, Record([])
         if self._first and not self._is_copy:
@@ -148,7 +131,7 @@ class SetUpCheck:
     def check_batch_size(self, size: int) -> None:
         """A number that was the batch size is covered by that name only if it still is."""
         if others := {name: change for name, (now, change) in self._sizes.items() if now != str(size)}:
-            raise ResumeError(_refusal(others, self._spec.changed, None))
+            raise edits.refusal(others, self._spec.changed)
         self._sizes = {}
 
     def _record(self, keeps_values: bool = False) -> Record:
@@ -165,16 +148,15 @@ class SetUpCheck:
 
         def differences() -> tuple[list[Pair], dict[int, int]]:
             pairs, partners = compare(first, self._now)
-            return [
-                each for each in pairs if not self._stays_new(each, first, process, is_same_program)
-            ], partners
+            pairs = [each for each in pairs if not self._stays_new(each, first, process, is_same_program)]
+            return pairs, partners
 
         pairs, partners = differences()
         self._look = {pair.name: self._summary(pair) for pair in pairs}
         back = pairs
         if self._is_resumed:
             back = self._judge_edits(first, pairs, code, terms, is_same_program)
-        elif self._is_resized:  # The run chose its size itself, before it was lost.
+        elif self._is_resized:  # An earlier release began the run, and then chose another size.
             back = []
         if not back:
             return
@@ -189,7 +171,7 @@ class SetUpCheck:
                 continue
             if pair.first is None and len(pair.path) == 1:  # The first start had no use for this variable.
                 continue
-            if any(pair.path[: at + 1] in wanted for at in range(len(pair.path))):
+            if not wanted.isdisjoint(_holders(pair)):
                 self._lost.append(pair)
                 self._look.setdefault(pair.name, self._summary(pair))
         self._unsteady |= {pair.name for pair in self._lost if self._differs_again(pair.name)}
@@ -197,8 +179,8 @@ class SetUpCheck:
     def _stays_new(
         self, pair: Pair, first: Record, process: own_values.Process, is_same_program: bool
     ) -> bool:
-        if self._is_code(pair, first):  # Whether a program that starts again is the same is judged elsewhere.
-            if not self._is_resumed:
+        if edits.is_code(pair, first, self._now):
+            if not self._is_resumed:  # Whether a program that starts again is the same is judged elsewhere.
                 return not is_same_program or pair.path[0] in self._settings
             return is_same_program and self._first["python"] != sys.version_info[:2]
         if pair.first is None or pair.now is None or first.nodes[pair.first].kind != "value":
@@ -211,69 +193,37 @@ class SetUpCheck:
         is_no_edit = not self._is_resumed or self._differs_again(pair.name, self._summary(pair))
         return (is_no_edit or (is_same_program and self.knows_restart)) and own_values.names_own_file(*values)
 
-    def _is_code(self, pair: Pair, first: Record) -> bool:
-        if len(pair.path) == 1 and str(pair.path[0]).endswith("()"):
-            return True
-        if pair.first is None or pair.now is None:
-            return False
-        cls = first.nodes[pair.first].cls
-        return cls == self._now.nodes[pair.now].cls and cls.startswith("builtins:function")
-
     def _judge_edits(
         self, first: Record, pairs: list[Pair], code: LoopCode, terms: Terms, is_same_program: bool
     ) -> list[Pair]:
         """Returns the differences that are no edits. A collective call."""
-        back, unnamed, named = [], {}, []
-        reach = code.reach_in(self._now) if pairs else None
+        # Then nothing but its step or generation can have made set-up differ.
         is_of_step = is_same_program and self.knows_restart and not self._is_resized
-        trained = self._trained_arrays(first, pairs)
-        kept = [each.removeprefix(NOT) for each in self._spec.changed if each.startswith(NOT)]
-        for pair in pairs:
-            assert reach
-            is_code = self._is_code(pair, first)
-            name = pair.name.removesuffix("()") + "()" * is_code
-            then, now = record.shown(first, pair.first), record.shown(self._now, pair.now)
-            change = f"was {then}, and is now {now}" if then != now else "has other contents"
-            is_named = _is_among(name, self._spec.changed) and not terms.bars_edits
-            if self._is_resized:  # Rank 0's set-up is compared for all, since they have its record.
-                is_named |= (is_same_program and not self.knows_restart) or bool(self._group.rank)
-                is_named |= (then, now) == (str(self._first["workers"]), str(self._group.size))
-            is_size = then == str(self._batch_size) and reach.has(pair)
-            if is_size and not is_named and "batch_size" in self._spec.changed:
-                is_named, self._sizes[name] = True, (now, change)
-            if pair.path in trained or (_is_among(name, kept) and not is_code):
-                back.append(pair)
-            elif _is_among(name, terms.own_limits):
-                continue
-            elif is_named:
-                if reach.has(pair):
-                    named.append(name)
-                    self._taken.append(pair)
-            elif is_of_step or self._differs_again(pair.name):
-                back += [] if self._is_resized else [pair]  # Its first value may be of the old size.
-            elif reach.has(pair) and not self._is_a_limit(pair, first, terms, reach):
-                unnamed[name] = "has been edited" if is_code else change
+        resume = edits.Resume(
+            self._spec.changed,
+            terms,
+            self.first_limits,
+            self._batch_size,
+            (self._first["workers"], self._group.size),
+            takes_all=(is_same_program and not self.knows_restart) or bool(self._group.rank),
+            is_no_edit=lambda pair: is_of_step or self._differs_again(pair.name),
+        )
+        trained, found = self._trained_arrays(first, pairs), edits.Edits()
+        if others := [pair for pair in pairs if pair.path not in trained]:
+            found = edits.judge(others, first, self._now, code.reach_in(self._now), resume)
+        self._taken, self._sizes = found.named, found.sizes
         for pair in filter(self._is_tracked_array, self._taken):
             self._new_arrays[pair.path] = arrays.copy_of(self._now.array_at(pair.now))
-        found = self._group.all_gather((unnamed, named), "epochs")
-        self.edits = sorted({name for each in found for name in each[1]})
-        if unnamed := {name: what for each in reversed(found) for name, what in each[0].items()}:
+        ranks = self._group.all_gather((found.unnamed, bool(found.named)), "epochs")
+        self.is_edited = any(is_edited for _, is_edited in ranks)
+        if unnamed := {name: what for each, _ in reversed(ranks) for name, what in each.items()}:
             self._look_again(some_of(unnamed.keys()))
-            raise ResumeError(_refusal(unnamed, self._spec.changed, terms.bars_edits))
-        if is_of_step and (names := [p.name for p in back if p.path not in trained]):
-            self.notices.append(f"keeps {some_of(set(names))} as its first set-up made them")
-        return back
+            raise edits.refusal(unnamed, self._spec.changed, terms.bars_edits)
+        if is_of_step and found.back:
+            self.notices.append(f"keeps its first {some_of({pair.name for pair in found.back})}")
+        return found.back + [pair for pair in pairs if pair.path in trained]
 
-    def _is_a_limit(self, pair: Pair, first: Record, terms: Terms, reach: Reach) -> bool:
-        """As `config["epochs"]` is, if the loop does not have that key."""
-        if not (pair.first and pair.now and pair.above and pair.above.now) or pair.path[-1] in reach.words:
-            return False
-        if type(self._now.objects[pair.above.now]) is not dict or first.nodes[pair.first].kind != "value":
-            return False
-        summaries = first.nodes[pair.first].summary, self._summary(pair)
-        return summaries in zip(map(repr, self.first_limits), map(repr, terms.limits), strict=False)
-
-    def _trained_arrays(self, first: Record, pairs: list[Pair]) -> set[tuple[Any, ...]]:
+    def _trained_arrays(self, first: Record, pairs: list[Pair]) -> set[Path]:
         """Tracked arrays that the loop has changed. How set-up fills those has ceased to matter."""
         found = {
             pair.path: first.nodes[pair.first].summary
@@ -289,10 +239,9 @@ class SetUpCheck:
         array = self._now.array_at(pair.now)
         return array is not None and arrays.memory_of(array) in self._tracked_memory
 
-    def _applies(self, pair: Pair, changed: Mapping[tuple[Any, ...], Pair], restored: Record) -> bool:
+    def _applies(self, pair: Pair, changed: Mapping[Path, Pair], restored: Record) -> bool:
         """False if the loop had changed that value since. A tracked constant is given its new one again."""
-        holders = (pair.path[: at + 1] for at in range(len(pair.path)))
-        if not (undone := next((changed[each] for each in holders if each in changed), None)):
+        if not (undone := next((changed[each] for each in _holders(pair) if each in changed), None)):
             self._has_edited_value |= pair.now is not None and self._now.nodes[pair.now].kind == "value"
             return True
         if undone.path == pair.path and undone.now and (new := self._new_arrays.get(pair.path)) is not None:
@@ -338,25 +287,6 @@ class SetUpCheck:
             self._link.halt(None if self._group.rank else SetUpDiffers(self._link.sender, names, looks))
 
 
-def _is_among(name: str, given: Collection[str]) -> bool:
-    """A given name stands for all that have its words in a row, so `lr` does for `fit.args.lr`."""
-    return any(f".{each}." in f".{name}." for each in given)
-
-
-def _refusal(edits: dict[str, str], given: Collection[str], barred: str | None) -> str:
-    names = sorted(edits, key=lambda name: (name.count("."), name))
-    lines = [f"  {name} {edits[name]}" for name in names[:MOST_EDITS_SHOWN]]
-    if (more := len(names) - len(lines)) > 0:
-        lines.append(f"  and {more} more")
-        names = list(dict.fromkeys(".".join(name.split(".")[:2]) for name in names))
-    advice = (
-        f"To apply them from the checkpoint on, pass changed={[*given, *names]} to train. Otherwise undo the "
-        "edit, or start a new run with init_from"
-    )
-    if values := [NOT + name for name in names if not name.endswith("()")]:
-        advice += (
-            ". If a value differs only because set-up saw a later gang.step or a file of this run, write its "
-            f"name as {values[0]!r} to keep the first"
-        )
-    head = "the loop's code or values are not those that the run was saved with:"
-    return "\n".join([head, *lines, f"{f'But {barred}' if barred else advice}. The checkpoint is kept"])
+def _holders(pair: Pair) -> list[Path]:
+    """Its own path, and those of all that hold it."""
+    return [pair.path[: at + 1] for at in range(len(pair.path))]

@@ -57,16 +57,21 @@ class Reach:
     ) -> None:
         self._record, self._by_frame = record, words
         self.words: set[str] = set().union(*words.values())
+        self._called: set[int] = set()  # The classes that the loop reaches other than through an instance.
         self._reached, known = {0}, -1
-        while known != len(self.words):  # Each function that is reached brings its own words.
-            known, waiting = len(self.words), list(self._reached)
+        while known != (known := len(self.words) + len(self._called)):  # A function brings its own words.
+            waiting = list(self._reached)
             while waiting:
                 for step, child in record.nodes[index := waiting.pop()].edges.items():
-                    if child not in self._reached and self._follows(index, step):
+                    if not self._follows(index, step):
+                        continue
+                    obj = record.objects[child]
+                    if step != "<class>" and issubclass(type(obj), type):
+                        self._called.add(child)
+                    if child not in self._reached:
                         self._reached.add(child)
                         waiting.append(child)
-                        if type(function := record.objects[child]) is FunctionType:
-                            code = function.__code__
+                        if type(obj) is FunctionType and not _is_generated(code := obj.__code__):
                             self.words.update(_words(running.get(code) or dis.get_instructions(code)))
 
     def has(self, pair: Pair) -> bool:
@@ -85,6 +90,8 @@ class Reach:
         obj = self._record.objects[index]
         if type(obj) is Globals and not self._is_of_a_frame(obj):
             return True
+        if step in ("__init__", "__post_init__") and issubclass(type(obj), type):
+            return index in self._called or not self.words.isdisjoint(("type", "__class__"))
         if step.startswith(("<", "__")) or not _is_read_by_name(obj):
             return True
         return step in self.words or not self.words.isdisjoint(_READ_ANY)
@@ -99,6 +106,11 @@ def _is_read_by_name(obj: Any) -> bool:
     if cls in (Globals, ModuleType, SimpleNamespace, argparse.Namespace):
         return True
     return all(is_users(base.__module__) for base in cls.__mro__[:-1]) and cls is not object
+
+
+def _is_generated(code: CodeType) -> bool:
+    """A dataclass's own methods name all of its fields, to print or compare them."""
+    return code.co_filename == "<string>" and code.co_qualname.startswith("__create_fn__")
 
 
 def _words(instructions: Iterable[dis.Instruction]) -> Iterator[str]:

@@ -1,0 +1,118 @@
+"""Which differences from the first set-up are edits, and whether `changed` names them. No I/O."""
+
+from collections.abc import Callable, Collection
+from dataclasses import dataclass, field
+from typing import Any
+
+from drumline.errors import ResumeError
+from drumline.training.member.set_up.loop_code import Reach
+from drumline.training.member.set_up.record import Pair, Record, shown
+
+MOST_SHOWN = 12
+NOT = "not "  # Before a name in `changed`, it keeps the first value.
+Limits = tuple[int | None, ...]
+
+
+@dataclass
+class Terms:
+    """What the loop was given, beside its variables."""
+
+    limits: Limits = ()  # A resume may have others, under any name that the loop itself does not read.
+    settings: dict[str, Any] = field(default_factory=dict)  # Of a trainer. They count as values of set-up.
+    own_limits: Collection[str] = ()  # The names of a trainer's limits, which need no naming either.
+    bars_edits: str | None = None  # Why no edit can apply, even if it is named.
+
+
+@dataclass(frozen=True)
+class Resume:
+    """What is known of it, apart from the two records."""
+
+    changed: Collection[str]
+    terms: Terms
+    first_limits: Limits
+    batch_size: int | None  # The checkpoint's.
+    workers: tuple[int, int]  # The first number, and the present one.
+    takes_all: (
+        bool  # Only the size can explain a difference, or another rank is compared in this one's place.
+    )
+    is_no_edit: Callable[[Pair], bool]
+
+
+@dataclass
+class Edits:
+    """A difference that is in none of these keeps its new value, which the loop cannot read."""
+
+    back: list[Pair] = field(default_factory=list)  # They get their first values.
+    named: list[Pair] = field(default_factory=list)
+    unnamed: dict[str, str] = field(default_factory=dict)  # By name: what has changed.
+    # Those that "batch_size" names if they prove to be the batch size: new values, and what has changed.
+    sizes: dict[str, tuple[str, str]] = field(default_factory=dict)
+
+
+def judge(pairs: list[Pair], first: Record, now: Record, reach: Reach, resume: Resume) -> Edits:
+    edits, terms, is_resized = Edits(), resume.terms, resume.workers[0] != resume.workers[1]
+    kept = [each.removeprefix(NOT) for each in resume.changed if each.startswith(NOT)]
+    for pair in pairs:
+        of_code = is_code(pair, first, now)
+        name = pair.name.removesuffix("()") + "()" * of_code
+        old, new = shown(first, pair.first), shown(now, pair.now)
+        change = f"was {old}, and is now {new}" if old != new else "has other contents"
+        is_named = _is_among(name, resume.changed) and not terms.bars_edits
+        is_named |= is_resized and (resume.takes_all or (old, new) == tuple(map(str, resume.workers)))
+        if _is_among(name, kept) and not of_code:
+            edits.back.append(pair)
+        elif _is_among(name, terms.own_limits):
+            continue
+        elif not is_named and resume.is_no_edit(pair):
+            edits.back += [] if is_resized else [pair]  # Its first value may be of the old size.
+        elif not reach.has(pair):
+            continue
+        elif is_named:
+            edits.named.append(pair)
+        elif old == str(resume.batch_size) and "batch_size" in resume.changed:
+            edits.named.append(pair)
+            edits.sizes[name] = new, change
+        elif not _is_a_limit(pair, now, (old, new), reach, resume):
+            edits.unnamed[name] = "has been edited" if of_code else change
+    return edits
+
+
+def is_code(pair: Pair, first: Record, now: Record) -> bool:
+    if len(pair.path) == 1 and str(pair.path[0]).endswith("()"):
+        return True
+    if pair.first is None or pair.now is None:
+        return False
+    cls = first.nodes[pair.first].cls
+    return cls == now.nodes[pair.now].cls and cls.startswith("builtins:function")
+
+
+def refusal(unnamed: dict[str, str], given: Collection[str], barred: str | None = None) -> ResumeError:
+    names = sorted(unnamed, key=lambda name: (name.count("."), name))
+    lines = [f"  {name} {unnamed[name]}" for name in names[:MOST_SHOWN]]
+    if (more := len(names) - len(lines)) > 0:
+        lines.append(f"  and {more} more")
+        names = list(dict.fromkeys(".".join(name.split(".")[:2]) for name in names))
+    advice = (
+        f"To apply them from the checkpoint on, pass changed={[*given, *names]} to train. Otherwise undo the "
+        "edit, or start a new run with init_from"
+    )
+    if values := [NOT + name for name in names if not name.endswith("()")]:
+        advice += (
+            ". If a value differs only because set-up saw a later gang.step, the clock or a file of this "
+            f"run, write its name as {values[0]!r} to keep the first"
+        )
+    head = "the loop's code or values are not those that the run was saved with:"
+    end = f"But {barred}" if barred else advice
+    return ResumeError("\n".join([head, *lines, f"{end}. The checkpoint is kept"]))
+
+
+def _is_a_limit(pair: Pair, now: Record, values: tuple[str, str], reach: Reach, resume: Resume) -> bool:
+    """As `config["epochs"]` is, if the loop does not have that key."""
+    holder = now.objects[pair.above.now] if pair.above and pair.above.now else None
+    limits = zip(map(repr, resume.first_limits), map(repr, resume.terms.limits), strict=False)
+    return type(holder) is dict and pair.path[-1] not in reach.words and values in limits
+
+
+def _is_among(name: str, given: Collection[str]) -> bool:
+    """A given name stands for all that have its words in a row, so `lr` does for `fit.args.lr`."""
+    return any(f".{each}." in f".{name}." for each in given)
