@@ -18,7 +18,33 @@ The contract is in [the manual](../docs/training.md#what-a-restart-and-a-resume-
    can be extended. Nothing is undone any more.
 3. **Edits are differences between two records,** with the instructions of the loop as one more value.
 
-RESULTS
+## Results
+
+Each loop ran on a gang of three, against an uninterrupted run. The first two columns are the study's.
+
+| Right / refused / silently wrong, of 30 | 0.5.0 | The prototype | Now |
+|---|---|---|---|
+| A killed member | 27 / 0 / 3 | 26 / 3 / 1 | 29 / 0 / 1 |
+| Interrupted, then resumed | 27 / 0 / 3 | 24 / 5 / 1 | 28 / 1 / 1 |
+| More epochs or a higher limit | 19 / 2 / 9 | 11 / 18 / 1 | 15 / 14 / 1 |
+
+The wrong one calls libc's `rand()`. Nine of the 14 refusals are of loops that end themselves. The study's further loops
+are all right after a kill and after an interruption, the one with an unseeded float included, and none is silently wrong
+after an extension.
+
+Real 0.5.0 stored 19 of the loops. Every interrupted run resumed exactly, through one more kill, and every finished one
+returned its result. One whose code below the loop rescales its weights was extended from the rescaled ones, as that
+release documented.
+
+From the loop's start to its first step, on a loaded host, three runs each:
+
+| Set-up | 0.5.0 | Now | The record |
+|---|---|---|---|
+| One small array | 0.08 s | 0.07 to 0.08 s | 0.8 KB |
+| 32 transformer layers with Adam | 0.36 to 0.43 s | 0.39 to 0.60 s | 36 KB |
+| A vocabulary of a million words, and 200 MB of constants | 3.0 to 3.2 s | 3.2 to 3.9 s | 0.9 KB |
+
+The record is handed over once in each generation. A step does no more work than before.
 
 ## Options, and what was wrong with the first ideas
 
@@ -40,6 +66,9 @@ RESULTS
 Memory from `np.empty` can differ from the first start's and still be the same in two later ones, which would look like a
 lasting difference. So the second start has the allocator fill new memory (`M_PERTURB`), and such a buffer differs again.
 Filling it in every start was dropped, since a function with no loop would pay for it throughout.
+
+To know that a program is unchanged, a resume also compares the environment variables that its code names. The first version
+wrapped `os.environ` to see the reads, which broke `torch.compile(fullgraph=True)`.
 
 Constants used not to be stored at all. The record would have put tokens into checkpoints and messages, and brought back
 expired ones, so a text that looks like a credential is left out.

@@ -150,10 +150,13 @@ def test_an_edit_needs_steps_to_apply_to():
         train("finished", True, ["RATE"], rate=2.0, epochs=1)
 
 
-def test_a_file_that_set_up_reads_is_an_edit_even_if_set_up_prints_its_step(tmp_path):
+@pytest.mark.parametrize("source", ["file", "variable"])
+def test_what_set_up_reads_is_an_edit_even_if_set_up_prints_its_step(tmp_path, source):
     def fit(gang):
         print("from step", gang.step)
-        rate, total = float((tmp_path / "rate").read_text()), 0
+        if source == "variable":  # As a program that was started with another value.
+            os.environ["THE_RATE"] = os.readlink(tmp_path / "link")
+        rate, total = float(os.getenv("THE_RATE") or (tmp_path / "rate").read_text()), 0
         for epoch in gang.epochs(3):
             for _ in epoch.batches(10):
                 if gang.step == 5 and rate == 1:
@@ -161,13 +164,16 @@ def test_a_file_that_set_up_reads_is_an_edit_even_if_set_up_prints_its_step(tmp_
                 total += rate
         return total
 
-    options = {"workers": 1, "name": "file", "checkpoint_every": 2}
-    (tmp_path / "rate").write_text("1")
+    def attempt(rate, **options):
+        (tmp_path / "rate").write_text(rate)
+        (tmp_path / "link").unlink(missing_ok=True)
+        (tmp_path / "link").symlink_to(rate)
+        dl.train(fit, dl.range(40), workers=1, name=source, checkpoint_every=2, **options)
+
     with pytest.raises(dl.TaskError, match="interrupted"):
-        dl.train(fit, dl.range(40), **options)
-    (tmp_path / "rate").write_text("2")
+        attempt("1")
     with pytest.raises(dl.ResumeError, match=r"fit\.rate was 1\.0, and is now 2\.0"):
-        dl.train(fit, dl.range(40), resume=True, **options)
+        attempt("2", resume=True)
 
 
 @pytest.mark.parametrize("changed", ["rate", [1]])

@@ -17,7 +17,7 @@ from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.set_up import edits, own_values, record
 from drumline.training.member.set_up.edits import Limits, Terms
 from drumline.training.member.set_up.first_values import FirstValues, value_of
-from drumline.training.member.set_up.inputs import ReadVariables
+from drumline.training.member.set_up.inputs import variables_named_by
 from drumline.training.member.set_up.loop_code import LoopCode
 from drumline.training.member.set_up.record import Pair, Record, compare, record_of
 from drumline.training.member.tracking import Tracker
@@ -47,7 +47,7 @@ class SetUpCheck:
             self._first = unpack(self._saved.made, tracker.saved_pieces)
         looks = self._spec.earlier_look
         self._earlier_look = looks[group.rank] if len(looks) == group.size else None
-        self._began, self._variables = own_values.clocks(), ReadVariables()
+        self._began = own_values.clocks()
         self._now = Record([])
         self._look: dict[str, str] = {}  # Of all that differs.
         self._lost: list[Pair] = []  # Not put back, so the checkpoint must overwrite them.
@@ -77,7 +77,6 @@ class SetUpCheck:
 
     def at_loop_start(self, terms: Terms) -> tuple[Packed, dict[str, memoryview]] | None:
         """Call before the baseline is made. Returns the record for checkpoints."""
-        inputs = repr((self._variables.stop(), self._tracker.files.of_set_up))
         if self._earlier_look is not None:
             ctypes.CDLL(None).mallopt(_M_PERTURB, 0)
         if self._tracker.sees_tracked_early:  # Its set-up sees saved state.
@@ -86,6 +85,7 @@ class SetUpCheck:
         process = own_values.this_process(self._began, self.told)
         self._settings = terms.settings | code.digests()
         self._now = self._record(keeps_values=True)
+        inputs = repr((variables_named_by(self._now.objects), self._tracker.files.of_set_up))
         program = self._spec.code and (self._spec.code, xxh3_64_hexdigest(inputs.encode(errors="replace")))
         if self._first:
             self._settle(

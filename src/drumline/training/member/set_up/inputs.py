@@ -1,34 +1,28 @@
-"""The environment variables that the user's set-up reads. To change one is to edit the program."""
+"""The environment variables that the user's code names. To change one is to edit the program."""
 
 import os
-import sys
-from typing import Any, cast
+from collections.abc import Iterable, Iterator
+from types import CodeType
 
 from drumline.runtime.ownership import is_users
+from drumline.training.member.carried.kinds import Globals
 from drumline.training.member.set_up.own_values import is_credential
 
-_PASS_IT_ON = ("os", "_collections_abc", "collections.abc")
+
+def variables_named_by(objects: Iterable[object]) -> list[tuple[str, str]]:
+    """With their values. `objects` has all that set-up's variables and globals lead to."""
+    codes = {each.code for each in objects if type(each) is Globals and _is_users(each)}
+    names = {text for code in codes for text in _texts_in(code)} & os.environ.keys()
+    return [(name, os.environ[name]) for name in sorted(names) if not is_credential(name, os.environ[name])]
 
 
-class ReadVariables:
-    """Make it before the training function runs."""
+def _is_users(found: Globals) -> bool:
+    return is_users(found.namespace.get("__name__"))
 
-    def __init__(self) -> None:
-        self._read: dict[str, str | None] = {}
-        self._class = cast(Any, type(os.environ))
-        self._plain = plain = self._class.__getitem__
 
-        def noted(environ: Any, name: Any) -> Any:
-            caller: Any = sys._getframe(1)
-            while caller and caller.f_globals.get("__name__") in _PASS_IT_ON:
-                caller = caller.f_back
-            if caller and is_users(caller.f_globals.get("__name__")) and type(name) is str:
-                self._read.setdefault(name, None)
-                self._read[name] = plain(environ, name)
-            return plain(environ, name)
-
-        self._class.__getitem__ = noted
-
-    def stop(self) -> list[tuple[str, str | None]]:
-        self._class.__getitem__ = self._plain
-        return sorted(each for each in self._read.items() if not is_credential(each[0], each[1] or ""))
+def _texts_in(code: CodeType) -> Iterator[str]:
+    for each in code.co_consts:
+        if type(each) is CodeType:
+            yield from _texts_in(each)
+        elif type(each) is str:
+            yield each
