@@ -24,6 +24,8 @@ from drumline.rpc.auth import Gate
 # import, since a fork after the first query hangs.
 WORKER_MODULE = "drumline.runtime.worker"
 # Loaded once for the node, if it has memory to spare, so that no executor or member has to import them.
+# What these import is Drumline's own business, so it is not compared with the program's libraries.
+_ENGINES = "drumline.runtime", "drumline.data", "drumline.training"
 AHEAD_MODULES = (
     "drumline.data.operators.executor",
     "drumline.data.logical.lowered",
@@ -60,12 +62,12 @@ def _load(modules: Iterable[str]) -> None:
     if not (missing := [name for name in modules if name not in sys.modules]):
         return
     gc.disable()
-    known = set(sys.modules) if WORKER_MODULE in sys.modules else None
     for name in missing:
+        known = set(sys.modules)
         with contextlib.suppress(Exception):  # A worker that needs it fails alike, and can tell the user.
             import_module(name)
-    if known:
-        sys.modules[WORKER_MODULE].note_preloaded(sys.modules.keys() - known)
+        if not name.startswith(_ENGINES):
+            sys.modules[WORKER_MODULE].note_preloaded(sys.modules.keys() - known)
     gc.freeze()  # A collection in a worker would otherwise copy every page that holds an object.
     gc.enable()
     linux.return_free_memory()
@@ -73,8 +75,7 @@ def _load(modules: Iterable[str]) -> None:
 
 def serve(node: socket.socket, key: bytes, libraries: list[str], ahead: Sequence[str]) -> None:
     """`ahead` is imported in the first idle moment, or for the first worker that needs more than tasks do."""
-    _load([WORKER_MODULE])
-    _load(libraries)
+    _load([WORKER_MODULE, *libraries])
     main = import_module(WORKER_MODULE).main
     decoder = msgspec.msgpack.Decoder(ForkOrder)
     orders = select.poll()
