@@ -7,6 +7,7 @@ import re
 import shutil
 import signal
 import sqlite3
+import textwrap
 from pathlib import Path
 
 import pytest
@@ -250,39 +251,29 @@ def test_a_finished_key_does_nothing_on_a_new_cluster(make_cluster, tmp_path):
     assert not any("tuesday" in path.name for path in backup.rglob("*"))
 
 
-BILL = """
-    import os, sys
+STAGES = """
+    import os, shutil, sys, uuid
+    import polars as pl
     import drumline as dl
 
-    def bill():
-        with open(sys.argv[1] + "/bills", "a") as file:
-            file.write("x")
-        return os.urandom(4).hex()
-
-    print(dl.once("bill", bill))
-    dl.once("rows", lambda: dl.range(3).write_parquet(sys.argv[1] + "/rows", overwrite=True) and None)
-    sys.exit(0 if os.path.exists(sys.argv[1] + "/mended") else 3)
+    os.chdir(root := sys.argv[1])
+    dl.once("clear", lambda: shutil.rmtree("cleared", ignore_errors=True))
+    dl.once("fill", lambda: dl.range(3).write_parquet(f"{root}/cleared/{uuid.uuid4()}"))
+    dl.range(1).write_parquet(f"{root}/added", overwrite=True)
+    dl.once("add", lambda: pl.DataFrame({"id": [1, 2]}).write_parquet("added/more.parquet"))
+    dl.range(3).write_parquet(fresh := f"{root}/{dl.once('id', uuid.uuid4)}")
+    print(*(dl.read_parquet(each).count() for each in (f"{root}/cleared", f"{root}/added", fresh)))
+    sys.exit(3)
 """
 
 
-def test_once_is_not_repeated_by_an_unfinished_key_on_a_new_cluster(make_cluster, tmp_path):
-    def submit(cluster):
-        return cluster.cli("submit", "--key=night", script, "--", tmp_path, check=False)
-
-    old = make_cluster(nodes=2, backup=(backup := tmp_path / "backup"))
-    script = old.write(BILL)
-    first = submit(old)
-    old.down()
-    [file] = backup.glob("once/*")  # Not the one that wrote rows, which a new cluster cannot vouch for.
-    intact, new = file.read_bytes(), make_cluster(nodes=2, backup=backup)
-    file.write_bytes(intact[:-1])
-    assert f"{file} is damaged" in submit(new).stderr
-    file.write_bytes(intact), (tmp_path / "mended").touch()
-    second = wait_for(lambda: "is damaged" not in (done := submit(new)).stderr and done, "the mended file")
-    assert second.returncode == 0, second.output
-    assert (first.returncode, second.stdout, (tmp_path / "bills").read_text()) == (3, first.stdout, "x")
-    train(new, "monday").wait()
-    wait_for(lambda: not file.exists(), "the finished job's result to be deleted")
+def test_an_unfinished_key_on_a_new_cluster_does_not_mix_old_stages_with_new(make_cluster, tmp_path):
+    (script := tmp_path / "stages.py").write_text(textwrap.dedent(STAGES))
+    for _ in range(2):
+        cluster = make_cluster(nodes=2, backup=tmp_path / "backup")
+        done = cluster.cli("submit", "--key=night", script, "--", tmp_path, check=False)
+        assert done.stdout == "3 3 3\n", done.output
+        cluster.down()
 
 
 def test_a_mount_that_is_missing_at_the_first_start_after_the_upgrade_is_noticed(make_cluster, tmp_path):

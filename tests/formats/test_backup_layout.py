@@ -11,10 +11,7 @@ import pytest
 
 from drumline.backup.layout import VERSION, Backup
 from drumline.backup.places import Folder
-from drumline.control.keys import name_in_backup
 from drumline.errors import DataLostError, Error
-from drumline.protocol.types import Artifact, Program
-from drumline.runtime.serialization import unpack
 
 PROGRAM = """
     import os, sys, time
@@ -137,14 +134,11 @@ def test_a_backup_without_an_id_keeps_that_of_its_first_claim(folder):
     assert backup.listing().id == id and not backup.listing().lacks_id_file
 
 
-def test_a_stored_backup_with_an_id_and_a_result_of_once_opens(tmp_path):
+def test_a_stored_backup_with_an_id_opens(tmp_path):
     with tarfile.open(Path(__file__).with_name("backup-1-id.tar.gz")) as archive:
         archive.extractall(tmp_path, filter="data")
-    listing = (backup := Backup(Folder(str(tmp_path / "backup")))).listing()
-    [name] = listing.once
+    listing = Backup(Folder(str(tmp_path / "backup"))).listing()
     assert len(listing.id) == 32 and not listing.lacks_id_file
-    assert name == name_in_backup("night", Program(Artifact("", 0, 0, True, ""), "night.py", [], ""), "bill")
-    assert unpack(memoryview(backup.read_once(name))) == {"invoice": 7}
 
 
 def test_a_place_is_a_backup_only_once_it_has_an_id(tmp_path):

@@ -71,15 +71,6 @@ class Agent:
             case messages.WriteKeys(keys):
                 for key in keys:
                     await self._do(backup.write_key, key)
-            case messages.WriteOnce(results):
-                for name, result in results.items():
-                    await self._do(backup.write_once, name, result)
-            case messages.ReadOnce(names):
-                for name in names:
-                    await leader.call(messages.OnceRead(name, await self._do(backup.read_once, name)))
-            case messages.DeleteOnce(names):
-                for name in names:
-                    await self._do(backup.delete_once, name)
             case messages.WriteCopy():
                 await self._write(backup, order)
             case messages.RankCopy(folder, ranked_at):

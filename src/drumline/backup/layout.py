@@ -23,7 +23,6 @@ _CLAIM = re.compile(r"(\d+)-(\w+)\.v(\d+)")
 _ID = re.compile(r"\w+")
 _FOLDER = re.compile(r"r(\d+)\.cluster(\d+)\.generation(-?\d+)\.step(-?\d+)\.(running|ended)\.[0-9a-f]{8}")
 _KEY = re.compile(r"[0-9a-f]{24}-[0-9a-f]{24}")
-_ONCE = re.compile(rf"{_KEY.pattern}-[0-9a-f]{{24}}")
 _DESCRIPTION = re.compile(r"run-(\d+)")
 _PACK = re.compile(r"pack-\d+")
 _RANK = re.compile(r"rank-(\d+\.\d+)")
@@ -99,28 +98,13 @@ class Backup:
             (int(m[1]), int(m[2])) for name in self._place.sizes("deleted") if (m := _DELETED.fullmatch(name))
         ]
         keys = set(filter(_KEY.fullmatch, self._place.sizes("keys")))
-        once = set(filter(_ONCE.fullmatch, self._place.sizes("once")))
         ids = list(filter(_ID.fullmatch, self._place.sizes("id")))
         claims = self.claims()  # Last, so that they include the writer of every listed copy.
         id = min(ids, default=_id_of_older_backup(claims, copies))
-        return BackupListing(claims, copies, deleted, keys, id, lacks_id_file=not ids, once=once)
+        return BackupListing(claims, copies, deleted, keys, id, lacks_id_file=not ids)
 
     def write_key(self, name: str) -> None:
         self._place.write(f"keys/{name}", b"")
-
-    def write_once(self, name: str, result: bytes) -> None:
-        self._place.write(f"once/{name}", _with_digest(result))
-
-    def read_once(self, name: str) -> bytes:
-        if (result := _checked(self._place.read(f"once/{name}"))) is None:
-            raise DamagedCopyError(
-                f"{self._place.url}/once/{name} is damaged. Put it back, or remove it to let that call of "
-                "once run again"
-            )
-        return result
-
-    def delete_once(self, name: str) -> None:
-        self._place.delete(f"once/{name}")
 
     def begin(self, folder: str) -> None:
         """A folder with only the second mark was completed, whatever else it has lost. 0.4.0 wrote none."""
@@ -160,7 +144,7 @@ class Backup:
     def describe(self, folder: str, stored: StoredRun) -> None:
         """Completes the copy. Its receipt tells a lost description or folder from one never written."""
         text = msgspec.json.format(msgspec.json.encode(stored)) + b"\n"
-        self._place.write(f"runs/{folder}/run-{stored.size}", _with_digest(text))
+        self._place.write(f"runs/{folder}/run-{stored.size}", f"{digest_of(text)}\n".encode() + text)
         self._place.write(f"completed/{folder}", b"")
         self._place.delete(f"runs/{folder}/{_UNFINISHED}")
 
@@ -171,7 +155,8 @@ class Backup:
                 "its run-BYTES file is missing. Put it back, or give up that run by removing "
                 f"the folder and any completed/{folder}",
             )
-        if (text := _checked(self._place.read(f"runs/{folder}/{name}"))) is None:
+        digest, _, text = self._place.read(f"runs/{folder}/{name}").partition(b"\n")
+        if digest != digest_of(text).encode():
             raise self.damage(folder, f"{name} does not match its digest")
         self._check_version(msgspec.json.decode(text, type=Versioned).version)
         return msgspec.json.decode(text, type=StoredRun)
@@ -191,15 +176,6 @@ class Backup:
     def _check_version(self, version: int) -> None:
         if version != VERSION:
             raise Error(f"{self._place.url} has format {version}, and this Drumline reads {VERSION}")
-
-
-def _with_digest(data: bytes) -> bytes:
-    return f"{digest_of(data)}\n".encode() + data
-
-
-def _checked(file: bytes) -> bytes | None:
-    digest, _, data = file.partition(b"\n")
-    return data if digest == digest_of(data).encode() else None
 
 
 def _id_of_older_backup(claims: list[tuple[int, str]], copies: list[RunCopy]) -> str:

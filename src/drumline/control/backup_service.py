@@ -1,15 +1,13 @@
 """Programs' requests that depend on the backup: each is held until it can be answered, or is refused."""
 
 from collections.abc import Callable
-from typing import Any, NamedTuple
+from typing import Any
 
 from drumline.control import resuming
 from drumline.control.backup_contents import by_name, version_of, wanted_of
 from drumline.control.backup_failures import LONGEST_RETRY_S, RETRY_S
-from drumline.control.backups import KEYS, OLD_COPIES, ONCE, STRAY, Backups, View
+from drumline.control.backups import KEYS, OLD_COPIES, STRAY, Backups, View
 from drumline.control.effects import NotYet, RequestId
-from drumline.control.keys import name_in_backup
-from drumline.control.once_results import of_jobs
 from drumline.control.schema import BackupRecord, RunRecord, number_of
 from drumline.control.state import ClusterState
 from drumline.control.vouching import Vouching
@@ -33,13 +31,6 @@ SAVES_HELD_S = 30.0  # After a sync for `down`. They go on if the cluster is not
 SILENCE_S = 60.0  # Longer than any one request of the agent to the backup should take.
 
 
-class _Saved(NamedTuple):
-    """What there was when a sync was asked for."""
-
-    runs: dict[str, RunVersion]
-    once: set[str]
-
-
 class BackupService:
     """Asks `Backups` for listings, claims and restores. `awaited` says what the records are waiting for."""
 
@@ -50,7 +41,7 @@ class BackupService:
         self._backups, self._failures = backups, backups.failures
         self._vouching = vouching
         self._saves_held_until = 0.0
-        self._syncs: dict[RequestId, _Saved] = {}
+        self._syncs: dict[RequestId, dict[str, RunVersion]] = {}  # How far each running run had come.
 
         def answering(decide: Callable[[Any], object]) -> Callable[[RequestId, Any], None]:
             return lambda call, request: state.outbox.reply(call, decide(request))
@@ -79,8 +70,6 @@ class BackupService:
             if not record.was_read or (record.needs_listing and not self._vouching.can_answer(request)):
                 self._check_usable(is_known=False)
             self._await_listing(record)
-            if not self._state.jobs.with_key(request.key):
-                self._await_once(record, name_in_backup(request.key, request.program))
         if isinstance(request, OpenRun | DeleteCheckpoint):
             self._take_over(record, request)
         if isinstance(request, OpenRun | FindCheckpoint):
@@ -99,21 +88,6 @@ class BackupService:
             if gang and gang.record.name is not None:
                 record.unmarked.append(number_of(request.run))
                 self._outbox.save(record)
-
-    def _await_once(self, record: BackupRecord, job: str) -> None:
-        """An earlier cluster may have begun the job."""
-        view = self._backups.view
-        if not view or view.claim.absence:
-            if record.claim != 1:  # Else there was none.
-                self._check_usable(is_known=False)
-            return
-        unread = set(of_jobs(view.listing.once, {job})) - self._state.once.all.keys()
-        if unread and job not in view.listing.keys:
-            if problem := self._backups.refusal or self._failures.problem(ONCE, SILENCE_S, within_s=RETRY_S):
-                self._backups.requested_once -= unread
-                raise ClusterUnavailableError(f"the backup cannot be read: {problem}")
-            self._backups.requested_once |= unread
-            raise NotYet
 
     def _await_checkpoint(self, request: OpenRun | FindCheckpoint | GetRun | GetMetrics) -> None:
         runs, gang, record = self._runs.all, None, None
@@ -238,9 +212,7 @@ class BackupService:
         record, view = self._backups.record, self._backups.view
         if record and request.holds_saves:
             self._saves_held_until = self._outbox.now + SAVES_HELD_S
-        if not (asked := self._syncs.get(call)):
-            versions = {id: version_of(gang) for id, gang in self._runs.all.items()}
-            asked = self._syncs[call] = _Saved(versions, set(self._state.once.all))
+        asked = self._syncs.setdefault(call, {id: version_of(gang) for id, gang in self._runs.all.items()})
         lacking = self._unsynced(asked) if record and record.is_closed else []
         for subject, what in lacking:
             self._backups.hurry(subject)
@@ -253,22 +225,20 @@ class BackupService:
         del self._syncs[call]
         self._outbox.reply(call, self._backups.place)
 
-    def _unsynced(self, asked: _Saved) -> list[tuple[str, str]]:
+    def _unsynced(self, asked: dict[str, RunVersion]) -> list[tuple[str, str]]:
         """Each with its subject in `Failures`."""
         view, lacking = self._backups.view, []
         for record in (each for runs in by_name(self._runs.all).values() for each in wanted_of(runs)):
-            if record.id not in asked.runs or not record.saved or record.restored:
+            if record.id not in asked or not record.saved or record.restored:
                 continue
             copy = view.contents.whole.get(record.id) if view else None
             is_behind = not copy or copy.version < min(
-                asked.runs[record.id], version_of(self._runs.all[record.id])
+                asked[record.id], version_of(self._runs.all[record.id])
             )
             if is_behind or (view and view.contents.unranked(record)):
                 lacking.append((record.id, f"step {record.saved.step} of run {record.name!r}"))
         if self._backups.missing_keys(view) if view else self._state.keys.finished:
             lacking.append((KEYS, "the keys of finished jobs"))
-        if view and not asked.once.isdisjoint(self._backups.missing_once(view)):
-            lacking.append((ONCE, "the results of once"))
         return lacking
 
     def _await_keys(self, _: object) -> None:

@@ -11,7 +11,6 @@ from drumline.control.backup_claim import ADVICE, Claim, new_record, recognise
 from drumline.control.backup_contents import Contents, by_name, version_of, wanted_of
 from drumline.control.backup_failures import RETRY_S, Failures
 from drumline.control.effects import NotYet
-from drumline.control.once_results import of_jobs
 from drumline.control.schema import BackupRecord, Restored, RunRecord, number_of
 from drumline.control.state import ClusterState
 from drumline.protocol import backup_messages as messages
@@ -23,8 +22,7 @@ from drumline.protocol.control_messages import (
 COPY_INTERVAL_S = 300.0  # Of a running run, and of looking at an idle backup.
 CHECK_INTERVAL_S = 24 * 3600.0  # Of reading a copy back.
 NO_JOB = "-"
-OLD_COPIES, KEYS, ID, ONCE = "old copies", "keys", "id", "results of once"
-ONCE_PER_ORDER = 32
+OLD_COPIES, KEYS, ID = "old copies", "keys", "id"
 STRAY = "is of no run that this cluster knows, and is left alone"
 
 
@@ -57,7 +55,6 @@ class Backups:
         self._damaged: set[str] = set()  # Folders.
         self._named_strays: set[str] = set()
         self.requested: dict[str, None] = {}  # Runs to restore.
-        self.requested_once: set[str] = set()  # Results of `once` to read.
         self._order: BackupOrder | None = None
         self.subject = ""  # The run that the last order is about.
         self.failures = Failures(state)
@@ -69,9 +66,6 @@ class Backups:
             messages.AdoptRuns: self._adopt,
             messages.CopyRestored: self._restored,
             messages.BackupProgress: self._progress,
-            messages.OnceRead: self._once_read,
-            messages.FindOnce: state.once.find,
-            messages.KeepOnce: lambda request: state.once.keep(request) if self.record else None,
         }
 
     @property
@@ -201,10 +195,6 @@ class Backups:
             self._note_failure(ID, "its id was written, but the backup does not list it")
         elif isinstance(order, messages.WriteKeys) and not view.listing.keys.issuperset(order.keys):
             self._note_failure(KEYS, "jobs' keys were written, but the backup does not list them")
-        elif isinstance(order, messages.WriteOnce) and not view.listing.once.issuperset(order.results):
-            self._note_failure(ONCE, "results of once were written, but the backup does not list them")
-        elif isinstance(order, messages.DeleteOnce) and not view.listing.once.isdisjoint(order.names):
-            self._note_failure(ONCE, "results of once were deleted, but the backup still lists them")
         elif isinstance(order, messages.DeleteCopies) and set(order.deleted) - set(view.listing.deleted):
             self._note_failure(OLD_COPIES, "a run's mark in deleted/ could not be written")
         elif order:
@@ -218,9 +208,7 @@ class Backups:
         """It is asked again at every tick, so it goes through the runs only after a write or each second."""
         now = self.failures.heard_at = self._outbox.now
         last, self._checked = self._checked, (self._outbox.revision, int(now))
-        is_unchanged = last == self._checked and not (
-            self.requested or self.requested_once or self.wants_claim
-        )
+        is_unchanged = last == self._checked and not (self.requested or self.wants_claim)
         interval_s = RETRY_S if self.view and self.view.listing.id != self._known_id else COPY_INTERVAL_S
         interval_s = 0 if self.wants_listing else interval_s
         if now - self.listed_at < interval_s and (is_unchanged or not next(self._orders(), None)):
@@ -285,14 +273,7 @@ class Backups:
         state.copies.keep(request.artifact, request.holders)
         state.events.add("run restored", record.id, f"step {request.artifact.step}, from the backup")
 
-    def _once_read(self, request: messages.OnceRead) -> None:
-        self.requested_once.discard(request.name)
-        self._state.once.add(request.name, request.result)
-
     # The decisions.
-
-    def missing_once(self, view: View) -> list[str]:
-        return [name for name in self._state.once.all if name not in view.listing.once]
 
     def missing_keys(self, view: View) -> list[str]:
         return sorted(self._state.keys.finished - view.listing.keys)
@@ -328,9 +309,6 @@ class Backups:
             folder = contents.folder_to_restore(self._runs.all[id].record)
             if folder and state.membership.live and self.failures.may_try(id):
                 yield id, messages.RestoreCopy(folder, state.membership.infos())
-        self.requested_once &= view.listing.once
-        if self.requested_once and self.failures.may_try(ONCE):
-            yield ONCE, messages.ReadOnce(sorted(self.requested_once))
         for order in self._changes(view):
             if view.claim.is_held:
                 yield order
@@ -359,7 +337,6 @@ class Backups:
             # Holders count once a commit is durable.
             elif self._outbox.is_idle and not (record.restored and contents.is_listed(record.id)):
                 self._note_failure(record.id, "no live node holds its checkpoint")
-        yield from self._once_changes(view) if self.failures.may_try(ONCE) else ()
         if view.claim.is_held and view.listing.lacks_id_file and self.failures.may_try(ID):
             yield ID, messages.WriteId(view.listing.id)
         # Only while it could be copied again.
@@ -368,12 +345,6 @@ class Backups:
             is_due = copy and now - self._verified_at.get(copy.folder, -CHECK_INTERVAL_S) >= CHECK_INTERVAL_S
             if copy and is_due and self.failures.may_try(record.id):
                 yield record.id, messages.CheckCopy(copy.folder)
-
-    def _once_changes(self, view: View) -> Iterator[tuple[str, BackupOrder]]:
-        if names := self.missing_once(view)[:ONCE_PER_ORDER]:
-            yield ONCE, messages.WriteOnce({name: self._state.once.all[name] for name in names})
-        if spent := of_jobs(view.listing.once, view.listing.keys):
-            yield ONCE, messages.DeleteOnce(spent)
 
     def lost(self) -> list[RunRecord]:
         """Adopted runs that are neither on nodes nor in the backup, as after a change of its place."""

@@ -56,10 +56,6 @@ class Keys:
 _ADVICE = "To run this one, give it another key"
 
 
-def name_in_backup(key: str, program: Program, *once_key: str) -> str:
-    return "-".join([_digest(key), _work_of(program), *map(_digest, once_key)])
-
-
 def _work_of(program: Program) -> str:
     return _digest([program.script, program.arguments])
 

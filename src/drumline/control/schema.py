@@ -202,13 +202,6 @@ class CallRecord(Record):
     note: bytes
 
 
-class OnceRecord(Record):
-    """Its id is its file's name in the backup."""
-
-    folder = "once"
-    result: bytes
-
-
 class EventRecord(Record):
     folder = "event"
     time: float

@@ -12,7 +12,6 @@ from drumline.control.history import EventLog
 from drumline.control.jobs import Jobs
 from drumline.control.keys import Keys
 from drumline.control.membership import Membership
-from drumline.control.once_results import OnceResults
 from drumline.control.outbox import Outbox
 from drumline.control.runs import Runs
 
@@ -44,7 +43,6 @@ class ClusterState:
             if job.record.state == "finished":  # Release 0.4.0 kept no key apart from its job.
                 self.keys.keep(job.record)
         jobs.on_new_key = self.keys.check_new
-        self.once = OnceResults(outbox, jobs, schema.load(stored, schema.OnceRecord))
         self.archive = Archive(outbox, stored)
         self.generations = Generations(outbox, events, nodes, self.allocator, copies, jobs)
         runs = schema.load(stored, schema.RunRecord)
@@ -78,12 +76,10 @@ class ClusterState:
             if not job.may_go_on:
                 self.keys.keep(job)
                 self.calls.forget(job.id)
-                self.once.forget(job)
             self.archive.store_stages(job.id)
 
     def _forget_job(self, job: schema.JobRecord) -> None:
         if not job.may_go_on or self.calls.indices(job.id):  # Else it had done nothing that is kept.
             self.keys.keep(job)
         self.calls.forget(job.id)
-        self.once.forget(job)
         self.runs.forget_job(job.id)

@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from drumline.protocol.metric_history import MetricHistory
-from drumline.protocol.types import Artifact, Caller, NodeInfo
+from drumline.protocol.types import Artifact, NodeInfo
 from drumline.rpc.frames import Request
 
 
@@ -37,7 +37,6 @@ class BackupListing(Struct, frozen=True):
     keys: set[str] = set()  # Digests that stand for the keys of finished jobs.
     id: str = ""  # It moves with the backup. Empty if the place holds none.
     lacks_id_file: bool = False  # An earlier release began it, and its id is taken from its first claim.
-    once: set[str] = set()  # The names of results of `once`, of keyed jobs that have not finished.
 
 
 class RunDescription(Struct, frozen=True):
@@ -103,18 +102,6 @@ class WriteKeys(Struct, tag=True):
     keys: list[str]
 
 
-class WriteOnce(Struct, tag=True):
-    results: dict[str, bytes]
-
-
-class ReadOnce(Struct, tag=True):
-    names: list[str]
-
-
-class DeleteOnce(Struct, tag=True):
-    names: list[str]
-
-
 class RankCopy(Struct, tag=True):
     folder: str
     ranked_at: float
@@ -130,9 +117,6 @@ BackupOrder = (
     | CheckCopy
     | RankCopy
     | WriteId
-    | WriteOnce
-    | ReadOnce
-    | DeleteOnce
 )
 
 
@@ -206,25 +190,3 @@ class SyncBackup(Request[str | None], id=1511):
     """
 
     holds_saves: bool  # The cluster is about to stop, so it confirms no newer checkpoint for a while.
-
-
-class KeepOnce(Request[None], id=1512):
-    """Has a result of `once` copied to the backup soon, if there is one and the job has a key."""
-
-    caller: Caller
-    key: str
-    result: bytes
-
-
-class FindOnce(Request[bytes | None], id=1513):
-    """What `KeepOnce` was given for a job with the caller's key, also on an earlier cluster."""
-
-    caller: Caller
-    key: str
-
-
-class OnceRead(Request[None], id=1514):
-    """An answer to `ReadOnce`."""
-
-    name: str
-    result: bytes

@@ -137,11 +137,6 @@ class JobLog:
             if call.name:
                 self.last_run[call.name] = self._run_before[call.index]
 
-    @property
-    def calls_begun(self) -> int:
-        """It rises with each call that the program logs, or that it takes from an earlier attempt."""
-        return self._next_index - len(self._unclaimed)
-
     def new_index(self) -> int:
         with _lock:
             self._next_index += 1

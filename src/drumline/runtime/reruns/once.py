@@ -8,7 +8,6 @@ from typing import TypeVar
 from msgspec import Struct
 
 from drumline.errors import Error, PicklingError, ResumeError
-from drumline.protocol.backup_messages import FindOnce, KeepOnce
 from drumline.runtime.connecting import current_session
 from drumline.runtime.context import in_worker, is_submitted
 from drumline.runtime.reruns.job_log import MAX_CONTENT_BYTES, AnyNote, JobLog, job_log_of
@@ -57,7 +56,7 @@ def once(key: str, fn: Callable[[], T]) -> T:
                 if log and log.is_kept:
                     log.confirm_complete()
                 first = len(stages_of(log).worker_runs) if log else 0
-                result = _result_of(key, fn, log)
+                result = _pickled(key, _call_under(key, fn))
                 if log and log.is_kept:
                     log.note(log.new_index(), OnceNote(key, result, stages_of(log).last_by_workers(first)))
                 _results[key] = result
@@ -92,18 +91,6 @@ def _pass_over_calls(log: JobLog, key: str) -> None:
                 f"once({key!r}) had written there. Put all the writes to that folder in calls of once"
             )
         log.claim(index)
-
-
-def _result_of(key: str, fn: Callable[[], object], log: JobLog | None) -> bytes:
-    """A rebuilt cluster has no log, so the backup has only results that no run or write went into."""
-    if not (log and log.is_kept):
-        return _pickled(key, _call_under(key, fn))
-    session, calls_before = log.session, log.calls_begun
-    if (result := session.run(session.leader.call(FindOnce(session.caller, key)))) is None:
-        result = _pickled(key, _call_under(key, fn))
-        if log.calls_begun == calls_before:
-            session.run(session.leader.call(KeepOnce(session.caller, key, result)))
-    return result
 
 
 def _call_under(key: str, fn: Callable[[], T]) -> T:
