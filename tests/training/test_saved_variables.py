@@ -1,7 +1,9 @@
 """Variables that a loop changes may be secrets."""
 
+import importlib
 import os
 import pickle
+import sys
 
 import pytest
 
@@ -100,6 +102,32 @@ def test_one_that_0_5_sealed_under_set_ups_value_still_opens(again, expected):
     assert variables.value_to_restore("PHASE", sealed, again, is_new_run=True) == expected
 
 
+@pytest.mark.parametrize("case", ["a library", "the loop changes it", "the user's module"])
+def test_only_what_a_librarys_import_set_needs_no_token(monkeypatch, tmp_path, case):
+    def start_under(token):
+        monkeypatch.setattr(variables, "_CIPHER", variables._cipher_of(token))
+        monkeypatch.setattr(variables, "set_by_imports", {})
+        os.environ.pop("CACHE_DIR", None), sys.modules.pop("sets_one", None)
+        return Settings()
+
+    (tmp_path / "sets_one.py").write_text("import os\nos.environ.setdefault('CACHE_DIR', 'made-up')")
+    monkeypatch.syspath_prepend(tmp_path), monkeypatch.setenv("CACHE_DIR", "")
+    monkeypatch.setattr(variables, "is_users", lambda _: case == "the user's module")
+    settings = start_under(b"old")
+    importlib.import_module("sets_one")
+    os.environ["CACHE_DIR"] += "-changed" * (case == "the loop changes it")
+    changes = settings.changes()
+    assert b"made-up" not in pickle.dumps(changes)
+    (restarted := start_under(b"old")).restore(changes)
+    assert restarted.changes() == changes
+    if case == "a library":
+        start_under(b"new").restore(changes)
+        assert os.environ["CACHE_DIR"] == "made-up"
+    else:
+        with pytest.raises(ResumeError, match="CACHE_DIR"):
+            start_under(b"new").restore(changes)
+
+
 PROGRAM = """
     import os, sys
     import numpy as np
@@ -116,6 +144,16 @@ PROGRAM = """
 
     print(dl.train(fit, dl.range(20), workers=1, name="model", resume=len(sys.argv) > 2).values[0])
 """
+IMPORTING = PROGRAM.replace('os.environ["DB_PWD"] = "made-up"', "import sklearn").replace(
+    "DB_PWD", "KMP_INIT_AT_FORK"
+)
+
+
+def test_a_loop_that_imports_a_library_resumes_under_another_token(make_cluster, tmp_path):
+    old = make_cluster(nodes=2, backup=tmp_path / "backup")
+    old.run(IMPORTING, 1), old.down()
+    new = make_cluster(nodes=2, backup=tmp_path / "backup")
+    assert new.run(IMPORTING, 2, "resume").stdout == new.run(IMPORTING, 2).stdout
 
 
 def test_a_rebuilt_cluster_resumes_only_with_the_old_token(make_cluster, tmp_path):

@@ -23,6 +23,7 @@ from drumline.training.member.generators import global_generators
 
 Values = dict[tuple[str, str], Any]  # By a module and a name.
 ENVIRONMENT = "os.environ"  # In place of a module.
+_IMPORTER = "os.environ set by"  # Likewise. The value is the module whose import set that variable.
 _FOLDER = "os", "working folder"
 _GENERATORS = frozenset({random.Random, np.random.Generator, np.random.RandomState})
 
@@ -70,6 +71,7 @@ class Settings:
     """Make it where the loop begins. Only what differs from then is saved, so the rest stays set-up's."""
 
     def __init__(self) -> None:
+        variables.watch_imports()
         self._generators = list(_library_generators())
         self._folder = os.getcwd()
         self._first = self._read()
@@ -77,16 +79,21 @@ class Settings:
     def changes(self) -> Values:
         now, first = self._read(), self._first
         changed = {key: now.get(key) for key in sorted(now | first) if now.get(key) != first.get(key)}
-        return {
-            key: variables.seal(key[1], first.get(key), value) if key[0] == ENVIRONMENT else value
-            for key, value in changed.items()
-        }
+        for key in [key for key in changed if key[0] == ENVIRONMENT]:
+            if importer := variables.importer_of(key[1], changed[key]):
+                changed[_IMPORTER, key[1]] = importer
+            changed[key] = variables.seal(key[1], first.get(key), changed[key])
+        return changed
 
     def restore(self, changes: Values, is_new_run: bool = False) -> None:
         now, wanted = self._read(), self._first | changes
         for key, value in changes.items():
             if key[0] == ENVIRONMENT and isinstance(value, tuple | bytes):  # 0.4.0 stored them as text.
-                wanted[key] = variables.value_to_restore(key[1], value, self._first.get(key), is_new_run)
+                name, importer = key[1], changes.get((_IMPORTER, key[1]))
+                value = variables.value_to_restore(name, value, self._first.get(key), is_new_run, importer)
+                wanted[key] = value
+                if importer and value is not None:
+                    variables.set_by_imports[name] = importer, value
         for key in now | wanted:
             (module, name), value = key, wanted.get(key)
             if value == now.get(key):
