@@ -1,0 +1,30 @@
+"""The fields that 0.6.0 added to the controller's records. Never write the fixture again."""
+
+from pathlib import Path
+
+import msgspec
+
+from drumline.control import schema
+from drumline.control.records.etcd.rejoin import Standing, can_follow
+from drumline.control.records.etcd.wal import LogEnd
+
+STORED = Path(__file__).with_name("controller-records-2.bin")
+RECORDS = [
+    schema.JobRecord("j1", "key", "nightly.py", None, release=6),
+    schema.RunRecord("r1", "j1", 0, None, 4, 1, {}, None, cause=b"pickle", fewest=2, goes_with_job=True),
+    schema.BackupRecord(
+        "place", "/backup", 5, needs_listing=True, runs_listed=3, backup_id="0123", has_moved=True
+    ),
+]
+
+
+def test_they_open():
+    stored = msgspec.msgpack.decode(STORED.read_bytes())["records"]
+    assert [each for record in RECORDS for each in schema.load(stored, type(record))] == RECORDS
+
+
+def test_a_start_without_a_quorum_names_the_logs_that_may_follow_it():
+    start = msgspec.msgpack.decode(STORED.read_bytes())["start"]
+    for index in 40, 41:
+        log = LogEnd(member_id=0xAB, term=3, index=index)
+        assert can_follow(Standing(log=log, followed=frozenset()), [start]) == (index == 40)
