@@ -7,6 +7,7 @@ import time
 import uuid
 
 import numpy as np
+import polars as pl
 import pytest
 
 import drumline as dl
@@ -180,3 +181,14 @@ def test_what_set_up_reads_is_an_edit_even_if_set_up_prints_its_step(tmp_path, s
 def test_changed_must_be_a_list_of_names(changed):
     with pytest.raises(TypeError, match="a list of names"):
         train("bad", True, changed)
+
+
+def test_a_function_may_read_an_object_that_answers_to_every_attribute():
+    col = pl.col
+
+    def fit(gang):
+        for epoch in gang.epochs(1):
+            sums = [pl.DataFrame(dict(batch)).select(col("id").sum()).item() for batch in epoch.batches(5)]
+        return sum(sums)
+
+    assert dl.train(fit, dl.range(10), workers=1).values == [45]

@@ -174,7 +174,9 @@ class _Recorder:
             edges.clear()
             return Node(name, "exempt", "", {}, 0, None)
         if issubclass(cls, FunctionType | type | ModuleType) or (kind == "fixed" and callable(obj)):
-            name += f" {getattr(obj, '__qualname__', None) or getattr(obj, '__name__', '')}"
+            # An object such as `pl.col` answers to every attribute, and not with a text.
+            own_names = (getattr(obj, each, None) for each in ("__qualname__", "__name__"))
+            name += f" {next((each for each in own_names if isinstance(each, str)), '')}"
         summary, kept, count = "", None, len(held)
         if kind == "attributes":
             for own in held.keys() & _per_process(obj):
