@@ -8,12 +8,14 @@ import time
 import types
 import uuid
 import weakref
+import zlib
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 import drumline as dl
+from drumline.training.member.set_up.record import record_of
 from tests.training.programs import crash_once_saved
 
 pytestmark = pytest.mark.usefixtures("connected")
@@ -237,7 +239,14 @@ def test_a_large_buffer_that_nothing_has_written_yet_is_not_refused():
     assert restarted(make, "unwritten", len, generations=3) == (10_000, 10_000)
 
 
-def test_a_secret_is_not_stored_and_stays_new():
+def test_a_secret_is_not_stored(monkeypatch):
+    monkeypatch.setenv("WAREHOUSE", "an innocent name for it")
+    made = {"password": "open sesame", "place": "an innocent name for it", "label": "a harmless label"}
+    stored = zlib.decompress(record_of(made, room=2**18).encode())
+    assert [each.encode() in stored for each in made.values()] == [False, False, True]
+
+
+def test_a_secret_stays_new():
     def make(gang):
         return {"api_token": f"a secret of generation {gang.generation}"}
 

@@ -32,8 +32,11 @@ import drumline as dl
 
 SIZE = 48 * 2**20
 
+class Start:
+    __per_process__ = ("fetched",)
+
 def fit(gang):
-    fetched = psutil.Process().io_counters().write_chars  # Into the node's store.
+    Start.fetched = psutil.Process().io_counters().write_chars  # Into the node's store.
     weights = np.random.default_rng(0).random(SIZE // 8)
     gang.track(weights=weights)
     for epoch in gang.epochs(6):
@@ -47,7 +50,7 @@ def fit(gang):
     expected = np.random.default_rng(0).random(SIZE // 8)
     for _ in range(6):
         expected += 1
-    return gang.generation, bool((weights == expected).all()), own, fetched / SIZE
+    return gang.generation, bool((weights == expected).all()), own, Start.fetched / SIZE
 
 print(json.dumps(dl.train(fit, dl.range(6), workers=6, checkpoint_every=1).values))
 """
