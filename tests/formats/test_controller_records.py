@@ -7,21 +7,21 @@ from msgspec.structs import replace
 
 from drumline.control import schema
 from drumline.data.reruns.clock_readings import Interval, Reading
-from drumline.data.reruns.later_rounds import Site
-from drumline.data.reruns.loaded_models import Load
 from drumline.data.reruns.old_writes import OldWriteNote as WriteNote
-from drumline.data.reruns.program_code import Code
 from drumline.data.reruns.queries import KeptQuery, QueriesNote
-from drumline.data.reruns.rounds import Round
 from drumline.protocol.types import Artifact
+from drumline.runtime.reruns.old_names import LoadNote, OldOnceNote, WarmRunNote
 from drumline.runtime.reruns.once import OnceNote
 from drumline.training.checkpoints.format import Position
 from drumline.training.repeats import StepRecord
-from drumline.training.reruns.loads import LoadNote
-from drumline.training.reruns.notes import OldPlanNote, TrainNote
 from drumline.training.reruns.trials import FirstStepsNote
-from drumline.training.reruns.uses import UsesNote
-from drumline.training.reruns.warm_tasks import Place, WarmRunNote
+from drumline.training.reruns.upgrades import (
+    Code,
+    Load,
+    OldPlanNote,
+)
+from drumline.training.reruns.upgrades import OldNote as TrainNote
+from drumline.training.reruns.upgrades import OldUsesNote as UsesNote
 
 FIXTURE = Path(__file__).with_name("controller-records-1.bin")
 RUN = schema.RunRecord(
@@ -47,7 +47,6 @@ TRAIN = TrainNote(
     readings=[Reading("2027-01-02", 1798848000.0)],
     unstable="refs",
     interval=Interval(90.0, 100.0),
-    on_main_thread=True,
     kept=OldPlanNote(settings={1: b"filter"}),
 )
 WRITE = WriteNote(folder="s3://logs/clean", digest="plan", finished=True)
@@ -64,28 +63,28 @@ FULL_NOTES = [
 KEYS = ("day 1",)
 LATER_NOTES = [
     OnceNote("day 1", b"pickle"),
-    LoadNote("nightly", after=3, is_warm_start=True, keys=KEYS, answers=[("", 2), ("r1", 1)]),
+    LoadNote("nightly", keys=KEYS, answers=[("", 2), ("r1", 1)]),
     QueriesNote(
         5,
         [KeptQuery("plan", TRAIN.readings, TRAIN.interval, {1: b"filter"}, [("files", ["/logs"])], 2)],
         {"files": b"mark"},
     ),
-    replace(TRAIN, named_files={"day.csv": "digest"}, ended_at=160.0, keys=KEYS, attempt=1, replaces=2),
-    replace(TRAIN, code="code", values={"rate": "digest"}, data="data", versions="inodes", start="r1"),
+    replace(TRAIN, named_files={"day.csv": "digest"}, ended_at=160.0, keys=KEYS),
+    replace(TRAIN, code="code", data="data", versions="inodes", start="r1"),
     FirstStepsNote(5, 4, [StepRecord(Position(0, 1, 1, 32, 20), "avx2", {"weights": "digest"}, "model", [])]),
     replace(WRITE, keys=KEYS, listed="files"),
 ]
 NEWEST_NOTES = [
-    LoadNote("nightly", answers=[("r1", 1)], places={"place"}),
-    replace(TRAIN, fresh=["tmpk3j2h1g0"], rest="rest", outputs={"model.bin": "digest"}),
+    LoadNote("nightly", answers=[("r1", 1)]),
+    replace(TRAIN, outputs={"model.bin": "digest"}),
     replace(TRAIN, variables={"RATE": "digest"}, retried_at=170.0),
     WRITE,
 ]
 
 
 ADDED_IN_0_5 = [
-    UsesNote(5, Code({"model": "digest"}, "included"), {"<program>/rates.csv": "digest"}, ["model.bin"]),
-    replace(TRAIN, steady="steady", in_round=Round("values", is_named=True), after=3),
+    UsesNote(5, Code({"model": "digest"}, "included"), {"<program>/rates.csv": "digest"}),
+    replace(TRAIN, steady="steady"),
     replace(WRITE, frames="rows"),
 ]
 RECORDS_OF_0_5 = [
@@ -93,25 +92,23 @@ RECORDS_OF_0_5 = [
     schema.KeyRecord("digest", "work", has_finished=True),
     replace(RUN, ranked_at=150.0, may_reopen=True, may_replace=True),
 ]
-LOADS = [Load("teacher", False, "r1"), Load("night", True, "", "r2", 40)]
+LOADS = [Load("teacher", "r1"), Load("night", "", "r2")]
 LOADS_AND_SITES = [
     UsesNote(5, Code({}, "included"), {"$RATE": "digest"}, loads=LOADS),
-    replace(TRAIN, site=Site({"call"}, 12, "above")),
+    TRAIN,
     WRITE,
     LoadNote("night", keys=("place", ""), answers=[("r2", 1)], given_at=170.0),
 ]
 
 
-SITE = Site({"call"}, 12, "above", Code({"model": "digest"}, "included"), {"RATE": "digest"})
 RESULTS_AND_STARTS = [
-    replace(TRAIN, site=SITE, replaced={"history": "digest"}, spares_input=True),
-    replace(TRAIN, results={"model.bin": "digest"}, staged="rows", staged_call="call"),
-    UsesNote(5, Code({}, "included"), {}, starts=["", "arrays"]),
+    replace(TRAIN, replaced={"history": "digest"}),
+    replace(TRAIN, results={"model.bin": "digest"}),
+    UsesNote(5, Code({}, "included"), {}),
 ]
-PLACE = Place("lines", Round("values", is_named=True))
 WARM_RUNS = [
-    WarmRunNote("r2", "r1", "state", "call", "rows", "scope", 7, "n1 4242", PLACE, PLACE),
-    LoadNote("night", answers=[("r2", 1)], answered_at=170.0),
+    WarmRunNote("r2"),
+    LoadNote("night", answers=[("r2", 1)]),
 ]
 RETURNED_RUNS = [replace(RUN, ranked_at=150.0, returned_rank=150.0, opener="lease", parent="j0")]
 
@@ -128,7 +125,8 @@ def test_the_notes_of_workers_warm_starts_open_whole():
 
 def test_a_record_of_once_keeps_its_workers_runs():
     notes = msgspec.msgpack.decode(FIXTURE.with_name("call-notes-7.bin").read_bytes(), type=list[msgspec.Raw])
-    assert msgspec.msgpack.decode(notes[0], type=OnceNote) == OnceNote("tune", b"pickle", {"nightly": "r2"})
+    assert msgspec.msgpack.decode(notes[0], type=OnceNote) == OnceNote("tune", b"pickle")
+    assert msgspec.msgpack.decode(notes[0], type=OldOnceNote).worker_runs == {"nightly": "r2"}
 
 
 def test_the_note_of_a_workers_write_opens_whole():

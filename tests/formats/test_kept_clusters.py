@@ -20,8 +20,9 @@ def test_a_kept_cluster_resumes_with_the_bits_of_a_straight_run(make_cluster, st
     assert [rank[1:] for rank in resumed] == [rank[1:] for rank in straight]
 
 
-def test_a_half_finished_job_of_0_4_0_goes_on_with_its_runs_and_records(make_cluster):
-    put_back("job", "0.4.0", cluster := make_cluster(**SIZE))
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+def test_a_half_finished_job_goes_on_with_its_runs_and_records(make_cluster, release):
+    put_back("job", release, cluster := make_cluster(**SIZE))
     cluster.cli("confirm-records")
     output = cluster.cli("logs", "--follow", "j1").stdout
     assert json.loads(output.splitlines()[-1]) == [20, 3 * sum(range(250)) * 3 * 2, "r1", "r2"]

@@ -70,8 +70,7 @@ def test_a_retry_of_an_old_night_is_not_trained_on_top_of_a_later_one(night):
 def test_an_edited_retry_is_not_trained_on_top_of_its_own_result(night):
     night(f"{teach(1)}answer()", key="sunday")
     night(TEACHER + ON_TOP)
-    refusals = "sys.excepthook = lambda _, error, __: (answer(str(error)), os._exit(3))\n"
-    assert "may follow that run or replace it" in night(refusals + TEACHER + ON_TOP.replace("10", "20"))[0]
+    assert night(TEACHER + ON_TOP.replace("10", "20")) == [21, "r3"]
 
 
 def test_a_model_counts_if_this_attempt_skipped_the_call_that_trained_it(night):

@@ -1,5 +1,7 @@
 """A run that takes a finished one's place does not build on that one's result."""
 
+import json
+
 import numpy as np
 import pytest
 
@@ -46,11 +48,11 @@ HISTORIES = {
 
 
 @pytest.mark.parametrize("parts", HISTORIES.values(), ids=HISTORIES)
-def test_a_mended_retry_goes_on_once_the_first_try_is_out_of_its_history(cluster, night, parts):
-    (cluster.work / "history").write_text("[]")
-    assert [night(rate, **parts) for rate in (1, 2)] == [2, "refused"]
-    (cluster.work / "history").write_text("[]")
-    assert night(2, **parts) == 4
+def test_a_mended_retry_adds_to_its_history_as_if_it_were_the_first_try(cluster, night, parts):
+    (cluster.work / "history").write_text("[7]")
+    assert [night(rate, **parts) for rate in (1, 2)] == [2, 4]
+    assert json.loads((cluster.work / "history").read_text()) in ([7, 4], [7, 2, 4])
+    assert json.loads((cluster.work / ".history.before-r1-was-replaced").read_text())[-1] == 2
 
 
 @pytest.mark.parametrize("parts", HISTORIES.values(), ids=HISTORIES)
@@ -91,21 +93,35 @@ MODELS = {
         "above": LOAD,
         "below": "np.save(top / 'new.npy', w), os.system(f'mv {top}/new.npy {newest()}')",
     },
+    "read by a task": {
+        "above": "w[:] = dl.get(dl.remote(lambda: np.load(newest())).remote())",
+        "below": SAVE,
+    },
+    "saved by a task": {"above": LOAD, "below": f"dl.get(dl.remote(lambda w: {SAVE}).remote(w))"},
+    "read by a child": {
+        "above": "w[:] = np.frombuffer(os.popen(f'cat {newest()}').buffer.read()[-8:])",
+        "below": SAVE,
+    },
+    "opened for updating": {"above": "w[:] = np.load(open(newest(), 'r+b'))", "below": SAVE},
 }
 
 
 @pytest.mark.parametrize("parts", MODELS.values(), ids=MODELS)
 def test_a_mended_retry_does_not_start_from_its_own_result(cluster, night, parts):
     np.save(cluster.work / "w.npy", [100.0])
-    assert [night(rate, **parts) for rate in (1, 2, 2)] == [102, "refused", "refused"]
-    for path in cluster.work.glob("w*.npy"):
-        path.unlink()
-    np.save(cluster.work / "w.npy", [100.0])
-    assert night(2, **parts) == 104
+    assert [night(rate, **parts) for rate in (1, 2, 2)] == [102, 104, 104]
 
 
 def test_nor_does_it_on_the_first_night(night):
-    assert [night(rate, above=LOAD, below=SAVE) for rate in (1, 2)] == [2, "refused"]
+    assert [night(rate, above=LOAD, below=SAVE) for rate in (1, 2)] == [2, 4]
+
+
+def test_it_is_refused_until_a_large_file_is_put_back(cluster, night):
+    parts = {"above": "w[:] = np.load(newest())[0]", "below": SAVE}
+    np.save(cluster.work / "w.npy", np.full(100_000, 100.0))
+    assert [night(rate, **parts) for rate in (1, 2, 2)] == [102, "refused", "refused"]
+    np.save(cluster.work / "w.npy", [100.0])
+    assert night(2, **parts) == 104
 
 
 TORCH = """import torch

@@ -79,9 +79,9 @@ answer(*train_and_lose_machine(rows, before_loss=replace))
 
 
 @pytest.mark.parametrize(("factor", "expected"), [(1, [4, TOTAL]), (2, [0, 2 * TOTAL])])
-def test_an_unfinished_run_goes_on_unless_a_rewritten_file_changes_its_steps(cluster, factor, expected):
+def test_an_unfinished_run_goes_on_unless_a_rewritten_file_has_changed(cluster, factor, expected):
     program = f"""
-pl.DataFrame({{"factor": [{factor} if again else 1], "pid": os.getpid()}}).write_csv(top / "settings.csv")
+pl.DataFrame({{"factor": [{factor} if again else 1]}}).write_csv(top / "settings.csv")
 fit = lambda gang: summing(pl.read_csv(top / "settings.csv")["factor"].item())(gang)
 answer(*train_and_lose_machine(dl.range(100), fit, name=None))
 """
@@ -100,7 +100,7 @@ answer(*train_and_lose_machine(dl.range(100), fit, name=None))
     ],
     ids=["late file", "same size and time"],
 )
-def test_a_finished_run_answers_only_on_exactly_its_files(cluster, change, expected):
+def test_a_finished_run_answers_only_on_the_same_bytes(cluster, change, expected):
     program = f"""{LAKE}
 _, total = dl.train(summing(), rows, workers=1, name="night").values[0]
 if not again:
@@ -108,7 +108,7 @@ if not again:
 lose_machine(), answer(total)
 """
     assert answer_of(cluster, program) == [expected]
-    assert (cluster.work / "begun").read_text().split() == ["1", "1"]
+    assert (cluster.work / "begun").read_text().split() == ["1"] * (1 + (expected != TOTAL))
 
 
 def test_the_attempts_of_a_job_draw_the_same_numbers_and_another_job_others(cluster):
@@ -237,8 +237,7 @@ for day in [] if again else [1, 2]:
     one_round(day)
 lose_machine(), answer(dl.load_checkpoint("daily").state["total"].item())
 """
-    [refusal] = answer_of(cluster, program)
-    assert "This load is at another place" in refusal
+    assert answer_of(cluster, program) == [54]
 
 
 def test_a_later_round_does_not_get_the_checkpoint_that_a_skipped_one_loaded(cluster):
@@ -248,8 +247,7 @@ for day in [2] if again else [1]:
     day == 1 and dl.train(summing(start), dl.range(3), workers=1, name="daily")
 lose_machine(), answer(start)
 """
-    [refusal] = answer_of(cluster, program)
-    assert "in another round" in refusal
+    assert answer_of(cluster, program) == [9]
 
 
 def test_once_records_its_largest_results_in_any_number(cluster):

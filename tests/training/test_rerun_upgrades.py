@@ -3,28 +3,33 @@
 import numpy as np
 import pytest
 
-from tests.training.restarting import answer_of
+from tests.training.restarting import PRELUDE, answer_of
 from tests.training.test_retry_edits import submit  # noqa: F401
 from tests.training.test_task_runs import FIRST_NIGHT
 
 # The first attempt keeps only the notes and fields that 0.3.0 had.
 AS_RELEASED = """
 from msgspec import structs
-from drumline.data.reruns.old_writes import OldWriteNote
-from drumline.data.reruns.write_rules import WriteNote
+from drumline.data.reruns.description import describe, request_form
 from drumline.runtime.reruns.job_log import JobLog
-from drumline.training.reruns.loads import LoadNote
-from drumline.training.reruns.notes import TrainNote
+from drumline.runtime.reruns.old_names import LoadNote
+from drumline.runtime.reruns.timeline import Entry
+from drumline.training.reruns import notes
+from drumline.training.reruns.upgrades import OldNote
+
+def old_note(call, *_, new=notes.Call.note):
+    forms = {name: request_form(plan) for name, plan in call.present.spec.plans.items()}
+    old_notes.append(OldNote(*describe([call.fn, forms, *notes.options_of(call.present.spec)])))
+    return new(call, *_)
 
 def note_as_released(log, index, note, store=JobLog.note):
-    if isinstance(note, TrainNote):
-        store(log, index, TrainNote(*structs.astuple(note)[:7]))
-    elif isinstance(note, LoadNote):
+    if isinstance(note, notes.CallNote):
+        store(log, index, old_notes[-1])
+    elif isinstance(note, Entry) and note.state == "load":
         store(log, index, LoadNote(note.name))
-    elif isinstance(note, WriteNote):
-        store(log, index, OldWriteNote(note.folder, note.query, note.finished))
 
 if not again:
+    notes.Call.note, old_notes = old_note, []
     JobLog.note, JobLog.note_soon = note_as_released, lambda *_: None
     dl.train(summing(), dl.range(3), workers=1, name="daily")
 
@@ -48,12 +53,11 @@ def test_the_first_of_equal_rounds_does_not_take_the_last_ones_run(cluster):
     program = """
 (top / "hold").unlink(missing_ok=True)
 first = dl.train(summing(), dl.range(100), workers=1, name="held").values[0]
-dl.load_checkpoint, load = lambda _: load("r3"), dl.load_checkpoint  # Wait for the second round's checkpoint.
-again or train_and_lose_machine(dl.range(100))
-answer(first)
+dl.load_checkpoint, load = lambda _, **__: load("r3"), dl.load_checkpoint  # For the second round's.
+again or [train_and_lose_machine(dl.range(100)) for day in "b"]
+answer(*first)
 """
-    [refusal] = answer_of(cluster, AS_RELEASED + program)
-    assert "several equal calls" in refusal
+    assert answer_of(cluster, AS_RELEASED + program) == [0, 4950]
 
 
 @pytest.mark.parametrize(
@@ -67,8 +71,9 @@ answer(first)
 )
 def test_a_round_after_a_skipped_one_does_not_start_from_the_first_checkpoint(cluster, second):
     program = f"result = {second} if again else one_round(1)\nlose_machine(), answer(result)"
-    [refusal] = answer_of(cluster, AS_RELEASED + program)
-    assert "its run r2 of 'daily' has ended" in refusal
+    script = cluster.write(PRELUDE + AS_RELEASED.replace("answer_refusals()", "") + program)
+    done = cluster.cli("submit", script, "--", cluster.work, check=False)
+    assert done.returncode and "dl.once(" in done.output
 
 
 def test_a_finished_run_may_be_loaded_by_one_that_goes_on(cluster):
@@ -103,42 +108,12 @@ lose_machine(), answer(result)
     assert answer_of(cluster, AS_RELEASED + program) == [90]
 
 
-def test_a_run_is_not_trained_again_on_its_own_result(cluster):
-    program = """
-again or (top / "day").write_text("1")
-result = dl.train(lambda gang: int((top / "day").read_text()) + 1, workers=1).values[0]
-(top / "day").write_text(str(result))
-time.sleep(0.1), lose_machine(), answer(result)
-"""
-    [refusal] = answer_of(cluster, AS_RELEASED + program)
-    assert "day has changed since a run that read it ended" in refusal
-
-
-# The first try keeps only what 0.4.0 noted, in a job with no nonce.
-AS_0_4_0 = """
-import linecache, traceback
-from msgspec import structs
-from drumline.data.reruns.description import digest_of
-from drumline.runtime.reruns.job_log import JobLog, job_log_of
-from drumline.training.reruns import loads
-from drumline.training.reruns.notes import TrainNote
-
-def place_as_released():
-    frames = [each for each in traceback.walk_stack(None) if each[0].f_code.co_filename == __file__]
-    lines = [(frame.f_code.co_qualname, linecache.getline(__file__, at)) for frame, at in frames[-1:]]
-    started = '        exec(compile(loader.get_data(script), script, "exec", dont_inherit=True), vars(main))'
-    lines += ("run_as_main", started + "\\n"), ("<module>", "    run_as_main(sys.argv[0])\\n")
-    return digest_of(lines)[:12]
-
-def note_as_released(log, index, note, store=JobLog.note):
-    if isinstance(note, TrainNote):
-        store(log, index, TrainNote(*structs.astuple(note)[: note.__struct_fields__.index("steady")]))
-    elif isinstance(note, loads.LoadNote) and not note.given_at:
-        store(log, index, structs.replace(note, places=set([place_as_released()]), answered_at=0))
-
-job_log_of(dl.connect()).nonce = ""
-if not again:
-    JobLog.note = note_as_released
+# The first try keeps only what 0.4.0 noted.
+AS_0_4_0 = (
+    AS_RELEASED.partition("    dl.train(summing()")[0].replace(
+        "{name: request_form(plan) for name, plan in call.present.spec.plans.items()}", "dict()"
+    )
+    + """
 sys.excepthook = lambda _, error, __: (answer("refused"), os._exit(3))
 
 def fit(gang):
@@ -151,26 +126,17 @@ def fit(gang):
 [found] = dl.train(fit, workers=1, name="m", init_from={init_from}).values
 answer(found, dl.load_checkpoint("m").run)
 """
-UNNAMED = "open(os.getcwd() + '/W.NPY'.lower(), {!r})"
+)
 OLD_NIGHTS = {
-    "a file": ("np.load('w.npy')", "np.save('w.npy', w)", None, [102, "r2"]),
-    "its own name": ("dl.load_checkpoint('m').state['w'].copy()", "", None, [102, "r2"]),
-    "a warm start": ("np.zeros(1)", "", "'m'", [102, "r2"]),
-    "an unnamed file": (
-        f"np.load({UNNAMED.format('rb')})",
-        f"np.save({UNNAMED.format('wb')}, w)",
-        None,
-        ["refused"],
-    ),
-    "a computed name": ("dl.load_checkpoint('M'.lower()).state['w'].copy()", "", None, ["refused"]),
-    "a file that it leaves": ("np.load('w.npy')", "", None, [102, "r3"]),
+    "a file": ("np.load('w.npy')", "np.save('w.npy', w)", None),
+    "its own name": ("dl.load_checkpoint('m').state['w'].copy()", "", None),
+    "a warm start": ("np.zeros(1)", "", "'m'"),
 }
 
 
-@pytest.mark.parametrize("night", OLD_NIGHTS.values(), ids=OLD_NIGHTS)
-def test_a_retried_job_of_0_4_0_is_not_trained_on_its_own_result(cluster, submit, night):  # noqa: F811
-    start, save, init_from, expected = night
+@pytest.mark.parametrize(("start", "save", "init_from"), OLD_NIGHTS.values(), ids=OLD_NIGHTS)
+def test_a_retried_job_of_0_4_0_is_not_trained_on_its_own_result(cluster, submit, start, save, init_from):  # noqa: F811
     np.save(cluster.work / "w.npy", [100.0])
     cluster.run(FIRST_NIGHT)
     program = AS_0_4_0.format(start=start, save=save, init_from=init_from)
-    assert [submit(program), submit(program)] == [[102, "r2"], expected]
+    assert [submit(program), submit(program)] == [[102, "r2"], ["refused"]]

@@ -7,7 +7,8 @@ import uuid
 
 import pytest
 
-from drumline.data.reruns.fresh_names import fresh_names
+from drumline.runtime.reruns import fresh
+from tests.support.waiting import wait_for
 from tests.training.restarting import PRELUDE, answer_of
 
 TOTAL = sum(range(100))
@@ -48,8 +49,8 @@ UNFINISHED = {
         True,
     ),
     "a time that is not compared": ("time.time()", {}, "deterministic=False", True),
-    "first state": (UUID, {"set_up": f"total += {MATTERS}"}, "", False),
-    "epochs": (UUID, {"epochs": MATTERS}, "", False),
+    "first state": (UUID, {"set_up": f"total += {MATTERS} - 1"}, "", True),
+    "epochs": (UUID, {"epochs": MATTERS}, "", True),
     "later steps": (UUID, {"factor": f"{MATTERS} if gang.step > 3 else 1"}, "shuffle=False", True),
     "a number": ("value", {"epochs": "2", "factor": "value ** epoch.index"}, "", False),
     "a text": ("f'schedule {value}'", {}, "", False),
@@ -214,19 +215,13 @@ def test_an_unnamed_run_goes_on_if_its_function_only_holds_the_time(cluster):
     assert answer_of(cluster, program) == [4, TOTAL]
 
 
-def test_only_a_time_of_day_within_this_attempt_is_a_fresh_name():
+def test_only_a_time_of_day_within_this_attempt_is_fresh():
+    wait_for(lambda: int(time.time()) % 900 > 60, timeout=70)  # A full quarter of an hour is none.
     now = dt.datetime.now()
-    stamps = [f"{now:%Y%m%d-%H%M}", f"{now:%Y-%m-%d_%H-%M-%S}", f"{time.time():.3f}", str(time.time_ns())]
-    assert fresh_names(f"logs/{each}/a" for each in stamps) == sorted(stamps)
-    others = [
-        now,
-        now.date(),
-        f"{now - dt.timedelta(days=1):%Y%m%d-%H%M}",
-        int(time.time()) + 3600,
-        uuid.uuid4(),
-        "cosine",
-    ]
-    assert fresh_names(map(str, others)) == []
+    stamps = [f"{now:%Y%m%d-%H%M}", f"{now:%Y-%m-%d_%H-%M-%S}", f"{time.time():.3f}", f"{now:%H.%M.%S}"]
+    assert all(each in fresh.parts_of(f"logs/{each}/a") for each in stamps)
+    others = now.date(), f"{now - dt.timedelta(days=1):%Y%m%d-%H%M%S}", int(time.time()) + 3600, uuid.uuid4()
+    assert not any(fresh.parts_of(str(each)) for each in others)
 
 
 LATE = {"epochs": "2", "factor": "2 if epoch.index and str(value) != (top / 'first').read_text() else 1"}
@@ -239,19 +234,19 @@ FINISHED = {
     "in the steps": (
         "uuid.uuid4()",
         {"factor": "1 + (str(value) != (top / 'first').read_text())"},
-        2 * TOTAL,
-        True,
+        TOTAL,
+        False,
     ),
     "below the loop": (
         "uuid.uuid4()",
         {"result": "total.item() * (1 + (str(value) != (top / 'first').read_text()))"},
-        2 * TOTAL,
-        True,
+        TOTAL,
+        False,
     ),
     "a late number": ("value", LATE, 3 * TOTAL, True),
     "a late text": ("f'schedule {value} of {uuid.uuid4()}'", LATE, 3 * TOTAL, True),
     "a late date": ("dt.date(2024, 5, value)", LATE, 3 * TOTAL, True),
-    "a late time": ("dt.datetime.now()", LATE, 3 * TOTAL, True),
+    "a late time": ("dt.datetime.now()", LATE, 2 * TOTAL, False),
     "a late file": (
         "(top / (id := uuid.uuid4().hex)).write_text(str(value)) and id",
         {"epochs": "2", "factor": f"{STAGED} ** epoch.index"},
@@ -262,7 +257,7 @@ FINISHED = {
 
 
 @pytest.mark.parametrize(("value", "use", "expected", "is_trained_again"), FINISHED.values(), ids=FINISHED)
-def test_a_finished_named_run_answers_only_if_fresh_names_differ_and_change_nothing(
+def test_a_finished_named_run_is_kept_with_its_own_values_only_if_just_fresh_ones_differ(
     cluster, value, use, expected, is_trained_again
 ):
     program = f"""import tempfile, uuid
@@ -317,17 +312,13 @@ for day in [2, 3] if again else [1, 2]:
 lose_machine(), answer(*results)
 """
     assert answer_of(cluster, program) == [2 * TOTAL, 3 * TOTAL]
-    assert (cluster.work / "begun").read_text().split() == ["1", "2", "3"]
+    assert (cluster.work / "begun").read_text().split() == ["1", "2", "2", "3"]  # The file is not as it was.
 
 
 LABELS = {
     "ctime": ("time.ctime()", True),
     "time of day": ("time.strftime('started at %H:%M:%S')", True),
-    "another spelling": pytest.param(
-        "time.strftime('%H.%M.%S')",
-        True,
-        marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is not known for a time"),
-    ),
+    "another spelling": ("time.strftime('%H.%M.%S')", True),
     "a fixed time and an id": ("dl.once('at', lambda: time.strftime('%H:%M:%S')), os.getpid()", True),
     "another time": ("time.ctime(time.time() - 7200)", False),
 }

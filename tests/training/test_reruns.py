@@ -419,16 +419,16 @@ answer(dl.load_checkpoint("daily").state["total"].item())
     assert answer_of(cluster, SETTINGS + program) == [27]
 
 
-def test_such_a_round_is_refused_if_it_has_the_rows_of_the_last(cluster):
+def test_so_does_one_that_has_the_rows_of_the_last(cluster):
     program = """
 answer_refusals()
 for day in pending():
     start = dl.load_checkpoint("daily").state["total"].item() if day > 1 else 1
     dl.train(summing(start), dl.range(3), workers=1, name="daily")
     finish(day)
-answer("not refused")
+answer(dl.load_checkpoint("daily").state["total"].item())
 """
-    assert "It may be this call's own result" in answer_of(cluster, SETTINGS + program)[0]
+    assert answer_of(cluster, SETTINGS + program) == [27]
 
 
 @pytest.mark.parametrize(
@@ -440,6 +440,6 @@ answer_refusals()
 if not again:
     dl.train(summing(), dl.range(10), workers=1, name="daily")
 dl.train({call}, data=dl.range(20), workers=1, name="daily")
-lose_machine(), answer("trained twice")
+lose_machine(), answer(dl.load_checkpoint("daily").run)
 """
-    assert "It may be this call's own result" in answer_of(cluster, program)[0]
+    assert answer_of(cluster, program) == ["r2"]

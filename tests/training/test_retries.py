@@ -4,7 +4,6 @@ import json
 
 import pytest
 
-from drumline.data.reruns.side_files import was_cleared
 from tests.training.restarting import PRELUDE, answer_of
 
 PROGRAM = """
@@ -131,10 +130,7 @@ lose_machine(), answer(np.load(out / "0.npy").item())
 CLEARINGS = {
     "the folder": "shutil.rmtree(out)",
     "by a child": "os.system(f'rm -r {out}')",
-    "one file": pytest.param(
-        "(out / '0.npy').unlink(missing_ok=True), again or (out / 'other.npy').touch()",
-        marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like housekeeping"),
-    ),
+    "one file": "(out / '0.npy').unlink(missing_ok=True), again or (out / 'other.npy').touch()",
 }
 
 
@@ -162,11 +158,3 @@ train_and_lose_machine(dl.range(75), fit, before_loss=until_it_is_noted)
 answer(*(np.load(out / f"{epoch}.npy").item() for epoch in range(3)))
 """
     assert answer_of(cluster, program.replace("CLEARING", clearing), "starts anew") == [3, 6, 9]
-
-
-def test_a_file_that_the_loop_has_replaced_by_a_newer_one_was_not_cleared_away(tmp_path):
-    (tmp_path / "2.npy").touch()
-    began_at = (tmp_path / "2.npy").stat().st_ctime + 0.1
-    assert not was_cleared(str(tmp_path / "1.npy"), began_at)
-    (tmp_path / "2.npy").unlink()
-    assert was_cleared(str(tmp_path / "1.npy"), began_at)

@@ -172,7 +172,7 @@ def test_a_name_is_refused_if_an_edit_may_have_dropped_its_last_stage(submit):
     stages = f"for RATE in STAGES:{textwrap.indent(LOADING, '    ')}"
     load = "try:\n    answer(weight())\nexcept dl.ResumeError as error:\n    answer(str(error))"
     assert submit(stages.replace("STAGES", "[1, 2]") + load) == [2]
-    assert "the script has been edited" in submit(stages.replace("STAGES", "[1]") + load)[0]
+    assert "checkpoints delete r2" in submit(stages.replace("STAGES", "[1]") + load)[0]
 
 
 def test_an_edit_to_what_the_script_sets_in_a_module_is_noticed(submit):
@@ -264,7 +264,7 @@ def test_a_run_is_trained_again_once_the_model_that_it_loaded_was(submit, argume
 
 def test_a_run_that_replaced_another_for_a_variable_is_kept(submit):
     program = """
-dl.train(lambda gang: gang.track(n=[1]), workers=1, name="night", deterministic=False)
+dl.train(lambda gang: gang.track(n=[os.environ["PLACE"]]), workers=1, name="night")
 answer(dl.load_checkpoint("night").run)
 """
     runs = [submit(program, options=[f"--env=PLACE={value}"])[0] for value in "1221"]

@@ -82,8 +82,8 @@ def test_an_edited_script_that_leaves_out_a_stage_that_it_still_has_does_not_end
     assert submit_with([1]).returncode == 0
 
 
-def test_an_edit_below_a_skipped_stage_leaves_it_the_name(night):
-    program = f"{STAGES}stage(1)\nagain or stage(2)\nanswer(weight())"
+def test_an_edit_below_a_skipped_round_leaves_it_the_name(night):
+    program = f"{STAGES}stage(1)\nfor n in [] if again else [2]:\n    stage(n)\nanswer(weight())"
     assert night(program) == night(f"{program}\nprint('mended')") == [2]
 
 
@@ -110,23 +110,30 @@ except dl.ResumeError as error:
         assert found == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file that the program reads may be its mark")
 def test_a_stage_that_a_file_has_switched_off_does_not_keep_the_name(cluster, night):
-    program = f"{STAGES}stage(1)\n(top / 'off').exists() or stage(2)\nanswer(weight())"
+    program = f"""{STAGES}stage(1)\n(top / 'off').exists() or stage(2)
+try:
+    answer(weight())
+except dl.ResumeError as error:
+    answer("checkpoints delete r2" in str(error) and "refused")
+"""
     first, _ = night(program), (cluster.work / "off").touch()
-    assert first + night(program) == [2, 1]
+    assert first + night(program) == [2, "refused"]
 
 
 def test_a_stage_that_is_trained_anew_in_doubt_does_not_take_the_name_from_a_skipped_one(cluster, night):
-    program = """from drumline.runtime.reruns.retries import doubts_at_end
+    program = """from drumline.runtime.reruns.retries import checks_at_end
 def stage(weight):
     def fit(gang):
-        gang.track(w=np.array([weight]))
+        gang.track(w=np.array([weight + 0 * len(os.environ["PASSWORD"])]))
     dl.train(fit, workers=1, name="night")
 
 stage(1)
 (top / "done").exists() or (stage(2), (top / "done").touch())
-answer(dl.load_checkpoint("night").state["w"].item(), any(doubt() for doubt in doubts_at_end.values()))
+try:
+    [check() for check in checks_at_end], answer(dl.load_checkpoint("night").state["w"].item(), False)
+except dl.ResumeError:
+    answer(None, True)
 """
     found = [night(program, options=[f"--env=PASSWORD={each}"]) for each in "abb"]
     assert found[0] == [2, False] and all(weight == 2 or fails for weight, fails in found)

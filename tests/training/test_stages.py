@@ -1,8 +1,9 @@
 """A program with several stages that starts again leaves the name, and a shared file, with its last stage."""
 
+import numpy as np
 import pytest
 
-from tests.training.restarting import answer_of
+from tests.training.restarting import PRELUDE, answer_of
 from tests.training.test_retry_edits import submit  # noqa: F401
 
 STAGES = """
@@ -48,7 +49,7 @@ def until_it_is_noted():
     session, notes = dl.connect(), [b""]
     while b"w.npy" not in notes[-1]:
         calls = session.run(session.leader.call(ListCalls(session.caller)))
-        notes = [call.note for call in calls if b"uses 1" in (call.note or b"")]
+        notes = [call.note for call in calls if b"uses 2" in (call.note or b"")]
         time.sleep(0.02)
 
 train_and_lose_machine(dl.range(75), fit, before_loss=until_it_is_noted)
@@ -74,10 +75,7 @@ except dl.TaskError:
     assert max(cluster.status()["gangs"], key=lambda run: run["ranked_at"])["run"] == "r2"
 
 
-CHANGED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing records what once changed")
-
-
-@pytest.mark.parametrize("path", ["f'{top}/w.npy'", pytest.param("'w.npy'", marks=CHANGED)])
+@pytest.mark.parametrize("path", ["f'{top}/w.npy'", "'w.npy'"])
 def test_a_file_keeps_what_a_recorded_call_made_of_it(cluster, path):
     program = f"""path = {path}
 dl.train(lambda gang: np.save(path, [1]), workers=1)
@@ -97,15 +95,11 @@ def stage(weight, began=0.0):
     dl.train(fit, workers=1, name="m")
     return np.load(path).item()
 """
-ONLY_THERE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a file need only be there")
 SHARERS = {
-    "a sweep": pytest.param("seen = [stage(weight) for weight in (1, 2)]", [1, 2, 2], marks=ONLY_THERE),
-    "a new first stage": pytest.param(
-        "seen = [stage(1, time.time()), stage(2)]", [1, 2, 2], marks=ONLY_THERE
-    ),
+    "a sweep": ("seen = [stage(weight) for weight in (1, 2)]", [1, 2, 2]),
+    "a new first stage": ("seen = [stage(1, time.time()), stage(2)]", [1, 2, 2]),
     "a later step": ("stage(1), stage(2), dl.once('3', lambda: np.save(path, [3]))", [3]),
     "a skipped first stage": ("again or stage(1)\nseen = [stage(2)]", [2, 2]),
-    "a skipped last stage": ("stage(1), again or stage(2)", [2]),
 }
 
 
@@ -115,7 +109,13 @@ def test_each_stage_finds_its_own_file_in_the_working_folder_by_an_absolute_path
     assert answer_of(cluster, program) == expected
 
 
-@ONLY_THERE
+def test_a_file_that_a_skipped_stage_had_left_is_put_back_and_the_job_fails(cluster):
+    script = cluster.write(f"{PRELUDE}{SHARING}stage(1), again or stage(2), lose_machine()")
+    done = cluster.cli("submit", script, "--", cluster.work, check=False)
+    assert done.returncode and "Give each step its own file" in done.output
+    assert np.load(cluster.work / "w.npy").item() == 2
+
+
 def test_a_retry_that_goes_back_to_its_first_run_gets_that_runs_file(submit):  # noqa: F811
     programs = (f"{SHARING}answer(stage({weight}), dl.load_checkpoint('m').run)" for weight in (1, 2, 1))
     assert list(map(submit, programs)) == [[1, "r1"], [2, "r2"], [1, "r1"]]

@@ -50,52 +50,33 @@ def by_hand():
     dl.train(adding(weight() + 2), workers=1, name="m")
 
 
-@pytest.mark.parametrize(
-    "work",
-    [
-        two_rounds,
-        two_stages,
-        pytest.param(by_hand, marks=open_bug("with another value, it looks like the next round")),
-    ],
-)
+def with_a_new_value():
+    tune_once(dl.range(3), 2 + 1e-15 * (os.getpid() % 100))
+
+
+def in_its_own_task():
+    dl.get(dl.remote(tune_once).remote(None, 2))
+
+
+@pytest.mark.parametrize("work", [two_rounds, two_stages, by_hand, with_a_new_value, in_its_own_task])
 def test_a_task_that_was_lost_starts_where_it_first_did(connected, tmp_path, work):
     tune = dl.remote(lambda: (work(), lose_once(tmp_path)))
     dl.train(adding(100), workers=1, name="m")
     dl.get(tune.remote())
-    assert weight() == 102
+    assert weight() == pytest.approx(102)
     dl.get(tune.remote())
-    assert weight() == 104
+    assert weight() == pytest.approx(104)
 
 
-def unnamed_rounds():
-    for _ in range(2):
-        tune_once()
-
-
-REFUSED = {
-    "a loop with no variable": unnamed_rounds,
-    "the same rows with a new value": lambda: tune_once(dl.range(3), 2 + os.getpid() * 1e-12),
-    "a task of the lost task": lambda: dl.get(dl.remote(tune_once).remote()),
-}
-
-
-@pytest.mark.parametrize("work", REFUSED.values(), ids=REFUSED)
-def test_a_lost_task_is_refused_what_may_be_its_next_round_or_its_last(connected, tmp_path, work):
-    dl.train(adding(100), workers=1, name="m")
-    with pytest.raises(dl.ResumeError, match="may be its own result"):
-        dl.get(dl.remote(lambda: (work(), lose_once(tmp_path))).remote())
-    assert weight() < 102.5
-
-
-@pytest.mark.xfail(strict=True, raises=dl.ResumeError, reason="its next round looks like its last")
-def test_a_lost_task_goes_on_until_its_model_is_good(connected, tmp_path):
+def test_a_lost_task_is_refused_what_may_be_its_next_round_or_its_last(connected, tmp_path):
     def until_good():
         while weight() < 102:
             tune_once(), lose_once(tmp_path)
 
     dl.train(adding(100), workers=1, name="m")
-    dl.get(dl.remote(until_good).remote())
-    assert weight() == 102
+    with pytest.raises(dl.ResumeError, match="may follow that run or replace it"):
+        dl.get(dl.remote(until_good).remote())
+    assert weight() == 101
 
 
 def test_a_lost_task_goes_on_through_a_queue_of_other_rows(connected, tmp_path):
@@ -196,15 +177,11 @@ NIGHTS = {
     "an actor under a key": ("dl.once('tune', by_an_actor)", 101),
     "two keys": ("dl.once('a', in_task), dl.once('b', night)", 102),
     "the next key": ("dl.once('a', in_task), lose_machine(), dl.once('b', in_task)", 102),
-    "marks with no loop": ("night(1, 3 + again)", 102),
     "marks": ("for day in 'ab':\n    (top / day).exists() or ((top / day).touch(), night())", 102),
-    "a marked stage": ("again or night(1, 3)\nin_task(2, 3)", 103),
-    "late rows": pytest.param(
-        "dl.once('tune', lambda: night(1, 3 + again))", 101, marks=open_bug("it looks like the next round")
-    ),
-    "a function that loads the name": pytest.param(
-        "dl.once('tune', lambda: night(1, 3, True))", 101, marks=open_bug("only init_from is looked at")
-    ),
+    "late rows": ("dl.once('tune', lambda: night(1, 3 + again))", 101),
+    "a function that loads the name": ("dl.once('tune', lambda: night(1, 3, True))", 101),
+    "no key": ("night()", 101),
+    "an actor with no key": ("by_an_actor()", 101),
 }
 
 
@@ -214,20 +191,15 @@ def test_a_restarted_programs_task_is_not_trained_on_its_own_result(cluster, nig
     assert answer_of(cluster, TUNING + night + ANSWER) == [expected]
 
 
-@pytest.mark.parametrize("night", ["night()", "by_an_actor()"])
-def test_without_a_key_it_is_refused(cluster, night):
+@pytest.mark.parametrize("night", ["night(1, 3 + again)", "again or night(1, 3)\nin_task(2, 3)"])
+def test_another_call_with_no_key_or_loop_is_refused(cluster, night):
     cluster.run(FIRST_NIGHT)
-    assert "checkpoints delete r2" in str(answer_of(cluster, TUNING + night + ANSWER))
+    assert "in dl.once(" in str(answer_of(cluster, TUNING + night + ANSWER))
 
 
-def test_a_mended_retry_of_a_task_goes_on_once_its_first_result_is_deleted(cluster, submit):  # noqa: F811
+def test_a_mended_retry_of_a_task_starts_where_it_first_did(cluster, submit):  # noqa: F811
     cluster.run(FIRST_NIGHT)
-    program = f"{TUNING}sys.excepthook = lambda _, error, __: (answer(str(error)), os._exit(3))\n"
-    program += f"RATE = {{}}\nin_task(RATE, 3){ANSWER}"
-    assert submit(program.replace("{}", "1")) == [101]
-    assert "checkpoints delete r2" in str(submit(program.replace("{}", "2")))
-    cluster.cli("checkpoints", "delete", "r2")
-    assert submit(program.replace("{}", "2")) == [102]
+    assert [submit(f"{TUNING}in_task({rate}, 3){ANSWER}") for rate in (1, 2)] == [[101], [102]]
 
 
 def test_a_task_that_runs_for_its_lost_result_does_not_take_the_name(make_cluster, tmp_path):

@@ -1,4 +1,4 @@
-"""A retry repeats finished work whose function may have read files that Drumline could not watch."""
+"""The watch of files sees native code and children too, so a retry misses no edit to what they read."""
 
 import sqlite3
 
@@ -166,7 +166,6 @@ UNNOTICED = {
 }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the read is unseen, and the run is kept")
 @pytest.mark.parametrize("reader", UNNOTICED.values(), ids=UNNOTICED)
 def test_an_edit_that_no_watch_covers_is_not_missed(cluster, night, reader):
     (cluster.work / "rate 7.count").touch()
@@ -202,7 +201,7 @@ except dl.ResumeError as error:
 """
     tries = enumerate(program.replace("STEP", step) for step in "5577")
     found = [night(each, options=[f"--env=PASSWORD={number}"]) for number, each in tries]
-    assert found == [[105], [105], [True], [107]]
+    assert found == [[105], [105], [107], [107]]
 
 
 def test_a_retry_does_not_start_a_run_from_a_file_that_its_child_saved(cluster, night):
@@ -215,7 +214,7 @@ except dl.ResumeError:
     pass
 answer(int((top / "w").read_text()))
 """
-    assert [night(program.replace("STEP", step)) for step in "57"] == [[105], [105]]
+    assert [night(program.replace("STEP", step)) for step in "57"] == [[105], [107]]
 
 
 @pytest.mark.parametrize(("save", "load"), [SAVERS["numpy"], SAVERS["polars"]], ids=["numpy", "polars"])
@@ -248,18 +247,16 @@ def test_a_retry_with_other_rows_or_no_name_does_not_start_from_its_own_result(c
     np.save(cluster.work / "w.npy", [100])
     for step, rows in (5, 10), edit:
         assert night(ADDING.replace("STEP", str(step)).replace("ROWS", str(rows)).replace("NAME", name)) == [
-            105
+            100 + step
         ]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="other rows may be the next round's")
 def test_a_restart_with_other_rows_does_not_start_from_its_own_result(cluster):
     np.save(cluster.work / "w.npy", [100])
     program = ADDING.replace("STEP", "5").replace("ROWS", "10 + again").replace("NAME", "'night'")
     assert answer_of(cluster, f"{program}lose_machine()") == [105]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with no loop, a history looks like a model")
 def test_a_mended_retry_with_no_loop_may_add_to_its_history(cluster, night):
     np.save(cluster.work / "w.npy", [100])
     program = ADDING.replace("ROWS", "10").replace("NAME", "'night'").replace("+ STEP", "* 0 + STEP")
@@ -278,7 +275,7 @@ try:
 except dl.ResumeError:
     answer(None)
 """
-    assert [night(program, options=[f"--env=RATE={rate}"]) for rate in "12"] == [[1], [None]]
+    assert [night(program, options=[f"--env=RATE={rate}"]) for rate in "12"] == [[1], [2]]
 
 
 def test_a_restart_with_a_new_start_time_does_not_start_from_its_own_result(cluster):

@@ -32,7 +32,7 @@ def run(cluster, folder, steps, check):
         ("make(); dl.once('clean', lambda: in_a_gang(double)); die_once()", 2),
         ("make(); dl.once('clean', lambda: (in_a_task(double), die_once()))", 2),
         ("make(); in_a_task(double); die_once()", 2),
-        ("dl.once('make', make); in_a_gang(renew); die_once(); in_a_gang(renew)", 5),
+        ("dl.once('make', make); in_a_gang(renew); die_once(); [in_a_gang(renew) for day in 'b']", 5),
         ("in_a_task(make); dl.once('compact', compact); die_once()", 1),
         ("in_a_task(make); dl.once('clean', double); die_once()", 2),
         (f"in_a_task(make); {CLEAN}; die_once()", 2),

@@ -2,8 +2,6 @@
 
 import os
 import pickle
-import sys
-import traceback
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
@@ -19,10 +17,9 @@ from drumline.data.io.written_names import is_part, tag_in
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.pinning import Pinned
 from drumline.data.reruns.description import digest_of, nodes_of
-from drumline.data.reruns.rounds import Round, current_round
 from drumline.data.reruns.write_rules import Step
 from drumline.runtime.context import in_worker
-from drumline.runtime.ownership import is_users
+from drumline.runtime.reruns.places import Round, current_place
 from drumline.runtime.tasks import runner
 from drumline.runtime.tasks.client import worker_client
 from drumline.runtime.tasks.messages import NoteForReruns
@@ -70,9 +67,8 @@ class Reads(NamedTuple):
 
 
 def current_caller() -> Caller:
-    frames = traceback.walk_stack(sys._getframe())
-    users = [(f.f_code.co_name, line) for f, line in frames if is_users(f.f_globals.get("__name__"))]
-    round, lines = current_round(), digest_of(users)[:16]
+    here = current_place()
+    round, lines = here.round, digest_of(here.calls)[:16]
     if not in_worker() or not (call := runner.running):
         return Caller((), current_keys.get(), "", None, round, lines)
     [answer] = worker_client().ask(NoteForReruns(0, call.id, b"", ""))
@@ -83,7 +79,8 @@ def current_caller() -> Caller:
         generation, copy, *step = place
         lineage += [(tuple(step[:2]), copy), ((step[0],), generation)]
         return Caller(tuple(lineage), (), call.scope, Step(*step), round, lines)
-    round = Round(digest_of([round.values, call.function, call.arguments]), round.is_named and not call.needs)
+    values = digest_of([round.values, call.function, call.arguments])
+    round = Round(values, round.counts, round.is_named and not call.needs)
     had_raised = recalled.had_raised and any(number > 1 for _, number in lineage)
     return Caller(tuple(lineage), (), call.scope, None, round, lines, recalled.had_finished, had_raised)
 

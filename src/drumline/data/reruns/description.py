@@ -23,9 +23,10 @@ from drumline.linux import machine_name
 from drumline.protocol.types import NONCE_VARIABLE
 from drumline.runtime.reruns.draws import drawn_in
 from drumline.runtime.reruns.retries import last_end
+from drumline.runtime.variables.api import Variable, data_variables
 
 _LONGEST_PATH = 4096
-_MOST_NAMES = 256
+_MOST_NAMES = _MOST_ITEMS = 256
 
 
 class Description(NamedTuple):
@@ -108,6 +109,29 @@ class _PartsDigester(CallDigester):
                 self.values[name] = self.combine("value", [value])[:12]
 
 
+class ValueDigester(CallDigester):
+    """Lets a subclass take values out of the digest, one by one. Code, sets and long lists stay whole."""
+
+    def set_apart(self, value: Any) -> str | None:
+        """What stands for the value in the digest, or None if it counts itself."""
+        raise NotImplementedError
+
+    def form(self, value: Any) -> str:
+        if isinstance(value, Syntax):
+            return Digester().form(value)
+        if type(value) in (list, tuple, dict) and len(value) > _MOST_ITEMS:
+            return digest_of(value)
+        return self.set_apart(value) or super().form(value)
+
+    def unordered(self, items: Any) -> list[str]:
+        return CallDigester().unordered(items)
+
+    @functools.cached_property
+    def _variables(self) -> tuple[list[Variable], list[Variable]]:
+        """What an import has made counts too, since it may have read the clock or a file."""
+        return data_variables()
+
+
 def _unnamed(part: Any) -> Any:
     return list(part.values()) if type(part) is dict else part
 
@@ -180,11 +204,15 @@ def paths_form(source: FileSource) -> list[str | FreshPath]:
 def input_digests(plans: Iterable[Plan]) -> tuple[str, str]:
     """Of the files' paths, sizes and times, and of their inodes or ETags. The plans' files must be fixed."""
     nodes = nodes_of(plans)
-    rows = [node.version for node in nodes if isinstance(node, Materialized)]
+    rows = materialized_versions(nodes)
     sources = fixed_sources(nodes)
     listed, versions = [each.pin() for each in sources], [each.versions() for each in sources]
     host = machine_name() if any(each.storage.is_local for each in sources) else ""
     return digest_of([listed, rows]), f"{digest_of(versions)} {host}"
+
+
+def materialized_versions(nodes: Iterable[Plan]) -> list[Any]:
+    return [node.version for node in nodes if isinstance(node, Materialized)]
 
 
 def is_same_version(old: str, new: str, may_be_a_copy: bool) -> bool:

@@ -29,7 +29,7 @@ from drumline.errors import ResumeError
 from drumline.runtime.context import in_worker
 from drumline.runtime.reruns.job_log import MAX_CONTENT_BYTES, JobLog, job_log_of
 from drumline.runtime.reruns.once import recorded_results
-from drumline.runtime.reruns.retries import doubts_at_end, last_end
+from drumline.runtime.reruns.retries import checks_at_end, last_end
 from drumline.runtime.session import Session
 from drumline.runtime.session_calls import answering_session, call_in_session
 from drumline.runtime.tasks.notes import keys_of_scope, run_digest
@@ -166,7 +166,7 @@ class Ledger:
             if not earlier.note.has_functions or not earlier.note.uses:
                 return not earlier.note.has_functions or is_on_course(earlier)
             is_needed = self._is_needed(earlier)
-            return not write_inputs.have_changed(self._log, earlier.number, earlier.note.uses, is_needed)
+            return not write_inputs.have_changed(self._log, earlier.note.uses, is_needed)
 
         return Situation(
             history,
@@ -241,7 +241,7 @@ class Ledger:
                         raise _read_between(each.note.folder)
                     if not caller.lineage and (answer.place != place or not place.round.is_named):
                         self._must_come_to.add(tag)
-                        doubts_at_end["\0writes"] = self._doubt_at_end
+                        checks_at_end.add(self._check_end)
                     return answer.pickled
             self.check_read(caller, reads)
             return None
@@ -269,7 +269,7 @@ class Ledger:
         for each in ahead if not caller.step else ():
             if each.note.replaces_rows and each.note.kind != "compaction":
                 self._read_early.add(each.note.tag)
-                doubts_at_end["\0writes"] = self._doubt_at_end
+                checks_at_end.add(self._check_end)
 
     def _check_not_misread(self, new: WriteNote | None) -> None:
         """The program has come to such a write after all if it passes over it, or makes it again."""
@@ -282,18 +282,14 @@ class Ledger:
             if is_remade or is_passed:
                 raise _read_between(old.folder)
 
-    def _doubt_at_end(self) -> str:
-        try:
-            self._check_not_misread(None)
-        except ResumeError as error:
-            return str(error)
+    def _check_end(self) -> None:
+        self._check_not_misread(None)
         for index, note in map(self._notes.__getitem__, self._must_come_to):
             if self._log.is_unclaimed(index) and self._tags[note.folder][-1] not in self._callers:
-                return (
+                raise ResumeError(
                     f"the program was started again, and a query got the rows that {note.folder} had before "
                     "a write which the program then skipped. Put each round of that loop in a call of dl.once"
                 )
-        return ""
 
     def _take_answers(self, folder: str) -> list[Answer]:
         """Those that were read from the folder, as many as a note has room for."""

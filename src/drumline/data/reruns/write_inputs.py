@@ -9,50 +9,32 @@ from msgspec import Struct
 
 from drumline.data.logical.fingerprint import settings_of
 from drumline.data.logical.plan import Plan, Scan
-from drumline.data.reruns import opened_files, side_files
 from drumline.data.reruns.description import nodes_of, parts_of
-from drumline.data.reruns.loaded_models import Load, loaded_models_of
-from drumline.data.reruns.program_code import Code
+from drumline.runtime.reruns import uses
 from drumline.runtime.reruns.job_log import JobLog
-from drumline.runtime.reruns.retries import last_end, variable_digests
+from drumline.runtime.reruns.names import names_of
+from drumline.runtime.reruns.retries import last_end
 
 
-class _Uses(Struct, frozen=True):
+class _Used(Struct, frozen=True):
     began: float
-    attempt: int
-    side_files: dict[str, str]
-    variables: dict[str, str]
-    code: Code
-    loads: list[Load]
+    uses: uses.Uses
 
 
 @contextlib.contextmanager
-def watching(log: JobLog, index: int, plan: Plan) -> Iterator[bytearray]:
+def watching(log: JobLog, plan: Plan) -> Iterator[bytearray]:
     """The array is filled at the end."""
-    uses, began = bytearray(), time.time()
-    with loaded_models_of(log).watching(index, True) as loaded:
-        yield uses
+    encoded, began = bytearray(), time.time()
     texts = parts_of([settings_of(each) for each in nodes_of([plan]) if not isinstance(each, Scan)]).texts
-    opened = set(opened_files.read_by_queries)
-    read = side_files.digests_of(side_files.named_by(texts) | opened, began)
-    if side_files.have_changed(opened, began):
-        read |= side_files.digests_of([side_files.UNSEEN], began)
-    variables = {name: value for name, value in variable_digests(log.session.key).items() if name in texts}
-    code = Code.used_so_far(log.session)
-    uses += msgspec.msgpack.encode(
-        _Uses(began, log.session.caller.attempt, read, variables, code, loaded.all)
-    )
+    with uses.watching(log, uses.Watch(log, texts=texts), has_functions=True) as watch:
+        yield encoded
+    encoded += msgspec.msgpack.encode(_Used(began, watch.uses()))
 
 
-def have_changed(log: JobLog, index: int, uses: bytes, is_needed: bool) -> bool:
+def have_changed(log: JobLog, encoded: bytes, is_needed: bool) -> bool:
     """`is_needed` if an unfinished run came after the write."""
-    old = msgspec.msgpack.decode(uses, type=_Uses)
-    is_retry, sent = old.began < last_end(), variable_digests(log.session.key)
-    if any(sent.get(name) != value for name, value in old.variables.items()):
+    old = msgspec.msgpack.decode(encoded, type=_Used)
+    if uses.change_in(log, old.uses, lambda name: names_of(log).present_answer(name, old.uses.loads[name])):
         return True
-    if side_files.changes(old.side_files) or old.code.edit(log.session):
-        return True
-    if loaded_models_of(log).change(old.loads, index, old.attempt, is_retry):
-        return True
-    is_unseen = is_retry and any(map(side_files.is_unseen, old.side_files))
-    return not is_needed and bool(log.has_begun_run or log.trained_by_workers or is_unseen)
+    # A function may have got a new model from a server.
+    return not is_needed and (log.has_begun_run or (old.uses.is_partial and old.began < last_end()))

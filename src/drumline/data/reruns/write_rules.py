@@ -8,8 +8,8 @@ from msgspec import Struct
 from drumline.data.io.receipts import is_within
 from drumline.data.reruns.clock_readings import Interval, Reading
 from drumline.data.reruns.description import times_follow
-from drumline.data.reruns.rounds import Round
 from drumline.errors import ResumeError
+from drumline.runtime.reruns.places import Round
 
 # A rewrite reads its own folder. A compaction does too, but a second one would change no row.
 Kind = Literal["plain", "rewrite", "compaction"]

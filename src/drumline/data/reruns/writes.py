@@ -72,7 +72,7 @@ def write_once(
     with contextlib.ExitStack() as stack:
         uses = bytearray()
         if log.is_kept and note.has_functions:
-            uses = stack.enter_context(write_inputs.watching(log, ledger_of(log).index_of(tag), pinned.plan))
+            uses = stack.enter_context(write_inputs.watching(log, pinned.plan))
         _write(session, pinned, folder, tag, overwrite, own_tags)
     ask(session, Ledger.end, tag, bytes(uses))
 

@@ -47,24 +47,20 @@ class JobLog:
         self.nonce = os.environ.get(NONCE_VARIABLE, "") if self.is_kept else secrets.token_hex(16)
         self.queries_begun = 0  # By this attempt, those of `train` included.
         self.has_begun_run = False  # This attempt has made a `train` call that no earlier one had.
-        self.last_run: dict[str, int] = {}  # By name, the index of the last that this attempt came to.
-        self.last_write: dict[str, int] = {}  # Likewise, by folder.
+        self.own_runs: dict[str, str] = {}  # By name, the last finished run that this attempt has come to.
+        self.last_write: dict[str, int] = {}  # By folder, the index of the last that this attempt came to.
         self._written: set[str] = set()  # The folders that this attempt or its workers have written.
         self._above_written: set[str] = set()
         self.earlier: list[LoggedCall] = []
+        logged: list[LoggedCall] = []
         if self.is_kept and session.caller.attempt:
-            logged: list[LoggedCall] = []
             request = ListCalls(session.caller)
             while page := session.run(session.leader.call(request)):
                 logged += page
                 request = ListCalls(session.caller, page[-1].index + 1)
             self.earlier = [call for call in logged if call.index < _FIRST_WORKER_INDEX]
-        # The runs of any attempt.
-        self.unfinished = {call.index for call in self.earlier if call.state == "open"}
-        self.finished = {call.index: call.run for call in self.earlier if call.state == "finished"}
-        self.returned: dict[str, str] = {}  # By name, the last run that `train` returned in this attempt.
-        self.trained_by_workers: set[str] = set()  # Names, since the program's own last run of them.
-        self._run_before: dict[int, int] = {}  # What `last_run` was until the program came to each run.
+        self.runs = {call.run: call for call in logged if call.run}  # Of earlier attempts, and their workers.
+        self.unfinished = {call.index for call in self.earlier if call.state == "open"}  # Of any attempt.
         self._decoded: dict[type, list[tuple[LoggedCall, Any]]] = {}
         self._unclaimed = {call.index: call for call in self.earlier}
         # A worker cannot count the job's calls, so it takes numbers that no other process has.
@@ -87,17 +83,6 @@ class JobLog:
     def has_written_in(self, folder: str) -> bool:
         """A write replaces all that is below its folder, so one to a partition or to its table counts too."""
         return folder in self._above_written or not self._written.isdisjoint(_with_parents(folder))
-
-    def own_run(self, name: str) -> str | None:
-        """The id of the run that this attempt's last `train` of that name returned."""
-        return None if name in self.trained_by_workers else self.finished.get(self.last_ended(name))
-
-    def last_ended(self, name: str) -> int:
-        """As `last_run`, but it passes over runs that are going."""
-        index = self.last_run.get(name, -1)
-        while index in self.unfinished:
-            index = self._run_before[index]
-        return index
 
     def runs_ahead(self) -> list[int]:
         """The unfinished runs to which the program is on its way back.
@@ -122,20 +107,12 @@ class JobLog:
     def claim(self, index: int) -> bool:
         """Take an earlier call, unless another thread has."""
         with _lock:
-            if (call := self._unclaimed.pop(index, None)) and call.name:
-                self.come_to(call.name, index)
-            return call is not None
-
-    def come_to(self, name: str, index: int) -> None:
-        self._run_before[index] = self.last_run.get(name, -1)
-        self.last_run[name] = index
+            return self._unclaimed.pop(index, None) is not None
 
     def release(self, call: LoggedCall) -> None:
         """Give back a run that proved to be another call's."""
         with _lock:
             self._unclaimed = dict(sorted((self._unclaimed | {call.index: call}).items()))
-            if call.name:
-                self.last_run[call.name] = self._run_before[call.index]
 
     def new_index(self) -> int:
         with _lock:

@@ -2,6 +2,7 @@
 
 import functools
 import threading
+import time
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -11,7 +12,8 @@ from drumline.errors import Error, PicklingError, ResumeError
 from drumline.runtime.connecting import current_session
 from drumline.runtime.context import in_worker, is_submitted
 from drumline.runtime.reruns.job_log import MAX_CONTENT_BYTES, AnyNote, JobLog, job_log_of
-from drumline.runtime.reruns.stages import stages_of
+from drumline.runtime.reruns.names import names_of
+from drumline.runtime.reruns.shelf import shelf_of
 from drumline.runtime.serialization import unpack
 from drumline.runtime.tasks.notes import current_keys
 from drumline.runtime.tasks.refs import pack_with_refs
@@ -27,7 +29,7 @@ _locks: dict[str, threading.RLock] = {}
 class OnceNote(Struct, frozen=True, tag="once 1"):
     key: str
     result: bytes
-    worker_runs: dict[str, str] = {}  # By name, the last run that its tasks and actors trained.
+    files: dict[str, str] = {}  # A digest of each file of the job's runs that it changed.
 
 
 def once(key: str, fn: Callable[[], T]) -> T:
@@ -47,18 +49,18 @@ def once(key: str, fn: Callable[[], T]) -> T:
     with _locks.setdefault(key, threading.RLock()):
         if key not in _results:
             if log and key in recorded_results(log):
-                index, note = _notes_by_key(log)[key]
-                calls = (each[0] for each in _calls_by_key(log).get(key, ()))
-                stages_of(log).pass_over(calls, note.worker_runs, index)
+                note = _notes_by_key(log)[key]
+                names_of(log).pass_over(key)
+                shelf_of(log).put_back(note.files)
                 _pass_over_calls(log, key)
                 _results[key] = note.result
             else:
                 if log and log.is_kept:
                     log.confirm_complete()
-                first = len(stages_of(log).worker_runs) if log else 0
+                began_at = time.time()
                 result = _pickled(key, _call_under(key, fn))
                 if log and log.is_kept:
-                    log.note(log.new_index(), OnceNote(key, result, stages_of(log).last_by_workers(first)))
+                    log.note(log.new_index(), OnceNote(key, result, shelf_of(log).changed_since(began_at)))
                 _results[key] = result
     copy: T = unpack(memoryview(bytearray(_results[key])))  # Its arrays are then writable.
     return copy
@@ -66,12 +68,12 @@ def once(key: str, fn: Callable[[], T]) -> T:
 
 @functools.cache
 def recorded_results(log: JobLog) -> dict[str, bytes]:
-    return {key: note.result for key, (_, note) in _notes_by_key(log).items()}
+    return {key: note.result for key, note in _notes_by_key(log).items()}
 
 
 @functools.cache
-def _notes_by_key(log: JobLog) -> dict[str, tuple[int, OnceNote]]:
-    return {note.key: (call.index, note) for call, note in log.notes(OnceNote)}
+def _notes_by_key(log: JobLog) -> dict[str, OnceNote]:
+    return {note.key: note for _, note in log.notes(OnceNote)}
 
 
 @functools.cache

@@ -4,24 +4,32 @@ import functools
 import hashlib
 import hmac
 import os
+import sys
 from collections.abc import Callable
 from pathlib import Path
 
 from drumline.protocol.types import LAST_END_VARIABLE, NONCE_VARIABLE, RELEASE_VARIABLE, SENT_VARIABLES
 
-_INCLUDED_VARIABLE = "DRUMLINE_INCLUDED"
+_INCLUDED_VARIABLE, _MODULES_VARIABLE = "DRUMLINE_INCLUDED", "DRUMLINE_MODULES"
 
-# By a run's name. Each says why the program must not end well as things stand, or nothing.
-doubts_at_end: dict[str, Callable[[], str]] = {}
+# Each raises `ResumeError` if the program must not end well as things stand.
+checks_at_end: set[Callable[[], None]] = set()
 
 
 def digest_included_files(script: Path) -> None:
     """Call it before the program runs, since that may write into its folder."""
-    digest = hashlib.sha1()
+    included, modules = hashlib.sha1(), hashlib.sha1(ascii(sys.argv[1:]).encode())
     for path in sorted(script.parent.rglob("*")):
-        if path != script and path.suffix != ".py" and path.is_file():
+        if path != script and path.is_file():
+            digest = modules if path.suffix == ".py" else included
             digest.update(bytes(path.relative_to(script.parent)) + hashlib.sha1(path.read_bytes()).digest())
-    os.environ[_INCLUDED_VARIABLE] = digest.hexdigest()
+    os.environ[_INCLUDED_VARIABLE], os.environ[_MODULES_VARIABLE] = included.hexdigest(), modules.hexdigest()
+
+
+def settings_digest() -> str:
+    """Of all that `submit` sent but the script: its modules, files, arguments and variables."""
+    sent = sorted(variable_digests().items()) if _MODULES_VARIABLE in os.environ else ()
+    return ascii([os.getenv(_INCLUDED_VARIABLE), os.getenv(_MODULES_VARIABLE), sent])
 
 
 def included_digest() -> str:

@@ -9,12 +9,13 @@ from importlib.machinery import SourceFileLoader
 from pathlib import Path
 from types import ModuleType
 
+from drumline.errors import ResumeError
 from drumline.protocol.types import NONCE_VARIABLE
 from drumline.runtime.context import become_program, is_submitted
 from drumline.runtime.on_import import on_import
 from drumline.runtime.reruns.draws import record_draws
 from drumline.runtime.reruns.opened_folders import watch_written_folders
-from drumline.runtime.reruns.retries import digest_included_files, doubts_at_end
+from drumline.runtime.reruns.retries import checks_at_end, digest_included_files
 
 
 def seed_generators() -> None:
@@ -59,6 +60,8 @@ if __name__ == "__main__":
     except SystemExit as ending:
         if ending.code or not is_submitted():
             raise
-    for doubt in list(doubts_at_end.values()):
-        if text := doubt():
-            sys.exit(f"drumline: {text}")
+    try:
+        for check in list(checks_at_end):
+            check()
+    except ResumeError as error:
+        sys.exit(f"drumline: {error}")

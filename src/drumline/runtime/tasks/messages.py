@@ -64,7 +64,9 @@ class TaskSpec(_Compact, tag=1):
     inline: bool = False  # Its result travels in a message, however large it is.
     setting: tuple[str, ...] = ()  # `SentSetting.keys`. A method needs none.
     scope: str = ""  # Of the program's call from which it stems. See `scope_of`.
-    watch: bytes = b""  # A pickled function to call first. The calls that this one makes inherit it.
+    watch: bytes = (
+        b""  # Pickled: to call first, and its result last. The calls that this one makes inherit it.
+    )
     place: tuple[int, ...] = ()  # Of the gang member from which it stems. See `place_of`.
 
 

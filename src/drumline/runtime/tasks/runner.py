@@ -81,13 +81,16 @@ class Runner:
                 self._has_compared = True
             if call.setting:
                 self.start.begin(call)
-            if call.watch:
-                pickle.loads(call.watch)()
-            args, kwargs = _arguments(call)
-            if call.role == "method":
-                result = getattr(self._actor, call.function)(*args, **kwargs)
-            else:
-                result = self.start.function(call)(*args, **kwargs)
+            end_watch = pickle.loads(call.watch)() if call.watch else None
+            try:
+                args, kwargs = _arguments(call)
+                if call.role == "method":
+                    result = getattr(self._actor, call.function)(*args, **kwargs)
+                else:
+                    result = self.start.function(call)(*args, **kwargs)
+            finally:
+                if end_watch:
+                    end_watch()
             burst.end()
             if call.role == "constructor":
                 self._actor, result = result, None

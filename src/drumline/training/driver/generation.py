@@ -257,8 +257,6 @@ class Generation:
                 again = RepeatAgainError(f"set-up made another {names}, which it may do at every start")
                 self.handle(state.DriverFailed(again))
                 return None
-            case messages.FilesUsed() if (reports := self._owner.call.files_used) is not None:
-                reports.append(message)
             case messages.MemberHeartbeat(awaits_call=True):
                 member, manager = self._leases[message.sender.rank], self._session.manager
                 if need := manager and manager.unmet_need(member.id):

@@ -2,12 +2,11 @@
 
 A seccomp filter has the kernel ask a supervisor about each system call that could, whether Python, native
 code or a child process makes it. The supervisor is a process, since native code may wait with the GIL held.
-It runs this file as a script, with only the standard library.
+It runs this module's `main`, without installed libraries.
 """
 
 import contextlib
 import ctypes
-import fcntl
 import os
 import select
 import socket
@@ -17,16 +16,8 @@ import sys
 import tempfile
 from pathlib import Path
 
-_X86_CALLS = {2: "open", 76: "truncate", 77: "ftruncate", 82: "rename", 83: "mkdir", 84: "rmdir"}
-_X86_CALLS |= {85: "creat", 87: "unlink", 257: "openat", 258: "mkdirat", 263: "unlinkat", 264: "renameat"}
-_X86_CALLS |= {86: "link", 265: "linkat", 42: "connect", 44: "sendto"}
-_ARM_CALLS = {34: "mkdirat", 35: "unlinkat", 38: "renameat", 45: "truncate", 46: "ftruncate", 56: "openat"}
-_ARM_CALLS |= {203: "connect", 206: "sendto"}
-# By machine: its number in seccomp, that of the call `seccomp`, and those of the calls that are asked about.
-_MACHINES = {
-    "x86_64": (0xC000003E, 317, _X86_CALLS | {316: "renameat2", 437: "openat2"}),
-    "aarch64": (0xC00000B7, 277, _ARM_CALLS | {37: "linkat", 276: "renameat2", 437: "openat2"}),
-}
+from drumline import seccomp
+
 _WRITES = os.O_WRONLY | os.O_RDWR | os.O_TRUNC
 # These are asked about only if that argument has any of those bits. For `sendto`, it is an address's length.
 _ASKED_IF = {"open": (1, _WRITES), "openat": (2, _WRITES), "sendto": (5, 0xFFFF)}
@@ -36,15 +27,7 @@ _NAME_PORT, _NAME_SERVICES = (
     ("/run/nscd/", "/run/systemd/resolve/", "/run/systemd/userdb/", "/var/lib/sss/"),
 )
 
-# From the kernel's seccomp.h, filter.h and prctl.h.
-_LOAD, _JUMP_IF_EQUAL, _JUMP_IF_ANY, _RETURN = 0x20, 0x15, 0x45, 0x06
-_NUMBER_AT, _MACHINE_AT, _ARGUMENTS_AT = 0, 4, 16
-_ALLOW, _ASK = 0x7FFF0000, 0x7FC00000
-_SET_MODE_FILTER, _FILTER_FLAGS = 1, 0b11101  # TSYNC, SPEC_ALLOW, NEW_LISTENER and TSYNC_ESRCH.
-_RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
-_QUESTION, _ANSWER = struct.Struct("QI4xi12x6Q"), struct.Struct("QqiI")
-_PR_SET_NO_NEW_PRIVS, _PR_SET_PTRACER = 38, 0x59616D61
-_AT_FDCWD, _PATH_MAX = -100, 4096
+_PATH_MAX = 4096
 
 
 class FileGuard:
@@ -65,10 +48,12 @@ class FileGuard:
         temporary = os.fsencode(tempfile.gettempdir())  # It tries a write, so this comes before the filter.
         lifeline, their_end = os.pipe()
         with theirs, open(their_end, "wb") as unused_output:
-            command = [sys.executable, "-I", "-S", __file__, *["--may-append"] * may_append]
+            command = [*seccomp.command(__name__), *["--may-append"] * may_append]
             self._supervisor = subprocess.Popen(command, stdin=theirs.fileno(), stdout=unused_output)
         # It stays open. Otherwise calls would fail once the supervisor ends, and the function might see that.
-        listener = _install_filter(self._supervisor.pid)
+        listener = seccomp.install(
+            self._supervisor.pid, {call: _ASKED_IF.get(call) for call in seccomp.CALLS}
+        )
         kill_when_closed(lifeline, os.getpid())
         try:
             socket.send_fds(self._socket, [temporary], [listener, overseer.fileno()])
@@ -94,31 +79,6 @@ class FileGuard:
             self._is_lifted = True
 
 
-def _install_filter(supervisor: int) -> int:
-    if (name := os.uname().machine) not in _MACHINES:
-        raise OSError(f"the system calls of {name} are not known")
-    machine, seccomp, calls = _MACHINES[name]
-    ask, allow = (_RETURN, 0, 0, _ASK), (_RETURN, 0, 0, _ALLOW)
-    code = [(_LOAD, 0, 0, _MACHINE_AT), (_JUMP_IF_EQUAL, 1, 0, machine), allow, (_LOAD, 0, 0, _NUMBER_AT)]
-    for number, call in calls.items():
-        verdict = [ask]
-        if call in _ASKED_IF:
-            argument, bits = _ASKED_IF[call]
-            verdict = [(_LOAD, 0, 0, _ARGUMENTS_AT + 8 * argument), (_JUMP_IF_ANY, 0, 1, bits), ask, allow]
-        code += [(_JUMP_IF_EQUAL, 0, len(verdict), number), *verdict]
-    code.append(allow)
-    packed = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *each) for each in code))
-    program = struct.pack("HP", len(code), ctypes.addressof(packed))
-    libc = ctypes.CDLL(None, use_errno=True)
-    # The supervisor reads paths from this process's memory.
-    for option, value in (_PR_SET_PTRACER, supervisor), (_PR_SET_NO_NEW_PRIVS, 1):
-        libc.prctl(option, *map(ctypes.c_ulong, (value, 0, 0, 0)))
-    listener: int = libc.syscall(*map(ctypes.c_long, (seccomp, _SET_MODE_FILTER, _FILTER_FLAGS)), program)
-    if listener < 0:
-        raise OSError(f"seccomp: {os.strerror(ctypes.get_errno())}")
-    return listener
-
-
 class _Judge:
     """Says what harm a system call would do. It remembers what the guarded processes have made."""
 
@@ -134,14 +94,8 @@ class _Judge:
         self._keeps_pace, self._made_in_set_up = True, self._made
         self._made = {path for path in self._made if path.parent in self._temporary}
 
-    def harm_of(self, pid: int, call: str, arguments: list[int]) -> str:
-        def next_path() -> str:
-            folder = ctypes.c_int(arguments.pop(0)).value if has_folders else _AT_FDCWD
-            name = _read_memory(pid, arguments.pop(0), _PATH_MAX).partition(b"\0")[0]
-            base = "cwd" if folder == _AT_FDCWD else f"fd/{folder}"
-            return os.path.join(f"/proc/{pid}", base, os.fsdecode(name))
-
-        has_folders = call != "creat" and call.endswith(("at", "at2"))
+    def harm_of(self, question: seccomp.Question) -> str:
+        (_, pid, call, arguments), next_path = question, question.take_path
         match call:
             case "connect" | "sendto":
                 at, length = arguments[1:3] if call == "connect" else arguments[4:6]
@@ -150,11 +104,11 @@ class _Judge:
                 ) in self.allowed:
                     self.allowed.remove(inode)
                     return ""
-                return self._contacting(pid, _read_memory(pid, at, length & 0xFF))
+                return self._contacting(pid, question.read(at, length & 0xFF))
             case "open" | "openat":
                 return self._opening(next_path(), arguments[0])
             case "openat2":
-                return self._opening(next_path(), *struct.unpack("Q", _read_memory(pid, arguments[0], 8)))
+                return self._opening(next_path(), *struct.unpack("Q", question.read(arguments[0], 8)))
             case "creat" | "truncate":
                 return self._opening(next_path(), os.O_TRUNC)
             case "ftruncate":
@@ -213,11 +167,6 @@ class _Judge:
         return "__pycache__" in path.parts or not self._made.isdisjoint((path, *path.parents))
 
 
-def _read_memory(pid: int, address: int, size: int) -> bytes:
-    with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
-        return os.pread(memory.fileno(), size, address)
-
-
 def _entry(path: str) -> Path:
     """An absolute path, with the links among its folders followed."""
     folder, name = os.path.split(path.rstrip("/"))
@@ -229,7 +178,7 @@ def _supervise(member: socket.socket, may_append: bool) -> None:
     temporary, received, *_ = socket.recv_fds(member, _PATH_MAX, 2)
     if not received:
         return
-    (listener, overseer), calls = received, _MACHINES[os.uname().machine][2]
+    listener, overseer = received
     judge, is_lifted, waiting = _Judge(os.fsdecode(temporary), may_append), False, 0
     held: list[int] = []
     events = select.poll()
@@ -254,28 +203,22 @@ def _supervise(member: socket.socket, may_append: bool) -> None:
                     if rest and not is_lifted:
                         os.write(overseer, rest)
             elif listener in ready:
-                fcntl.ioctl(listener, _RECEIVE, question := bytearray(_QUESTION.size))
-                id, pid, number, *arguments = _QUESTION.unpack(question)
+                question = seccomp.receive(listener)
                 try:
-                    harm = "" if is_lifted else judge.harm_of(pid, calls[number], arguments)
+                    harm = "" if is_lifted else judge.harm_of(question)
                 except (OSError, ValueError) as error:
                     harm = f"use a file or a server whose name cannot be read ({error})"
                 if harm:
-                    held.append(id)
+                    held.append(question.id)
                     os.write(overseer, harm.encode(errors="backslashreplace"))
                 else:
-                    _let_through(listener, id)
+                    seccomp.answer(listener, question.id)
             while is_lifted and held:
-                _let_through(listener, held.pop(0))
+                seccomp.answer(listener, held.pop(0))
             while is_lifted and waiting:
                 waiting -= 1
                 member.send(b".")
 
 
-def _let_through(listener: int, id: int) -> None:
-    with contextlib.suppress(OSError):
-        fcntl.ioctl(listener, _SEND, _ANSWER.pack(id, 0, 0, _CONTINUE))
-
-
-if __name__ == "__main__":
+def main() -> None:
     _supervise(socket.socket(fileno=0), "--may-append" in sys.argv)

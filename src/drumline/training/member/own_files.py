@@ -19,8 +19,7 @@ from drumline.training import written_files
 from drumline.training.member.own_logs import OwnLogs, Saved, lost_path
 from drumline.training.messages import Launch
 
-WRITTEN_EARLIER = "drumline.written_earlier"  # An audit event for each file that a checkpoint knew.
-SET_UP_ENDS = "drumline.set_up_ends"  # Another, once the tracked state can be looked at.
+MOST_FILES = 256
 MOST_SETTINGS_BYTES = 2**20  # Of a larger file that set-up reads, only the size is compared.
 MOST_FILES = 256
 _UNKNOWN_DIGEST = -1
@@ -144,8 +143,6 @@ class OwnFiles:
             name: (_version_of(os.path.join(self._folder, name)), digest) for name, digest in digests.items()
         }
         self._unchecked = set(digests)
-        for name in digests:
-            sys.audit(WRITTEN_EARLIER, name)
 
     def _on_event(
         self, logs: OwnLogs, event: str, arguments: tuple[Any, ...], caller: FrameType | None

@@ -1,80 +1,65 @@
-"""Makes a `train` call, which in a submitted program may go on with an earlier attempt's run."""
+"""Makes a `train` call, which in a submitted program may get an earlier attempt's run."""
 
-import math
+import asyncio
+import contextlib
+import contextvars
 import os
+import pickle
+import shutil
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import replace
 
 from msgspec import structs
 
-from drumline.data.reruns import side_files
 from drumline.data.reruns.answers import check_read
 from drumline.data.reruns.description import have_functions
-from drumline.data.reruns.later_rounds import doubt_about, later_rounds
 from drumline.data.reruns.queries import QueriesNote, queries_of
-from drumline.errors import Error, GangFailedError, ResumeError, TaskError
-from drumline.protocol.backup_messages import AwaitBackup
-from drumline.protocol.call_messages import RUN_ID
-from drumline.protocol.control_messages import GetRun
+from drumline.errors import Error, ResumeError
+from drumline.protocol.call_messages import RUN_ID, LoggedCall
+from drumline.protocol.control_messages import FailRun, GetRun
 from drumline.runtime.context import in_worker
+from drumline.runtime.reruns import files, sealing
+from drumline.runtime.reruns.file_watcher import Leftover, stamp_of
 from drumline.runtime.reruns.job_log import JobLog, is_main_thread, job_log_of
-from drumline.runtime.reruns.retries import doubts_at_end
-from drumline.runtime.reruns.stages import note_worker_run, stages_of
+from drumline.runtime.reruns.names import names_of
+from drumline.runtime.reruns.retries import last_end
+from drumline.runtime.reruns.shelf import shelf_of
+from drumline.runtime.reruns.timeline import Entry
+from drumline.runtime.reruns.uses import Watch, watching
 from drumline.runtime.session import Session
-from drumline.runtime.session_calls import call_in_session
-from drumline.runtime.tasks import runner
-from drumline.runtime.tasks.notes import place_of
+from drumline.runtime.variables.api import capture, dumps_function, using
 from drumline.training.driver.coordinator import Coordinator, FinishedRun, OtherRunError
 from drumline.training.driver.inputs import Inputs
-from drumline.training.driver.old_runs import naming_misread_file
 from drumline.training.driver.run_state import TrainCall, TrainSpec
-from drumline.training.member.own_results import own_result_error
-from drumline.training.messages import InitialState
-from drumline.training.repeats import (
-    SUMMARISED_STEPS,
-    Differs,
-    NotCompared,
-    Same,
-    StepRecord,
-    Verdict,
-    some_of,
-)
-from drumline.training.reruns.loads import loads_of
-from drumline.training.reruns.matches import Doubt, Match, Matcher
-from drumline.training.reruns.notes import TrainNote
-from drumline.training.reruns.task_runs import train_in_task
+from drumline.training.repeats import SUMMARISED_STEPS, Differs, Same, StepRecord
+from drumline.training.reruns import values
+from drumline.training.reruns.matching import Match, Matcher
+from drumline.training.reruns.notes import Call, CallNote, UsesNote
+from drumline.training.reruns.running import coordinate
+from drumline.training.reruns.stored import Stored, stored_runs_of
+from drumline.training.reruns.task_runs import train_in_worker
 from drumline.training.reruns.trials import FirstStepsNote, repeat_end, repeat_first_steps
-from drumline.training.reruns.uses import UsesWatch, uses_of
-from drumline.training.reruns.warm_tasks import ReadStart, WarmRun
+from drumline.training.reruns.values import Difference
+
+_MOST_LEFTOVERS = 200  # They must fit in one message to a member's watcher.
 
 
-def run_call(
-    session: Session, fn: Callable[..., object], spec: TrainSpec, read_start: ReadStart
-) -> FinishedRun:
+def run_call(session: Session, fn: Callable[..., object], spec: TrainSpec) -> FinishedRun:
     """Go on with this call's run if an earlier attempt began it, and otherwise begin one."""
     log = job_log_of(session)
     if log.is_kept:
         return _Call(log, fn, spec).run()
     _check_name(spec)
-
-    def train(ended_run: str | None) -> FinishedRun:
-        call, task = TrainCall(log.new_index(), ended_run), runner.running
-        # A gang repeats its steps by rules of its own.
-        if task and isinstance(spec.initial, InitialState) and not (ended_run or place_of(task)):
-            warm = WarmRun(task, fn, spec, read_start)
-            finished = session.run(_coordinate(session, call, warm.spec, warm.watch))
-        else:
-            finished = session.run(_coordinate(session, call, spec))
-        if spec.name and in_worker() and not ended_run:
-            call_in_session(None, note_worker_run, spec.name, finished.artifact.owner)
-        elif spec.name:
-            log.returned[spec.name] = finished.artifact.owner
-        return finished
-
-    if spec.name and (call := runner.running) and call.role == "task":
-        return train_in_task(call, spec.name, train)
-    return train(None)
+    if in_worker():
+        return train_in_worker(session, fn, spec)
+    finished = session.run(coordinate(session, TrainCall(log.new_index()), spec))
+    if spec.name:
+        (entry := names_of(log).entry_for(spec.name)).state, entry.run = "finished", finished.artifact.owner
+        with names_of(log).lock:
+            names_of(log).timeline(spec.name).begin(entry)
+        names_of(log).end(entry)
+    return finished
 
 
 def _check_name(spec: TrainSpec) -> None:
@@ -85,290 +70,316 @@ def _check_name(spec: TrainSpec) -> None:
         )
 
 
-class _NotShownError(OtherRunError):
-    def __init__(self, verdict: Differs | NotCompared, what: str = "") -> None:
-        self.verdict, self.what = verdict, what
-
-
-class _OtherStepsError(Error):
-    """Fails a run that had already gone on."""
-
-    def __init__(self, verdict: Differs) -> None:
-        super().__init__("its program was started again, with another value that changes its steps")
-        self.verdict = verdict
-
-
 class _Call:
     def __init__(self, log: JobLog, fn: Callable[..., object], spec: TrainSpec) -> None:
-        self._log, self._name, self._queries = log, spec.name, queries_of(log)
-        self._matcher = Matcher(log, fn, spec)
-        self._evidence = self._matcher.evidence
-        self._reason = ""  # Why it does not go on with the run that has its name.
-        self._replaces: int | None = None
+        self._log, self._session, self._names = log, log.session, names_of(log)
+        self._call, self._runs = Call(log, fn, spec), stored_runs_of(log)
+        with self._names.lock:
+            self._here = here = self._names.entry_for(spec.name)
+            here.state, here.rows = "open", f"{self._call.parts.code} {self._call.present.exact}"
+            here.values = self._call.parted.exact
+            self._matcher = Matcher(log, self._call, here)
 
     def run(self) -> FinishedRun:
-        log = self._log
-        log.queries_begun += 1
-        finished = self._run()
-        if name := self._name:
-            log.trained_by_workers.discard(name)
-            doubts_at_end[name] = lambda: self._doubt_at_end(name)
-        return finished
-
-    def _doubt_at_end(self, name: str) -> str:
-        """An equal run that was replaced for a doubt may have had later rounds, which the program skips."""
-        log, now = self._log, self._matcher.present.note
-        equal = {call.index for call, old in log.notes(TrainNote) if now.has_values_of(old)}
-        replaced = later_rounds(log, name, self._replaces) if self._replaces in equal else []
-        return doubt_about(name, later_rounds(log, name) or replaced)
-
-    def _run(self) -> FinishedRun:
-        log = self._log
+        self._log.queries_begun += 1
+        self._matcher.check_twins()
         for match in self._matcher.matches():
-            if log.claim(match.call.index):
+            if self._log.claim(match.stored.call.index):
                 try:
-                    return self._go_on(match)
-                except _NotShownError as error:
-                    log.release(match.call)
-                    if error.what:  # The run has finished, but lacks a file.
-                        match = replace(match, differs=error.what, is_only_run=False)
-                    self._reject(match, error.verdict)
-                except _OtherStepsError as error:
-                    self._reject(match, error.verdict)
-        return self._begin()
+                    return self._take(match)
+                except OtherRunError:
+                    self._log.release(match.stored.call)
+                    self._matcher.note_difference(match)
+        return self._begin(*self._make_room())
 
-    async def _confirm(self, match: Match, inputs: Inputs | None = None) -> None:
-        """Repeat what can be repeated without touching the run."""
-        log, call, spec = self._log, match.call, match.spec
-        if match.old and (reason := self._evidence.reason_to_doubt(call, match.old)):
-            raise _NotShownError(NotCompared(reason))
-        first = {note.run: note for _, note in log.notes(FirstStepsNote)}.get(call.index)
-        verdict = await repeat_first_steps(log.session, spec, first, inputs)
-        if not (isinstance(verdict, NotCompared) and match.doubt in (Doubt.ROUND, Doubt.FRESH_NAMES)):
-            _require_same(verdict)
+    # An earlier attempt's run.
 
-    def _confirm_end(self, match: Match, old: TrainNote) -> None:
-        """The code below a finished run's loop also writes again any files of its own that are gone."""
-        session, began = self._log.session, time.time() - side_files.CLOCK_LAG_S
-        if match.call.run and (match.doubt not in (None, Doubt.ROUND) or side_files.changes(old.outputs)):
-            for path, index in self._evidence.written_later(match.call, old).items():
-                stages_of(self._log).set_aside(path, index)
-            verdict = session.run(repeat_end(session, match.spec, match.call.run))
-            if lost := side_files.missing_outputs(old.outputs, began):
-                raise _NotShownError(NotCompared("the code below the loop does not write it again"), lost[0])
-            _require_same(verdict)
-
-    def _reject(self, match: Match, verdict: Differs | NotCompared) -> None:
-        if isinstance(verdict, Differs):
-            outcome = f"that changes {some_of(verdict.names)}"
+    def _take(self, match: Match) -> FinishedRun:
+        stored, entry = match.stored, self._matcher.entry_of(match.stored) or self._here
+        if stored.is_open:
+            finished = self._go_on(match, entry)
         else:
-            outcome = f"that cannot be shown not to matter: {verdict.reason}"
-        what = match.differs or "a file that it wrote"
-        is_unedited = match.is_only_run and match.old and not match.old.precedes_retry
-        if is_unedited and match.call.state == "open" and self._has_checkpoint(match.call.run or ""):
-            raise ResumeError(
-                f"the program was started again, and cannot go on with run {self._name!r}: {what} is not the "
-                f"same, and {outcome}. The checkpoint is kept. Keep the value for the job, as in "
-                'dl.once("key", make_value), or pass resume=True to go on with the new one'
-            ) from None
-        self._reason = f"{what} is not the same, and {outcome}. dl.once keeps a value for the job"
-        self._replaces = match.call.index
+            self._come_to(stored, entry)
+            with self._ending(stored, entry):
+                call = TrainCall(stored.call.index, ended_run=stored.call.run)
+                finished = self._session.run(coordinate(self._session, call, match.form.spec))
+            if not stored.note.ended_at:  # The attempt that saw its end was lost before it had noted that.
+                self._note_end(stored, Watch(self._log, stored.uses))
+        if self._has_left_its_files(match, finished.artifact.owner):
+            return finished
+        self._runs.present.remove(stored)
+        with self._names.lock:
+            self._matcher.line.give_up(entry)
+        return self._begin(entry, stored)
 
-    def _has_checkpoint(self, run: str) -> bool:
-        session = self._log.session
-        return session.run(session.leader.call(GetRun(run))).saved is not None
+    def _come_to(self, stored: Stored, entry: Entry) -> None:
+        with self._names.lock:
+            self._matcher.line.begin(entry)
+            entry.run, entry.state = stored.call.run or "", stored.call.state or "open"
+            self._runs.present.append(stored)
+        if stored.precedes_retry or entry is self._here or not self._matcher.line.holds_slot(entry):
+            if isinstance(stored.note, CallNote):  # From here on, a change is this retry's own and no edit.
+                stored.note = structs.replace(stored.note, taken_at=time.time())
+            entry.place = entry.place and self._here.place
+            self._names.note(entry)
+            self._note_call(stored)
+        shelf_of(self._log).put_back(stored.uses.outputs)
 
-    def _go_on(self, match: Match) -> FinishedRun:
-        call, old, session = match.call, match.old, self._log.session
-        if old is None:
-            return session.run(_coordinate(session, TrainCall(call.index), match.spec))
-        if call.state == "open":
-            return self._train(call.index, old, match.spec, match)
-        if match.differs:
-            session.run(self._confirm(match))
-        (stages := stages_of(self._log)).put_back(call.index)
-        if call.state == "finished":
-            self._confirm_end(match, old)
-        self._replaces = old.replaces
-        if self._name and call.run and call.state == "finished":
-            stages.come_to(self._name, call.index, self._matcher.present.note.after or 0)
-            is_gone_back_to = old.precedes_retry and not self._has_later_stage(self._name, call.index)
-            if is_gone_back_to or self._name in stages.overtaken:
-                stages.give_name(self._name, call.run)
-        if not old.ended_at:
-            self._note_end(call.index, old, None, time.time())
-        elif old.precedes_retry:
-            self._log.note(call.index, self._taken_over(old))
-        return session.run(_coordinate(session, TrainCall(call.index, ended_run=call.run), match.spec))
+    def _go_on(self, match: Match, entry: Entry) -> FinishedRun:
+        """With its stored values, so that no run mixes two attempts'."""
+        stored, call, present = match.stored, self._call, match.form.spec
+        old = call.stored_values(stored.note) if isinstance(stored.note, CallNote) else None
+        present_variables = capture()
+        with contextlib.ExitStack() as stack:
+            spec = present
+            if old and match.difference:
+                with values.stored_function(call.fn, old, call.parted.values) as function:
+                    if function is None:
+                        raise OtherRunError
+                    # In a context of its own, or it would be the copy that `train` has taken.
+                    pickled, copy = (
+                        dumps_function(function, "the training function"),
+                        contextvars.Context().run(capture),
+                    )
+                stack.enter_context(using(copy))
+                spec = replace(spec, member=structs.replace(spec.member, function=pickled))
 
-    def _has_later_stage(self, name: str, index: int) -> bool:
-        """An unfinished one stays the newest too, since `resume=True` and the backup go by that."""
-        log = self._log
-        unfinished = (
-            note.after in (index, None) and call.index > index and log.is_unclaimed(call.index)
-            for call, note in log.notes(TrainNote)
-            if call.name == name and call.state != "finished"
+            async def confirm(inputs: Inputs) -> None:
+                if match.difference is Difference.TIMING:
+                    with using(present_variables):
+                        await self._check_first_steps(stored, present, inputs)
+                await asyncio.to_thread(self._come_to, stored, entry)
+
+            return self._train(stored, entry, spec, confirm, self._leftovers_in(entry, stored))
+
+    async def _check_first_steps(self, stored: Stored, spec: TrainSpec, inputs: Inputs) -> None:
+        """A small float may be a timing, or a rate that the program goes on to use with the model."""
+        first = {note.run: note for _, note in self._log.notes(FirstStepsNote)}.get(stored.call.index)
+        verdict = await repeat_first_steps(self._session, spec, first, inputs)
+        is_old = not isinstance(stored.note, CallNote)
+        if isinstance(verdict, Differs) or not (is_old or isinstance(verdict, Same)):
+            raise OtherRunError
+
+    def _has_left_its_files(self, match: Match, run: str) -> bool:
+        """The code below the loop runs with the present values if the program will look for what it leaves.
+
+        False if that leaves the files of another model, or not all of them.
+        """
+        stored, call, log = match.stored, self._call, self._log
+        pairs = call.pairs_with(stored.note) if isinstance(stored.note, CallNote) else []
+        has_new_id = any(values.is_other_text(*pair) for pair in pairs)
+        outputs = stored.uses.outputs
+        names = {name: values.renamed(name, pairs) for name in outputs}
+        shelf_of(log).outputs.update(names.values())
+        changed = [name for name in files.changed(outputs) if names[name] == name]
+        if not (has_new_id or changed or any(new != name for name, new in names.items())):
+            return True
+        for name, new in names.items():
+            if new != name and files.digest(new) == files.MISSING != files.digest(name):
+                os.makedirs(os.path.dirname(files.path_of(new)), exist_ok=True)
+                shutil.copy2(files.path_of(name), files.path_of(new))
+        stamps = {new: stamp_of(files.path_of(new)) for new in names.values()}
+        with shelf_of(log).keeping(filter(lambda name: self._is_a_later_steps(name, stored), changed)):
+            leftovers = {path: each for path, each in self._leftovers(stored).items() if each[1] is not None}
+            with watching(log, Watch(log, stored.uses), False, stored.call.index):
+                watched = TrainCall(0, watched_as=stored.call.index, leftovers=leftovers)
+                is_same = self._session.run(repeat_end(self._session, match.form.spec, run, watched))
+        lost = [
+            new
+            for name, new in names.items()
+            if (name in changed or not stamps[new]) and stamp_of(files.path_of(new)) in (None, stamps[new])
+            if files.digest(new) != outputs[name]
+        ]
+        has_written = any(stamp_of(files.path_of(name)) != stamp for name, stamp in stamps.items())
+        if lost or (has_written and not is_same):
+            cause = f"does not write {lost[0]} again" if lost else "gives another model with the new values"
+            self._matcher.reason = f"the code below its loop {cause}"
+            return False
+        return True
+
+    def _is_a_later_steps(self, name: str, stored: Stored) -> bool:
+        """Whether an earlier attempt went on to change that file, other than by a run that was replaced."""
+        until = (
+            min(self._call.interval.start, last_end())
+            if stored.note.ended_at < last_end()
+            else self._call.interval.start
         )
-        return any(unfinished) or bool(later_rounds(log, name))
+        line, digest = self._matcher.line, files.digest(name)
+        rivals = [each for each in self._runs.earlier if each.uses.outputs.get(name) == digest]
+        entries = [entry for each in rivals if (entry := self._matcher.entry_of(each))]
+        return 0 < files.changed_at(name) < until and all(map(line.holds_slot, entries))
 
-    def _taken_over(self, old: TrainNote) -> TrainNote:
-        """From here on, a change is this retry's own and no edit."""
-        return structs.replace(old, retried_at=time.time(), variables=self._matcher.present.note.variables)
+    # A new run.
 
-    def _check_new_run(self) -> None:
-        """Refuse one that may start from what an earlier attempt has changed, and say why it is needed."""
-        log, name, evidence, present = self._log, self._name, self._evidence, self._matcher.present
-        if evidence.doubtful_file:
+    def _make_room(self) -> tuple[Entry | None, Stored | None]:
+        """Refuses what must not begin. Returns the run that it replaces, if any."""
+        log, matcher, call = self._log, self._matcher, self._call
+        if call.present.spec.resume:
+            self._end_runs_to_resume()
+        elif self._would_pass(matcher.passed):
             raise ResumeError(
-                f"the program was started again, and {evidence.doubtful_file} has changed since a run that "
-                "read it ended. It may hold that run's result, or the input of a new run. Put the call to "
-                "train and the code that changes the file in a call of dl.once"
+                f"the program was started again, and cannot go on with run {call.name!r}: {matcher.reason}. "
+                'The checkpoint is kept. Keep the value for the job, as in dl.once("key", make_value), or '
+                "pass resume=True to go on with the new one"
             )
-        if path := evidence.result_in_input(name):
-            raise own_result_error(path)
-        check_read(log.session, present.spec.plans.values())
-        if is_main_thread():
-            loads_of(log).check_new_run(name, present.note)
-        reason = self._reason or (evidence.changed_file and f"{evidence.changed_file} has changed")
-        rounds = {
-            call.index for call, old in log.notes(TrainNote) if name and present.note.is_in_round_of(old)
-        }
-        left = (call for call in log.unclaimed if call.name == name)
-        if not reason and any(call.state == "open" or call.index in rounds for call in left):
-            reason = "its code, data or options are not the same, or several runs have its name"
-        if reason and not present.spec.resume:
-            run = f"run {name}" if name else "a run with no name"
-            log.session.print("stderr", f"drumline: {run} starts anew after the restart, because {reason}")
+        matcher.check_inputs()
+        check_read(log.session, call.present.spec.plans.values())
+        with self._names.lock:
+            return matcher.forerunner()
 
-    def _begin(self) -> FinishedRun:
-        if self._log.nonce:  # A job of release 0.4.0 may be half way through such names.
-            _check_name(self._matcher.present.spec)
-        self._check_new_run()
-        log, name, spec = self._log, self._name, self._matcher.present.spec
-        log.has_begun_run = True
-        for plan in spec.plans.values():
-            self._queries.remember(plan)
+    def _end_runs_to_resume(self) -> None:
+        """A run steps only with its stored call, so another call goes on from its checkpoint as a new run."""
+        session, call = self._session, self._call
+        left = (each for each in self._runs.earlier if self._log.is_unclaimed(each.call.index))
+        unfinished = [each for each in left if each.is_open and each.call.name == call.name]
+        for each in unfinished:
+            error = "GangFailedError: its program was started again, and resumed it with another call"
+            session.run(session.leader.call(FailRun(session.caller, each.call.run or "", error, True)))
+
+    def _would_pass(self, stored: Stored | None) -> bool:
+        """After a run that had to be trained again, other values are to be expected."""
+        if not (stored and self._call.name and is_main_thread()) or self._log.has_begun_run:
+            return False
+        return self._session.run(self._session.leader.call(GetRun(stored.call.run or ""))).saved is not None
+
+    def _begin(self, replaced: Entry | None, forerunner: Stored | None) -> FinishedRun:
+        log, call, entry, queries = self._log, self._call, self._here, queries_of(self._log)
+        if replaced is entry:  # It stands for a run that had no entry.
+            entry = self._names.entry_for(call.name)
+        spec = call.present.spec
+        if log.nonce:  # A job of release 0.4.0 may be half way through such names.
+            _check_name(spec)
         kept_at, index = log.new_index(), log.new_index()
+        stored = Stored(
+            LoggedCall(index, None, name=call.name, state="open"), call.note(entry.keys, entry.round)
+        )
+        with self._names.lock:
+            self._matcher.check_twins()  # Another thread may have come first.
+            entry.slot, entry.state = replaced.slot if replaced else index, "open"
+            self._matcher.line.begin(entry, replaced)
+            self._runs.present.append(stored)
+        if (
+            reason := self._matcher.reason or (replaced and "its code, data or options are not the same")
+        ) and not spec.resume:
+            run = f"run {call.name}" if call.name else "a run with no name"
+            self._session.print("stderr", f"drumline: {run} starts anew after the restart, because {reason}")
+        log.has_begun_run = True
         log.unfinished.add(index)
-        if name:
-            log.come_to(name, index)
-        named = side_files.digests_of(side_files.named_by(self._evidence.texts), time.time())
-        note = structs.replace(self._matcher.present.note, named_files=named, replaces=self._replaces)
-        if (kept := self._queries.note_for(index)).queries:
+        for plan in spec.plans.values():
+            queries.remember(plan)
+        if (kept := queries.note_for(index)).queries:
             log.note(kept_at, kept)
-        log.note(index, note)
-        finished = self._train(index, note, spec)
+        self._note_call(stored)
+
+        async def confirm(_: Inputs) -> None:
+            await asyncio.to_thread(self._names.note, entry)
+
+        leftovers = self._leftovers(forerunner) if forerunner else self._leftovers_in(entry, stored)
+        finished = self._train(stored, entry, spec, confirm, leftovers)
+        shelf_of(log).outputs.update(stored.uses.outputs)
         if kept.queries:
             log.note(kept_at, QueriesNote(index))  # Or a long sweep would fill the controller.
         return finished
 
-    def _train(self, index: int, note: TrainNote, spec: TrainSpec, match: Match | None = None) -> FinishedRun:
+    def _leftovers_in(self, entry: Entry, stored: Stored) -> dict[str, Leftover]:
+        """Of the last run that finished in that slot, also if unfinished ones have held it since."""
+        earlier = {each.run for each in self._matcher.line.entries if each.slot == entry.slot}
+        runs = [
+            each for each in self._runs.earlier if each.call.run in earlier and each.call.state == "finished"
+        ]
+        found = self._leftovers(runs[-1]) if runs else {}
+        return {path: each for path, each in found.items() if files.name_of(path) not in stored.uses.outputs}
+
+    def _leftovers(self, old: Stored) -> dict[str, Leftover]:
+        """The files that a finished run wrote, and that are as it or a later one left them."""
+        later = [old, *(each for each in self._runs.earlier if self._log.is_unclaimed(each.call.index))]
+        contents, found = old.contents(self._log), {}
+        for name in sorted(old.uses.outputs, key=lambda name: name not in old.uses.updated)[:_MOST_LEFTOVERS]:
+            if files.digest(name) in (each.uses.outputs.get(name) for each in later):
+                can_go = name in contents or name in old.uses.created
+                aside = files.beside(name, f"before-{old.call.run}-was-replaced") if can_go else ""
+                found[files.path_of(name)] = stamp_of(files.path_of(name)), contents.get(name), aside
+        return found
+
+    # Either.
+
+    def _train(
+        self,
+        stored: Stored,
+        entry: Entry,
+        spec: TrainSpec,
+        confirm: Callable[[Inputs], Awaitable[None]],
+        leftovers: dict[str, Leftover],
+    ) -> FinishedRun:
         """Its end is noted on the way out, before the program can act on it."""
-        session, began = self._log.session, time.time()
-        if self._name and self._evidence.edited_call_loaded(self._name):
-            loads_of(self._log).edited_calls.add(index)
-        used = UsesWatch(self._log, index, have_functions(spec.plans.values()))
-        steps_at, steps = self._log.new_index(), list[StepRecord]()
+        log, index, before = self._log, stored.call.index, stored.uses
+        used = Watch(log, before, self._call.parts.texts)
+        used.contents |= stored.contents(log)
+        used.on_change = lambda: self._note_uses(stored, used, has_ended=False)
+        steps_at, steps = log.new_index(), list[StepRecord]()
 
         def note_first_step(record: StepRecord, workers: int) -> None:
             """It is sent at once, and so reaches the controller ahead of any checkpoint of that step."""
             if record.position.step <= min(SUMMARISED_STEPS, len(steps) + 1):
                 steps[record.position.step - 1 :] = [record]
-                self._log.note_soon(steps_at, FirstStepsNote(index, workers, steps))
-
-        async def confirm(inputs: Inputs) -> None:
-            nonlocal note
-            if match and match.differs:
-                await self._confirm(match, inputs)
-            stages_of(self._log).put_back(index)
-            used.start()
-            if note.precedes_retry:
-                self._log.note_soon(index, note := structs.replace(self._taken_over(note), ended_at=0))
+                log.note_soon(steps_at, FirstStepsNote(index, workers, steps))
 
         def watch(coordinator: Coordinator) -> None:
-            coordinator.check.on_record = note_first_step
-            coordinator.confirm = confirm
-            if match and match.differs:
-                coordinator.check.on_verdict = _stop_if_it_differs
+            async def confirm_run(inputs: Inputs) -> None:
+                entry.run = coordinator.run_id
+                await confirm(inputs)
 
-        try:
-            with used:
-                call = TrainCall(
-                    index, files_used=used.reports, forerunner=self._evidence.forerunner(self._name)
-                )
-                finished = session.run(_coordinate(session, call, spec, watch))
-        except Error:
-            self._note_end(index, note, used, began)
-            raise
-        self._log.finished[index] = finished.artifact.owner
-        outputs = side_files.at_named_places(self._evidence.texts, used.cleared)
-        lost = [path for path in outputs if not (os.path.exists(path) or note.has_fresh_name_in([path]))]
-        if used.read & used.written:  # A new run would start from this one's result.
-            lost = []
-        self._note_end(index, note, used, began, lost)
-        if lost:
-            raise _NotShownError(NotCompared("the steps that were left did not write it again"), lost[0])
+            coordinator.check.on_record, coordinator.confirm = note_first_step, confirm_run
+
+        call = TrainCall(index, watched_as=index, leftovers=leftovers)
+        with self._ending(stored, entry), watching(log, used, have_functions(spec.plans.values()), index):
+            try:
+                finished = self._session.run(coordinate(self._session, call, spec, watch))
+            except Error:
+                self._note_end(stored, used)
+                raise
+            self._note_end(stored, used, used.lost(before))
         return finished
 
-    def _note_end(
-        self, index: int, note: TrainNote, used: UsesWatch | None, began: float, lost: Sequence[str] = ()
-    ) -> None:
-        self._log.unfinished.discard(index)
-        texts, now = self._evidence.texts, self._matcher.present.note
-        if used:
-            read, written, also_read = used.read, used.written - used.read, used.read_for_it
-        else:  # The attempt that saw the run's end was lost before it had noted that.
-            uses = uses_of(self._log, index)[1]
-            read, written, also_read = set(), set(), set(uses.files if uses else ())
-        replaced, results = (read & used.written, used.results) if used else (set(), set())
-        if side_files.UNSEEN in read:  # A child or a native library may have written them.
-            changed = {path for path in read if side_files.have_changed([path], began)}
-            replaced, results = replaced | changed, results | (changed - used.written if used else set())
-        results = (results & read).union(side_files.at_named_places(texts, results))
-        named = side_files.named_by(texts) - read
-        outputs = side_files.outputs_of(texts, written, named, began)
-        outputs |= dict.fromkeys(lost, side_files.ANY_CONTENT)
-        ended = structs.replace(
-            note,
-            files=side_files.digests_of(read, began),
-            named_files=side_files.digests_of(named | (also_read - read), began),
-            outputs={path: each for path, each in outputs.items() if not now.has_fresh_name_in([path])},
-            ended_at=time.time(),
-            replaced=side_files.digests_of(filter(os.path.isfile, replaced), math.inf),
-            results=side_files.digests_of(filter(os.path.isfile, results), math.inf),
-            spares_input=bool(used and not used.written and not outputs),
-        )
-        self._log.note(index, ended)
+    @contextlib.contextmanager
+    def _ending(self, stored: Stored, entry: Entry) -> Iterator[None]:
+        try:
+            yield
+            entry.state = "finished"
+        except OtherRunError:
+            raise
+        except BaseException:
+            entry.state = "failed"
+            if stored in self._runs.present:  # An equal call may try again.
+                self._runs.present.remove(stored)
+            self._names.end(entry)
+            raise
+        self._names.end(entry)
 
+    def _note_call(self, stored: Stored) -> None:
+        if isinstance(stored.note, CallNote):
+            self._log.note(stored.call.index, stored.note)
 
-def _require_same(verdict: Verdict) -> None:
-    if not isinstance(verdict, Same):
-        raise _NotShownError(verdict)
+    def _note_uses(self, stored: Stored, used: Watch, has_ended: bool, lost: Sequence[str] = ()) -> None:
+        with used.lock:
+            uses = used.uses(has_ended)
+            uses = structs.replace(uses, outputs=uses.outputs | dict.fromkeys(lost, ""))
+            if uses != stored.uses:
+                contents = used.kept_contents()
+                sealed = sealing.seal(self._log, pickle.dumps(contents), "") if contents else b""
+                stored.uses_index = self._log.new_index() if stored.uses_index is None else stored.uses_index
+                self._log.note(stored.uses_index, UsesNote(stored.call.index, uses, sealed))
+                stored.uses, stored.sealed_contents = uses, sealed
 
-
-def _stop_if_it_differs(verdict: Verdict) -> None:
-    """Hears of the steps after the checkpoint. The first steps have been shown to be the same."""
-    if isinstance(verdict, Differs):
-        raise _OtherStepsError(verdict)
-
-
-async def _coordinate(
-    session: Session, call: TrainCall, spec: TrainSpec, watch: Callable[[Coordinator], None] | None = None
-) -> FinishedRun:
-    coordinator = Coordinator(session, call, spec)
-    if watch:
-        watch(coordinator)
-
-    async def wait_for_backup() -> None:
-        if spec.name:
-            with session.waiting_for("the backup to hold the last checkpoint"):
-                await session.leader.call(AwaitBackup(session.caller.job, call.index))
-
-    try:
-        async with naming_misread_file(spec.plans.get("data")):
-            finished = await coordinator.run()
-    except (TaskError, GangFailedError):  # The program may catch it, and finish.
-        await wait_for_backup()
-        raise
-    await wait_for_backup()
-    return finished
+    def _note_end(self, stored: Stored, used: Watch, lost: Sequence[str] = ()) -> None:
+        call, note = self._call, stored.note
+        self._log.unfinished.discard(stored.call.index)
+        used.on_change, used.contents = lambda: None, stored.contents(self._log) | used.contents
+        self._note_uses(stored, used, True, lost)
+        if isinstance(note, CallNote):
+            if call.parted.refs and note.attempt == self._session.caller.attempt:
+                for position in list(call.parted.refs):
+                    call.parted.wait_for(position, 0)
+                note = structs.replace(note, values=call.sealed())
+            stored.note = structs.replace(note, ended_at=time.time())
+            self._note_call(stored)

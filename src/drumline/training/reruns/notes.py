@@ -1,154 +1,212 @@
-"""What a job records of a `train` call, and how two such records compare."""
+"""What a job's log holds of a `train` call, and how a later call compares with that."""
 
+import os
+import pickle
+import time
 from collections.abc import Iterable
+from dataclasses import dataclass, replace
+from functools import cached_property
 
-from msgspec import Struct, structs
+from msgspec import Struct
 
 from drumline.data.block_stream import Plan
 from drumline.data.reruns.clock_readings import Interval, Reading
 from drumline.data.reruns.description import (
     describe,
     digest_of,
+    fixed_sources,
     input_digests,
+    is_same_version,
+    materialized_versions,
+    nodes_of,
     parts_of,
     request_form,
     times_follow,
 )
-from drumline.data.reruns.fresh_names import digest_without, fresh_names, is_as_steady, steady_digest
-from drumline.data.reruns.later_rounds import Site, current_site
-from drumline.data.reruns.rounds import Round, current_round
-from drumline.data.reruns.staged_rows import staged_digest
-from drumline.runtime.reruns.job_log import JobLog, is_main_thread
-from drumline.runtime.reruns.retries import last_end, variable_digests
-from drumline.runtime.tasks.notes import current_keys
+from drumline.data.reruns.queries import queries_of, with_fixed_files
+from drumline.runtime.reruns import files, fresh, sealing
+from drumline.runtime.reruns.job_log import JobLog
+from drumline.runtime.reruns.places import Round
+from drumline.runtime.reruns.uses import Uses
 from drumline.training.driver.run_state import TrainSpec
+from drumline.training.messages import InitialState
+from drumline.training.reruns.values import Difference, Parted, Value, difference
+
+_MOST_DIGESTED_BYTES = 256 << 20
+_MOST_MARK_BYTES = 256 << 10
 
 
-class OldPlanNote(Struct, frozen=True):
-    """Release 0.3.0 kept the settings that hold a time here, and no queries."""
+class Rows(Struct, frozen=True):
+    """Digests of a call's datasets and options."""
 
-    settings: dict[int, bytes] = {}
-
-
-class TrainNote(Struct, frozen=True, tag="train 1"):
-    """Stored by the controller while the job runs. Release 0.3.0 had the fields up to `files`."""
-
-    digest: str  # Of its function, plans and options, apart from the next two.
-    readings: list[Reading]
-    unstable: str
+    exact: str  # With their files' paths, sizes and times.
+    versions: str  # Of those files.
+    request: str  # Without the files, and without any times and fresh paths.
+    readings: list[Reading]  # Those.
     interval: Interval
-    on_main_thread: bool
-    kept: OldPlanNote = OldPlanNote()
-    files: dict[str, str] = {}  # Once the run has ended, a digest of each file that its function opened.
-    named_files: dict[str, str] = {}  # Of the others that it names, from its start or its end.
-    ended_at: float = 0
-    keys: tuple[str, ...] = ()
-    attempt: int = 0
-    code: str = ""  # A digest of the user's code in its function, without the values.
-    values: dict[str, str] = {}  # A digest of each of those, by a name for messages.
-    data: str = ""  # A digest of its plans, their files and its options.
-    versions: str = ""  # Of those files.
-    start: str = ""  # The run that `init_from` gave it.
-    replaces: int | None = None  # The run that had its name, until a value was shown to matter.
-    fresh: list[str] = []  # The names in its function that were new in its attempt.
-    rest: str = ""  # A digest of its function without those.
-    variables: dict[str, str] = {}  # A digest of each from `submit --env`.
-    outputs: dict[str, str] = {}  # Of the files that its function wrote, at places that it names.
-    retried_at: float = 0  # When a retry last took it for its own.
-    steady: str = ""  # The `steady_digest` of its function. Release 0.4.0 had no field from here on.
-    in_round: Round | None = None
-    site: Site | None = None
-    replaced: dict[str, str] = {}  # The files that it read and then wrote over, as it left them.
-    spares_input: bool = False  # Its function has ended, and wrote no file that a new run might start from.
-    results: dict[str, str] = {}  # Those that it wrote once its loop had begun, as it left them.
-    staged: str = ""  # As `data`, if rows were staged under a fresh name. Those count by their bytes.
-    staged_call: str = ""  # Of that and its function.
-    after: int | None = None  # The index of the last run of its name that its attempt had come to, or -1.
+    paths: str  # That the program named.
+    contents: str = ""  # Of the files, by their bytes if they are small and local, or else by their sizes.
+    is_digested: bool = False  # All by their bytes.
+    marks: bytes = b""  # Four bytes for each file.
 
-    @property
-    def is_of_0_3(self) -> bool:
-        return not self.data
+    def is_alike(self, old: "Rows") -> bool:
+        """Whether the program asks for the same, apart from fresh paths and readings of the clock."""
+        return self.request == old.request and times_follow(old, self, may_be_rounded=False)
 
-    @property
-    def precedes_retry(self) -> bool:
-        """Whether the user has had a chance to edit the call since."""
-        return max(self.interval.end, self.retried_at) < last_end()
-
-    def has_values_of(self, other: "TrainNote") -> bool:
-        return (self.digest, self.readings, self.unstable) == (other.digest, other.readings, other.unstable)
-
-    def may_have_moved_from(self, old: "TrainNote") -> bool:
-        """Whether the calls differ only in readings of the clock, actors, refs and trainable parameters."""
-        return old.digest == self.digest and times_follow(
-            old, self, old.on_main_thread and self.on_main_thread
+    def has_files_of(self, old: "Rows") -> bool:
+        """They may have been staged again, and others may have come."""
+        marks, first = (
+            {each[at : at + 4] for at in range(0, len(each), 4)} for each in (self.marks, old.marks)
         )
+        return self.contents == old.contents or bool(first and first <= marks)
 
-    def may_be_restart_of(self, old: "TrainNote") -> bool:
-        """Whether the functions differ only in what each process gets anew, and nobody can have edited."""
-        is_alike = is_as_steady(old.steady, self.steady) and len(old.readings) == len(self.readings)
-        if old.precedes_retry or not is_alike:
-            return False
-        return times_follow(old, self, old.on_main_thread and self.on_main_thread)
 
-    def has_barely_moved_from(self, old: "TrainNote") -> bool:
-        """Of alike calls, whether no ref, parameter, date or hour is another. Those are computed with."""
-        moved = (new for new, was in zip(self.readings, old.readings, strict=False) if new != was)
-        return self.unstable == old.unstable and all(each.seconds % 3600 for each in moved)
+class CallNote(Struct, frozen=True, tag="call 1"):
+    """The stored call. The controller keeps it for as long as the job can go on."""
 
-    def is_in_round_of(self, old: "TrainNote") -> bool:
-        return not (self.in_round and old.in_round) or self.in_round.values == old.in_round.values
+    keys: tuple[str, ...]
+    attempt: int
+    round: Round
+    code: str  # A digest of the user's code in its function.
+    function: str  # Of that with all its values.
+    values: bytes  # Those that another attempt may not have, sealed with the digest of the rest.
+    names: dict[str, str]  # A short digest of each variable, for messages.
+    rows: Rows
+    start: str  # A digest of the state that `init_from` gave it.
+    resume: bool
+    taken_at: float  # When it was made, or a retry last took it for its own.
+    ended_at: float = 0
 
-    def has_data_of(self, old: "TrainNote") -> bool:
-        """A run that has saved a checkpoint can do without the one that it started from."""
-        return self.data == old.data and self.start in (old.start, "")
 
-    def has_staged_rows_of(self, old: "TrainNote") -> bool:
-        return bool(self.staged) and self.staged == old.staged
+class UsesNote(Struct, frozen=True, tag="uses 2"):
+    """Kept up while the run goes, since one that is cancelled or loses its program has no end."""
 
-    def on_files_of(self, old: "TrainNote") -> "TrainNote":
-        """As it would be if its rows were staged where the old call's were."""
-        note = structs.replace(self, data=old.data, versions=old.versions)
-        if self.staged_call == old.staged_call:
-            return structs.replace(note, digest=old.digest, readings=old.readings, unstable=old.unstable)
-        return note
+    run: int  # The index of its call.
+    uses: Uses
+    contents: bytes = b""  # Sealed: what the files held that it read and then wrote.
 
-    def has_fresh_name_in(self, paths: Iterable[str]) -> bool:
-        return any(name in path for path in paths for name in self.fresh)
 
-    def changes_since(self, old: "TrainNote") -> str:
-        names = [name for name, digest in self.values.items() if old.values.get(name) != digest]
+@dataclass(frozen=True)
+class Form:
+    """The call on one listing of its files, and with one reading of its times."""
+
+    spec: TrainSpec
+    exact: str
+    versions: str
+
+
+class Call:
+    """The present call. Its files are listed when it is made."""
+
+    def __init__(self, log: JobLog, fn: object, spec: TrainSpec) -> None:
+        self._log, self.fn, self.name = log, fn, spec.name
+        self.parts, self.parted = parts_of(fn), Parted(fn)
+        self.interval, self.start = Interval.until_now(), start_digest(spec)
+        self.present = form_of(spec, {name: with_fixed_files(plan) for name, plan in spec.plans.items()})
+        self.forms = [self.present]
+        for name, plan in spec.plans.items():
+            earlier = queries_of(log).earlier_forms(plan)
+            self.forms += [
+                form_of(spec, form.spec.plans | {name: each}) for form in self.forms for each in earlier
+            ]
+
+    @cached_property
+    def rows(self) -> Rows:
+        return rows_of(self.present)
+
+    def note(self, keys: tuple[str, ...], round: Round) -> CallNote:
+        names = {name: digest[:4] for name, digest in self.parts.values.items()}
+        attempt, resume = self._log.session.caller.attempt, self.present.spec.resume
+        function = self.parts.code, self.parted.exact, self.sealed(), names
+        return CallNote(keys, attempt, round, *function, self.rows, self.start, resume, time.time())
+
+    def sealed(self) -> bytes:
+        return sealing.seal(self._log, pickle.dumps(self.parted.values), self.parted.skeleton)
+
+    def stored_values(self, old: CallNote) -> list[Value] | None:
+        """None unless the rest of the function is the same."""
+        opened = sealing.unseal(self._log, old.values, self.parted.skeleton)
+        return pickle.loads(opened) if opened else None
+
+    def pairs_with(self, old: CallNote) -> list[tuple[Value, Value]]:
+        return list(zip(self.stored_values(old) or (), self.parted.values, strict=False))
+
+    def difference_from(self, old: CallNote, is_open: bool) -> Difference:
+        """The greatest among the functions' values. Only an unfinished run's date may have moved."""
+        if (stored := self.stored_values(old)) is None:
+            return Difference.NONE if old.function == self.parted.exact else Difference.OTHER
+        for position in [each for each in self.parted.refs if stored[each].value.digest]:
+            self.parted.wait_for(position, None)  # It came then, so it will come now.
+        pairs = zip(stored, self.parted.values, strict=True)
+        found = (difference(*pair, old.rows.interval, self.interval, is_open) for pair in pairs)
+        return max(found, default=Difference.NONE)
+
+    def form_for(self, old: Rows, is_open: bool) -> Form | None:
+        """A finished run can do with the same bytes in other files, as a new temporary folder has them."""
+        for form in self.forms:
+            if form.exact == old.exact and is_same_version(old.versions, form.versions, is_open):
+                return form
+        now = self.rows
+        is_staged_again = not is_open and old.is_digested and old.contents == now.contents
+        is_same_request = (old.request, old.readings) == (now.request, now.readings)
+        return self.present if is_staged_again and is_same_request else None
+
+    def changes_since(self, old: CallNote) -> str:
+        names = [name for name, digest in self.parts.values.items() if old.names.get(name) != digest[:4]]
         return ", ".join(names) or "a value that its function uses"
 
 
-def note_of(log: JobLog, fn: object, spec: TrainSpec, plans: dict[str, Plan]) -> tuple[TrainNote, set[str]]:
-    """With the strings in the function. The plans' files must be fixed."""
-    forms = {name: request_form(plan) for name, plan in plans.items()}
-    options = [spec.workers, str(spec.seed), spec.shuffle, *([spec.init_from] if spec.init_from else [])]
-    call, parts = describe([fn, forms, *options]), parts_of(fn)
+def form_of(spec: TrainSpec, plans: dict[str, Plan]) -> Form:
     listed, versions = input_digests(plans.values())
-    if staged := staged_digest(plans.values()):
-        staged = digest_of([staged, list(plans), options])
-    note = TrainNote(
-        call.digest,
-        call.readings,
-        call.unstable,
-        call.interval,
-        is_main_thread(),
-        keys=current_keys.get(),
-        attempt=log.session.caller.attempt,
-        code=parts.code,
-        values=parts.values,
-        data=digest_of([forms, options, listed]),
-        staged=staged,
-        staged_call=staged and digest_of([staged, fn]),
-        start=getattr(spec.initial, "run", ""),
-        versions=versions,
-        variables=variable_digests(log.session.key),
-        fresh=(fresh := fresh_names(parts.texts)),
-        rest=digest_without(fresh, fn),
-        steady=steady_digest(fresh, fn),
-        site=current_site(log.session),
-        in_round=current_round(),
-        after=log.last_run.get(spec.name or "", -1),
+    forms = {name: request_form(plan) for name, plan in plans.items()}
+    return Form(replace(spec, plans=plans), digest_of([forms, options_of(spec), listed]), versions)
+
+
+def rows_of(form: Form) -> Rows:
+    plans = form.spec.plans
+    nodes, named = nodes_of(plans.values()), lambda source: list(map(fresh.without, source.named_paths))
+    request = describe(
+        [{name: request_form(plan, named) for name, plan in plans.items()}, options_of(form.spec)]
     )
-    return note, parts.texts
+    sources = fixed_sources(nodes)
+    found = [file for source in sources for file in source.files()]
+    is_digested = all(source.storage.is_local for source in sources) and _are_small(
+        file.size for file in found
+    )
+    # A partition's folder says what its rows are.
+    contents = [
+        (
+            [each for each in file.path.split(os.sep)[:-1] if "=" in each],
+            file.size,
+            is_digested and files.digest(file.path),
+        )
+        for file in found
+    ]
+    marks = b"".join(source.marks() for source in sources)
+    return Rows(
+        form.exact,
+        form.versions,
+        request.digest + request.unstable,
+        request.readings,
+        request.interval,
+        digest_of([fresh.without(path) for source in sources for path in source.named_paths]),
+        digest_of([contents, materialized_versions(nodes)]),
+        is_digested,
+        marks if len(marks) <= _MOST_MARK_BYTES else b"",
+    )
+
+
+def start_digest(spec: TrainSpec) -> str:
+    """By its bits, since a task that runs again gives the same model another id."""
+    if not isinstance(state := spec.initial, InitialState):
+        return ""
+    return digest_of({name: list(packed.digests()) for name, packed in state.tracked.items()})
+
+
+def options_of(spec: TrainSpec) -> list[object]:
+    return [spec.workers, str(spec.seed), spec.shuffle, *([spec.init_from] if spec.init_from else [])]
+
+
+def _are_small(sizes: Iterable[int]) -> bool:
+    found = list(sizes)
+    return max(found, default=0) <= files.LARGEST_DIGESTED_BYTES and sum(found) <= _MOST_DIGESTED_BYTES

@@ -43,9 +43,9 @@ async def repeat_first_steps(
     return await _FirstSteps(session, spec, first, inputs).verdict()
 
 
-async def repeat_end(session: Session, spec: TrainSpec, run: str) -> Verdict:
-    """Run the code below the loop on a finished run's last state. It must come to the same result."""
-    return await _End(session, spec, run).verdict()
+async def repeat_end(session: Session, spec: TrainSpec, run: str, call: TrainCall) -> bool:
+    """Run the code below the loop on a finished run's last state. Says whether the model stays the same."""
+    return isinstance(await _End(session, spec, run, call).verdict(), Same)
 
 
 class TrialMember(Member):
@@ -79,10 +79,12 @@ class _DecidedError(Error):
 class _Trial(Coordinator):
     """An unnamed run that ends with a verdict. It is restarted after a fault, as any run is."""
 
-    def __init__(self, session: Session, spec: TrainSpec, inputs: Inputs | None = None) -> None:
+    def __init__(
+        self, session: Session, spec: TrainSpec, call: TrainCall, inputs: Inputs | None = None
+    ) -> None:
         member = structs.replace(spec.member, checkpoint_steps=NEVER)
         spec = replace(spec, member_class=TrialMember, member=member, name=None, resume=False)
-        super().__init__(session, TrainCall(unlogged_index()), spec)
+        super().__init__(session, replace(call, index=unlogged_index()), spec)
         self._inputs = self._state.inputs = inputs or self._inputs
         self._has_own_inputs = inputs is None
         self._verdict: Verdict | None = None
@@ -109,21 +111,16 @@ class _Trial(Coordinator):
             self._verdict = decided.verdict
             raise AlreadyFinishedError from None
 
-    def _check_size(self, workers: int, before: int) -> None:
-        if workers != before:
-            raise _DecidedError(NotCompared(f"there is no room for the {before} workers that it had"))
-
 
 class _FirstSteps(_Trial):
     def __init__(
         self, session: Session, spec: TrainSpec, first: FirstStepsNote, inputs: Inputs | None
     ) -> None:
-        super().__init__(session, spec, inputs)
+        super().__init__(session, spec, TrainCall(0), inputs)
         self._first, self._repeats = first, repeats.Repeats(first.steps)
         self.check.on_record = self._compare
 
     def _compare(self, record: StepRecord, workers: int) -> None:
-        self._check_size(workers, self._first.workers)
         verdict = self._repeats.add(record)
         if isinstance(verdict, repeats.Undecided):
             raise RepeatAgainError(
@@ -136,8 +133,8 @@ class _FirstSteps(_Trial):
 
 
 class _End(_Trial):
-    def __init__(self, session: Session, spec: TrainSpec, run: str) -> None:
-        super().__init__(session, spec)
+    def __init__(self, session: Session, spec: TrainSpec, run: str, call: TrainCall) -> None:
+        super().__init__(session, spec, call)
         self._finished = run
         self.check.on_record = self._on_step
 
@@ -145,7 +142,8 @@ class _End(_Trial):
         raise _DecidedError(Differs(["the number of steps"]))
 
     async def _prepare(self, run: Run) -> None:
-        """It needs no rows before it starts."""
+        """It needs no rows before it starts. Release 0.5.0 may have shrunk the run."""
+        self._workers = len(await self._read_newest(_result, self._finished))
 
     async def _open_start(self, number: int, saved: SavedCheckpoint | None) -> CheckpointReader | None:
         return await super()._open_start(
@@ -154,8 +152,8 @@ class _End(_Trial):
 
     async def _verdict_at_end(self) -> Verdict:
         old, new = await self._read_newest(_result, self._finished), await self._read_newest(_result)
-        return Same() if old == new else Differs(["its result"])
+        return Same() if old == new else Differs(["its model"])
 
 
-async def _result(checkpoint: CheckpointReader) -> list[tuple[Packed | None, dict[str, Packed]]]:
-    return [(rank.value, rank.tracked) for rank in checkpoint.manifest.ranks]
+async def _result(checkpoint: CheckpointReader) -> list[dict[str, Packed]]:
+    return [rank.tracked for rank in checkpoint.manifest.ranks]

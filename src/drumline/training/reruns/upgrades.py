@@ -1,50 +1,134 @@
-"""The runs that an earlier release began for this job. Unfinished ones go on, and ended ones answer no call.
+"""The runs that releases before 0.6.0 began for this job. They stored only digests of their calls."""
 
-Release 0.3.0 told equal calls apart by their loops. Those before it kept no notes, and went by order.
-"""
-
+from collections.abc import Iterator
 from dataclasses import replace
 
-from drumline.data.reruns.description import nodes_of
+from msgspec import Struct, structs
+
+from drumline.data.reruns.clock_readings import Interval, Reading
+from drumline.data.reruns.description import (
+    Description,
+    describe,
+    is_same_version,
+    nodes_of,
+    request_form,
+    times_follow,
+)
 from drumline.data.reruns.queries import with_settings
-from drumline.errors import ResumeError
 from drumline.protocol.call_messages import LoggedCall
-from drumline.runtime.reruns.job_log import JobLog, is_main_thread
-from drumline.training.driver.run_state import TrainSpec
-from drumline.training.reruns.notes import TrainNote
+from drumline.runtime.reruns.job_log import JobLog
+from drumline.runtime.reruns.retries import last_end
+from drumline.runtime.reruns.uses import ALL_VARIABLES, Uses
+from drumline.training.reruns.notes import Call, Form, options_of
+from drumline.training.reruns.values import Difference
 
 
-def runs_like(
-    now: TrainNote, named: list[LoggedCall], noted: list[tuple[LoggedCall, TrainNote]]
-) -> list[tuple[LoggedCall, TrainNote | None]]:
-    """The one that this call may be, if any. Raises `ResumeError` if there are several."""
-    alike: list[tuple[LoggedCall, TrainNote | None]] = [(call, None) for call in named if call.note is None]
-    for call, old in noted:
-        if old.is_of_0_3 and now.may_have_moved_from(old) and (call.name or old.unstable == now.unstable):
-            alike.append((call, old))
-    if len(alike) > 1:
-        raise ResumeError(
-            "an earlier release began this job, and made several equal calls to train, so this one's "
-            "round is unknown. Their checkpoints are kept, under the ids that drumline runs lists. "
-            "Submit the rounds that are left as a new job"
-        )
-    return alike
+class OldPlanNote(Struct, frozen=True):
+    settings: dict[int, bytes] = {}  # Of the plans, where they hold a time. Only 0.3.0 kept them here.
 
 
-def with_first_times(spec: TrainSpec, old: TrainNote | None) -> TrainSpec:
-    nodes, kept = nodes_of(spec.plans.values()), old.kept.settings if old else {}
-    return replace(spec, plans={name: with_settings(plan, nodes, kept) for name, plan in spec.plans.items()})
+class OldNote(Struct, frozen=True, tag="train 1"):
+    """Releases 0.1.0 and 0.2.0 kept none, and 0.3.0 only the fields up to `files`."""
 
+    digest: str = ""
+    readings: list[Reading] = []
+    unstable: str = ""
+    interval: Interval = Interval(0, 0)
+    kept: OldPlanNote = OldPlanNote()
+    files: dict[str, str] = {}
+    named_files: dict[str, str] = {}
+    ended_at: float = 0
+    keys: tuple[str, ...] = ()
+    code: str = ""
+    data: str = ""
+    versions: str = ""
+    start: str = ""
+    variables: dict[str, str] = {}
+    outputs: dict[str, str] = {}
+    retried_at: float = 0
+    steady: str = ""  # Release 0.4.0 had no field from here on.
+    replaced: dict[str, str] = {}
+    results: dict[str, str] = {}
 
-def check_load(log: JobLog, name: str, first_asked_at: int) -> None:
-    """Refuse a question that may come before or after an ended run of that name."""
-    of_0_3 = {call.index for call, old in log.notes(TrainNote) if old.is_of_0_3}
-    since = first_asked_at if is_main_thread() else -1  # It noted no other thread's questions.
-    for call in log.unclaimed:
-        is_in_doubt = call.index > since if call.index in of_0_3 else not call.note
-        if is_in_doubt and call.name == name and call.state != "open":
-            raise ResumeError(
-                f"an earlier release began this job, and its run {call.run} of {name!r} has ended. The "
-                "program loads that name, and may mean that run, if it skips finished rounds, or the one "
-                "before it. The checkpoints are kept. Submit the rounds that are left as a new job"
+    @property
+    def taken_at(self) -> float:
+        return max(self.interval.end, self.retried_at)
+
+    def compare(self, call: Call, is_open: bool) -> tuple[Form, Difference] | None:
+        """The controller compares an unfinished run's data too, and repeated steps check its values."""
+        if not self.data:
+            spec = call.present.spec
+            nodes = nodes_of(spec.plans.values())
+            plans = {
+                name: with_settings(plan, nodes, self.kept.settings) for name, plan in spec.plans.items()
+            }
+            is_alike = is_open and self.digest in ("", _described(call, call.present).digest)
+            return (
+                (replace(call.present, spec=replace(spec, plans=plans)), Difference.ID) if is_alike else None
             )
+        for form in call.forms if self.code == call.parts.code else ():
+            has_start = getattr(form.spec.initial, "run", "") in (self.start, "")
+            if (
+                form.exact == self.data
+                and has_start
+                and is_same_version(self.versions, form.versions, is_open)
+            ):
+                if ((now := _described(call, form)).digest, now.unstable) != (self.digest, self.unstable):
+                    return form, Difference.TIMING
+                if now.readings == self.readings:
+                    return form, Difference.NONE
+                return form, Difference.MOVED if times_follow(self, now, is_open) else Difference.OTHER
+        return None
+
+
+class Code(Struct, frozen=True):
+    modules: dict[str, str]
+    included: str
+
+
+class Load(Struct, frozen=True):
+    name: str
+    own: str
+    run: str | None = None
+
+
+class OldUsesNote(Struct, frozen=True, tag="uses 1"):
+    run: int
+    code: Code
+    files: dict[str, str]
+    loads: list[Load] = []
+
+
+def runs_of(log: JobLog) -> Iterator[tuple[LoggedCall, OldNote, Uses]]:
+    notes = {call.index: note for call, note in log.notes(OldNote)}
+    used = {note.run: note for _, note in log.notes(OldUsesNote)}
+    for call in log.earlier:
+        if call.run and (call.index in notes or call.note is None):
+            note = notes.get(call.index, OldNote())
+            if call.state == "open" and not last_end():  # Those that it only names may be signals to it.
+                note = structs.replace(note, named_files={})
+            yield call, note, _uses_of(note, used.get(call.index, OldUsesNote(0, Code({}, ""), {})))
+
+
+def _uses_of(note: OldNote, used: OldUsesNote) -> Uses:
+    read = used.files | note.named_files | note.files
+    written = note.outputs | note.replaced | note.results
+    inputs = {
+        name: digest for name, digest in read.items() if not (name[:1] == "$" or "://" in name or "*" in name)
+    }
+    return Uses(
+        {name: digest for name, digest in inputs.items() if name not in written},
+        {name: digest for name, digest in written.items() if digest != "any"},
+        updated=set(note.replaced),
+        modules=used.code.modules,
+        included=used.code.included,
+        sent=note.variables,
+        variables={ALL_VARIABLES},
+        loads={load.name: load.own if load.run is None else load.run for load in used.loads},
+        is_partial=any("://" in name or "*" in name for name in read),
+    )
+
+
+def _described(call: Call, form: Form) -> Description:
+    forms = {name: request_form(plan) for name, plan in form.spec.plans.items()}
+    return describe([call.fn, forms, *options_of(form.spec)])

@@ -1,9 +1,7 @@
-"""Known gaps in how modules' values count as a run's input. README.md describes each."""
+"""Modules' values count as a run's input."""
 
 import pytest
 
-from tests.training.restarting import answer_of
-from tests.training.test_rerun_gaps import open_bug
 from tests.training.test_retry_edits import submit  # noqa: F401
 
 LOG = "started = 0.0\ndef log():\n    print(started)\n"
@@ -57,14 +55,3 @@ dl.train(lambda gang: util.log() or gang.track(n=[1]), workers=1, name="night")
 answer(dl.load_checkpoint("night").run)
 """
     assert night(program, {"util.py": LOG}) == night(program, {"util.py": LOG})
-
-
-@open_bug("a timing in a module counts as input, even if it is only printed")
-def test_a_timing_in_a_module_does_not_fail_a_restarted_job(cluster):
-    cluster.write("TIMES = {'prepare': 0.0}\ndef show():\n    print(TIMES)\n", "util.py")
-    program = """import util
-util.TIMES["prepare"] = 0.0512 if again else 0.0503
-inner = summing()
-answer_refusals(), answer(*train_and_lose_machine(dl.range(100), lambda gang: util.show() or inner(gang)))
-"""
-    assert answer_of(cluster, program) == [4, 4950]

@@ -1,0 +1,235 @@
+"""In a worker of a submitted job: tells the program which files and variables the user's code uses."""
+
+import contextlib
+import marshal
+import os
+import pickle
+import re
+import socket
+import subprocess
+import sys
+import threading
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
+from types import FrameType
+from typing import Any
+
+import drumline
+from drumline import linux, seccomp
+from drumline.errors import Error
+from drumline.protocol.types import NONCE_VARIABLE
+from drumline.runtime.context import current_worker
+from drumline.runtime.ownership import PYTHONS_FOLDERS, is_users
+from drumline.runtime.reruns import file_watcher, uses
+from drumline.runtime.reruns.file_watcher import Event, Leftover
+from drumline.runtime.session_calls import call_in_session
+from drumline.runtime.tasks import runner
+from drumline.runtime.variables.api import capture
+
+# What a tracker keeps in local files is its server's, which no watch sees either.
+_TRACKERS = frozenset(
+    {"aim", "clearml", "comet_ml", "mlflow", "neptune", "tensorboard", "tensorboardX", "wandb"}
+)
+_SYSTEM = "/proc /sys /dev /etc /bin /sbin /lib /lib64 /usr /run /var/cache ~/.cache"
+_BY_VALUE = b"_make_function"  # In a pickle, how cloudpickle builds a function of the script.
+_PACKAGE = Path(drumline.__file__).parent
+_ENVIRONMENT_MODULES = "os", "posixpath", "collections.abc"
+
+current: "FileWatch | None" = None
+is_executor = False
+
+
+class FileWatch:
+    """A process has one, for good. `call` is the index of the run that it works for, or None for a query."""
+
+    def __init__(self, call: int | None, leftovers: dict[str, Leftover], asks_kernel: bool = True) -> None:
+        global current
+        current, self.call, self.last_call = self, call, call
+        self.set_aside = ""  # A replaced run's file, which this process has tried to read.
+        self._lock, self._pid = threading.RLock(), os.getpid()
+        self._variables: list[str] = []
+        self._socket: socket.socket | None = None
+        settings = _outside(), leftovers, call is None
+        self._files = file_watcher.Files(*settings)  # Without a filter, Python's own opens feed it.
+        self._is_judging = False
+        bell, self._rope = os.pipe()
+        try:
+            if asks_kernel:
+                self._socket = self._start_watcher(marshal.dumps(settings))
+        except OSError:
+            self._files.events.append((file_watcher.PARTIAL, "", None))
+        sys.addaudithook(self._on_event)
+        self._watch_variables()
+        threading.Thread(target=self._report_news, args=[bell], name="drumline", daemon=True).start()
+
+    def ignore(self, path: str) -> None:
+        """It is no file of the user's code, nor is any below it."""
+        if self._socket:
+            self._socket.send(os.fsencode(os.path.abspath(path)))
+        else:
+            self._files.ignore(os.path.abspath(path))
+
+    def begin_again(self, leftovers: dict[str, Leftover]) -> None:
+        """For another run, which has yet to hear of any file."""
+        self._seen.clear()
+        if self._socket:
+            self._socket.send(b"+" + marshal.dumps(leftovers))
+        else:
+            self._files.begin_again(leftovers)
+
+    def report(self, is_last: bool = False) -> str:
+        """Returns once the program knows of all that was used so far, with any file that was barred."""
+        with self._lock:
+            events, variables, self._variables = list(self._events()), self._variables, []
+            for kind, path, _ in events:
+                self.set_aside = path if kind == file_watcher.SET_ASIDE else self.set_aside
+            if events or variables or is_last:
+                return call_in_session(None, uses.note_for_worker, self.call, events, variables)
+            return ""
+
+    def _events(self) -> Iterator[Event]:
+        if not self._socket:
+            self._files.look()
+            while self._files.events:
+                yield self._files.events.pop(0)
+        while self._socket and self._socket.send(b"."):
+            if not (event := marshal.loads(self._socket.recv(file_watcher.MESSAGE_BYTES))):
+                return
+            yield event
+
+    def _report_news(self, bell: int) -> None:
+        with contextlib.suppress(Error, OSError, EOFError):  # The attempt is over.
+            while os.read(bell, 4096):
+                self.report()
+
+    def _start_watcher(self, settings: bytes) -> socket.socket:
+        ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        lifeline, their_end = os.pipe()
+        with theirs, open(their_end, "wb"):
+            command = seccomp.command(file_watcher.__name__)
+            self._watcher = subprocess.Popen(
+                command, stdin=theirs.fileno(), stdout=self._rope, pass_fds=[their_end]
+            )
+        try:
+            # It stays open, or calls would fail once the watcher ends, and the user's code might see that.
+            listener = seccomp.install(self._watcher.pid, dict.fromkeys(file_watcher.CALLS))
+        except OSError:
+            ours.close()
+            raise
+        socket.send_fds(ours, [settings], [listener])
+        linux.kill_when_closed(lifeline, self._pid)
+        return ours
+
+    def _on_event(self, event: str, arguments: tuple[Any, ...]) -> None:
+        if event in ("tempfile.mkdtemp", "tempfile.mkstemp"):
+            self.ignore(os.fsdecode(arguments[0]))
+        elif event in ("os.system", "os.posix_spawn", "subprocess.Popen"):
+            if _is_asked_by_user(sys._getframe().f_back, ("os", "subprocess")):
+                self._on_variable(uses.ALL_VARIABLES)
+        elif event in ("open", "os.rename", "sqlite3.connect") and not isinstance(arguments[0], int):
+            path = os.fsdecode(arguments[event == "os.rename"])
+            if not _TRACKERS.isdisjoint(sys.modules) and _is_in_tracker(sys._getframe()):
+                self.ignore(path.removeprefix("file:").partition("?")[0])
+            elif not (self._socket or self._is_judging):
+                self._judge(path, {"open": arguments[-1], "os.rename": os.O_WRONLY}.get(event, os.O_RDWR))
+
+    def _judge(self, path: str, flags: int) -> None:
+        self._is_judging = True
+        try:
+            if error := self._files.on_open(os.path.abspath(path), flags):
+                raise OSError(error, os.strerror(error), path)
+        finally:
+            self._is_judging = False
+        if self._files.events or self._files.unchanged:
+            os.write(self._rope, b".")
+
+    def _on_variable(self, name: str) -> None:
+        if name not in self._seen and os.getpid() == self._pid and len(self._seen) < file_watcher.MOST_FILES:
+            self._seen.add(name)
+            self._variables.append(name)
+            os.write(self._rope, b".")
+
+    def _watch_variables(self) -> None:
+        """One that is not set may be sent with a retry. Libraries go through all of them for their own."""
+        kind: Any = type(os.environ)
+        get, iterate, self._seen = kind.__getitem__, kind.__iter__, set[str]()
+
+        def note(key: str | bytes) -> None:
+            name = os.fsdecode(key)
+            if name not in self._seen and _is_asked_by_user(sys._getframe(1).f_back, _ENVIRONMENT_MODULES):
+                self._on_variable(name)
+
+        def get_watched(environment: object, name: Any) -> Any:
+            note(name)
+            return get(environment, name)
+
+        def iterate_watched(environment: object) -> Any:
+            note(uses.ALL_VARIABLES)
+            return iterate(environment)
+
+        vars(note)["_dynamo_marked_constant"] = True  # `torch.compile` then calls it, and does not trace it.
+        kind.__getitem__, kind.__iter__ = get_watched, iterate_watched
+
+
+def enter_executor() -> None:
+    global is_executor
+    is_executor = True
+
+
+def watch_stage(program: bytes) -> None:
+    """In an executor, before it loads this pickle. A watch slows each open, so only user code gets one."""
+    if current or NONCE_VARIABLE not in current_worker().environment.variables:
+        return
+    if _BY_VALUE in program or any(name.encode() in program for name in capture().modules):
+        FileWatch(None, {})
+
+
+def watch_calls_for(call: int, leftovers: dict[str, Leftover]) -> None:
+    """In a member: the tasks and actors that it calls, and theirs, report their files for its run."""
+    if runner.running:
+        runner.running.watch = pickle.dumps(partial(_watch_task, call, leftovers))
+
+
+def _watch_task(call: int, leftovers: dict[str, Leftover]) -> Callable[[], None]:
+    """Its worker may serve other callers too."""
+    watch = current or FileWatch(call, leftovers)
+    if watch.last_call != call:
+        watch.report()
+        watch.begin_again(leftovers)
+    watch.call = watch.last_call = call
+
+    def end() -> None:
+        watch.report()
+        watch.call = uses.NO_CALL
+
+    return end
+
+
+def _outside() -> str:
+    """A pattern for the folders that hold no data of the user's. The node's has only the program's files."""
+    folders = [
+        *_SYSTEM.split(),
+        *PYTHONS_FOLDERS,
+        str(_PACKAGE),
+        f"{sys.prefix}/lib",
+        f"{sys.base_prefix}/lib",
+    ]
+    patterns = [re.escape(os.path.join(os.path.expanduser(each), "")) for each in folders]
+    node = re.escape(str(Path(current_worker().scratch_dir).parents[1]))
+    return "|".join([*patterns, rf"{node}/(?!scratch/[^/]+/program\.)"])
+
+
+def _is_in_tracker(frame: FrameType | None) -> bool:
+    """And not in the user's code that a tracker has called, as its patches of `fit` do."""
+    while frame and not is_users(module := frame.f_globals.get("__name__") or "drumline"):
+        if module.partition(".")[0] in _TRACKERS or module.startswith("torch.utils.tensorboard"):
+            return True
+        frame = frame.f_back
+    return False
+
+
+def _is_asked_by_user(frame: FrameType | None, through: tuple[str, ...]) -> bool:
+    while frame and frame.f_globals.get("__name__") in through:
+        frame = frame.f_back
+    return bool(frame and is_users(frame.f_globals.get("__name__")))

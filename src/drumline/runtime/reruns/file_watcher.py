@@ -1,0 +1,192 @@
+"""The process that hears from the kernel which files a worker opens. It imports only the standard library.
+
+It never waits for the worker, whose native code may hold the GIL while it waits for an answer from here.
+"""
+
+import contextlib
+import errno
+import marshal
+import os
+import re
+import select
+import socket
+import stat
+import struct
+
+from drumline import seccomp
+
+CALLS = "open openat openat2 creat truncate rename renameat renameat2 unlink unlinkat".split()  # noqa: SIM905
+MOST_FILES = 1024  # Any more are data.
+MOST_KEPT_BYTES = 64 << 10  # Of a file's content before its first write.
+MESSAGE_BYTES, _ORDER_BYTES = 1 << 17, 1 << 18
+READ, LISTED, WRITTEN, CREATED, REMOVED, APPENDED, PARTIAL, SET_ASIDE, BARRED = range(9)
+
+Stamp = tuple[int, int] | None  # Size and time of change, or None if there is no such file.
+Event = tuple[int, str, bytes | None]  # A written file comes with its earlier content, if that is small.
+# A file that a replaced run has left: its stamp, what it held before, and else where to move it, if anywhere.
+Leftover = tuple[Stamp, bytes | None, str]
+
+
+def stamp_of(path: str) -> Stamp:
+    try:
+        found = os.stat(path)
+    except OSError:
+        return None
+    return (found.st_size, found.st_mtime_ns) if stat.S_ISREG(found.st_mode) else None
+
+
+class Files:
+    """Turns opens into events, each path once. A file counts as written only once it has changed."""
+
+    def __init__(self, outside: str, leftovers: dict[str, Leftover], only_reads: bool) -> None:
+        self.events: list[Event] = []
+        self.unchanged: dict[str, tuple[Stamp, bytes | None]] = {}  # Opened for writing.
+        self._outside, self._only_reads = re.compile(outside), only_reads
+        self._ignored: set[str] = set()
+        self.begin_again(leftovers)
+
+    def begin_again(self, leftovers: dict[str, Leftover]) -> None:
+        self._leftovers, self._read, self._written = dict(leftovers), set[str](), set[str]()
+
+    def ignore(self, path: str) -> None:
+        """With all that is below it."""
+        self._ignored.add(os.path.normpath(path))
+
+    def on_question(self, question: seccomp.Question) -> int:
+        """Returns the error with which the call is to fail, or 0."""
+        path = _take_path(question)
+        if question.call.startswith("unlink"):
+            return self._on_removal(path)
+        if question.call.startswith("rename"):
+            return self._on_removal(path) or self.on_open(_take_path(question), os.O_WRONLY)
+        if question.call == "openat2":
+            return self.on_open(path, *struct.unpack("Q", question.read(question.arguments[0], 8)))
+        return self.on_open(path, question.arguments[0] if "open" in question.call else os.O_WRONLY)
+
+    def on_open(self, name: str, flags: int) -> int:
+        if not (path := self._path_of(name)) or flags & os.O_PATH:
+            return 0
+        if flags & os.O_APPEND:
+            self._add(self._written, APPENDED, path)
+            return 0
+        mode = flags & os.O_ACCMODE
+        if mode != os.O_WRONLY and not flags & os.O_TRUNC and path not in self._written:
+            if self._is_barred(path):
+                return errno.EACCES
+            self._add(self._read, LISTED if os.path.isdir(path) else READ, path)
+        if mode != os.O_RDONLY and path not in self._written and path not in self.unchanged:
+            if self._only_reads and mode == os.O_WRONLY:
+                self._add(self._written, APPENDED, path) if path in self._read else self.ignore(path)
+            elif len(self.unchanged) < MOST_FILES:
+                self.unchanged[path] = (stamp := stamp_of(path)), _content_of(path, stamp)
+        return 0
+
+    def look(self) -> None:
+        for path, (stamp, content) in list(self.unchanged.items()):
+            if stamp_of(path) != stamp:
+                del self.unchanged[path]
+                self._add(self._written, WRITTEN if stamp else CREATED, path, content)
+
+    def _on_removal(self, name: str) -> int:
+        if path := self._path_of(name):
+            self.unchanged.pop(path, None)
+            if stamp_of(path) and not self._only_reads:
+                self._written.discard(path)
+                self.events.append((REMOVED, path, None))
+        return 0
+
+    def _is_barred(self, path: str) -> bool:
+        """Gives the run the file that its forerunner had found, if it can."""
+        if path not in self._leftovers:
+            return False
+        stamp, content, aside = self._leftovers[path]
+        is_as_left = stamp_of(path) == stamp
+        if is_as_left and content is None and not aside:
+            self.events.append((BARRED, path, None))
+            return True
+        del self._leftovers[path]
+        with contextlib.suppress(FileNotFoundError):  # Another rank was first.
+            if is_as_left and content is not None:
+                _replace(path, content, aside)
+            elif is_as_left:
+                os.rename(path, aside)
+        if not stamp_of(path):
+            self.events.append((SET_ASIDE, path, None))
+        return False
+
+    def _add(self, paths: set[str], kind: int, path: str, content: bytes | None = None) -> None:
+        if path not in paths and len(paths) <= MOST_FILES:
+            paths.add(path)
+            self.events.append((kind if len(paths) <= MOST_FILES else PARTIAL, path, content))
+
+    def _path_of(self, name: str) -> str:
+        """Empty unless it may be the user's data."""
+        above = path = os.path.normpath(name)
+        if self._outside.match(path + "/") or "__pycache__" in path or not path.isprintable():
+            return ""
+        while above and above not in self._ignored:
+            above = above.rpartition("/")[0]
+        return "" if above else path
+
+
+def _take_path(question: seccomp.Question) -> str:
+    """With the folder that a relative one starts from."""
+    path = question.take_path()
+    start = re.match(rf"/proc/{question.pid}/(cwd|fd/\d+)/", path)
+    return os.path.join(os.readlink(start[0][:-1]), path[start.end() :]) if start else path
+
+
+def _content_of(path: str, stamp: Stamp) -> bytes | None:
+    with contextlib.suppress(OSError):
+        if stamp and stamp[0] <= MOST_KEPT_BYTES:
+            with open(path, "rb") as file:
+                return file.read()
+    return None
+
+
+def _replace(path: str, content: bytes, aside: str) -> None:
+    """Other ranks may be reading it, so it is never missing or half written."""
+    with open(temporary := f"{aside}.{os.getpid()}", "wb") as file:
+        file.write(content)
+    os.chmod(temporary, os.stat(path).st_mode)
+    with contextlib.suppress(OSError):
+        os.link(path, aside)
+    os.replace(temporary, path)
+
+
+def main() -> None:
+    """Answers the kernel until the last process with the filter has ended. Its output rings for news."""
+    worker = socket.socket(fileno=0)
+    settings, received, *_ = socket.recv_fds(worker, _ORDER_BYTES, 1)
+    if not received:
+        return
+    listener, files, has_rung = received[0], Files(*marshal.loads(settings)), False
+    sources = select.poll()
+    sources.register(listener, select.POLLIN)
+    sources.register(worker, select.POLLIN)
+    wait_ms = None
+    while not (ready := dict(sources.poll(wait_ms))).get(listener, 0) & select.POLLHUP:
+        with contextlib.suppress(OSError):  # The caller was interrupted, or has ended.
+            if ready.get(0, 0) & select.POLLHUP:
+                sources.unregister(worker)
+            elif 0 in ready and (message := worker.recv(_ORDER_BYTES)).startswith(b"/"):
+                files.ignore(os.fsdecode(message))
+            elif 0 in ready and message.startswith(b"+"):
+                files.begin_again(marshal.loads(message[1:]))
+            elif 0 in ready:
+                files.look()
+                worker.send(marshal.dumps(files.events.pop(0) if files.events else None))
+                has_rung = bool(files.events)
+            elif listener in ready:
+                question, error = seccomp.receive(listener), 0
+                try:
+                    error = files.on_question(question)
+                except PermissionError:  # As for the memory of a child, where tracing is restricted.
+                    files.events += [(PARTIAL, "", None)] * (not files.events)
+                finally:
+                    seccomp.answer(listener, question.id, error)
+            else:
+                files.look()
+            if files.events and not has_rung:
+                has_rung = bool(os.write(1, b"."))
+        wait_ms = (5 if ready else 200) if files.unchanged else None

@@ -1,0 +1,75 @@
+"""Keeps a later step's file while an earlier run writes it again, in case that step is then passed over.
+
+A copy lies beside the file, so it outlasts the program's machine. Its name has both contents' digests.
+"""
+
+import contextlib
+import functools
+import glob
+import hashlib
+import os
+import shutil
+from collections.abc import Iterable, Iterator, Mapping
+
+from drumline.errors import ResumeError
+from drumline.runtime.reruns import files
+from drumline.runtime.reruns.job_log import JobLog
+from drumline.runtime.reruns.retries import checks_at_end
+
+
+class Shelf:
+    def __init__(self, log: JobLog) -> None:
+        self.outputs: set[str] = set()  # Of the runs that this attempt has come to.
+        self._label = f"drumline-{_short(log.nonce or log.session.caller.job)}"
+        checks_at_end.add(self._check_end)
+
+    @contextlib.contextmanager
+    def keeping(self, names: Iterable[str]) -> Iterator[None]:
+        self.outputs.update(names := list(names))
+        copies = {name: files.beside(name, f"{self._label}-{_short(files.digest(name))}-") for name in names}
+        for name, copy in copies.items():
+            shutil.copy2(files.path_of(name), copy)
+        try:
+            yield
+        finally:
+            for name, copy in copies.items():
+                os.replace(copy, copy + _short(files.digest(name)))
+
+    def put_back(self, digests: Mapping[str, str]) -> None:
+        """The program has come to the step that left these contents. An unfinished run has no digests."""
+        for name, digest in digests.items():
+            for copy in self._copies(name, _short(digest) if digest else "*"):
+                os.replace(copy, files.path_of(name))
+
+    def changed_since(self, time: float) -> dict[str, str]:
+        changed = (name for name in list(self.outputs) if files.changed_at(name) >= time - files.CLOCK_LAG_S)
+        return {name: files.digest(name) for name in changed}
+
+    def _copies(self, name: str, of: str = "*") -> list[str]:
+        return glob.glob(glob.escape(files.beside(name, self._label)) + f"-{of}-*")
+
+    def _check_end(self) -> None:
+        undone = []
+        for name in self.outputs:
+            for copy in self._copies(name):
+                *_, kept, written = copy.split("-")
+                if written == _short(files.digest(name)) != kept:
+                    os.replace(copy, files.path_of(name))
+                    undone.append(name)
+                else:
+                    os.unlink(copy)
+        if undone:
+            raise ResumeError(
+                f"the program was started again, and a run wrote {undone[0]} once more, over a later step's "
+                "version. That step was then skipped, so the program may have used the wrong file. It is put "
+                "back. Give each step its own file, or put the later one in a call of dl.once"
+            )
+
+
+def _short(text: str) -> str:
+    return hashlib.sha1(text.encode()).hexdigest()[:10]
+
+
+@functools.cache
+def shelf_of(log: JobLog) -> Shelf:
+    return Shelf(log)

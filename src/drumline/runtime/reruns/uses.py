@@ -1,0 +1,193 @@
+"""What the functions of a run or a write use beside their arguments: files, modules, variables and models."""
+
+import contextlib
+import functools
+import os
+import threading
+from collections.abc import Callable, Iterable, Iterator
+
+from msgspec import Struct
+
+from drumline.runtime.reruns import file_watcher, files
+from drumline.runtime.reruns.file_watcher import MOST_FILES, Event
+from drumline.runtime.reruns.job_log import JobLog, job_log_of
+from drumline.runtime.reruns.retries import changed_variables, included_digest, last_end, variable_digests
+from drumline.runtime.session_calls import answering_session
+
+ALL_VARIABLES = ""  # As the name of one that was read.
+NO_CALL = -1
+_MOST_KEPT_BYTES = 128 << 10
+_MOST_NAME_BYTES = 256 << 10
+
+
+class Uses(Struct, frozen=True):
+    inputs: dict[str, str] = {}  # By name, a digest of each file that was read and not written.
+    outputs: dict[str, str] = {}  # Of each that was written. It is empty until the call has ended.
+    created: set[str] = set()  # The outputs that had not been there.
+    updated: set[str] = set()  # Those that were read first.
+    modules: dict[str, str] = {}  # A digest of each of the user's that a worker had imported.
+    included: str = ""  # A digest of all that `submit` sent beside modules.
+    sent: dict[str, str] = {}  # A digest of each variable from `submit --env`.
+    variables: set[str] = set()  # Those that were read or named.
+    loads: dict[str, str] = {}  # By name, the run that it gave, or "".
+    is_partial: bool = False  # It may have read other files too.
+
+
+class Watch:
+    """Gathers the workers' reports. Each is passed on to `on_change` before its worker hears back."""
+
+    def __init__(self, log: JobLog, earlier: Uses = Uses(), texts: Iterable[str] = ()) -> None:  # noqa: B008
+        self.on_change: Callable[[], None] = lambda: None
+        self.contents: dict[str, bytes] = {}  # Of small outputs, from before their first write.
+        self.loads = dict(earlier.loads)
+        self.barred = ""  # A replaced run's file that a worker has tried to read.
+        self.lock = threading.RLock()
+        self._log, self._earlier, self._is_partial = log, earlier, earlier.is_partial
+        self._read, self._written = dict(earlier.inputs), set(earlier.outputs)
+        self._created, self._updated = set(earlier.created), set(earlier.updated)
+        self._variables = earlier.variables | (variable_digests().keys() & set(texts))
+        self._has_run = False
+        self._listed: set[str] = set()
+        self._logs: set[str] = set()
+
+    def add(self, events: Iterable[Event], variables: Iterable[str]) -> None:
+        with self.lock:
+            self._variables.update(variables)
+            self._has_run = True
+            for kind, path, content in events:
+                self._add(kind, files.name_of(path), content)
+            self.on_change()
+
+    def _add(self, kind: int, name: str, content: bytes | None) -> None:
+        if kind == file_watcher.BARRED:
+            self.barred = name
+        elif kind == file_watcher.PARTIAL or len(self._read) + len(self._written) > MOST_FILES:
+            self._is_partial = True
+        elif kind == file_watcher.LISTED:
+            self._listed.add(os.path.normpath(files.path_of(name)))
+        elif kind == file_watcher.READ and name in self._written:
+            self._updated.add(name)  # The report of another rank may have come first.
+        elif kind == file_watcher.READ and name not in self._read and not name.endswith(".py"):
+            self._read[name] = files.digest(name)
+            if os.path.dirname(files.path_of(name)) in self._listed:
+                self._read.setdefault(files.listing_of(name), files.digest(files.listing_of(name)))
+        elif kind in (file_watcher.APPENDED, file_watcher.REMOVED):
+            self._logs.add(name)
+            self._written.discard(name)
+        elif kind in (file_watcher.WRITTEN, file_watcher.CREATED):
+            if name not in self._written and name not in self._created and content is not None:
+                self.contents.setdefault(name, content)
+            self._written.add(name)
+            # One that it had removed or renamed was there before.
+            if kind == file_watcher.CREATED and name not in self.contents and name not in self._logs:
+                self._created.add(name)
+            self._updated.update([name] * (name in self._read))
+
+    def uses(self, has_ended: bool = True) -> Uses:
+        modules = self._log.session.modules
+        assert modules
+        with self.lock:
+            own = self._written | self._logs
+            own |= set(map(files.listing_of, own))
+            inputs = {name: digest for name, digest in self._read.items() if name not in own}
+            # One that others changed while it was in use can be the same for no later call.
+            inputs |= dict.fromkeys(files.changed(inputs) if has_ended and self._has_run else (), "")
+            # Another host's files are out of sight, and a hidden folder at home is a library's.
+            there = (name for name in self._written if os.path.isfile(files.path_of(name)))
+            kept = (name for name in there if not files.path_of(name).startswith(os.path.expanduser("~/.")))
+            outputs = {name: files.digest(name) if has_ended else "" for name in kept}
+            if is_too_long := sum(map(len, [*inputs, *outputs, *outputs])) > _MOST_NAME_BYTES:
+                inputs, outputs = dict([*inputs.items()][:32]), dict([*outputs.items()][:16])
+            sent, served = variable_digests(), self._earlier.modules | modules.served
+            sources = [module.source for module in map(modules.find, served) if module]
+            named = {name for name in sent if any(name.encode() in source for source in sources)}
+            return Uses(
+                inputs,
+                outputs,
+                self._created & outputs.keys(),
+                self._updated & outputs.keys(),
+                served,
+                included_digest(),
+                sent,
+                self._variables | named,
+                dict(self.loads),
+                self._is_partial or is_too_long,
+            )
+
+    def lost(self, earlier: Uses) -> list[str]:
+        """The files that the run had written before a restart, and that others have removed."""
+        with self.lock:
+            there = (name for name in earlier.outputs if name in self._written)
+            return [name for name in there if not os.path.exists(files.path_of(name))]
+
+    def kept_contents(self) -> dict[str, bytes]:
+        """Of the files that were read and then written, as many as a note has room for."""
+        kept, room = {}, _MOST_KEPT_BYTES
+        with self.lock:
+            for name in sorted(self._updated & self.contents.keys()):
+                if (room := room - len(self.contents[name])) >= 0:
+                    kept[name] = self.contents[name]
+        return kept
+
+
+class Watches:
+    """A member says which run it works for. What a query uses counts for each call that has functions."""
+
+    def __init__(self, log: JobLog) -> None:
+        self.of_runs: dict[int, Watch] = {}
+        self.of_queries: list[Watch] = []
+        self.cached = Watch(log)  # All that queries have used, since their functions may have kept it.
+
+
+@functools.cache
+def watches_of(log: JobLog) -> Watches:
+    return Watches(log)
+
+
+@contextlib.contextmanager
+def watching(log: JobLog, watch: Watch, has_functions: bool, run: int = NO_CALL) -> Iterator[Watch]:
+    watches = watches_of(log)
+    if has_functions:
+        cached = watches.cached.uses(has_ended=False)
+        watch.add(
+            [(file_watcher.READ, files.path_of(name), None) for name in cached.inputs], cached.variables
+        )
+        watch.add([(file_watcher.PARTIAL, "", None)] * cached.is_partial, ())
+        for name in cached.loads.keys() & log.own_runs.keys():
+            watch.loads.setdefault(name, log.own_runs[name])
+        watches.of_queries.append(watch)
+    if run != NO_CALL:
+        watches.of_runs[run] = watch
+    try:
+        yield watch
+    finally:
+        watches.of_runs.pop(run, None)
+        if has_functions:
+            watches.of_queries.remove(watch)
+
+
+def note_for_worker(call: int | None, events: list[Event], variables: list[str]) -> str:
+    """In the program. Returns the run's `barred`."""
+    watches = watches_of(job_log_of(answering_session.get()))
+    for watch in [watches.cached, *watches.of_queries] if call is None else [watches.of_runs.get(call)]:
+        if watch:
+            watch.add(events, variables)
+    return watch.barred if watch else ""
+
+
+def change_in(log: JobLog, uses: Uses, load: Callable[[str], str]) -> str:
+    """Names something that is not as it was, if there is any. `load` gives the run that a name now means."""
+    modules = log.session.modules
+    assert modules
+    for name, digest in uses.modules.items():
+        if modules.digest(name) != digest:
+            return f"the module {name}"
+    if uses.included and uses.included != included_digest():
+        return "an included file"
+    for name in changed_variables(uses.sent, variable_digests()) if last_end() and uses.included else ():
+        if not uses.variables.isdisjoint((name, ALL_VARIABLES)):
+            return f"${name}"
+    for name, run in uses.loads.items():
+        if load(name) != run:
+            return f"the checkpoint {name!r}"
+    return next(iter(files.changed(uses.inputs)), "")

@@ -1,0 +1,110 @@
+"""Has the kernel ask a supervisor about system calls, whether Python, native code or a child makes them.
+
+A supervisor is a process, since native code may wait with the GIL held. It starts without libraries.
+"""
+
+import contextlib
+import ctypes
+import fcntl
+import os
+import struct
+import sys
+from collections.abc import Mapping
+from typing import NamedTuple
+
+_X86_CALLS = {
+    "open": 2,
+    "connect": 42,
+    "sendto": 44,
+    "truncate": 76,
+    "ftruncate": 77,
+    "rename": 82,
+    "mkdir": 83,
+}
+_X86_CALLS |= {"rmdir": 84, "creat": 85, "link": 86, "unlink": 87, "openat": 257, "mkdirat": 258}
+_X86_CALLS |= {"unlinkat": 263, "renameat": 264, "linkat": 265, "renameat2": 316, "openat2": 437}
+_ARM_CALLS = {"mkdirat": 34, "unlinkat": 35, "linkat": 37, "renameat": 38, "truncate": 45, "ftruncate": 46}
+_ARM_CALLS |= {"openat": 56, "connect": 203, "sendto": 206, "renameat2": 276, "openat2": 437}
+CALLS = tuple(_X86_CALLS)
+# By machine: its number in seccomp, that of the call `seccomp`, and those of the calls to ask about.
+_MACHINES = {"x86_64": (0xC000003E, 317, _X86_CALLS), "aarch64": (0xC00000B7, 277, _ARM_CALLS)}
+
+# From the kernel's seccomp.h, filter.h and prctl.h.
+_LOAD, _JUMP_IF_EQUAL, _JUMP_IF_ANY, _RETURN = 0x20, 0x15, 0x45, 0x06
+_NUMBER_AT, _MACHINE_AT, _ARGUMENTS_AT = 0, 4, 16
+_ALLOW, _ASK = 0x7FFF0000, 0x7FC00000
+_SET_MODE_FILTER, _FILTER_FLAGS = 1, 0b11101  # TSYNC, SPEC_ALLOW, NEW_LISTENER and TSYNC_ESRCH.
+_RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
+_QUESTION, _ANSWER = struct.Struct("QI4xi12x6Q"), struct.Struct("QqiI")
+_PR_SET_NO_NEW_PRIVS, _PR_SET_PTRACER = 38, 0x59616D61
+_AT_FDCWD, _PATH_MAX = -100, 4096
+
+
+class Question(NamedTuple):
+    """A system call that waits for its answer."""
+
+    id: int
+    pid: int
+    call: str
+    arguments: list[int]  # Those that have not been taken yet.
+
+    def take_path(self) -> str:
+        """The next path among the arguments, by which the supervisor reaches the same file."""
+        has_folder = self.call != "creat" and self.call.endswith(("at", "at2"))
+        folder = ctypes.c_int(self.arguments.pop(0)).value if has_folder else _AT_FDCWD
+        name = os.fsdecode(self.read(self.arguments.pop(0), _PATH_MAX).partition(b"\0")[0])
+        return os.path.join(f"/proc/{self.pid}", "cwd" if folder == _AT_FDCWD else f"fd/{folder}", name)
+
+    def read(self, address: int, size: int) -> bytes:
+        with open(f"/proc/{self.pid}/mem", "rb", buffering=0) as memory:
+            return os.pread(memory.fileno(), size, address)
+
+
+def install(supervisor: int, calls: Mapping[str, tuple[int, int] | None]) -> int:
+    """Filter this process and its children for good, and return the descriptor that the supervisor needs.
+
+    A call with a pair is asked about only if the argument at that position has one of those bits.
+    Raises `OSError` if the kernel gives no filter, as when the process has one with a supervisor already.
+    """
+    if (name := os.uname().machine) not in _MACHINES:
+        raise OSError(f"the system calls of {name} are not known")
+    machine, seccomp, numbers = _MACHINES[name]
+    ask, allow = (_RETURN, 0, 0, _ASK), (_RETURN, 0, 0, _ALLOW)
+    code = [(_LOAD, 0, 0, _MACHINE_AT), (_JUMP_IF_EQUAL, 1, 0, machine), allow, (_LOAD, 0, 0, _NUMBER_AT)]
+    for call in calls.keys() & numbers.keys():
+        verdict = [ask]
+        if condition := calls[call]:
+            load = _LOAD, 0, 0, _ARGUMENTS_AT + 8 * condition[0]
+            verdict = [load, (_JUMP_IF_ANY, 0, 1, condition[1]), ask, allow]
+        code += [(_JUMP_IF_EQUAL, 0, len(verdict), numbers[call]), *verdict]
+    code.append(allow)
+    packed = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *each) for each in code))
+    program = struct.pack("HP", len(code), ctypes.addressof(packed))
+    libc = ctypes.CDLL(None, use_errno=True)
+    # The supervisor reads paths from this process's memory.
+    for option, value in (_PR_SET_PTRACER, supervisor), (_PR_SET_NO_NEW_PRIVS, 1):
+        libc.prctl(option, *map(ctypes.c_ulong, (value, 0, 0, 0)))
+    listener: int = libc.syscall(*map(ctypes.c_long, (seccomp, _SET_MODE_FILTER, _FILTER_FLAGS)), program)
+    if listener < 0:
+        raise OSError(f"seccomp: {os.strerror(ctypes.get_errno())}")
+    return listener
+
+
+def command(module: str) -> list[str]:
+    """That runs a supervisor's `main`, without the time and memory that installed packages would cost."""
+    code = f"import sys; sys.path.append(sys.argv[1]); import {module}; {module}.main()"
+    return [sys.executable, "-I", "-S", "-c", code, os.path.dirname(os.path.dirname(__file__))]
+
+
+def receive(listener: int) -> Question:
+    """Raises `OSError` if the caller was interrupted, or has ended."""
+    fcntl.ioctl(listener, _RECEIVE, packed := bytearray(_QUESTION.size))
+    id, pid, number, *arguments = _QUESTION.unpack(packed)
+    call = next(name for name, each in _MACHINES[os.uname().machine][2].items() if each == number)
+    return Question(id, pid, call, arguments)
+
+
+def answer(listener: int, id: int, errno: int = 0) -> None:
+    """Let the call go on, or fail it with that error."""
+    with contextlib.suppress(OSError):
+        fcntl.ioctl(listener, _SEND, _ANSWER.pack(id, 0, -errno, 0 if errno else _CONTINUE))

@@ -1,0 +1,220 @@
+"""Which earlier run a `train` call gets, which it may replace, and when it is refused."""
+
+import time
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from drumline.errors import ResumeError
+from drumline.runtime.reruns import files
+from drumline.runtime.reruns.job_log import JobLog, is_main_thread
+from drumline.runtime.reruns.names import names_of
+from drumline.runtime.reruns.retries import last_end
+from drumline.runtime.reruns.timeline import Entry
+from drumline.runtime.reruns.uses import change_in
+from drumline.training.reruns.notes import Call, CallNote, Form
+from drumline.training.reruns.stored import Stored, stored_runs_of
+from drumline.training.reruns.upgrades import OldNote
+from drumline.training.reruns.values import Difference, renamed
+
+KEYS = 'as in dl.once(f"round {i}", lambda: dl.train(...))'
+
+
+@dataclass(frozen=True)
+class Match:
+    stored: Stored
+    form: Form
+    difference: Difference
+
+
+class Matcher:
+    """`here` is the call's own entry, which has yet to join its name's line."""
+
+    def __init__(self, log: JobLog, call: Call, here: Entry) -> None:
+        self._log, self._call, self._here = log, call, here
+        self._names, self._runs = names_of(log), stored_runs_of(log)
+        self.line = self._names.timeline(call.name)
+        self.reason = ""  # Why the run that it is most like will not do.
+        self.passed: Stored | None = None  # An unfinished one from which it differs only in a value.
+        named = [each for each in self._runs.earlier if self._is_named_alike(each)]
+        compared = (self._compare(each) for each in named if log.is_unclaimed(each.call.index))
+        self._alike = [each for each in compared if each]
+
+    def check_twins(self) -> None:
+        """After a restart, either of two equal calls could be given the other's run."""
+        if not self._call.present.spec.resume and any(map(self._is_twin, self._runs.present[:])):
+            raise ResumeError(
+                "this job has already made an equal call to train, and nothing tells the two apart, so after "
+                "a restart one could get the other's run. Give each its own name, or a `for` variable, or a "
+                f"key, {KEYS}"
+            )
+
+    def _is_twin(self, other: Stored) -> bool:
+        call, old, now = self._call, other.note, self._here.round
+        return (
+            isinstance(old, CallNote)
+            and self._is_named_alike(other)
+            and (old.round.values, old.round.counts, old.code, old.rows.exact)
+            == (now.values, now.counts, call.parts.code, call.present.exact)
+            and call.difference_from(old, False) <= Difference.FRESH
+            and not files.changed(other.uses.inputs)
+        )
+
+    def matches(self) -> list[Match]:
+        """Surest first."""
+        now = self._here.round
+
+        def rank(match: Match) -> tuple[object, ...]:
+            note = match.stored.note
+            return isinstance(note, CallNote) and note.round.counts != now.counts, match.difference
+
+        return [
+            each for each in sorted(self._alike, key=rank) if self._allows(each) and self._is_unchanged(each)
+        ]
+
+    def entry_of(self, stored: Stored) -> Entry | None:
+        return next((each for each in self.line.entries if each.run == stored.call.run), None)
+
+    def forerunner(self) -> tuple[Entry | None, Stored | None]:
+        """The run whose place a new one takes. Refuses if it may be meant to follow that run."""
+        entry = self.line.counterpart(self._here)
+        old = next((each for each in self._runs.earlier if entry and each.call.run == entry.run), None)
+        if not entry or entry.state != "finished":
+            return entry, None
+        if old and self._is_same_round(entry, old):
+            return entry, old
+        uses = old and old.uses
+        if self.line.is_read or (uses and (uses.updated or self.line.name in uses.loads)):
+            raise may_follow_error(entry)
+        if old and isinstance(old.note, OldNote) and old.precedes_retry and not old.note.steady:
+            raise ResumeError(
+                "release 0.4.0 or earlier began this job, and noted too little to show that a new run "
+                f"would not start from what run {entry.run} has saved. Put back any files that it replaced, "
+                "and use a new key"
+            )
+        return None, None
+
+    def _is_named_alike(self, stored: Stored) -> bool:
+        return (stored.call.name, stored.note.keys) == (self._call.name, self._here.keys)
+
+    def _compare(self, stored: Stored) -> Match | None:
+        call, old, now = self._call, stored.note, self._here.round
+        if isinstance(old, OldNote):
+            found = old.compare(call, stored.is_open)
+            return found and Match(stored, *found)
+        # A program that counts what is left comes back to its unfinished run with another count.
+        is_in_round = old.round.values == now.values and (stored.is_open or old.round.counts == now.counts)
+        has_start = call.start in (old.start, "") and (
+            stored.is_open or old.resume == call.present.spec.resume
+        )
+        form = (
+            is_in_round
+            and has_start
+            and old.code == call.parts.code
+            and call.form_for(old.rows, stored.is_open)
+        )
+        return Match(stored, form, call.difference_from(old, stored.is_open)) if form else None
+
+    def _allows(self, match: Match) -> bool:
+        """What may be meant can differ only for an unfinished run, and only if the call can be no other."""
+        stored, difference = match.stored, match.difference
+        rivals = [each for each in self._alike if each is not match and each.stored.is_open]
+        # An earlier release's rounds are not known.
+        equal = [each for each in self._alike if each.difference <= difference]
+        if sum(isinstance(each.stored.note, OldNote) for each in equal) > 1 and (
+            stored.is_open or not difference
+        ):
+            raise ResumeError(
+                "an earlier release began this job, and left several runs that this call to train may be. "
+                "Their checkpoints are kept. Submit the rounds that are left as a new job"
+            )
+        if difference <= Difference.FRESH:
+            return not self._may_be_next_round(stored)
+        here = self.line.counterpart(self._here)
+        is_only = not (here and here.state == "finished") and all(
+            each.difference > difference for each in rivals
+        )
+        most = Difference.MOVED if stored.precedes_retry and stored.note.taken_at else Difference.TIMING
+        if stored.is_open and is_only and difference <= most and (is_main_thread() or len(self._alike) == 1):
+            return True
+        self.note_difference(match, is_only)
+        return False
+
+    def note_difference(self, match: Match, is_only: bool = True) -> None:
+        stored = match.stored
+        what = self._call.changes_since(stored.note) if isinstance(stored.note, CallNote) else "a value"
+        self.reason = self.reason or f"{what} is not the same"
+        if stored.is_open and is_only and not stored.precedes_retry and self._is_unchanged(match):
+            self.passed = stored
+
+    def _may_be_next_round(self, stored: Stored) -> bool:
+        """A loop with no variable may have marked its last run as done, and now reads another round's input.
+
+        Training it again is right either way, unless it builds on itself.
+        """
+        is_last = stored.call.state == "finished" and stored is self._runs.earlier[-1]
+        builds_on_itself = self.line.is_read or stored.uses.updated or self.line.name in stored.uses.loads
+        now = self._here.round
+        is_known = now.is_named and not (now.values and isinstance(stored.note, OldNote))
+        if is_last and not (is_known or builds_on_itself) and is_main_thread():
+            self.reason = "no variable tells the rounds of its loop apart"
+            return True
+        return False
+
+    def _is_unchanged(self, match: Match) -> bool:
+        """Whether all that its functions used beside their values is as it was."""
+        stored, entry = match.stored, self.entry_of(match.stored)
+        uses, has_ended = stored.uses, not stored.is_open
+
+        def load(name: str) -> str:
+            return self._names.present_answer(name, uses.loads[name], entry)
+
+        pairs = self._call.pairs_with(stored.note) if isinstance(stored.note, CallNote) else []
+        if has_ended or stored.precedes_retry:  # The present call would read its own files.
+            inputs = {renamed(name, pairs): digest for name, digest in uses.inputs.items()}
+            uses = replace(uses, inputs=inputs if has_ended else uses.inputs | inputs)
+        if change := change_in(self._log, uses, load):
+            self.reason = f"{change} has changed"
+            return False
+        if has_ended and stored.precedes_retry and (uses.is_partial or not uses.included):
+            self.reason = "it may have read something that has changed"
+            return False
+        return True
+
+    def check_inputs(self) -> None:
+        """The program may have saved a run's result over that run's input."""
+        began_at = self._call.interval.start
+        for stored in (each.stored for each in self._alike if not each.stored.is_open):
+            ended_at = stored.note.ended_at or time.time()
+            until = min(began_at, last_end()) if stored.precedes_retry else began_at
+            for name in files.changed({name: each for name, each in stored.uses.inputs.items() if each}):
+                if ended_at - files.CLOCK_LAG_S <= files.changed_at(name) < until and "*" not in name:
+                    raise ResumeError(
+                        f"the program was started again, and {name} has changed since a run that read it "
+                        "ended. It may hold that run's result, or the input of a new run. Put the call to "
+                        "train and the code that changes the file in a call of dl.once"
+                    )
+
+    def _is_same_round(self, entry: Entry, old: Stored) -> bool:
+        """A program may do one round for each start, so its place alone does not show that."""
+        call, note = self._call, old.note
+        if isinstance(note, OldNote):
+            is_only = sum(map(self._is_named_alike, self._runs.earlier)) == 1
+            is_alike = old.precedes_retry or any(each.stored is old for each in self._alike)
+            return is_only and is_alike and bool(note.steady) and not self._here.round.values
+        if not entry.is_sure:
+            return False
+        if entry.keys or entry.round.values:
+            return True
+        if old.precedes_retry:
+            return note.rows.paths == call.rows.paths
+        is_alike = call.rows.is_alike(note.rows) and call.rows.has_files_of(note.rows)
+        return is_alike and call.difference_from(note, False) <= Difference.TIMING
+
+
+def may_follow_error(entry: Entry) -> ResumeError:
+    return ResumeError(
+        f"the program or a task was started again, and its run {entry.run} has finished. This call is "
+        "another, so it may follow that run or replace it. To replace it, run "
+        f"`drumline checkpoints delete {entry.run}` and retry. To follow it, give each round a key, {KEYS}"
+    )
