@@ -25,6 +25,20 @@ A worker cannot refuse, so it looks in full after a function's first two runs an
 **Wrong guesses.** The first version passed over empty `__dict__`s, and lost the first attribute that a setter gave an object. A cached function was reused after another definition had refilled the class that both share.
 cloudpickle also refills a class when an instance comes back to the program, which froze the globals of the program's own methods, so a class now keeps its state where it was defined.
 
+**Rates.** No-op tasks a second in bursts of 2,000, on one node of 3 slots. The two releases ran alternately, three times, on a host with a load of about 30, so the spread is wide.
+
+| The program's modules | 0.5.0 | Now | Ratio of medians | One call at a time, medians |
+|---|---|---|---|---|
+| None | 40,100, 25,700, 23,500 | 30,600, 27,100, 26,100 | 1.06 | 3,090 and 3,570 |
+| 21, with 800 variables | 7,400, 7,100, 5,400 | 13,300, 12,200, 10,700 | 1.71 | 2,350 and 2,760 |
+| The same, and one variable changes at each call | 1,600, 1,830, 2,040 | 1,940, 1,200, 1,660 | 0.91 | 2,220 and 2,500 |
+| A dict of 200,000 entries and an array of 8 MB | 24,300, 18,500, 20,600 | 18,600, 20,200, 19,000 | 0.92 | 3,820 and 144 |
+| A PyTorch model of 1.6 MB | 23,500, 25,000, 22,700 | 18,000, 23,600, 17,500 | 0.77 | 3,100 and 281 |
+
+The price is in the last column. A call that follows a `get` reads all large values, which 0.5.0 did not look into. Listing them in `__per_process__` spares that.
+Cutting the quick watch of such a value from 2,000 entries to 48 took its cost from 23 µs a call to 5. Reading only a module's assigned variables again took a changing variable's from 299 µs to 177.
+A process also keeps the pickle of each variable, so a table of up to 100 MiB takes its memory twice.
+
 ## Until 0.5.0: judging from source
 
 Workers import the user's modules from their source. A program also changes its folder, and assigns to its modules, between calls.
