@@ -21,8 +21,8 @@ It did not know logs that were held open, or any file that was begun after the c
 A checkpoint holds up to 4 MiB of a rank's logs, after their buffers are flushed. At a restore the rank notes the file's size. From then on the right log is the saved contents, followed by what the file has past that size.
 The program keeps these splices, since one rank may read what another writes. Ranks that share a log save it at different moments, so it counts as known only if they agree.
 
-A member tells the program before it first writes a file that its last snapshot did not know. So a restart knows what lost steps began. A new file is renamed, which gives both a marker and a cache
-their state at the checkpoint. We first meant to refuse reading it, but that would have stopped every loop that caches what it computes.
+A member tells the program before it first writes a file that its last snapshot did not know. So a restart knows what lost steps began. Reading such a file before the step that made it is refused. Refusing any read would stop every loop that caches what it computes.
+We first renamed these files at the restart, to give them their state at the checkpoint. That was wrong: a marker that says "already sent" or "already crashed" is meant to outlive a restart, and 35 tests that use one never ended.
 
 Whatever is taken out of a file is kept beside it, because it may be another program's.
 

@@ -1,6 +1,5 @@
 """The files that the loop writes, such as the best model so far. A checkpoint holds only its logs."""
 
-import contextlib
 import os
 import stat
 import sys
@@ -16,7 +15,7 @@ from drumline.runtime.on_import import on_import
 from drumline.runtime.ownership import is_users
 from drumline.runtime.session_calls import call_in_session
 from drumline.training import written_files
-from drumline.training.member.own_logs import OwnLogs, Saved, lost_path
+from drumline.training.member.own_logs import OwnLogs, Saved
 from drumline.training.messages import Launch
 
 MOST_FILES = 256
@@ -43,7 +42,7 @@ class OwnFiles:
         self._logs: OwnLogs | None = None  # Only while files are watched.
         self._noted: set[str] = set()  # What the program has been told of since the last snapshot.
         self._lost_notes: list[written_files.Note] = []  # Of this rank's lost steps.
-        self._set_aside: set[str] = set()
+        self._made_at: dict[str, int] = {}  # The lost step that made each new file.
 
     def watch(
         self, launch: Launch, step: Callable[[], int], halt_for: Callable[[GangFailedError], object]
@@ -92,8 +91,9 @@ class OwnFiles:
 
     def digests(self) -> dict[str, int]:
         """A file is read only once for each time that it is written."""
-        for name, (seen, _) in list(self._files.items()):
-            if (version := _version_of(path := os.path.join(self._folder, name))) != seen:
+        for name, (seen, digest) in list(self._files.items()):
+            is_reached = digest == _UNKNOWN_DIGEST and self._has_reached(name)
+            if (version := _version_of(path := os.path.join(self._folder, name))) != seen or is_reached:
                 self._unchecked.discard(name)
                 self._files[name] = version, _digest_of(path)
         return {name: digest for name, (_, digest) in list(self._files.items()) if digest is not None}
@@ -109,30 +109,25 @@ class OwnFiles:
         return self._logs.capture()
 
     def restore_logs(self, saved: Mapping[str, Saved], has_lost_steps: bool) -> None:
-        """Also takes back what lost steps wrote to files that the checkpoint does not know."""
+        """Also takes note of what lost steps wrote to files that the checkpoint does not know."""
         if not self._logs:
             return
         first = {note.name: note for note in reversed(self._lost_notes)}
+        self._made_at = {name: note.step for name, note in first.items() if note.size is None}
         logs = dict(saved)
-        # A checkpoint in mid-epoch is restored twice, and `restore` forgets the replaced files each time.
-        self._lost_notes = [note for note in first.values() if not note.is_log and note.size is not None]
+        # A checkpoint in mid-epoch is restored twice, and `restore` forgets these files each time.
+        self._lost_notes = [note for note in first.values() if not note.is_log]
         for name in first.keys() - saved.keys() - self._files.keys():
             path, note = os.path.join(self._folder, name), first[name]
             if note.is_log:
                 logs[name] = self._logs.begun_later(name, note.size or 0)
-            elif note.size is None:
-                self._move_aside(name, path)
             else:
                 self._files[name] = _version_of(path), _UNKNOWN_DIGEST
                 self._unchecked.add(name)
         self._logs.restore(logs, has_lost_steps)
 
-    def _move_aside(self, name: str, path: str) -> None:
-        was_in_loop, self.is_in_loop = self.is_in_loop, False
-        with contextlib.suppress(OSError):
-            os.rename(path, lost_path(path))
-            self._set_aside.add(name)
-        self.is_in_loop = was_in_loop
+    def _has_reached(self, name: str) -> bool:
+        return name in self._made_at and self._made_at[name] <= self._step()
 
     def leave_loop(self) -> None:
         if self._logs:
@@ -186,10 +181,6 @@ class OwnFiles:
             self._files[name], self.writes = (None, None), self.writes + 1
             if len(self._files) > MOST_FILES:
                 self._forget(next(iter(self._files)))
-        if name in self._set_aside:  # The repeated step writes it again.
-            self._set_aside.discard(name)
-            with contextlib.suppress(OSError):
-                os.remove(lost_path(os.path.join(self._folder, name)))
 
     def _note(self, name: str, is_log: bool) -> None:
         """Before the write, since this process may not live to tell of it."""
@@ -211,6 +202,9 @@ class OwnFiles:
             return
         self._unchecked.discard(name)
         seen, digest = self._files[name]
+        if digest == _UNKNOWN_DIGEST and self._has_reached(name):
+            self._files[name] = None, None  # The run has come as far as this file, which may be a cache.
+            return
         # With another version, native code or another rank has written it since the restore.
         if _version_of(path) == seen and _digest_of(path) != digest:
             cause = (

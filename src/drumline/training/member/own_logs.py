@@ -132,7 +132,7 @@ class OwnLogs:
                 "variable. To go on regardless, resume with deterministic=False"
             )
         if isinstance(saved, bytes) and (displaced := self._read(name, 0, offset)) != saved:
-            with open(lost_path(self._path(name)), "ab") as kept:  # Some may be another program's lines.
+            with open(_lost_path(self._path(name)), "ab") as kept:  # Some may be another program's lines.
                 kept.write(displaced[len(saved) :] if displaced.startswith(saved) else displaced)
             added = self._read(name, offset, -1)
             file.truncate(0)
@@ -204,7 +204,7 @@ class OwnLogs:
         return os.path.join(self._folder, name)
 
 
-def lost_path(path: str) -> str:
+def _lost_path(path: str) -> str:
     """Where what lost steps wrote to this file is kept."""
     folder, name = os.path.split(path)
     return os.path.join(folder, f".{name}.lost")
