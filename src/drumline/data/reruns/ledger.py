@@ -149,7 +149,8 @@ class Ledger:
     def _is_on_course(self, earlier: Earlier, caller: Caller) -> bool:
         if earlier.note.tag in self._callers:
             return not caller.had_raised
-        return earlier.note.interval.end > last_end() and not self._log.has_begun_run
+        has_new_run = self._log.has_begun_run and not earlier.note.place.step
+        return earlier.note.interval.end > last_end() and not has_new_run
 
     def _situation(
         self, caller: Caller, note: WriteNote, state: FolderState, reads: Reads, may_be_fed_back: bool
@@ -337,7 +338,7 @@ class Ledger:
             is_ahead = is_ahead and log.is_unclaimed(run)
         is_by_another_call = bool(other and log.is_kept and not (other.root and other.root == caller.root))
         is_kept = not other and not recorded_results(log).keys().isdisjoint(note.keys)
-        return Earlier(index, note, is_ahead, is_by_another_call and not is_ahead, False, is_kept)
+        return Earlier(index, note, is_ahead, is_by_another_call and not is_ahead, False, is_kept, bool(other) and is_ahead)
 
     @functools.cached_property
     def _runs(self) -> dict[int, int]:

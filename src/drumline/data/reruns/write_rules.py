@@ -69,6 +69,7 @@ class Earlier(NamedTuple):
     is_in_this_attempt: bool = False  # Another call of this attempt has made it, or come to it.
     is_whole: bool = False  # Its files are there.
     is_kept_by_once: bool = False  # It will not be made again.
+    is_of_caller: bool = False  # An earlier run of the caller's task made it, in this attempt.
 
 
 class Situation(NamedTuple):
@@ -168,8 +169,9 @@ def _same_plain_write(
         return None
     if now.is_intact and (found := next((each for each in alike if _stands(each, new, now)), None)):
         return found
-    # Tasks with other arguments are other writes.
-    if new.is_programs or any(each.note.place.round == new.place.round for each in from_memory):
+    # Tasks with other functions or arguments make other writes.
+    is_same_task = any(e.is_of_caller or e.note.place.round == new.place.round for e in from_memory)
+    if new.is_programs or (is_same_task and not new.place.step):
         _check_skipped(new, now, from_memory)
     return None
 
@@ -216,8 +218,8 @@ def _apart_from_times(note: WriteNote) -> tuple[str, ...]:
 
 def _stands(earlier: Earlier, new: WriteNote, now: Situation) -> bool:
     """Whether unchanged code has come to the same place, so that other rows can only be a repeat's."""
-    if new.place.step:
-        return True
+    if new.place.step:  # A retry may resume the run with other values, but cannot undo a rewrite.
+        return new.kind == "rewrite" or now.is_on_course(earlier)
     return earlier.note.place == new.place and new.place.round.is_named and now.is_on_course(earlier)
 
 

@@ -172,13 +172,6 @@ class NoteForReruns(_Compact, tag=14):
     key: str
 
 
-class FindNotes(_Compact, tag=15):
-    """Answered with the pickled list of the notes, of any call, that have one of these keys."""
-
-    ticket: int
-    keys: list[str]
-
-
 Drop = int  # The commonest order is just the ref's id.
 Order = (
     Drop
@@ -196,7 +189,6 @@ Order = (
     | WorkerWaiting
     | ModulesReloaded
     | NoteForReruns
-    | FindNotes
 )
 
 

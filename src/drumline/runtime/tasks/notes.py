@@ -85,7 +85,6 @@ class JobNotes:
     """What outlives the records of single calls."""
 
     def __init__(self) -> None:
-        self.by_key: dict[str, bytes] = {}
         self._of_gangs: dict[str, Notes] = {}
 
     def generation_of(self, lease: Lease | None) -> Run | None:
