@@ -1,0 +1,130 @@
+"""Reads of rows that a write has replaced, by code that runs again and has not come to that write."""
+
+from collections import Counter, deque
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from drumline.data.io.receipts import is_within
+from drumline.data.reruns.callers import Caller, Reads
+from drumline.data.reruns.write_history import WriteHistory
+from drumline.data.reruns.write_rules import MOST_INPUTS, Earlier, Place, WriteNote
+from drumline.errors import ResumeError
+from drumline.runtime.reruns.job_log import MAX_CONTENT_BYTES
+
+MOST_ANSWERS = 1000  # The newest are kept, of those whose rows no write has replaced yet.
+LARGEST_ANSWER_BYTES = 128 << 10
+
+
+class Answer(Struct, frozen=True, array_like=True):
+    question: str  # A digest.
+    place: Place
+    inputs: set[str]
+    pickled: bytes | None  # None if it was too large.
+
+
+class AnswersNote(Struct, frozen=True, tag="answers 1"):
+    write: str  # The tag of the write that replaced the rows.
+    answers: list[Answer]
+
+
+class EarlyReads:
+    def __init__(self, history: WriteHistory) -> None:
+        self._history = history
+        self.answers = {note.write: note.answers for _, note in history.log.notes(AnswersNote)}
+        self._new: deque[tuple[set[str], Answer]] = deque(maxlen=MOST_ANSWERS)  # With their folders.
+        self._given = Counter[tuple[object, ...]]()
+        self._read_early: set[str] = set()  # Writes whose rows were read before the program came to them.
+        self._must_come_to: set[str] = set()  # Writes above which the program seemed to be.
+
+    def recorded(self, caller: Caller, question: str, reads: Reads, has_functions: bool) -> bytes | None:
+        """What the query gave before a write that is ahead replaced its rows. None if it is to be run."""
+        history, place = self._history, caller.place
+        for each in self._writes_ahead(reads, caller):
+            tag, where = each.note.tag, _where(question, place)
+            found = [kept for kept in self.answers.get(tag, ()) if _where(kept.question, kept.place) == where]
+            if len(found) <= self._given[key := (caller.lineage, tag, where)]:
+                continue
+            answer = found[self._given[key]]
+            self._given[key] += 1
+            has_other_input = not history.forms_not_ahead(reads, caller) <= answer.inputs
+            is_stale = has_other_input or (has_functions and history.log.has_begun_run)
+            if answer.pickled is None or (is_stale and not history.is_on_course(each, caller)):
+                raise _gone(each.note.folder)
+            if not caller.lineage and (answer.place != place or not place.round.is_named):
+                self._must_come_to.add(tag)
+            return answer.pickled
+        self.check(caller, reads)
+        return None
+
+    def record(self, caller: Caller, question: str, reads: Reads, pickled: bytes | None) -> None:
+        inputs = set(self._history.forms_of(reads.inputs[:MOST_INPUTS]))
+        self._new.append((reads.folders, Answer(question, caller.place, inputs, pickled)))
+
+    def take_answers(self, folder: str) -> list[Answer]:
+        """Those that were read from the folder, as many as a note has room for."""
+        taken, room = [], MAX_CONTENT_BYTES - MOST_ANSWERS * 300
+        for entry in [each for each in self._new if any(is_within(read, folder) for read in each[0])]:
+            self._new.remove(entry)
+            room -= len((answer := entry[1]).pickled or b"") + 40 * len(answer.inputs)
+            taken.append(answer if room >= 0 else replace(answer, inputs=set(), pickled=None))
+        return taken
+
+    def check(self, caller: Caller, reads: Reads) -> None:
+        """Rows that are ahead are the right ones only if the program has skipped their write."""
+        self.check_not_misread(None)
+        ahead, place = [] if caller.step else self._history.writers_ahead(reads, caller), caller.place
+        for each in ahead:
+            writes = self._history.writes_to(each.note.folder, caller)
+            has_passed = any(other.is_in_this_attempt and other.number < each.number for other in writes)
+            is_here = (each.note.place.keys, each.note.place.round) == (place.keys, place.round)
+            if has_passed and is_here and each.note.kind != "compaction":
+                raise _gone(each.note.folder)
+        self.note_read(ahead)
+
+    def note_read(self, ahead: list[Earlier]) -> None:
+        notes = (each.note for each in ahead)
+        self._read_early |= {note.tag for note in notes if note.replaces_rows and note.kind != "compaction"}
+
+    def check_not_misread(self, new: WriteNote | None) -> None:
+        """The program has come to such a write after all if it passes over it, or makes it again."""
+        history = self._history
+        for index, old in map(history.notes.__getitem__, self._read_early):
+            is_remade = new and (new.folder, new.query, new.keys) == (old.folder, old.query, old.keys)
+            # Only the program's own loops show that it has skipped a round.
+            is_remade = is_remade and new and (new.place.round == old.place.round or not new.is_programs)
+            if is_remade or (old.tag not in history.makers and not history.log.is_unclaimed(index)):
+                raise _gone(old.folder)
+
+    def check_end(self) -> None:
+        history = self._history
+        self.check_not_misread(None)
+        for index, note in map(history.notes.__getitem__, self._must_come_to):
+            if history.log.is_unclaimed(index) and history.tags[note.folder][-1] not in history.callers:
+                raise ResumeError(
+                    f"the program was started again, and a query got the rows that {note.folder} had before "
+                    "a write which the program then skipped. Put each round of that loop in a call of dl.once"
+                )
+
+    def _writes_ahead(self, reads: Reads, caller: Caller) -> list[Earlier]:
+        """To the folders that are read, oldest first, after the last that the caller has come to."""
+        history, found = self._history, []
+        folders = {each.note.folder for each in history.writers_ahead(reads, caller)}
+        for folder in folders and folders | (reads.folders & history.tags.keys()):
+            writes = history.writes_to(folder, caller)
+            passed = (e for e in writes if not e.is_ahead and (e.note.starts_over or not caller.lineage))
+            start = max((each.number for each in passed), default=-1)
+            found += [each for each in writes if each.is_ahead and each.number > start]
+        return sorted(found, key=lambda each: each.number)
+
+
+def _where(question: str, place: Place) -> tuple[object, ...]:
+    return question, place.keys, place.step, place.round
+
+
+def _gone(folder: str) -> ResumeError:
+    return ResumeError(
+        f"this code is running again, and reads {folder} above a write that had replaced its rows. The rows "
+        "from before that write, or from between two writes, are gone, and no answer to this query was kept. "
+        "Put the query in a call of dl.once, or write each step to a folder of its own"
+    )

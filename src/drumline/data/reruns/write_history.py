@@ -1,0 +1,88 @@
+"""The job's writes of all attempts, and which of them a caller has yet to come to."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from drumline.data.reruns.callers import Caller, InputFiles, Reads
+from drumline.data.reruns.write_rules import Earlier, WriteNote
+from drumline.runtime.reruns.job_log import JobLog
+from drumline.runtime.reruns.once import recorded_results
+from drumline.runtime.reruns.retries import last_end
+from drumline.runtime.tasks.notes import run_digest
+
+
+class WriteHistory:
+    def __init__(self, log: JobLog) -> None:
+        self.log = log
+        self.notes: dict[str, tuple[int, WriteNote]] = {}  # By tag, each with its index in the log.
+        self.tags: dict[str, list[str]] = defaultdict(list)  # By folder, oldest first.
+        self.callers: dict[str, Caller] = {}  # By tag, who in this attempt last made it, or came to it.
+        self.makers: dict[str, Caller] = {}  # Of those that this attempt has made.
+        self._runs = {run_digest(call.run): call.index for call in log.earlier if call.run}
+        for call, note in log.notes(WriteNote):
+            self._add(call.index, note)
+
+    def begin(self, note: WriteNote, caller: Caller) -> None:
+        self._add(self.log.new_index(), note)
+        self.callers[note.tag] = self.makers[note.tag] = caller
+
+    def come_to(self, write: Earlier, caller: Caller) -> None:
+        self.callers[write.note.tag] = caller
+        self.log.claim(write.number)
+
+    def writes_to(self, folder: str, caller: Caller) -> list[Earlier]:
+        """With those that never committed."""
+        return [self.seen_by(caller, tag) for tag in self.tags.get(folder, ())]
+
+    def writers_ahead(self, reads: Reads, caller: Caller) -> list[Earlier]:
+        writers = (self.seen_by(caller, tag) for tag in reads.tags if tag in self.notes)
+        return [each for each in writers if each.is_ahead]
+
+    def seen_by(self, caller: Caller, tag: str) -> Earlier:
+        (index, note), other, log = self.notes[tag], self.callers.get(tag), self.log
+        theirs, ours = note.place.step, caller.step
+        is_ahead = caller.replaces(other) if other else log.is_unclaimed(index)
+        if theirs and ours and theirs.run == ours.run:  # It goes on from its checkpoint.
+            is_ahead = is_ahead and theirs.step >= ours.step
+        elif theirs and not other and (run := self._runs.get(theirs.run)) is not None:
+            is_ahead = is_ahead and log.is_unclaimed(run)
+        is_by_another_call = bool(other and log.is_kept and not (other.root and other.root == caller.root))
+        return Earlier(
+            index,
+            note,
+            is_ahead,
+            is_in_this_attempt=is_by_another_call and not is_ahead,
+            is_kept_by_once=not other and not recorded_results(log).keys().isdisjoint(note.keys),
+            is_of_caller=bool(other) and is_ahead,
+        )
+
+    def is_on_course(self, write: Earlier, caller: Caller) -> bool:
+        """Whether there has been no retry since that write, and no new run."""
+        if write.note.tag in self.callers:
+            return not caller.had_raised
+        has_new_run = self.log.has_begun_run and not write.note.place.step
+        return write.note.interval.end > last_end() and not has_new_run
+
+    def is_needed(self, write: Earlier) -> bool:
+        """Whether the program is on its way back to a run that began after that write, and has not ended."""
+        return any(run > write.number for run in self.log.runs_ahead())
+
+    def stems_from(self, write: Earlier, source: Earlier) -> bool:
+        pending, seen = [write.note.tag], set()
+        while pending:
+            if (tag := pending.pop()) not in seen:
+                seen.add(tag)
+                pending += self.notes[tag][1].sources
+        return source.note.tag in seen
+
+    def forms_of(self, inputs: Iterable[InputFiles]) -> list[str]:
+        """The same for a folder that has been made again with the same rows."""
+        return [self.notes[e.tag][1].content + e.shape if e.tag in self.notes else e.digest for e in inputs]
+
+    def forms_not_ahead(self, reads: Reads, caller: Caller) -> set[str]:
+        ahead = {each.note.tag for each in self.writers_ahead(reads, caller)}
+        return set(self.forms_of(each for each in reads.inputs if each.tag not in ahead))
+
+    def _add(self, index: int, note: WriteNote) -> None:
+        self.notes[note.tag] = index, note
+        self.tags[note.folder].append(note.tag)
