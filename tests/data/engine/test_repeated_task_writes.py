@@ -50,14 +50,14 @@ def double_in_memory():
 
 def double_with_polars():
     (dl.read_parquet(HERE / "fares").collect() * 2).write_parquet(HERE / "fares/first.parquet")
-
-(HERE / "pid").write_text(str(os.getpid()))
-
-def lose_the_program():
-    os.kill(int((HERE / "pid").read_text()), signal.SIGKILL)
-    wait("never")
 """
-UNSEEN = pytest.mark.xfail(strict=True, reason="only a plan's own files show a rewrite to later attempts")
+UNSEEN = pytest.mark.xfail(strict=True, reason="another library leaves no receipt")
+
+LOST_WITH_THE_GANG = """
+import threading
+if not (HERE / "died").exists():
+    threading.Thread(target=lambda: (wait("died"), os.kill(os.getpid(), signal.SIGKILL)), daemon=True).start()
+"""
 
 GANG = """
 def fit(gang):
@@ -170,14 +170,9 @@ def test_a_task_whose_result_was_lost_writes_only_to_an_empty_folder(cluster, is
         ("in_a_task(double); die_once()", False, 2),
         ("in_a_task(compact); in_a_task(double); in_a_task(compact); die_once()", False, 2),
         ("dl.once('a', lambda: (in_a_task(double), die_once()))", False, 2),
-        pytest.param("in_a_task(double_in_memory); die_once()", False, 2, marks=UNSEEN),
+        ("in_a_task(double_in_memory); die_once()", False, 2),
         pytest.param("in_a_task(double_with_polars); die_once()", False, 2, marks=UNSEEN),
-        pytest.param(
-            "in_a_gang(lambda: (double_in_memory(), is_first('died') and lose_the_program()))",
-            False,
-            2,
-            marks=UNSEEN,
-        ),
+        ("in_a_gang(lambda: (double_in_memory(), is_first('died') and wait('never')))", False, 2),
         (
             "ref = dl.remote(double).remote(); dl.once('a', lambda: dl.get(ref)); dl.get(ref); die_once()",
             False,
@@ -190,7 +185,7 @@ def test_a_task_whose_result_was_lost_writes_only_to_an_empty_folder(cluster, is
         ),
         (
             "in_a_task(lambda: (double('fares', 'next'), double('next', 'fares'))); die_once()",
-            True,
+            False,
             4,
         ),
         (
@@ -205,7 +200,7 @@ def test_a_task_whose_result_was_lost_writes_only_to_an_empty_folder(cluster, is
         ),
         ("in_a_task(double); compact(); die_once()", False, 2),
         ("in_a_task(double); double(); die_once()", True, 2),
-        ("in_a_task(lambda: double('fares', 'next')); in_a_task(copy_back); die_once()", True, 2),
+        ("in_a_task(lambda: double('fares', 'next')); in_a_task(copy_back); die_once()", False, 2),
         ("produce(); in_a_task(compact); double(); die_once()", False, 2),
         ("in_a_task(compact); die_once(); in_a_task(double)", False, 2),
         ("in_a_task(double); in_a_task(double)", True, 2),
@@ -221,6 +216,7 @@ def test_a_restarted_programs_task_does_not_repeat_its_rewrite(
 ):
     (tmp_path / "fares").mkdir()
     pl.select(fare=1).write_parquet(tmp_path / "fares/first.parquet")
+    steps = LOST_WITH_THE_GANG * ("never" in steps) + steps
     job = submit(shared_cluster, f"HERE = pathlib.Path('{tmp_path}')" + STEPS + steps, check=not is_refused)
     assert column(tmp_path / "fares", "fare") == [fare]
     assert ("dl.once" in job.output) == is_refused

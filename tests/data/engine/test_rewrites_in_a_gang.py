@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.data.engine.test_repeated_task_writes import LOST_WITH_THE_GANG
 from tests.data.engine.test_replaced_writers import HEAD, column, submit
 
 PROGRAM = """
@@ -158,11 +159,7 @@ def test_a_rewrite_that_joins_rows_from_memory_is_made_once(
 
 
 def test_a_restarted_programs_gang_appends_once(shared_cluster, tmp_path):
-    head = f"""HERE = pathlib.Path('{tmp_path}')
-import threading
-if not (HERE / "died").exists():
-    threading.Thread(target=lambda: (wait("died"), os.kill(os.getpid(), signal.SIGKILL)), daemon=True).start()
-"""
+    head = f"HERE = pathlib.Path('{tmp_path}')" + LOST_WITH_THE_GANG
     steps = "add(rows(at)); at == 1 and is_first('died') and wait('never')"
     submit(shared_cluster, head + PROGRAM.format(set_up="pass", each_epoch=steps, workers=1))
     assert column(tmp_path / "table", "value") == ALL

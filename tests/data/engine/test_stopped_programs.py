@@ -150,3 +150,41 @@ def test_a_retry_does_not_apply_a_change_twice_that_goes_through_polars(shared_c
     program = "write(dl.from_polars(pl.read_parquet(HERE / 'out') * 2), 'out'); point('1a')"
     assert "Nothing was written" in run(shared_cluster, tmp_path, program, "retry", "1a").output
     assert pl.read_parquet(tmp_path / "out")["v"].to_list() == [2]
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "write(read('out').join(read('factors'), on='v').select(v='by'), 'next'); write(read('next'), 'out')",
+        "by = read('out').join(read('factors'), on='v').collect()['by'].item(); print(by); "
+        "write(read('out').select(c('v') * 2), 'out')",
+    ],
+    ids=["write", "query"],
+)
+def test_a_retry_does_not_pass_over_a_corrected_input_beside_rows_that_are_gone(
+    shared_cluster, tmp_path, steps
+):
+    begin(tmp_path)
+    for factor, is_refused in (2, False), (5, True):
+        pl.DataFrame({"v": [1], "by": [factor]}).write_parquet(tmp_path / "factors/a.parquet", mkdir=True)
+        job = run(shared_cluster, tmp_path, f"{steps}; sys.exit(3)", "retry", "")
+        assert ("above a write that had replaced" in job.output) == is_refused
+        assert pl.read_parquet(tmp_path / "out")["v"].to_list() == [2]
+
+
+@pytest.mark.parametrize("way", ["loss", "retry"])
+def test_a_backfill_that_trains_on_one_staging_folder_goes_on(shared_cluster, tmp_path, way):
+    program = """
+def total(gang):
+    return sum(int(batch["v"].sum()) for epoch in gang.epochs(1) for batch in epoch.batches(10))
+
+for day in (1, 2):
+    write(dl.range(1).select(v=c("id") + day), "stage")
+    point(f"{day}a")
+    result = dl.train(total, read("stage"), workers=1, name=HERE.name).values[0]
+    append(dl.from_polars(pl.DataFrame({"v": [result]})), "out")
+    point(f"{day}b")
+"""
+    job = run(shared_cluster, tmp_path, program, way, "1b 2a 2b")
+    assert not job.returncode, job.output
+    assert sorted(pl.read_parquet(tmp_path / "out")["v"]) == [1, 2]

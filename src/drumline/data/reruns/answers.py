@@ -8,16 +8,15 @@ import polars as pl
 
 from drumline.data.logical.pinning import Pinned
 from drumline.data.logical.plan import Plan
-from drumline.data.reruns.callers import current_caller, listings_of, reads_of
+from drumline.data.reruns.callers import current_caller, lasting_digest, listings_of, reads_of
 from drumline.data.reruns.description import (
-    describe,
-    digest_of,
     fixed_sources,
     have_functions,
     nodes_of,
     request_form,
 )
-from drumline.data.reruns.ledger import LARGEST_ANSWER_BYTES, Ledger, ask
+from drumline.data.reruns.early_reads import LARGEST_ANSWER_BYTES
+from drumline.data.reruns.ledger import Ledger, ask
 from drumline.runtime.context import in_worker
 from drumline.runtime.reruns.job_log import job_log_of
 from drumline.runtime.session import Session
@@ -32,10 +31,7 @@ def answer(session: Session, pinned: Pinned, action: object, run: Callable[[], T
     reads = reads_of([files for _, files in listings_of(pinned)])
     if not reads.folders:
         return run()
-    described = describe(request_form(pinned.plan))
-    # Exact times are readings of the clock. Round ones, such as dates, tell queries apart.
-    dates = [each.text for each in described.readings if each.seconds % 60 == 0]
-    caller, question = current_caller(), digest_of([action, described.digest, dates])
+    caller, question = current_caller(), lasting_digest([action, request_form(pinned.plan)])
     has_functions = have_functions([pinned.plan])
     if (kept := ask(session, Ledger.recorded_answer, caller, question, reads, has_functions)) is not None:
         result: T = pickle.loads(kept)

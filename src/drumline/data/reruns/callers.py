@@ -1,5 +1,6 @@
 """Who is making a write or a query, where in the program that is, and what the plan reads."""
 
+import functools
 import os
 import pickle
 from collections import defaultdict
@@ -16,14 +17,14 @@ from drumline.data.io.storage import File
 from drumline.data.io.written_names import is_part, tag_in
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.pinning import Pinned
-from drumline.data.reruns.description import digest_of, nodes_of
-from drumline.data.reruns.write_rules import Step
+from drumline.data.reruns.description import describe, digest_of, nodes_of
+from drumline.data.reruns.write_rules import Place, Step
 from drumline.runtime.context import in_worker
 from drumline.runtime.reruns.places import Round, current_place
-from drumline.runtime.tasks import runner
+from drumline.runtime.tasks import fresh_start, runner
 from drumline.runtime.tasks.client import worker_client
 from drumline.runtime.tasks.messages import NoteForReruns
-from drumline.runtime.tasks.notes import Recalled, current_keys, place_of
+from drumline.runtime.tasks.notes import Recalled, current_keys, keys_of_scope, place_of
 
 Listings = list[tuple[FileSource, list[File]]]
 
@@ -38,6 +39,12 @@ class Caller(NamedTuple):
     lines: str
     is_rebuild: bool = False  # A task that had finished, and whose result was lost.
     had_raised: bool = False  # A task that is retried for an exception.
+
+    @property
+    def place(self) -> Place:
+        """Only the program can tell a worker's."""
+        keys = keys_of_scope.get(self.scope, ()) if self.lineage else self.keys
+        return Place(keys, self.step, self.round, self.lines)
 
     @property
     def root(self) -> object:
@@ -66,12 +73,12 @@ class Reads(NamedTuple):
         return {each.tag for each in self.inputs}
 
 
-def current_caller() -> Caller:
+def current_caller(is_writing: bool = False) -> Caller:
     here = current_place()
     round, lines = here.round, digest_of(here.calls)[:16]
     if not in_worker() or not (call := runner.running):
         return Caller((), current_keys.get(), "", None, round, lines)
-    [answer] = worker_client().ask(NoteForReruns(0, call.id, b"", ""))
+    [answer] = worker_client().ask(NoteForReruns(0, call.id, b""))
     assert answer
     recalled: Recalled = pickle.loads(answer.data)
     lineage: list[tuple[object, int]] = [each for each in recalled.runs if each[0] >= 0] or [(call.id, 0)]
@@ -79,10 +86,23 @@ def current_caller() -> Caller:
         generation, copy, *step = place
         lineage += [(tuple(step[:2]), copy), ((step[0],), generation)]
         return Caller(tuple(lineage), (), call.scope, Step(*step), round, lines)
-    values = digest_of([round.values, call.function, call.arguments])
+    function = _task_digest(call.function, call.setting) if is_writing and call.role == "task" else ""
+    values = digest_of([round.values, function, call.arguments])
     round = Round(values, round.counts, round.is_named and not call.needs)
     had_raised = recalled.had_raised and any(number > 1 for _, number in lineage)
     return Caller(tuple(lineage), (), call.scope, None, round, lines, recalled.had_finished, had_raised)
+
+
+@functools.lru_cache(maxsize=1)
+def _task_digest(key: str, setting: tuple[str, ...]) -> str:
+    """Its key would not do, which has the script's path, and so is another in each attempt."""
+    return lasting_digest(fresh_start.last_function)
+
+
+def lasting_digest(value: object) -> str:
+    """Exact times are left out, as readings of the clock. Round ones, such as dates, count."""
+    described = describe(value)
+    return digest_of([described.digest, [each.text for each in described.readings if each.seconds % 60 == 0]])
 
 
 def listings_of(pinned: Pinned) -> Listings:

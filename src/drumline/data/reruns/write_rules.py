@@ -11,6 +11,7 @@ from drumline.data.reruns.description import times_follow
 from drumline.errors import ResumeError
 from drumline.runtime.reruns.places import Round
 
+MOST_INPUTS = 2000  # Groups of input files that are noted, so that a note has room.
 # A rewrite reads its own folder. A compaction does too, but a second one would change no row.
 Kind = Literal["plain", "rewrite", "compaction"]
 
@@ -48,12 +49,13 @@ class WriteNote(Struct, frozen=True, tag="write 2"):
     # A digest of its input files, apart from its own folder's, or "". The job's own count by their `content`.
     other_files: str
     inputs: tuple[str, str]  # Its `input_digests`.
-    order: str  # A digest of its rows from memory in their order, and of its refs.
+    order: str  # A digest of its rows from memory in their order.
     has_functions: bool
     replaces_rows: bool
     is_programs: bool  # No worker made it.
     keys: tuple[str, ...] = ()  # As in its place, for `once`.
     sources: list[str] = []  # The tags of the job's writes whose files it reads.
+    input_forms: set[str] = set()  # What `other_files` is the digest of.
     content: str = ""  # The tag of the first write that gave these rows. A scratch folder is made again.
     starts_over: bool = False  # Once it is made, the folder's earlier receipts no longer count.
     finished: bool = False
@@ -78,6 +80,7 @@ class Situation(NamedTuple):
     is_intact: bool  # The files of the folder's last write are as it left them.
     has_rows: bool
     inputs_ahead: list[Earlier]  # Those that are ahead, and wrote files that the new one reads.
+    other_inputs: set[str]  # The `input_forms` of the rest of its input.
     may_be_fed_back: bool  # Its rows from memory may have been read from the folder.
     is_on_course: Callable[[Earlier], bool]  # Since that write there has been no retry, and no new run.
     are_functions_same: Callable[[Earlier], bool]  # Nothing that they used has changed.
@@ -160,7 +163,14 @@ def _same_plain_write(
         if is_equal and (old.order == new.order or now.is_on_course(each)) and _is_in_folder(each, now):
             return each
         is_input_gone = any(other.number > each.number for other in now.inputs_ahead)
-        if is_input_gone and is_same_round and times_follow(old, new, may_be_rounded=False) and now.has_rows:
+        is_rest_same = now.other_inputs <= old.input_forms or now.is_on_course(each)
+        if (
+            is_input_gone
+            and is_rest_same
+            and is_same_round
+            and times_follow(old, new, False)
+            and now.has_rows
+        ):
             return each
     from_memory = [each for each in ahead if each.note.rows and each.note.place.step == new.place.step]
     if not new.rows or not from_memory or any(each.note.rows == new.rows for each in from_memory):
@@ -186,8 +196,8 @@ def _check_skipped(new: WriteNote, now: Situation, doubts: list[Earlier]) -> Non
     raise ResumeError(
         f"write_parquet: this code is running again, and its earlier write to {new.folder} has already "
         "replaced what may be its input. This one differs, so it may be a second application or a new write. "
-        f"Nothing was written. {_GIVE_KEYS}. To go on now, put back the rows that the job began with, in a "
-        "new folder of that name"
+        f"Nothing was written. {_GIVE_KEYS}. To go on now, delete that folder, and put back any rows of it "
+        "that the job reads"
     )
 
 

@@ -26,12 +26,13 @@ from drumline.data.reruns.description import (
     input_digests,
     nodes_of,
 )
-from drumline.data.reruns.ledger import FolderState, Ledger, ask, ledger_of
+from drumline.data.reruns.ledger import Ledger, WriteCall, ask, ledger_of
 from drumline.data.reruns.listings import FixedFiles
 from drumline.data.reruns.queries import queries_of, with_fixed_files
-from drumline.data.reruns.write_rules import Kind, Place, WriteNote
+from drumline.data.reruns.write_rules import Kind, WriteNote
 from drumline.errors import Error, InputError
 from drumline.runtime.context import in_worker
+from drumline.runtime.reruns import fresh
 from drumline.runtime.reruns.job_log import JobLog, job_log_of
 from drumline.runtime.reruns.opened_folders import is_unopened
 from drumline.runtime.session import Session
@@ -53,7 +54,7 @@ def write_once(
         own = ledger_of(log).own_tags(each.write.tag for each in folder.receipts)
         return _write(session, pin(plan), folder, tag, overwrite, publish.OwnTags((), own))
     pinned = _pinned(log, plan, folder)
-    caller, sources = current_caller(), [files for _, files in listings_of(pinned)]
+    caller, sources = current_caller(is_writing=True), [files for _, files in listings_of(pinned)]
     own_ns = [file.modified_ns for files in sources for file in files if folder.replaces(file.path)]
     note = _note_of(pinned, folder, tag, caller, reads_folder=bool(own_ns))
     if log.is_kept and old_writes.was_made(log, pinned.plan, folder, note):
@@ -61,11 +62,12 @@ def write_once(
     if note.kind == "rewrite":
         old_writes.check_tasks_rewrite(caller.scope, folder)
     is_input_old = min(own_ns, default=0) < note.interval.start * 1e9
-    state = FolderState(folder.receipts, folder.whole_writes(), folder.has_rows(), is_input_old)
     # Without `overwrite` the folder had no rows to read.
     may_be_fed_back = overwrite and not is_unopened(note.folder)
     others = inputs_of([file for file in own if not folder.replaces(file.path)] for own in sources)
-    verdict = ask(session, Ledger.begin, caller, note, state, reads_of(sources), others, may_be_fed_back)
+    reads, whole = reads_of(sources), folder.whole_writes()
+    call = WriteCall(caller, note, reads, others, folder.receipts, whole, is_input_old, may_be_fed_back)
+    verdict = ask(session, Ledger.begin, call)
     if verdict.is_made:
         return None
     own_tags = publish.OwnTags([*verdict.lost_tags, *old_writes.tags_of(log)], verdict.own_tags)
@@ -99,8 +101,8 @@ def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller, reads_fol
         folder.real_url,
         tag,
         kind,
-        Place(caller.keys, caller.step, caller.round, caller.lines),
-        described.digest,
+        caller.place,
+        described.digest + described.unstable,
         described.readings,
         described.interval,
         rows=digest_of([(each.schema, each.unordered_digest(_is_fresh)) for each in frames])
@@ -108,7 +110,7 @@ def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller, reads_fol
         else "",
         other_files="",  # The ledger knows which writes left them.
         inputs=input_digests([plan]),
-        order=digest_of([[each.pin() for each in frames], described.unstable]),
+        order=digest_of([each.pin() for each in frames]),
         has_functions=have_functions([plan, *origins] if kind == "rewrite" else [plan]),
         replaces_rows=folder.has_rows(),
         is_programs=not caller.lineage,
@@ -116,9 +118,7 @@ def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller, reads_fol
 
 
 def _is_fresh(value: object) -> bool:
-    """Whether it is a reading of the clock by this process."""
-    found = describe(value)
-    return any(found.interval.start <= each.seconds <= found.interval.end for each in found.readings)
+    return bool(fresh.parts_of(value))
 
 
 def _settings(node: Plan) -> object:

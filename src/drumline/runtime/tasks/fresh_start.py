@@ -16,6 +16,8 @@ from drumline.runtime.variables.watch import Look
 THOROUGH_RUNS = 2  # Of a function that changes nothing, before thorough looks are rationed.
 THOROUGH_SHARE = 0.05  # Of a worker's time.
 
+last_function: Callable[..., Any] | None = None  # That of the task which is running.
+
 
 class _Function:
     def __init__(self, definition: Definition, is_task: bool) -> None:
@@ -89,10 +91,12 @@ class FreshStart:
         self._checked = key
 
     def function(self, call: TaskSpec) -> Callable[..., Any]:
+        global last_function
         known, is_task = self._functions.get(call.function), call.role == "task"
         # Functions share the script's classes, so another's definition or task may have changed them.
         is_stale = known and call.function != self._checked and known.has_changed(Look.QUICK)
         if known is None or is_stale or known.replacements not in (None, follower.replacements):
             known = self._functions[call.function] = _Function(self._definitions[call.function], is_task)
         self._last_task = call.function if is_task else None
+        last_function = known.call
         return known.call

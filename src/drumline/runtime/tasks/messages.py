@@ -169,7 +169,6 @@ class NoteForReruns(_Compact, tag=14):
     ticket: int
     call: int
     note: bytes
-    key: str
 
 
 Drop = int  # The commonest order is just the ref's id.

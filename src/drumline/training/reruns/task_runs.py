@@ -112,7 +112,7 @@ def _finished(found: list[bytes], name: str) -> list[_Finished]:
 
 
 def _ask(call: TaskSpec, note: bytes) -> Recalled:
-    [answer] = worker_client().ask(NoteForReruns(0, call.id, note, ""))
+    [answer] = worker_client().ask(NoteForReruns(0, call.id, note))
     assert answer
     recalled: Recalled = pickle.loads(answer.data)
     return recalled
