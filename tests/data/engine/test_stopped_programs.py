@@ -161,9 +161,7 @@ def test_a_retry_does_not_apply_a_change_twice_that_goes_through_polars(shared_c
     ],
     ids=["write", "query"],
 )
-def test_a_retry_does_not_pass_over_a_corrected_input_beside_rows_that_are_gone(
-    shared_cluster, tmp_path, steps
-):
+def test_a_retry_does_not_pass_over_a_corrected_input(shared_cluster, tmp_path, steps):
     begin(tmp_path)
     for factor, is_refused in (2, False), (5, True):
         pl.DataFrame({"v": [1], "by": [factor]}).write_parquet(tmp_path / "factors/a.parquet", mkdir=True)

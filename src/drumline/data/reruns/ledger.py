@@ -57,7 +57,7 @@ class Ledger:
         self._reads = EarlyReads(self._history)
         self._verdicts: dict[str, Verdict] = {}  # By tag, since a worker may ask twice.
         if log.is_kept:
-            checks_at_end.append(self._reads.check_end)
+            checks_at_end.add(self._reads.check_end)
 
     def begin(self, call: WriteCall) -> Verdict:
         """Raises `ResumeError` if it cannot be known whether the write has been made."""
