@@ -3,7 +3,7 @@
 ## The problem
 
 Release 0.5.0 had three ways to know that a write had been made: notes in the job's log for the program, notes in the task manager for tasks and ranks, and
-marks in the files' names across attempts. They took 783 lines, and each inferred from what a plan read. Eight known issues lay between them. A gang appended
+marks in the files' names across attempts. Each inferred from what a plan read. Eight known issues lay between them. A gang appended
 its lost steps twice, and most rewrites that were repeated were refused, since nobody could tell whether the first had committed.
 
 ## The design
@@ -36,7 +36,16 @@ a round in silence.
 - A first write seemed safe to make again whenever a later one had replaced it. With `make(t)` above rounds that go through a second folder and are skipped by
   marks, that gave 2 for 8. A write now stays if the later one stems from it, or has rows from memory.
 - A task's pickled function seemed to name the task across attempts. It holds the script's path, which is another in each, and a task then doubled its rows twice.
-- Receipts that cancelled ones are renamed into were planned. A number in the name does the same without a second move.
+- A query seemed enough to know a rewrite by. But `concat([old, new]) if it exists else new` is another query the second time, and with a time in its rows, or a staging folder
+  that had been made again, it appended twice. Stopping four programs at each point showed that in 7 of 64 histories. A rewrite is now also known by its place, and a remade
+  folder by the first write that gave its rows.
+- Cancelled receipts were to be renamed. A number in the name does the same without a second move.
+
+## Cost
+
+Medians in three alternating runs against 0.5.0, on a host with a load near 60, so only large differences count. A write of 100 rows took 46 to 69 ms against 39 to 47, and one of
+400 files 1.0 to 1.7 s against 1.0 to 1.4. A query in a task took 15 ms against 6 to 15, since it asks the program three times. The code has grown: the new files have about
+1,200 lines, where the study expected 250. Its model had no tasks, gangs, retries with corrected input or jobs of older releases.
 
 ## Did the rows come from the folder?
 
