@@ -28,6 +28,38 @@ My first version let a new gang start at once too. Then a high job would have sh
 
 In 0.5.0, `workers=999, min_workers=2` meant "as many as fit". That would now start 999 processes on any cluster, so at most 8 ranks share a worker's slots.
 
+## The step on shared cores
+
+The fullest node sets the pace. Losing one node of eight leaves 10 ranks on 8 cores, or 5 on 4, so the least is 1.25 times the arithmetic. The goal was 1.3 times the step.
+
+I pinned two nodes to cores of their own, had each count as a machine, and ran `benchmarks/training/turns.py` with the nightly model and 4,096 rows for each rank.
+The designs took turns, such as `workers=8,step_rows=32768,pieces` and `workers=10,min_workers=8,step_rows=40960,pieces`. The host had 32 cores and a load of 30 to 60 from other work, which
+ran on those cores too. So single pairs vary widely, and a quiet machine should repeat this.
+
+At first, 5 ranks on 4 cores took 8.1, 9.6 and 8.8 ms against 5.6, 5.7 and 6.0, which is about 1.5 times. I had expected polling to be the cause, but a crowded member did not poll at all.
+A trace of the pieces showed two other things. Linux woke the five members on three of the cores. And a member that lost its core in mid-piece got it back 4 ms later, while the others had nothing left to do.
+
+| Change, in seven turns with one crowded node | The middle turn's median step, in ms |
+|---|---|
+| 4 ranks on 4 cores | 6.0 |
+| 5 ranks on 4 cores | 7.8 |
+| Each member sleeps on a core of its own, or shares one | 8.0 |
+| That, and polling for 0.3 ms | 7.9 |
+| That first change, and no more take pieces than there are cores | 7.3 |
+| Those two, and polling for 2 ms | 6.8 |
+| **Those two, and polling for 0.3 ms, as a full node does** | 6.1 |
+
+In earlier turns without the binding, neither the limit, nor polling, nor `SCHED_BATCH` gained anything. With all three changes, the mean steps of pairs of turns compare as follows:
+
+| Ranks on a node's cores | Call | Median ratio | All ratios |
+|---|---|---|---|
+| 5 on 4, one node of two | `map_reduce` | 1.19 | Twelve, from 0.91 to 1.47 |
+| 5 on 4, both nodes | `map_reduce` | 1.27 | 1.21, 1.25, 1.26, 1.27, 1.48, 1.53, 2.23 |
+| 10 on 8, both nodes | `map_reduce` | 1.27 | 0.59, 0.84, 1.11, 1.27, 1.30, 1.34, 1.66 |
+| 5 on 4, both nodes | `all_reduce` | 1.50 | 1.35, 1.39, 1.41, 1.50, 1.63, 1.67, 2.11 |
+
+No placement helps a cluster whose nodes have fewer than four slots, since a rank's pieces do not leave its node.
+
 ## A named change of size
 
 Every rank gets rank 0's changes on top of its own set-up. The proposal also gave every rank new seeds for all generators. That would part the models of a loop

@@ -7,5 +7,6 @@
 **Cause.** Members wait for that commit, which needs a leader.
 
 **Fix.** None has been tried. No job could be granted those slots meanwhile. Ending the members sooner would repeat the last steps if the program were then lost.
+It would also end their leases, so the next leader would abort the generation and refuse that very commit.
 
 **Test.** `tests/training/test_open_copy_bugs.py`: `test_members_end_when_one_is_paused_in_a_final_commit_without_a_leader`, which is expected to fail.
