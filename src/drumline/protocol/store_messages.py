@@ -50,7 +50,7 @@ class BadDiskError(UnreadableError):
 
 
 class OwnNodeError(ConnectionLostError):
-    """A store's client cannot open a connection to that store's node. For a worker, that is its own."""
+    """A store's client cannot reach that store's node. For a worker, that is its own."""
 
 
 class ClientGoneError(FencedError):

@@ -30,7 +30,8 @@ def user_traceback(error: BaseException) -> str:
 
 def in_one_line(error: BaseException) -> str:
     """For a table. Of a remote traceback, this keeps where it was raised and what."""
-    text = "".join(traceback.format_exception_only(error)).removeprefix("drumline.errors.")
+    shown = TaskError(str(error)) if isinstance(error, TaskError) else error  # Not by a subclass's name.
+    text = "".join(traceback.format_exception_only(shown)).removeprefix("drumline.errors.")
     return sendable(headline(text))[:MAX_SUMMARY_CHARACTERS]
 
 

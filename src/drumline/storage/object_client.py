@@ -255,7 +255,7 @@ class Store(ObjectReader):
             self._busy.discard(channel)
 
     def _call(self, request: Request[R]) -> R:
-        with self._using(channel := self._channel()):
+        with _dialling(), self._using(channel := self._channel()):  # An idle socket fails only in use.
             return channel.call(request)
 
     def _write(self, place: m.Place, views: list[memoryview]) -> bool:
