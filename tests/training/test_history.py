@@ -36,7 +36,8 @@ PROGRAM = """
                 gang.report(accuracy=epoch.index)
 
     resume = mode == "resume"
-    result = dl.train(fit, dl.range(300), workers=3, name="night", checkpoint_every=5, resume=resume)
+    options = {"name": "night", "checkpoint_every": 5, "resume": resume, "changed": ["gate", "mode"]}
+    result = dl.train(fit, dl.range(300), workers=3, **options)
     print(json.dumps(result.metrics.to_dict(as_series=False)).replace("NaN", '"nan"'))
 """
 WHOLE = {
