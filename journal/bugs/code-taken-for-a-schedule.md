@@ -9,4 +9,4 @@
 **Fix.** Entries of lists, and of dicts of 100 or more, do not. A length that is kept only in a list now goes unnoticed, as in
 0.4.0.
 
-**Test.** `tests/training/test_own_counts.py`.
+**Test.** It went with that fix, when [one rule](../sharing-slots.md) replaced the guessing.

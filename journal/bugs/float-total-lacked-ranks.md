@@ -14,4 +14,4 @@ that the program names. One of an epoch is how most loops report their loss, and
 Refusing attributes and keys too was tried and undone: a meter that `clear()` or a method resets in each epoch looks the same, and
 its gang no longer shrank.
 
-**Test.** `tests/training/test_own_counts.py`, and the open half in `test_open_bugs.py`.
+**Test.** It went with that fix, when [one rule](../sharing-slots.md) replaced the guessing.

@@ -12,4 +12,4 @@ until they change. One that has grown on every rank, by different amounts, stops
 that comparison was rejected, since most loops have such an integer. It costs a walk of the variables and one call in each epoch
 while any is listed.
 
-**Test.** `tests/training/test_own_counts.py`.
+**Test.** It went with that fix, when [one rule](../sharing-slots.md) replaced the guessing.

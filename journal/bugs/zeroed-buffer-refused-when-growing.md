@@ -10,4 +10,4 @@ two to three.
 **Fix.** The ranks tell the driver what differs, and the gang starts again with that poisoned before its first step, as for any
 other size. That replaces the exceptions for resets and replaced gradients. It costs one more generation.
 
-**Test.** `tests/training/test_own_counts.py`.
+**Test.** It went with that fix, when [one rule](../sharing-slots.md) replaced the guessing.
