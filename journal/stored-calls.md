@@ -50,3 +50,15 @@ opens everything for writing. A small file's content before its first write is k
 - Unpickling a copy of the function in the program would have filled the script's own classes with the old values, since cloudpickle knows them by an id.
 
 MLflow 3 with a file store and with SQLite, with a new and with a kept run id, and TensorBoard's writer were each tried with a lost machine. All four went on from step 4.
+
+## What it costs
+
+Seconds for three `train` calls of one submitted program, each with a function in its dataset, on two nodes of a loaded machine. The versions ran in turn.
+
+| Rows | 0.5.0 | Stored calls |
+|---|---|---|
+| 1,000, the first call | 0.88, 0.76, 0.49 | 0.72, 0.62, 0.63 |
+| 1,001 | 0.21, 0.14, 0.15 | 0.22, 0.19, 0.14 |
+| 20 million | 1.17, 0.86, 0.71 | 0.85, 0.67, 0.56 |
+
+The difference is within the noise, and other changes lie between the two. Each watched worker has one more small process.

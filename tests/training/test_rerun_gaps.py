@@ -1,4 +1,4 @@
-"""Known gaps in what a resume, a retry or a restart recognises. README.md describes each."""
+"""Hard cases for a resume, a retry or a restart. docs/known-issues.md describes those that are open."""
 
 import os
 
@@ -34,20 +34,17 @@ answer_refusals(), dl.once("bill", bill), answer()
     assert (cluster.work / "bills").read_text() == "x"
 
 
-@open_bug(
-    "no item or date tells the rounds of this while loop apart, so a load gets the first round's answer"
-)
-def test_a_while_loop_that_skips_a_round_loads_that_rounds_run(cluster):
+def test_a_while_loop_that_skips_a_round_is_refused_that_rounds_answer(cluster):
     program = """
-dl.once("base", lambda: dl.train(summing(), dl.range(3), workers=1, name="daily").steps)
+dl.train(summing(), dl.range(3), workers=1, name="daily")
 answer_refusals()
-while True:
-    start = dl.load_checkpoint("daily").state["total"].item()
-    again or dl.train(summing(start), dl.range(3), workers=1, name="daily")
-    break
-lose_machine(), answer(start)
+while len([*top.glob("done *")]) < 2:
+    day, start = len([*top.glob("done *")]), dl.load_checkpoint("daily").state["total"].item()
+    dl.train(summing(start), dl.range(4 + day), workers=1, name="daily")
+    (top / f"done {day}").touch(), lose_machine()
+answer("not refused")
 """
-    assert answer_of(cluster, program) != [3]
+    assert "may follow that run or replace it" in answer_of(cluster, program)[0]
 
 
 def test_a_fresh_name_that_matters_late_is_not_mixed(cluster):

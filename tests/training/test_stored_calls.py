@@ -1,9 +1,11 @@
 """A run only ever steps with its stored call, and everyday programs are right wherever they are cut off."""
 
 import json
+import sys
 
 import pytest
 
+from tests.support.seccomp import WITHOUT_SECCOMP
 from tests.training.restarting import PRELUDE, answer_of
 from tests.training.test_retry_edits import submit  # noqa: F401
 
@@ -176,3 +178,36 @@ def test_and_after_an_edited_retry(cluster, submit, name):  # noqa: F811
     points, expected = PROGRAMS[name]
     found = [submit(f"{everyday(name, rate)}answer(*found)") for rate in (1, 2)]
     assert found == [[], [expected] * points]
+
+
+READING = """
+def fit(gang):
+    gang.track(w=(w := np.zeros(1)))
+    rate = int((top / "rate").read_text())
+    for epoch in gang.epochs(1):
+        for batch in epoch.batches(1):
+            w += gang.all_reduce(np.ones(1)) * rate
+            time.sleep(0.01)
+    return w.item()
+
+[total] = dl.train(fit, dl.range(200), workers=1, name="m", replicas=2).values
+answer(total, dl.load_checkpoint("m").run)
+"""
+
+
+def test_a_run_with_replicas_is_watched_too(cluster, submit):  # noqa: F811
+    found = []
+    for rate in "112":
+        (cluster.work / "rate").write_text(rate)
+        found.append(submit(READING))
+    assert found == [[200, "r1"], [200, "r1"], [400, "r2"]]
+
+
+def test_without_a_filter_a_retry_trains_a_finished_run_again(make_cluster):
+    cluster, sandbox = make_cluster(up=False), [sys.executable, "-c", WITHOUT_SECCOMP]
+    cluster.start_cli("up", "--nodes=2", "--slots=2", "--memory=128MB", prefix=sandbox).wait()
+    script = cluster.write(f"{PRELUDE}{READING}sys.exit(3)")
+    (cluster.work / "rate").write_text("1")
+    for run in "r1", "r2":
+        cluster.cli("submit", "--key=night", script, "--", cluster.work, check=False)
+        assert json.loads((cluster.work / "answer").read_text()) == [200, run]

@@ -1,0 +1,33 @@
+"""The notes in which a job's log holds its stored calls. Never write the file again."""
+
+from pathlib import Path
+
+import msgspec
+
+from drumline.data.reruns.clock_readings import Interval, Reading
+from drumline.runtime.reruns.once import OnceNote
+from drumline.runtime.reruns.places import Place, Round
+from drumline.runtime.reruns.timeline import Entry
+from drumline.runtime.reruns.uses import Uses
+from drumline.training.reruns.notes import CallNote, Rows, UsesNote
+
+FIXTURE = Path(__file__).with_name("stored-calls-1.bin")
+ROUND, KEYS, FILES = Round("values", "counts/bounds", False), ("day 1",), {"rates.csv": "digest"}
+PLACE = Place(KEYS, (("__main__", "call"),), ROUND, 12, "above")
+ROWS = Rows(
+    "exact", "inodes", "request", [Reading("now", 1.5)], Interval(1, 2), "paths", "bytes", True, b"mark"
+)
+USES = Uses(
+    FILES, {"w": "digest"}, {"w"}, {"w"}, {"m": "digest"}, "included", {"A": "b"}, {"A"}, {"m": "r1"}, True
+)
+NOTES = [
+    CallNote(KEYS, 1, ROUND, "code", "function", b"sealed", {"rate": "abcd"}, ROWS, "start", True, 3.0, 4.0),
+    UsesNote(5, USES, b"sealed"),
+    Entry("m", 4.5, "open", KEYS, PLACE, PLACE, 3.0, "r2", "rows", "values", [("r1", 2)], "task"),
+    OnceNote("day 1", b"pickle", FILES),
+]
+
+
+def test_they_open_whole():
+    found = msgspec.msgpack.decode(FIXTURE.read_bytes(), type=list[CallNote | UsesNote | Entry | OnceNote])
+    assert list(map(msgspec.structs.astuple, found)) == list(map(msgspec.structs.astuple, NOTES))
