@@ -147,3 +147,15 @@ TORCH_MODELS = {
 def test_a_pytorch_run_that_keeps_its_best_model_is_trained_with_a_mended_rate(submit, model, save):  # noqa: F811
     pytest.importorskip("torch")
     assert [submit(TORCH.format(model=model, save=save, rate=rate)) for rate in (1, 2)] == [["r1"], ["r2"]]
+
+
+def test_a_mended_retry_is_refused_a_result_that_the_program_saved_over_its_input(cluster, submit):  # noqa: F811
+    np.save(cluster.work / "w.npy", [100.0])
+    program = """
+try:
+    [w] = dl.train(lambda gang: np.load(top / "w.npy") + RATE, workers=1, name="night").values
+    np.save(top / "w.npy", w), answer(w.item())
+except dl.ResumeError as error:
+    answer("has changed since a run that read it ended" in str(error) and "refused")
+"""
+    assert [submit(program.replace("RATE", rate)) for rate in "12"] == [[101], ["refused"]]

@@ -184,7 +184,12 @@ class Matcher:
     def check_inputs(self) -> None:
         """The program may have saved a run's result over that run's input."""
         began_at = self._call.interval.start
-        for stored in (each.stored for each in self._alike if not each.stored.is_open):
+        alike = [each.stored for each in self._alike if each.difference < Difference.OTHER]
+        here = self.line.counterpart(self._here)
+        edited = [
+            each for each in self._runs.earlier if here and each.call.run == here.run and each.precedes_retry
+        ]
+        for stored in (each for each in [*alike, *edited] if not each.is_open):
             ended_at = stored.note.ended_at or time.time()
             until = min(began_at, last_end()) if stored.precedes_retry else began_at
             for name in files.changed({name: each for name, each in stored.uses.inputs.items() if each}):
