@@ -30,6 +30,8 @@ it first checks all that the ledger has for that file. Hard links share one entr
 So the program's host still reads a whole copied input once. Such an input fits on one host's disk, and larger ones are on S3 or a shared disk, where the lister reads nothing.
 One thread digests 10 GB/s from the page cache, and different files go side by side.
 
+After a `chmod` on a shared disk, the lister at first also digested each file's next range, which for small files is the whole input. A reader that had the lister's present inode and ctime needs no such check, so only what was read before is read again.
+
 An overwrite in place that restores the size and time of a file of which the job has read nothing cannot be told from `chmod`. The job then reads only the new version, as if the overwrite had come
 before the listing. Release 0.5.0 refused both.
 

@@ -69,6 +69,34 @@ def test_a_large_parquet_copy_that_differs_in_one_value_is_refused(shared_cluste
     assert "differs from the program's" in result.stderr
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a task's query lists its own host's files")
+def test_a_stale_copy_is_refused_in_a_query_that_a_task_runs(shared_cluster, tmp_path, monkeypatch):
+    in_task = PROGRAM.replace("print(", "print(dl.get(dl.remote(lambda: ").replace(
+        ".sum())", ".sum()).remote()))"
+    )
+    monkeypatch.setitem(globals(), "PROGRAM", in_task)
+    result = run(shared_cluster, tmp_path, "csv", [1, 7, 3], 1000.5)
+    if result.returncode and "differs from" not in result.stderr:
+        pytest.fail(result.output)
+    assert result.stdout != "11\n"
+
+
+def test_a_report_that_comes_as_the_program_exits_prints_no_traceback(shared_cluster):
+    program = """
+        import asyncio, atexit, concurrent.futures.thread
+        import drumline as dl
+        from drumline.runtime.session_calls import CallInSession, answer_call
+
+        @atexit.register
+        def late_call():
+            try:
+                asyncio.run(answer_call(None, None, CallInSession(b"")))
+            except dl.Error as error:  # Only other errors are logged.
+                print(error)
+    """
+    assert shared_cluster.run(program).stdout == "the program is ending\n"
+
+
 SIZE = 300_000
 
 
@@ -199,3 +227,51 @@ def test_a_file_that_is_touched_while_it_is_read_is_refused_only_if_it_changed(h
         stream.read(100_000)
         overwrite(tmp_path / "node" / "0", at)
         stream.read()
+
+
+def test_a_chmod_on_a_shared_disk_makes_the_program_read_only_what_was_read_before(hosts, tmp_path):
+    with contextlib.chdir("../program"):
+        hosts.read(hosts.listed(0), 0, 100_000)
+        for index in range(20):
+            overwrite(tmp_path / "program" / str(index))
+        hosts.read_all()
+    assert hosts.digested == ["0"]
+
+
+CUT_SHORT = """
+    import os, sys
+    import polars as pl
+    import pyarrow.parquet as pq
+    import drumline as dl
+
+    def write(value, mode):
+        rows = pl.select(n=pl.repeat(value, 3_000_000, dtype=pl.Int64)).to_arrow()
+        with open(path, mode) as file:
+            pq.write_table(rows, file, row_group_size=100_000, compression="none", use_dictionary=False)
+
+    def overwrite_once(frame):
+        if len(frame) > 1000 and not os.path.exists(path + ".done"):
+            write(2, "r+b"), open(path + ".done", "w").close()
+        return frame
+
+    path = sys.argv[1]
+    write(1, "wb")
+    rows = dl.read_parquet(path).map_batches(overwrite_once, schema={"n": pl.Int64})
+    print(rows.limit(1000).collect()["n"].unique().to_list())
+"""
+
+
+def test_an_overwrite_is_noticed_by_a_query_that_stops_reading_early(shared_cluster, tmp_path):
+    result = shared_cluster.run(CUT_SHORT, tmp_path / "a.parquet", check=False)
+    assert "DataLostError" in result.stderr and not result.stdout, result.output
+
+
+def test_a_change_is_reported_though_the_reader_was_dropped(hosts, tmp_path):
+    def read():
+        with hosts.storage.open(hosts.listed(0)) as stream:
+            yield stream.read(100_000)
+
+    with pytest.raises(dl.DataLostError, match="replaced or overwritten"), local.checking_copies():
+        next(reader := read())
+        overwrite(tmp_path / "node" / "0", 10)
+        del reader

@@ -202,11 +202,14 @@ class Cluster:
                     self._restart_node(each, self.random.choice((0.1, 8.0, 8.0)))
 
         old = self.disk.copy()
-        # Nodes that the old disk believes dead are not waited for: that is the promise's stated limit.
         believed = [record.state for record in schema.load(old.records, schema.NodeRecord)]
-        if self._may_lose_a_disk and believed == ["alive"] * len(self.nodes):
+        if self._may_lose_a_disk and self._may_roll_back_to(believed):
             self._may_lose_a_disk = False
             self.world.after(seconds, put_back)
+
+    def _may_roll_back_to(self, node_states):
+        """`test_rollbacks.py` has the disks that believe nodes dead."""
+        return node_states == ["alive"] * len(self.nodes)
 
     _FAULTS = (
         _restart_node, _cut_node_power, _wipe_node, _corrupt_copy, _pause_node, _disturb_link, _disturb_link,

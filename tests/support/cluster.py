@@ -94,9 +94,8 @@ class Cluster:
         return self.dir / ("controllers" if id.startswith("c") else "nodes") / id
 
     def kill(self, *ids):
-        for id in ids:
-            with contextlib.suppress(ProcessLookupError):  # It was dead already.
-                self.pause(id)  # So that none of them sees another die.
+        """Raises `ProcessLookupError` for a machine that has ended by itself."""
+        self.pause(*ids)  # So that none of them sees another die.
         for id in ids:
             kill_group(self.pid(id))
 

@@ -3,7 +3,7 @@
 import asyncio
 import pickle
 from collections.abc import Callable
-from contextvars import ContextVar
+from contextvars import ContextVar, copy_context
 from typing import Any, TypeVar, TypeVarTuple
 
 from drumline.errors import ClusterUnavailableError
@@ -50,4 +50,8 @@ async def answer_call(session: object, _: Connection, request: CallInSession) ->
         function, arguments = pickle.loads(request.pickled)
         return pickle.dumps(function(*arguments))
 
-    return await asyncio.to_thread(run)
+    try:
+        answer = asyncio.get_running_loop().run_in_executor(None, copy_context().run, run)
+    except RuntimeError:  # Python starts no threads as it exits, and tasks of a failed query may still call.
+        raise ClusterUnavailableError("the program is ending") from None
+    return await answer

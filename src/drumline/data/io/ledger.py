@@ -57,7 +57,7 @@ def _is_right(reading: Reading) -> bool:
             account.digests[ranges] = reading.digest
         elif account.digests.get(ranges) != reading.digest:
             try:
-                account.digests[ranges] = _own_digest(account, listed, ranges)
+                account.digests[ranges] = _own_digest(account, reading)
             except OSError as error:
                 raise InputError(f"{listed.path}: cannot be read: {error.strerror}.") from None
         return account.digests[ranges] == reading.digest
@@ -71,8 +71,9 @@ def _identity(file: File) -> Hashable:
     return where, inode.number, inode.changed_ns, file.size, file.modified_ns
 
 
-def _own_digest(account: _Account, listed: File, ranges: bytes) -> bytes:
+def _own_digest(account: _Account, reading: Reading) -> bytes:
     """A new ctime may come from `chmod` or from an overwrite. What was read before it tells which."""
+    listed, ranges = reading.listed, reading.ranges
     with open_listed(listed) as file:
         for _ in range(TRIES):
             if not is_same_file(listed, now := described(listed.path, os.fstat(file.fileno()))):
@@ -80,10 +81,11 @@ def _own_digest(account: _Account, listed: File, ranges: bytes) -> bytes:
             doubted = {} if is_unchanged(account.file, now) else account.digests
             if any(digest_of(file, each) != digest for each, digest in doubted.items()):
                 break
-            digest = digest_of(file, ranges)
+            is_shared = is_unchanged(now, reading.source)
+            digest = reading.digest if is_shared else digest_of(file, ranges)
             if is_unchanged(now, described(listed.path, os.fstat(file.fileno()))):
                 account.file = now
-                _count(ranges)
+                _count(b"" if is_shared else ranges)
                 return digest
     raise changed(listed, now)
 
