@@ -9,4 +9,6 @@
 **Fix.** Other codes for a column are refused whatever is tracked. `write_parquet` notes a digest of the codes in each footer. A digest cannot show that the codes
 were only extended, so rows from files must have the very same codes, unless the vocabulary is tracked and can be checked itself.
 
+[A later check](warm-start-trusted-one-coding.md) replaced that rule.
+
 **Test.** `tests/training/test_warm_start.py`, with a table that has spare rows and with rows that were written first.

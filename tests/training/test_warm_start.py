@@ -194,7 +194,7 @@ def test_other_codes_in_materialized_rows_are_noticed(connected):
 
     night("OOR", name="stored cities")
     night("OOOR", init_from="stored cities")
-    with pytest.raises(dl.ResumeError, match="do not keep the codes that 'city' had"):
+    with pytest.raises(dl.ResumeError, match="keep the codes that 'city' had"):
         night("RRO", init_from="stored cities")
 
 

@@ -1,73 +1,189 @@
 """The codes that vocabularies gave a run's rows, which a warm start compares, tracked or not."""
 
+from collections.abc import Iterator, Sequence
+from graphlib import TopologicalSorter
+from typing import Any, NamedTuple
+
 import msgspec
 import polars as pl
 
 from drumline.data.io.files import FileSource
 from drumline.data.io.parquet import footer_entries
 from drumline.data.logical.lowered import Materialized
-from drumline.data.logical.plan import Plan, Scan, walk
+from drumline.data.logical.optimizer import Wanted, needs_of
+from drumline.data.logical.plan import Concat, Plan, Scan
 from drumline.data.logical.recode import Recode
 from drumline.storage.artifact_client import digest_of
 
 Code = tuple[int, str]  # The last code, and a digest of the values up to it.
 Codes = dict[str, Code]  # By column.
+Line = tuple[Code, ...]  # Of a vocabulary, and then of those that it is known to extend.
 
 NOTE = "drumline.codes.1"
+AGAIN = "'"  # Is added to a column's name for other columns that were coded under that name, as in a join.
+
+_extended: dict[Code, Code] = {}  # What this process has fitted with `extends`.
+
+
+class _Note(msgspec.Struct, frozen=True):
+    """What a footer says of one column."""
+
+    lines: frozenset[Line]
+    is_alone: bool  # No other column of the file is made from these codes.
+
+
+class _Origin(NamedTuple):
+    node: Plan
+    lines: frozenset[Line]
+
+
+_Origins = dict[str, frozenset[_Origin]]  # By column.
 
 
 def codes_of(plan: Plan | None) -> Codes:
     """Blocks, since it reads the footers of a few Parquet files."""
-    found = {column: (table, table["code"].max()) for column, table in _tables(plan).items()}
-    return _noted(plan) | {
-        column: (last, _digest(table, last)) for column, (table, last) in found.items() if type(last) is int
-    }
+    found = _Search(plan).origins() if plan else {}
+    return {key: max(line[0] for line in _lines(origins)) for key, origins in found.items()}
 
 
 def footer_notes(plan: Plan) -> dict[str, str]:
     """For the files that the plan's rows are written to, since their integers do not say what they mean."""
-    return {NOTE: msgspec.json.encode(found).decode()} if (found := codes_of(plan)) else {}
+    search, notes = _Search(plan), {}
+    for key, origins in search.origins().items():
+        others = None if plan.schema is None else frozenset(plan.schema) - {column_of(key)}
+        is_alone = column_of(key) not in map(column_of, search.origins(others))
+        notes[key] = _Note(_lines(origins), is_alone)
+    return {NOTE: msgspec.json.encode(notes, order="deterministic").decode()} if notes else {}
 
 
-def recoded(plan: Plan | None, now: Codes, earlier: Codes) -> dict[str, bool]:
-    """The columns whose codes may not be the earlier ones, and whether that is certain.
-
-    A file's note cannot show that its codes only extend the earlier ones.
-    """
-    tables, found = _tables(plan), {}
-    for column in earlier.keys() & now.keys():
-        last, digest = earlier[column]
-        if (_digest(tables[column], last) if column in tables else now[column][1]) != digest:
-            found[column] = column in tables
+def doubtful(plan: Plan | None, earlier: Codes) -> dict[str, list[Code]]:
+    """By column: the earlier code, and those of the rows that are not known to keep it. Blocks."""
+    found = {}
+    for key, origins in _Search(plan).origins().items() if plan and earlier else ():
+        if (then := earlier.get(key)) is None:
+            continue
+        lines = _lines(origins)
+        kept = {code for line in lines if then in line for code in line}
+        doubts = {line[0] for line in lines} - kept
+        for table in (each.node.table for each in origins if isinstance(each.node, Recode)):
+            if doubts and _has(table, then):
+                doubts = {code for code in doubts if not _has(table, code)}
+        if doubts:
+            found[key] = [then, *sorted(doubts)]
     return found
 
 
-def _nodes(plan: Plan | None) -> list[Plan]:
-    """The last ones first, and also those that stored rows were made by."""
-    found: list[Plan] = []
-    plans = [plan] if plan else []
-    for each in plans:
-        found += reversed(nodes := list(walk(each)))
-        stored = (node.result.query.pinned.plan for node in nodes if isinstance(node, Materialized))
-        plans += [source for source in dict.fromkeys(stored) if source not in plans]
+def column_of(key: str) -> str:
+    return key.rstrip(AGAIN)
+
+
+def begins_with(values: Sequence[Any], codes: Sequence[Code]) -> bool:
+    """Whether a vocabulary's values for a column keep all of these."""
+    table = _table_of(values)
+    return all(_has(table, code) for code in codes)
+
+
+def note_extension(values: Sequence[Any], kept: int) -> None:
+    """A digest cannot show that the first values are an earlier vocabulary's, so a footer must say so."""
+    if 0 < kept < len(values):
+        table = _table_of(values)
+        _extended[_code(table, len(values))] = _code(table, kept)
+
+
+class _Search:
+    """Follows codes through a plan, and through those that made its stored rows."""
+
+    def __init__(self, plan: Plan) -> None:
+        graph, pending = dict[Plan, Sequence[Plan]](), [plan]
+        while pending:
+            if (node := pending.pop()) not in graph:
+                graph[node] = (
+                    [node.result.query.pinned.plan] if isinstance(node, Materialized) else node.inputs
+                )
+                pending += graph[node]
+        self._plan, self._inputs = plan, graph
+        self._order = list(TopologicalSorter(graph).static_order())
+        self._notes = {node: _notes_of(node) for node in graph}
+
+    def origins(self, wanted: Wanted = None) -> _Origins:
+        """Of the codes on which the wanted columns may depend."""
+        if not any(self._notes.values()):
+            return {}
+        wants, found = self._wants(wanted), dict[Plan, _Origins]()
+        for node in self._order:
+            parts, used = [found[child] for child in self._inputs[node]], wants[node]
+            own = {
+                key: frozenset([_Origin(node, note.lines)])
+                for key, note in self._notes[node].items()
+                if used is None or column_of(key) in used or not note.is_alone
+            }
+            found[node] = _stacked(parts) if isinstance(node, Concat) else _side_by_side([*parts, own])
+        return found[self._plan]
+
+    def _wants(self, wanted: Wanted) -> dict[Plan, Wanted]:
+        wants = {self._plan: wanted}
+        for node in reversed(self._order):
+            needs = [wants[node]] if isinstance(node, Materialized) else needs_of(node, wants[node])
+            for child, need in zip(self._inputs[node], needs, strict=True):
+                known = wants.get(child, frozenset())
+                wants[child] = None if known is None or need is None else known | need
+        return wants
+
+
+def _stacked(parts: Sequence[_Origins]) -> _Origins:
+    found: _Origins = {}
+    for key, origins in (item for part in parts for item in part.items()):
+        found[key] = found.get(key, frozenset()) | origins
     return found
 
 
-def _tables(plan: Plan | None) -> dict[str, pl.DataFrame]:
-    return {node.column: node.table for node in reversed(_nodes(plan)) if isinstance(node, Recode)}
-
-
-def _noted(plan: Plan | None) -> Codes:
-    """Of files with several notes, the longest counts, as after nights that each extended the last."""
-    sources = (node.source for node in _nodes(plan) if isinstance(node, Scan))
-    found: Codes = {}
-    for source in (each for each in sources if isinstance(each, FileSource) and each.is_columnar):
-        for _, note in footer_entries(source.storage, source.sampled_files, NOTE):
-            for column, code in msgspec.json.decode(note, type=Codes).items():
-                found[column] = max(code, found.get(column, code))
+def _side_by_side(parts: Sequence[_Origins]) -> _Origins:
+    """The last keeps the column's plain name, as in the checkpoints of 0.5.0."""
+    found: _Origins = {}
+    for key, origins in (item for part in reversed(parts) for item in part.items()):
+        while found.setdefault(key, origins) != origins:
+            key += AGAIN
     return found
 
 
-def _digest(table: pl.DataFrame, last: int) -> str:
+def _notes_of(node: Plan) -> dict[str, _Note]:
+    """For the codes that begin in this node."""
+    if isinstance(node, Recode) and type(last := node.table["code"].max()) is int:
+        return {node.column: _Note(frozenset([tuple(_line_from(_code(node.table, last)))]), True)}
+    found: dict[str, _Note] = {}
+    if isinstance(node, Scan) and isinstance(source := node.source, FileSource) and source.is_columnar:
+        for _, text in footer_entries(source.storage, source.some_latest_files(), NOTE):
+            for key, note in msgspec.json.decode(text, type=dict[str, _Note]).items():
+                other = found.get(key, note)
+                found[key] = _Note(note.lines | other.lines, note.is_alone and other.is_alone)
+    return found
+
+
+def _line_from(code: Code | None) -> Iterator[Code]:
+    while code:
+        yield code
+        code = _extended.get(code)
+
+
+def _lines(origins: frozenset[_Origin]) -> frozenset[Line]:
+    """A line that another extends becomes a part of that one."""
+    joined: list[set[Code]] = []
+    for line in sorted({line for origin in origins for line in origin.lines}, reverse=True):
+        if not (longer := [each for each in joined if line[0] in each]):
+            joined.append(set(line))
+        for each in longer:
+            each.update(line)
+    return frozenset(tuple(sorted(each, reverse=True)) for each in joined)
+
+
+def _table_of(values: Sequence[Any]) -> pl.DataFrame:
+    return pl.Series("value", list(map(str, values)), pl.String).to_frame().with_row_index("code", 1)
+
+
+def _has(table: pl.DataFrame, code: Code) -> bool:
+    return _code(table, code[0]) == code
+
+
+def _code(table: pl.DataFrame, last: int) -> Code:
     pairs = pl.concat_str("code", "value", separator=" ").str.join("\0")
-    return digest_of(table.filter(pl.col("code") <= last).select(pairs).item().encode())
+    return last, digest_of(table.filter(pl.col("code") <= last).select(pairs).item().encode())

@@ -7,6 +7,7 @@ from typing import Any, ClassVar, Self, TypeVar
 
 import polars as pl
 
+from drumline.data.codes import note_extension
 from drumline.data.dataset import Dataset, check_count, check_dataset
 from drumline.data.logical.recode import Recode, codes
 from drumline.errors import PlanError
@@ -171,6 +172,7 @@ class Vocabulary(_Encoder):
                     "Pass max_size= or min_count=, or hash the column into buckets."
                 )
             fitted[name] = values
+            note_extension(values, len(kept))
         return cls(fitted)
 
     @property

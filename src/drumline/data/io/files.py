@@ -33,6 +33,7 @@ from drumline.errors import InputError, PlanError
 
 SAMPLING_THREADS = 5
 SEARCHED_FOOTERS = 1000  # For the type of a column that is null in all sampled files.
+NOTED_FOOTERS = 10  # Are read for what Drumline noted about the rows.
 
 
 @dataclass(frozen=True)
@@ -295,6 +296,13 @@ class FileSource:
 
     def pin(self) -> bytes:
         return self._listing.pin()
+
+    def some_latest_files(self) -> list[File]:
+        """From all over the last query's files, which may have replaced the sampled ones, and the newest."""
+        if not (files := self._listing.latest_files()):
+            return self.sampled_files
+        newest = max(files, key=lambda file: file.modified_ns)
+        return list(dict.fromkeys([*islice(_spread(files, NOTED_FOOTERS), NOTED_FOOTERS), newest]))
 
     def splits(self, pinned: bytes, target_bytes: int) -> list[Split]:
         return cut(self._listing.pinned_files(pinned), target_bytes)

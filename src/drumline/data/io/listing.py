@@ -156,6 +156,10 @@ class Listing:
         self._latest = pinned, msgspec.msgpack.encode([file.version for file in files])
         return pinned
 
+    def latest_files(self) -> list[File] | None:
+        """Those of this process's last pin."""
+        return decode_pins(self._latest[0]) if self._latest else None
+
     def pinned_files(self, pinned: bytes) -> list[File]:
         """With the versions that this process last listed, also for pins that an earlier one saved."""
         files = decode_pins(pinned)

@@ -272,6 +272,11 @@ def _union(*parts: Iterable[str] | None) -> Wanted:
     return None if any(part is None for part in parts) else frozenset(n for part in parts for n in part or ())
 
 
+def needs_of(node: Plan, wanted: Wanted) -> list[Wanted]:
+    """For a node that is not lowered: the columns of each input on which the wanted ones may depend."""
+    return _narrow(_as_select(node) if isinstance(node, nodes.Reshape) else node, wanted)[1]
+
+
 def _prune(plan: Plan, wanted: Wanted) -> Plan:
     order = list(walk(plan))
     wants: dict[Plan, Wanted] = {plan: _never_empty(plan, wanted)}

@@ -13,6 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from drumline.data.api import Scaler, Vocabulary
+from drumline.data.codes import begins_with, column_of
 from drumline.errors import ResumeError
 from drumline.training.checkpoints.packing import unpack
 from drumline.training.member.carried.arrays import Path, arrays_in
@@ -101,14 +102,17 @@ def check_arrays(name: str, saved: Any, then: Digests, now: Digests, run: str) -
 
 def _check_codes(tracked: Iterable[Any], initial: InitialState) -> None:
     """Any state that was trained on a column's codes may stand for its values, whatever its shape."""
-    checked = {column for obj in tracked for now, _ in _vocabularies(obj, obj, {}) for column in now.values}
-    for column, is_certain in initial.recoded.items():
-        if is_certain or column not in checked:
+    vocabularies = (
+        [now for obj in tracked for now, _ in _vocabularies(obj, obj, {})] if initial.recoded else []
+    )
+    for key, doubts in initial.recoded.items():
+        column = column_of(key)
+        if not any(begins_with(each.values.get(column, ()), doubts) for each in vocabularies):
             raise ResumeError(
-                f"the rows {'do' if is_certain else 'may'} not keep the codes that {column!r} had in run "
-                f"{initial.run}, so that run's weights would stand for other values. Track the Vocabulary, "
+                f"the rows are not known to keep the codes that {column!r} had in run {initial.run}, so that "
+                "run's weights could stand for other values. Track the Vocabulary that codes all the rows, "
                 "and fit the next one with extends=. Until then, leave out init_from. If nothing that is "
-                "tracked depends on those codes, rename the column"
+                "tracked depends on those codes, leave the column out, or rename it before it is coded"
             )
 
 

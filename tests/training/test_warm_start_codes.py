@@ -1,0 +1,119 @@
+"""A warm start is refused unless all the coded rows that it reads are known to keep the earlier codes."""
+
+import uuid
+
+import numpy as np
+import polars as pl
+import pytest
+
+import drumline as dl
+
+pytestmark = pytest.mark.usefixtures("connected")
+c = pl.col
+
+FIRST, REFITTED = dl.Vocabulary({"city": ["Oslo", "Rome"]}), dl.Vocabulary({"city": ["Rome", "Oslo"]})
+
+
+def rows(*cities):
+    return dl.from_polars(pl.DataFrame({"city": cities or ["Oslo", "Rome"], "km": 1.0}))
+
+
+def extended(vocabulary, city):
+    return dl.Vocabulary.fit(rows(city), "city", extends=vocabulary)
+
+
+def train(data, vocabulary=None, init_from=None):
+    state = {"vocabulary": vocabulary} if vocabulary else {}
+    name = uuid.uuid4().hex
+    dl.train(
+        lambda gang: gang.track(table=np.zeros(9), **state), data, workers=1, name=name, init_from=init_from
+    )
+    return name
+
+
+def refused():
+    return pytest.raises(dl.ResumeError, match="codes that 'city' had")
+
+
+@pytest.fixture
+def written(tmp_path):
+    def write(data, folder=None, **options):
+        data.write_parquet(path := tmp_path / (folder or uuid.uuid4().hex), **options)
+        return dl.read_parquet(path)
+
+    return write
+
+
+def test_a_tracked_vocabulary_does_not_vouch_for_files_that_another_coded(written):
+    run, tonight = train(written(FIRST.transform(rows())), FIRST), extended(FIRST, "Pisa")
+    with refused():
+        train(written(REFITTED.transform(rows())), tonight, run)
+
+
+@pytest.mark.parametrize(("first", "second"), [(FIRST, REFITTED), (REFITTED, FIRST)])
+def test_a_table_may_not_gain_a_night_with_other_codes(written, tmp_path, first, second):
+    written(first.transform(rows()), "day=1")
+    run = train(dl.read_parquet(tmp_path))
+    written(second.transform(rows()), "day=2")
+    with refused():
+        train(dl.read_parquet(tmp_path), init_from=run)
+
+
+def test_a_table_may_gain_nights_whose_codes_extend_the_last(written, tmp_path):
+    vocabulary, run = FIRST, None
+    for day, city in enumerate(["Pisa", "Bern", "Bern", "Graz"]):
+        vocabulary = extended(vocabulary, city)
+        written(vocabulary.transform(rows(city)), f"day={day}")
+        run = train(dl.read_parquet(tmp_path), vocabulary, run)
+
+
+def test_written_rows_show_that_an_untracked_vocabulary_was_extended(written):
+    run = train(written(FIRST.transform(rows())))
+    train(written(written(extended(FIRST, "Pisa").transform(rows()))), init_from=run)
+
+
+@pytest.mark.parametrize("from_files", [False, True])
+@pytest.mark.parametrize("order", [1, -1])
+def test_every_part_of_a_concat_must_keep_the_codes(written, from_files, order):
+    run, other = train(FIRST.transform(rows())), REFITTED.transform(rows())
+    parts = [written(other) if from_files else other, FIRST.transform(rows())]
+    with refused():
+        train(dl.concat(parts[::order]), init_from=run)
+
+
+def test_a_reader_shows_the_codes_of_the_files_that_it_has_now(written):
+    run = train(table := written(FIRST.transform(rows()), "table"))
+    written(REFITTED.transform(rows()), "table", overwrite=True)
+    with refused():
+        train(table, init_from=run)
+
+
+def test_both_sides_of_a_join_keep_their_own_codes():
+    def joined(left, right):
+        return left.transform(rows()).join(right.transform(rows()), on="km")
+
+    run = train(joined(FIRST, REFITTED))
+    train(joined(FIRST, REFITTED), init_from=run)
+    with refused():
+        train(joined(REFITTED, REFITTED), init_from=run)
+
+
+@pytest.mark.parametrize("stored", ["not", "in files", "in the cluster"])
+def test_only_codes_that_reach_the_run_count(written, stored):
+    def night(vocabulary, km):
+        coded = vocabulary.transform(rows()).with_columns(km=km)
+        return (
+            written(coded) if stored == "in files" else coded if stored == "not" else coded.materialize()
+        ).drop("city")
+
+    train(night(REFITTED, c("km")), init_from=train(night(FIRST, c("km"))))
+    run = train(night(FIRST, c("km") + c("city")))
+    with refused():
+        train(night(REFITTED, c("km") + c("city")), init_from=run)
+
+
+@pytest.mark.xfail(strict=True, reason="the plan does not show what a function does")
+def test_an_untracked_vocabulary_in_a_function_must_keep_its_codes():
+    run = train(rows().map_batches(FIRST.transform))
+    with refused():
+        train(rows().map_batches(REFITTED.transform), init_from=run)
