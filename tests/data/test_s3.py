@@ -253,3 +253,11 @@ def test_the_endpoint_variable_for_s3_alone_goes_before_the_general_one(s3, monk
     monkeypatch.setenv("AWS_ENDPOINT_URL", "http://127.0.0.1:1")
     monkeypatch.setenv("AWS_ENDPOINT_URL_S3", options.pop("aws_endpoint_url"))
     assert dl.read_csv("s3://logs/rows.csv", storage_options=options).columns == ROWS.columns
+
+
+def test_a_large_table_is_replaced_by_executors_and_deleted_in_batches(s3, connected):
+    folder, options = "s3://logs/large", {"storage_options": s3.options()}
+    for rows in 600, 300:
+        dl.range(rows, 300).write_parquet(folder, overwrite=True, **options)
+    assert written_ids(s3, "logs/large") == list(range(300))
+    assert not S3Client(s3.options()).delete_many(["logs/large/missing"])

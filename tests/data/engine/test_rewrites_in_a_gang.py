@@ -163,3 +163,28 @@ def test_a_restarted_programs_gang_appends_once(shared_cluster, tmp_path):
     steps = "add(rows(at)); at == 1 and is_first('died') and wait('never')"
     submit(shared_cluster, head + PROGRAM.format(set_up="pass", each_epoch=steps, workers=1))
     assert column(tmp_path / "table", "value") == ALL
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a write is known only within its job")
+def test_a_run_that_is_resumed_in_a_new_job_appends_once(shared_cluster, tmp_path):
+    loop = """
+def fit(gang):
+    for epoch in gang.epochs(1):
+        for batch in epoch.batches(1):
+            add(rows(gang.step))
+            while gang.step == 3 and not has_died():
+                time.sleep(0.02)
+                assert not is_saved() or not is_first("died")
+
+def is_saved():
+    try:
+        return dl.load_checkpoint("night", running=True).step == 2
+    except dl.ResumeError:
+        return False
+
+dl.train(fit, dl.range(4), workers=1, checkpoint_every=2, name="night", resume=has_died())
+"""
+    program = HEAD + PROGRAM[: PROGRAM.index("def fit")].format() + loop
+    for _ in range(2):
+        shared_cluster.run(program, tmp_path, check=False)
+    assert column(tmp_path / "table", "value") == ALL

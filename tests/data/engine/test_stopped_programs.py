@@ -186,3 +186,14 @@ for day in (1, 2):
     job = run(shared_cluster, tmp_path, program, way, "1b 2a 2b")
     assert not job.returncode, job.output
     assert sorted(pl.read_parquet(tmp_path / "out")["v"]) == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rows may have been read from the folder")
+def test_a_retry_publishes_other_rows_from_memory_after_reading_their_folder(shared_cluster, tmp_path):
+    begin(tmp_path)
+    program = """
+print(pl.read_parquet(HERE / "out"))
+write(dl.from_polars(pl.DataFrame({"v": [time.process_time()]})), "out")
+point("1a")
+"""
+    assert not run(shared_cluster, tmp_path, program, "retry", "1a").returncode
