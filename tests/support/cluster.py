@@ -27,6 +27,7 @@ class Cluster:
         self.env = clean_environment(DRUMLINE_DIR=self.dir)
         self._programs, self._lifelines = [], contextlib.ExitStack()
         self._serials = itertools.count()
+        self._killed = set()  # The pid files' texts, which tell one start of a machine from the next.
 
     # The command line.
 
@@ -95,9 +96,12 @@ class Cluster:
 
     def kill(self, *ids):
         """Raises `ProcessLookupError` for a machine that has ended by itself."""
-        self.pause(*ids)  # So that none of them sees another die.
-        for id in ids:
+        starts = {id: (self.dir / "run" / f"{id}.pid").read_text() for id in ids}
+        living = [id for id in ids if starts[id] not in self._killed]
+        self.pause(*living)  # So that none of them sees another die.
+        for id in living:
             kill_group(self.pid(id))
+            self._killed.add(starts[id])
 
     def pause(self, *ids):
         for id in ids:
