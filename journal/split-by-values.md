@@ -52,4 +52,7 @@ It took the rows of seed 0 each time, so a loop of bootstrap samples was one sam
 | Always require a seed | Stops every `sample(5)`, though one fixed draw is as good as a fresh one |
 | **Require it where the difference from Polars shows:** for a second sample of one dataset, and in workers | No rows change |
 
-**Not covered.** A loop that makes its reader anew each time is not noticed, and every program takes the same rows of the same input, as the manual says.
+A dataset is known by its plan and its input, so a loop that makes its reader anew is noticed too. At first it was known by its reader object, and an independent check (a model)
+saw such a loop take one sample ten times. The price is that a notebook's cell needs `seed=` when it runs again.
+
+**Not covered.** Every program takes the same rows of the same input, as the manual says.

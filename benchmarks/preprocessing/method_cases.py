@@ -20,7 +20,8 @@ def method_cases(pl, dl, folder: Path) -> dict:
         return run
 
     def sample(data, is_ours):
-        return data.sample(fraction=0.01).collect() if is_ours else data.collect().sample(fraction=0.01)
+        size = {"fraction": 0.01, "seed": 0}
+        return data.sample(**size).collect() if is_ours else data.collect().sample(**size)
 
     def split(data, is_ours):
         if is_ours:

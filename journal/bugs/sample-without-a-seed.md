@@ -6,6 +6,6 @@
 
 **Cause.** No seed means 0, so that a restarted job gets its rows again.
 
-**Fix.** A second such call on one dataset, and any in a worker, asks for `seed=`. See [the options](../split-by-values.md#sample-without-a-seed).
+**Fix.** A second such call on one dataset, also one that was built anew, and any in a worker, asks for `seed=`. See [the options](../split-by-values.md#sample-without-a-seed).
 
 **Test.** `tests/data/test_split.py`: `test_a_sample_without_a_seed_does_not_pass_for_a_fresh_draw`.

@@ -262,6 +262,8 @@ TIME, SPAN = ticks(big, pl.Datetime("ns")), ticks(sold * 1000)
         pl.concat_list(TIME.dt.date(), TIME.dt.date()).list.diff(),
         TIME.dt.offset_by("1mo") + pl.duration(hours=sold, minutes=unsold / 7),
         pl.when(sold < 0).then(pl.duration(seconds=big)),
+        pl.duration(seconds=sold / 0),
+        pl.duration(seconds=sold / 0 * 0),
         pl.format("1{}-01-01 10:00:00.123456789", sold + 280).str.to_datetime(
             "%F %T%.9f", time_unit="ns", time_zone="Europe/Oslo"
         ),

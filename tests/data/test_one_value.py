@@ -516,6 +516,13 @@ def test_a_function_whose_later_frames_alone_vary_has_one_value():
     assert firsts(rows.join(source, on="id")).join(firsts(rows), on="u", how="semi").count() == 3000
 
 
+@pytest.mark.xfail(strict=True, reason="each step that is planned alone has a copy of the expression")
+def test_a_function_in_an_expression_has_one_value():
+    drawn = c("id").map_elements(lambda _: int(np.random.default_rng().integers(2**62)), pl.Int64)
+    rows = dl.range(100).with_columns(u=drawn)
+    assert rows.join(firsts(rows), on="u", how="semi").count() == 100
+
+
 def test_a_function_that_leaves_objects_has_one_value_or_is_refused():
     def parse(frame):
         return with_ids(frame).with_columns(shape=pl.Series([object()] * frame.height, dtype=pl.Object))

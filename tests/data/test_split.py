@@ -163,3 +163,23 @@ def test_a_sample_without_a_seed_does_not_pass_for_a_fresh_draw():
     with pytest.raises(dl.TaskError, match="pass seed="):
         dl.get(dl.remote(lambda: dl.range(1000).sample(10).collect()).remote())
     assert rows.sample(10).count() == first.sample(5).count() * 2
+
+
+@pytest.mark.parametrize("kind", ["files", "frame", "range"])
+def test_a_sample_without_a_seed_is_noticed_in_a_loop_that_makes_its_reader_anew(kind, tmp_path):
+    def rows(size):
+        frame, path = pl.select(id=pl.int_range(size)), tmp_path / f"{size}.parquet"
+        if not path.exists():
+            frame.write_parquet(path)
+        return {"files": dl.read_parquet(path), "frame": dl.from_polars(frame), "range": dl.range(size)}[kind]
+
+    assert rows(777).sample(10).count() == rows(778).sample(10).count() == 10
+    with pytest.raises(dl.PlanError, match="pass seed="):
+        rows(777).sample(10)
+
+
+def test_a_part_is_not_split_again_by_the_same_name_and_computed_key():
+    rest = dl.range(1000).split([0.8, 0.2], by=c("id") // 10, name="a")[0]
+    assert rest.split([0.8, 0.2], by=c("id") % 10 + 5000, name="a")[0].count()
+    with pytest.raises(dl.PlanError, match="pass another name"):
+        rest.split([0.8, 0.2], by=c("id") // 10, name="a")

@@ -23,7 +23,7 @@ def rows():
     distinct, both = base.unique("id"), c("x", "y")
     keyed = base.repartition(by="key")
     parts = [
-        distinct.unique("key").join(distinct.sample(10), on="id", how="anti"),
+        distinct.unique("key").join(distinct.sample(10, seed=0), on="id", how="anti"),
         *(base.random_split([0.1, 0.9], seed=seed)[0] for seed in (1, 2)),
         base.map_batches(lambda frame: frame).filter(c("x") - c("y") > 9).random_split([0.1, 0.9])[0],
         base.random_split([0.1, 0.9], by=c("key").cast(pl.Float64))[0],

@@ -23,7 +23,7 @@ def rows():
         base.map_batches(lambda frame: frame).group_by("key").agg(c("id").sum()),
         base.with_columns(c("id").cum_sum() + c("narrow").rank("min") + pl.len().over("key")),
         base.random_split([0.8, 0.2], by="key")[0].random_split([0.5, 0.5], by="key")[1],
-        base.random_split([0.8, 0.2])[0].random_split([0.5, 0.5])[1].sample(1000).sample(100),
+        base.random_split([0.8, 0.2])[0].random_split([0.5, 0.5])[1].sample(1000, seed=0).sample(100, seed=0),
     ]
     return dl.concat(part.select("id") for part in parts)
 

@@ -352,11 +352,11 @@ class Dataset:
             raise PlanError(f'split: name must be a text, such as "held out", not {name!r}.')
         if by is None or isinstance(by, set | frozenset):
             raise PlanError("split: by must be a column, or a list of columns, since their order counts.")
-        keys = resolve_keys("split", self.plan, by)
+        keys = resolve_keys("split", self.plan, expressions := parse_expressions(by))
         columns = tuple(dict.fromkeys(keys.columns))
-        parts = [subsets.Split((keys.plan,), columns, low, high, name) for low, high in bounds]
-        if not keys.computed:
-            parts[0].refuse_if_repeated()
+        stated = tuple(map(str, expressions)) if keys.computed else columns
+        parts = [subsets.Split((keys.plan,), columns, low, high, name, stated) for low, high in bounds]
+        parts[0].refuse_if_repeated()
         return [Dataset(without_computed(part, keys)) for part in parts]
 
     def random_split(

@@ -52,6 +52,7 @@ class Split(ByRow):
     low: float
     high: float
     name: str
+    stated_keys: tuple[str, ...]  # As the program wrote them, since a computed key's name says nothing.
 
     def check(self, schema: pl.Schema | None) -> None:
         if schema is not None:
@@ -70,7 +71,7 @@ class Split(ByRow):
         """The same name is the same split, so all keys of one of its parts would stay together."""
         node = self.inputs[0]
         while len(node.inputs) == 1:
-            if isinstance(node, Split) and (node.name, node.by) == (self.name, self.by):
+            if isinstance(node, Split) and (node.name, node.stated_keys) == (self.name, self.stated_keys):
                 raise PlanError(
                     f"split: these rows are one part of the split {self.name!r} already. To split them "
                     "again, pass another name."

@@ -1,22 +1,28 @@
 """Keeps a `sample` without a seed from passing for a fresh draw, which it is in Polars."""
 
-from weakref import WeakKeyDictionary
-
+from drumline.data.io.files import FileSource
+from drumline.data.io.source import Source
 from drumline.data.logical.fingerprint import fingerprint
-from drumline.data.logical.plan import Plan, walk
+from drumline.data.logical.plan import Plan, sources_of
 from drumline.errors import PlanError
 from drumline.runtime.context import in_worker
 
-_sampled: "WeakKeyDictionary[Plan, set[str]]" = WeakKeyDictionary()  # Fingerprints, by the first source.
+_sampled: set[str] = set()  # Fingerprints.
 
 
 def refuse_unless_first(plan: Plan) -> None:
     """One fixed draw is as good as a fresh one. Calls in workers cannot be counted, so none is the first."""
-    seen, own = _sampled.setdefault(next(walk(plan)), set()), fingerprint(plan, ())
-    if in_worker() or own in seen:
+    if in_worker() or (own := fingerprint(plan, list(map(_identity, sources_of(plan))))) in _sampled:
         raise PlanError(
             "sample: without a seed, every call takes the same rows, so that a restarted job does too. "
             "In a task or a gang, and to sample a dataset again, pass seed=: another for other rows, or 0 "
             "for the same."
         )
-    seen.add(own)
+    _sampled.add(own)
+
+
+def _identity(source: Source) -> bytes:
+    """Equal for a reader that is made anew on the same input. It lists no files."""
+    if isinstance(source, FileSource):
+        return repr((source.label, [file[:3] for file in source.sampled_files])).encode()
+    return source.pin()

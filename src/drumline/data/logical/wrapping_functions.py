@@ -21,7 +21,8 @@ def where_it_wraps(call: Tree, dtype: pl.DataType) -> pl.Expr | None:
     match call["function"]:
         case {"TemporalExpr": {"Duration": _}} if unit:
             parts = (each.cast(pl.Float64) * float(size) for each, size in zip(inputs, _PARTS, strict=True))
-            return pl.sum_horizontal(parts).abs() / NANOSECONDS[unit] >= 2.0**63
+            total = pl.sum_horizontal(parts).abs() / NANOSECONDS[unit]
+            return total.is_finite() & (total >= 2.0**63)  # A NaN or an infinity gives a null.
         case {"ListExpr": {"Diff": _}} if dtype == pl.List(pl.Duration("ns")):
             gaps = call | {"input": [to_tree(inputs[0].to_physical().cast(pl.List(pl.Float64)))]}
             return from_deep_tree({"Function": gaps}).list.eval(pl.element().abs()).list.max() >= 2.0**63
