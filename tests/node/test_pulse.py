@@ -24,12 +24,12 @@ def heard_during():
     """Runs `turn` on a loop that sends no heartbeats, and returns when the leader heard from its node."""
 
     async def lead():
-        (routes := Routes()).add(StillAlive, lambda *_: heard.append(time.monotonic()))
+        (routes := Routes()).add(StillAlive, lambda *_: not heard.append(time.monotonic()))
         return serve(Gate(KEY, "127.0.0.1"), routes)
 
     def heard_during(turn):
         async def be_node():
-            (sign := pulse.Pulse(KEY, lambda: None)).follow(server.address, "n0", 1)
+            (sign := pulse.Pulse(KEY, lambda _: None)).follow(server.address, "n0", 1)
             began_at = time.monotonic()
             await turn()
             sign.close()
@@ -81,9 +81,8 @@ def test_the_leader_counts_it_only_for_the_incarnation_that_is_alive():
     bench.nodes["n1"].is_silent = bench.nodes["n2"].is_silent = True
     for _ in range(10):
         bench.wait(0.5)
-        bench.send(StillAlive("n1", 1))
-        bench.send(StillAlive("n2", 7))
+        assert [bench.send(StillAlive(*each)).result() for each in (("n1", 1), ("n2", 7))] == [True, False]
     assert dead(bench) == ["n2"]
     bench.wait(SILENCE_S + 0.2)
-    bench.send(StillAlive("n1", 1))
+    assert bench.send(StillAlive("n1", 1)).result() is False
     assert dead(bench) == ["n1", "n2"]

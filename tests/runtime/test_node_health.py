@@ -1,5 +1,7 @@
 """Who is blamed for a failed read, and how many nodes may be shunned."""
 
+import pytest
+
 from drumline.runtime import node_health
 from drumline.runtime.node_health import NodeHealth, Trouble
 
@@ -64,6 +66,26 @@ def test_the_last_node_is_never_shunned_and_a_repeat_lasts_longer():
 
 def test_nobody_is_waited_for_while_machines_are_being_taken_away():
     health = NodeHealth()
-    assert health.expects_returns(0)
+    assert health.expects_return("n0", 0)
     health.note_stayed_away(4)
-    assert not health.expects_returns(14) and health.expects_returns(70)
+    assert not health.expects_return("n0", 14) and health.expects_return("n0", 70)
+
+
+def test_a_node_that_keeps_going_away_is_waited_for_again_after_a_steady_minute():
+    health, is_awaited = NodeHealth(), []
+    for now in 0, 5, 10, 50, 120:
+        health.note_absence("n0", now)
+        is_awaited.append(health.expects_return("n0", now))
+        assert health.expects_return("n1", now)
+    assert is_awaited == [True, True, False, False, True]
+
+
+@pytest.mark.parametrize("has_progress, count", [(False, 25), (True, 11)])
+def test_the_cap_is_lifted_only_when_it_has_stopped_all_work_for_a_minute(has_progress, count):
+    health = NodeHealth()
+    for now in range(61):
+        if has_progress and now == 30:
+            health.note_progress()
+        for node in NODES[:25]:
+            health.shun(Trouble(node, "", True), NODES, now)
+    assert len(health.avoided) == count

@@ -133,8 +133,7 @@ class Controller:
         if isinstance(request, messages.Heartbeat) and (member := self._membership.by_peer.get(call.peer)):
             return Reply(call, self._membership.hear(member, request))
         if isinstance(request, StillAlive):
-            self._membership.hear_pulse(request)
-            return Reply(call, None)
+            return Reply(call, self._membership.hear_pulse(request))
         if isinstance(request, messages.FindLeader) and self._is_announced:
             return Reply(call, self._leader())
         return None

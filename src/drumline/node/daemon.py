@@ -200,9 +200,9 @@ class NodeDaemon:
         if self._attempts.forget_unannounced(time.monotonic()):
             self._drop_ended_jobs()
 
-    def on_pulse(self) -> None:
+    def on_pulse(self, alive_at: float) -> None:
         """On another thread. A node that counts as alive must keep its workers too."""
-        self._wards.renew()
+        self._wards.renew(alive_at)
 
     async def _report_driver_end(self, end: DriverEnded) -> None:
         # Whatever stops the node signals its programs too. One that then exits with 0 has not finished.

@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Callable
 
+from drumline import linux
 from drumline.errors import Error
 from drumline.protocol.health_messages import StillAlive
 from drumline.protocol.leader_link import PING_INTERVAL_S, PING_TIMEOUT_S
@@ -27,8 +28,8 @@ class Pulse:
     those are found as soon as a dead node is. While heartbeats leave on time, it has no connection.
     """
 
-    def __init__(self, key: bytes, on_pulse: Callable[[], None]) -> None:
-        """Call it on the loop. `on_pulse` is called on the thread."""
+    def __init__(self, key: bytes, on_pulse: Callable[[float], None]) -> None:
+        """Call it on the loop. The thread gives `on_pulse` each `boot_s` at which the node counted as alive."""
         self._key, self._on_pulse, self._loop = key, on_pulse, asyncio.get_running_loop()
         self._loop_clock = time.pthread_getcpuclockid(threading.get_ident())
         self._message: tuple[str, StillAlive] | None = None
@@ -76,15 +77,16 @@ class Pulse:
     def _send(self) -> None:
         assert self._message
         leader, message = self._message
-        self._on_pulse()
         try:
             channel = self._leader.channel(leader, self._key, PING_TIMEOUT_S)
         except (Error, OSError):
             return
+        asked_at = linux.boot_s()
         try:
             channel.sock.settimeout(PING_TIMEOUT_S)
-            channel.notify(message)
+            is_alive = channel.call(message)
         except Error:
-            channel.close()
-        else:
-            self._leader.give(leader, channel.sock)
+            return channel.close()
+        self._leader.give(leader, channel.sock)
+        if is_alive:  # Otherwise its workers are being replaced, and the loop is too late to end them.
+            self._on_pulse(asked_at)

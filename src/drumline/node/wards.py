@@ -53,15 +53,15 @@ class Wards:
         try:
             with contextlib.suppress(ProcessLookupError):
                 linux.kill_when_closed(ours, process.pid)
-            self._renew(self._warden[1], [theirs], process.pid)
+            self._renew(self._warden[1], linux.boot_s(), [theirs], process.pid)
         finally:
             os.close(theirs)  # If it was not sent, this kills the process.
 
-    def renew(self) -> None:
-        """From any thread, for a loop that is too busy to do it."""
+    def renew(self, as_of: float) -> None:
+        """From any thread, for a loop that is too busy to do it. Takes a moment of `boot_s`."""
         with self._closing, contextlib.suppress(OSError):
             if warden := self._warden:
-                self._renew(warden[1])
+                self._renew(warden[1], as_of)
 
     def _release(self, process: Process, lifeline: int) -> None:
         os.close(lifeline)
@@ -75,8 +75,8 @@ class Wards:
             with self._closing:
                 return link.close()
         with contextlib.suppress(OSError):  # It has just ended.
-            self._renew(link)
+            self._renew(link, linux.boot_s())
         self._loop.call_later(WARD_RENEWAL_S, self._keep, warden, link)
 
-    def _renew(self, link: socket.socket, lifelines: Sequence[int] = (), pid: int = 0) -> None:
-        socket.send_fds(link, [f"{linux.boot_s() + self.lease_s} {pid}".encode()], lifelines)
+    def _renew(self, link: socket.socket, as_of: float, lifelines: Sequence[int] = (), pid: int = 0) -> None:
+        socket.send_fds(link, [f"{as_of + self.lease_s} {pid}".encode()], lifelines)

@@ -6,8 +6,11 @@ from drumline.protocol.types import Caller
 from drumline.rpc.frames import Request
 
 
-class StillAlive(Request[None], id=650):
-    """From a node that is too busy to send its heartbeat on time, on a connection of its own."""
+class StillAlive(Request[bool], id=650):
+    """From a node that is too busy to send its heartbeat on time, on a connection of its own.
+
+    The answer is whether the node still counts as alive.
+    """
 
     node: str
     incarnation: int

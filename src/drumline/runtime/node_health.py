@@ -13,9 +13,12 @@ MEMORY_S = 30.0  # Of a failed read that has not failed again.
 CRASHES_TO_PASS_OVER, CRASH_MEMORY_S = 2, 600.0
 # Each shunned node adds to the others' load. Past this many, one more is shunned in each `ONE_MORE_S`.
 SHUNNED_SHARE, FEW_SHUNNED, ONE_MORE_S = 0.1, 2, 10.0
+# A split network may need half of them shunned at once. The cap is lifted once it has stopped all work so long.
+STANDSTILL_S = 60.0
 SHUN_S, LONGEST_SHUN_S = 30.0, 480.0  # It doubles each time, so that sick nodes do not just take turns.
 # How long a lost node's outputs are waited for. Nobody waits for a while after one has stayed away.
-RETURN_S, STAYED_AWAY_MEMORY_S = 4.0, 60.0
+RETURN_S, ABSENCE_MEMORY_S = 4.0, 60.0
+RETURNS_AWAITED = 2  # Within that memory. A node that keeps going away may never stay long enough to be read.
 
 
 class Trouble(NamedTuple):
@@ -49,7 +52,9 @@ class NodeHealth:
         self._crashed_at: dict[str, list[float]] = {}
         self._failed_reads: dict[str, dict[str | None, _Failures]] = {}  # By source, and then by reader.
         self._times_shunned: Counter[str] = Counter()
+        self._left_at: dict[str, list[float]] = {}
         self._shunned_at = self._stayed_away_at = -math.inf
+        self._at_cap: _Failures | None = None  # Since the last progress.
 
     @property
     def avoided(self) -> set[str]:
@@ -89,9 +94,17 @@ class NodeHealth:
     def note_stayed_away(self, now: float) -> None:
         self._stayed_away_at = now
 
-    def expects_returns(self, now: float) -> bool:
+    def note_absence(self, node: str, now: float) -> None:
+        self._left_at[node] = [*self._recent_absences(node, now), now]
+
+    def expects_return(self, node: str, now: float) -> bool:
         """Where machines are being taken away, each wait for one would be lost time."""
-        return now - self._stayed_away_at > STAYED_AWAY_MEMORY_S
+        is_flapping = len(self._recent_absences(node, now)) > RETURNS_AWAITED
+        return now - self._stayed_away_at > ABSENCE_MEMORY_S and not is_flapping
+
+    def note_progress(self) -> None:
+        """A task has finished for the first time."""
+        self._at_cap = None
 
     def blame(self, reader: str | None, source: str, now: float) -> Trouble | None:
         """Note a failed read of a store that this program has just read. Only executors count as readers.
@@ -120,10 +133,8 @@ class NodeHealth:
         node = trouble.node
         if node not in nodes or self.is_unreadable(node):
             return None
-        if node not in self.shunned:
-            is_many = len(self.shunned) >= max(FEW_SHUNNED, int(len(nodes) * SHUNNED_SHARE))
-            if len(self.shunned) + 1 >= len(nodes) or (is_many and now - self._shunned_at < ONE_MORE_S):
-                return None
+        if node not in self.shunned and not self._can_spare_one(len(nodes), now):
+            return None
         self.shunned[node], self._shunned_at = trouble, now
         self._changed()
         if trouble.is_silent:
@@ -141,6 +152,18 @@ class NodeHealth:
             readers.pop(node, None)
         if self.shunned.pop(node, None):
             self._changed()
+
+    def _can_spare_one(self, nodes: int, now: float) -> bool:
+        if len(self.shunned) + 1 >= nodes:
+            return False
+        if len(self.shunned) < max(FEW_SHUNNED, int(nodes * SHUNNED_SHARE)):
+            return True
+        since = self._at_cap.first_at if self._at_cap and now - self._at_cap.last_at < MEMORY_S else now
+        self._at_cap = _Failures(since, now)
+        return now - self._shunned_at >= ONE_MORE_S or now - since >= STANDSTILL_S
+
+    def _recent_absences(self, node: str, now: float) -> list[float]:
+        return [at for at in self._left_at.get(node, ()) if now - at < ABSENCE_MEMORY_S]
 
     def _set(self, among: set[T], item: T, is_in: bool) -> None:
         if is_in != (item in among):

@@ -1,16 +1,21 @@
 """Load is not failure: what is made again when a node is slow, away for a moment, or lost."""
 
+import asyncio
 import contextlib
 import fcntl
 import os
 import signal
 import time
+from unittest.mock import AsyncMock, Mock
 
 from drumline.data.scheduler import scheduler as s
+from drumline.data.scheduler.absences import Absences
 from drumline.data.scheduler.stage import Needs, Span
 from drumline.protocol.store_messages import SILENT_SOURCE_S
+from drumline.runtime.node_health import NodeHealth
 from tests.data.engine.test_recovery import go, scans, start
 from tests.data.engine.test_scheduler import World, output
+from tests.support.machines import SPINS_ON_A_SIGNAL
 from tests.support.waiting import wait_for
 
 
@@ -89,17 +94,6 @@ rows = dl.range(count, 32).map_batches(noise).repartition(32, by="id").map_batch
 assert rows.collect()["id"].sum() == count * (count - 1) // 2
 print("redone", session.progress.stages[0].redone_tasks)
 """
-# For longer than the leader bears silence, and than the node's warden does.
-SPINS_ON_A_SIGNAL = """
-import signal, time
-
-def spin(*_):
-    ends_at = time.monotonic() + 6
-    while time.monotonic() < ends_at:
-        pass
-
-signal.signal(signal.SIGUSR2, spin)
-"""
 WAITING_GANG = "dl.train(lambda gang: (gang.barrier(), wait_for_fault()), workers=2, max_restarts=0)"
 
 
@@ -174,3 +168,23 @@ def test_a_node_that_is_declared_dead_and_returns_has_nothing_made_again(make_cl
     cluster.resume("n3")
     program.wait()
     assert troubles(cluster) == [("node died", "n3")] and scans(cluster) == before
+
+
+def test_a_node_that_keeps_going_away_is_no_longer_waited_for():
+    """It might never stay long enough to be read."""
+
+    async def come_and_go():
+        session = Mock(health=NodeHealth(), spawn=asyncio.create_task)
+        absences = Absences(session, scheduler, AsyncMock(), Mock(), Mock())
+        for _ in range(4):
+            absences.on_death(Mock(id="n3"))
+            await absences.on_return("n3")
+
+    scheduler = Mock()
+    asyncio.run(come_and_go())
+    assert [call.kwargs["is_awaited"] for call in scheduler.node_lost.mock_calls] == [
+        True,
+        True,
+        False,
+        False,
+    ]

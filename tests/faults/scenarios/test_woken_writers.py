@@ -9,7 +9,7 @@ import psutil
 import pytest
 
 from drumline.protocol.control_messages import MIN_WARD_LEASE_S
-from tests.support.machines import EACH_NODE_A_MACHINE
+from tests.support.machines import EACH_NODE_A_MACHINE, SPINS_ON_A_SIGNAL
 from tests.support.processes import WARDEN, is_running, stop_all
 from tests.support.waiting import wait_for
 
@@ -120,6 +120,19 @@ def test_it_has_ended_before_its_successor_runs(cluster, who):
     assert (cluster.work / "seen").read_text() == "zombie"
     cluster.wait_for_node(node, "alive")
     assert not (cluster.work / "saved").exists()
+
+
+@pytest.mark.parametrize("who", ["member", "program"])
+def test_it_has_ended_although_its_node_wakes_too_busy_to_learn_of_its_death(make_cluster, who):
+    cluster = make_cluster(up=False)
+    cluster.env |= {"PYTHONPATH": str(cluster.write(SPINS_ON_A_SIGNAL, "hook/sitecustomize.py").parent)}
+    job, node = start(cluster.up(nodes=4, slots=1), who)
+    cluster.pause(node)
+    os.kill(cluster.pid(node), signal.SIGUSR2)
+    cluster.wait_for_node(node, "dead")
+    cluster.resume(node)
+    job.wait()
+    assert (cluster.work / "seen").read_text() == "zombie"
 
 
 def pipes_of(pid):

@@ -101,9 +101,10 @@ class Absences:
         return self._session.nodes.get(node.id) == node
 
     def _await_return(self, node: NodeInfo) -> None:
-        self._scheduler.node_lost(node.id, is_awaited=self._health.expects_returns(time.monotonic()))
         if node.id not in self._waits:
+            self._health.note_absence(node.id, time.monotonic())
             self._waits[node.id] = self._session.spawn(self._wait_for(node))
+        self._scheduler.node_lost(node.id, is_awaited=self._health.expects_return(node.id, time.monotonic()))
 
     async def _wait_for(self, node: NodeInfo) -> None:
         """A store lives in its process, so there is nothing to wait for once its port is closed."""

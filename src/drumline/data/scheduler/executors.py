@@ -289,6 +289,7 @@ class Engine:
     def _count(self, work: Work, task: int, output: Output) -> None:
         progress = work.progress
         if work.stage.outputs[task] is None:
+            self.session.health.note_progress()
             progress.rows += output.rows
             progress.input_bytes += work.input_bytes[task]
             progress.seconds = time.monotonic() - (work.first_run_at or 0)
