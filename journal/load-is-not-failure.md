@@ -40,7 +40,7 @@ asking would hold every slot for another 3 s after a real loss. The price is one
 
 The thread must not vouch whenever a heartbeat is missing: a node whose link to the leader is broken would then stay alive, and take no orders. So it first times
 one turn of the loop. It reads the loop's CPU clock, so a blocked loop is found after 2 s, as before. One that spins is found after 12 s. The thread renews the
-warden's lease too, or the warden would end the members of a node that counts as alive. A C call that keeps Python's lock for 2 s would still silence it.
+warden's lease too if the leader answers that the node counts as alive, or the warden would end its members. A C call that keeps Python's lock for 2 s would still silence it.
 
 ## Absent nodes
 
@@ -52,6 +52,8 @@ Outputs are waited for during 4 s after a death (`data/scheduler/absences.py`). 
 
 A machine that falls silent for good during preprocessing can therefore cost up to 4 s more than it did. We thought of waiting only as long as remaking would take,
 but the driver does not know that time: a lost output's lineage may reach back to the scan.
+On 48 nodes, the nightly job's rows took 9.3 s with a node silent for good, and 6.1 s with 0.5.0 (one run each). Idle executors could make the outputs again during the wait, but that was not built:
+when the wait matters nearly all are idle, so a node that returns would save nothing, and each false death would again add load.
 
 A task now names the run of a shuffle's tasks that it reads (`Span`). A location table keeps the places of lost outputs, and serves until one in the task's run has moved.
 Otherwise each output that was made again would have every node load a new table. In a shuffle of one pass, each reducer does need every map.
@@ -61,6 +63,7 @@ Otherwise each output that was made again would have every node load a new table
 `runtime/node_health.py` has one record for each shunned node, with its cause and whether its outputs can be read. The trial that never shunned redid nothing,
 but a link that stays cut would then stop the job. So before anyone is blamed, the driver reads the store itself. A reader that is blamed keeps its outputs.
 A hard cap could leave a job stuck behind more sick nodes than the cap, so beyond it one more is shunned every 10 s, and repeats last longer.
+That did not get past [a split network](bugs/split-network-outlasted-the-cap.md), so the cap is lifted after a minute without progress.
 
 ## The causes of the load
 

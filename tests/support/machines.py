@@ -9,6 +9,7 @@ SPINS_ON_A_SIGNAL = """
 import signal, time
 
 def spin(*_):
+    print("spinning", flush=True)
     ends_at = time.monotonic() + 6
     while time.monotonic() < ends_at:
         pass

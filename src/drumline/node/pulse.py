@@ -29,7 +29,7 @@ class Pulse:
     """
 
     def __init__(self, key: bytes, on_pulse: Callable[[float], None]) -> None:
-        """Call it on the loop. The thread gives `on_pulse` each `boot_s` at which the node counted as alive."""
+        """Call it on the loop. The thread gives `on_pulse` each `boot_s` at which the node was alive."""
         self._key, self._on_pulse, self._loop = key, on_pulse, asyncio.get_running_loop()
         self._loop_clock = time.pthread_getcpuclockid(threading.get_ident())
         self._message: tuple[str, StillAlive] | None = None

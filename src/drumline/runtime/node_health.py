@@ -13,7 +13,7 @@ MEMORY_S = 30.0  # Of a failed read that has not failed again.
 CRASHES_TO_PASS_OVER, CRASH_MEMORY_S = 2, 600.0
 # Each shunned node adds to the others' load. Past this many, one more is shunned in each `ONE_MORE_S`.
 SHUNNED_SHARE, FEW_SHUNNED, ONE_MORE_S = 0.1, 2, 10.0
-# A split network may need half of them shunned at once. The cap is lifted once it has stopped all work so long.
+# A split network needs a whole side shunned at once. So the cap is lifted once it has stopped work so long.
 STANDSTILL_S = 60.0
 SHUN_S, LONGEST_SHUN_S = 30.0, 480.0  # It doubles each time, so that sick nodes do not just take turns.
 # How long a lost node's outputs are waited for. Nobody waits for a while after one has stayed away.

@@ -10,7 +10,7 @@ from unittest.mock import AsyncMock, Mock
 
 from drumline.data.scheduler import scheduler as s
 from drumline.data.scheduler.absences import Absences
-from drumline.data.scheduler.stage import Needs, Span
+from drumline.data.scheduler.stage import Needs, Span, Stage
 from drumline.protocol.store_messages import SILENT_SOURCE_S
 from drumline.runtime.node_health import NodeHealth
 from tests.data.engine.test_recovery import go, scans, start
@@ -188,3 +188,22 @@ def test_a_node_that_keeps_going_away_is_no_longer_waited_for():
         False,
         False,
     ]
+
+
+def test_a_loss_costs_the_driver_no_more_for_tasks_that_read_part_of_a_shuffle():
+    """Each waiting task once searched all lost outputs, which at 40 TB stopped the driver for 16 s."""
+
+    def cpu_s(spans_of):
+        scheduler, maps = s.Scheduler(), Stage("maps", "maps", [Needs()] * 40_000)
+        split = Stage("split", "split", [Needs([maps], spans=spans_of(maps, at % 10)) for at in range(4000)])
+        scheduler.open(maps), scheduler.open(split)
+        for task in range(40_000):
+            scheduler.found("lost" if task < 2000 or task % 4000 == 3999 else "kept", maps, task, output())
+        scheduler.node_lost("lost", is_awaited=True)
+        scheduler.demand("query", split, range(4000))
+        began_at = time.thread_time()
+        scheduler.decide(0)
+        return time.thread_time() - began_at
+
+    whole_s = cpu_s(lambda *_: [])
+    assert cpu_s(lambda maps, at: [Span(maps, range(at * 4000, (at + 1) * 4000))]) < 5 * whole_s

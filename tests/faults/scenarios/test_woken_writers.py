@@ -122,11 +122,34 @@ def test_it_has_ended_before_its_successor_runs(cluster, who):
     assert not (cluster.work / "saved").exists()
 
 
+def with_hook(make_cluster, hook):
+    cluster = make_cluster(up=False)
+    cluster.env |= {"PYTHONPATH": str(cluster.write(hook, "hook/sitecustomize.py").parent)}
+    return cluster.up(nodes=4, slots=1)
+
+
 @pytest.mark.parametrize("who", ["member", "program"])
 def test_it_has_ended_although_its_node_wakes_too_busy_to_learn_of_its_death(make_cluster, who):
-    cluster = make_cluster(up=False)
-    cluster.env |= {"PYTHONPATH": str(cluster.write(SPINS_ON_A_SIGNAL, "hook/sitecustomize.py").parent)}
-    job, node = start(cluster.up(nodes=4, slots=1), who)
+    job, node = start(cluster := with_hook(make_cluster, SPINS_ON_A_SIGNAL), who)
+    os.kill(cluster.pid(node), signal.SIGUSR2)
+    wait_for(lambda: "spinning" in cluster.log(node), "the long turn")
+    cluster.pause(node)
+    os.kill(cluster.pid(node), signal.SIGUSR2)  # So that the same turn goes on after the pause.
+    cluster.wait_for_node(node, "dead")
+    cluster.resume(node)
+    job.wait()
+    assert (cluster.work / "seen").read_text() == "zombie"
+
+
+SPINS_AFTER_A_TURN = """
+import asyncio
+signal.signal(signal.SIGUSR2, lambda *_: asyncio.get_running_loop().call_later(0.002, spin))
+"""
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a node that runs renews its own lease")
+def test_it_has_ended_although_its_node_wakes_for_a_moment_and_stalls_again(make_cluster):
+    job, node = start(cluster := with_hook(make_cluster, SPINS_ON_A_SIGNAL + SPINS_AFTER_A_TURN), "member")
     cluster.pause(node)
     os.kill(cluster.pid(node), signal.SIGUSR2)
     cluster.wait_for_node(node, "dead")

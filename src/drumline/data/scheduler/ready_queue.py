@@ -125,7 +125,7 @@ class ReadyQueue:
                 yield blocker
             elif blocker not in self._seen:
                 self._seen.add(blocker)
-                yield from ((blocker.stage, index) for index in sorted(blocker.missing()))
+                yield from ((blocker.stage, index) for index in blocker.missing())
 
     def _add(self, task: TaskId) -> None:
         blockers = blockers_of(task)

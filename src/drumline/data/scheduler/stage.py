@@ -28,11 +28,10 @@ class Span(NamedTuple):
     tasks: range
 
     def missing(self) -> Iterator[int]:
-        """In no order."""
-        missing = self.stage.missing
-        if len(missing) < len(self.tasks):
-            return filter(self.tasks.__contains__, missing)
-        return filter(missing.__contains__, self.tasks)
+        """In order. After a loss every waiting task asks, so the stored outputs are passed over in C."""
+        task = self.tasks.start - 1
+        while (task := self.stage.is_missing.find(True, task + 1, self.tasks.stop)) >= 0:
+            yield task
 
 
 class Needs(NamedTuple):
@@ -60,6 +59,7 @@ class Stage:
         self.recorded = array("q")  # The tasks of the others, in the order in which they were set.
         self.holders: list[str | None] = [None] * len(needs)
         self.missing = set(range(len(needs)))  # The tasks that have no holder.
+        self.is_missing = bytearray([True]) * len(needs)  # The same, by task.
         self.bytes_on: Counter[str] = Counter()  # By holder.
         self._recorded_bytes = 0
         self.copies: list[str] = []  # Nodes that have fetched a broadcast side.
@@ -111,7 +111,7 @@ class Stage:
         if output := self.outputs[task]:
             self.bytes_on[self.holders[task] or NOWHERE] -= output.size
             self.bytes_on[holder or NOWHERE] += output.size
-        self.holders[task] = holder
+        self.holders[task], self.is_missing[task] = holder, holder is None
         self.version = self.moved_at[task] = self.version + 1
         if holder is None:
             self.missing.add(task)
