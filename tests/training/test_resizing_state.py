@@ -203,3 +203,54 @@ def test_containers_that_the_epoch_makes_take_the_new_size():
     stopped(partial(fit, stop=3), "containers", 3)
     values = train(fit, "containers", 2, resume=True).values
     assert values == [({0: 0.5, 1: 0.5}, 4000, list(range(rank, 600, 2))) for rank in range(2)]
+
+
+@pytest.mark.parametrize("workers", [1, 3])
+def test_what_set_up_drew_for_all_ranks_comes_back(workers, request):
+    def fit(gang, name, stop=None):
+        rng = np.random.default_rng()
+        features, salt = gang.broadcast((rng.normal(size=3), int(rng.integers(2**40))))
+        share, token, scratch, used = 1 / gang.size, rng.random(), np.empty(2**16), set()
+        tokens = gang.all_gather(token)
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(20):
+                stop_once_saved(gang, name, stop)
+                scratch[:] = share
+                used.add((*features, salt))
+                assert tokens[gang.rank] == token or gang.size == 1
+        return len(used), scratch[0], len(tokens)
+
+    fit = partial(fit, name=(name := request.node.name))
+    stopped(partial(fit, stop=3), name, 2)
+    result = train(fit, name, workers, resume=True, changed=["workers", "stop", "share", "tokens"])
+    assert result.values == [(1, 1 / workers, workers)] * workers
+
+
+def test_a_large_table_that_set_up_drew_is_refused_until_it_is_named():
+    def fit(gang, stop=None):
+        table = gang.broadcast(np.random.default_rng().normal(size=2**16))
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(20):
+                stop_once_saved(gang, "drawn", stop)
+                gang.all_reduce(table[batch["id"]].sum(keepdims=True))
+
+    stopped(partial(fit, stop=3), "drawn", 2)
+    with pytest.raises(dl.ResumeError, match=r"another fit\.table"):
+        train(fit, "drawn", 3, resume=True)
+    assert len(train(fit, "drawn", 3, resume=True, changed=["workers", "stop", "table"]).values) == 3
+
+
+def test_only_what_is_taken_from_rank_0_is_named(capsys):
+    def fit(gang, stop=None):
+        of_epochs = 0
+        for epoch in gang.epochs(2):
+            is_first, of_steps = gang.rank == 0, 0
+            for _ in epoch.batches(50):
+                stop_once_saved(gang, "named", stop)
+                of_steps += is_first
+            of_epochs += of_steps
+        return is_first, of_epochs
+
+    stopped(partial(fit, stop=7), "named", 2)
+    assert train(fit, "named", 3, resume=True).values == [(True, 9), (False, 7), (False, 7)]
+    assert "goes on with rank 0's fit.of_epochs, fit.of_steps\n" in capsys.readouterr().err

@@ -38,11 +38,16 @@ class Resizer:
         made = self._seeds()
         own = _differing(made, group.broadcast(made))
         if other := self._resumption.other:
+            fresh = marks_of(self._leaves())
             restore(other if is_last or not other.epoch_start else other.epoch_start.state)
             others = marks_of(self._leaves())
         restore(state)
         if other:
-            own |= _differing(others, marks_of(self._leaves()))
+            saved = marks_of(self._leaves())
+            # What the epoch made above its batch loop, and has kept since, is about to get its new value.
+            above = self._tracker.marks_in(state) if is_last else ()
+            renewed = {name for name in _differing(fresh, saved) if saved[name] in above}
+            own |= _differing(others, saved) - (renewed - self._seeds().keys())
         own, leaves = set().union(*group.all_gather(own)), self._leaves()
         seeds = self._seeds()
         for name in sorted(own & seeds.keys()) if group.rank else ():

@@ -174,7 +174,9 @@ class SetUpCheck:
             if not wanted.isdisjoint(_holders(pair)):
                 self._lost.append(pair)
                 self._look.setdefault(pair.name, self._summary(pair))
-        self._unsteady |= {pair.name for pair in self._lost if self._differs_again(pair.name)}
+        # After a resize, no repeated step would show that a new value matters.
+        may_stay = self._differs_only_now if self._is_resized else self._differs_again
+        self._unsteady |= {pair.name for pair in self._lost if may_stay(pair.name)}
 
     def _stays_new(
         self, pair: Pair, first: Record, process: own_values.Process, is_same_program: bool
@@ -208,8 +210,10 @@ class SetUpCheck:
             takes_all=(is_same_program and not self.knows_restart) or bool(self._group.rank),
             is_no_edit=lambda pair: is_of_step or self._differs_again(pair.name),
         )
-        trained, found = self._trained_arrays(first, pairs), edits.Edits()
-        if others := [pair for pair in pairs if pair.path not in trained]:
+        not_edited, found = self._trained_arrays(first, pairs), edits.Edits()
+        if self._is_resized:
+            not_edited |= self._by_chance(first, [p for p in pairs if p.path not in not_edited], code)
+        if others := [pair for pair in pairs if pair.path not in not_edited]:
             found = edits.judge(others, first, self._now, code.reach_in(self._now), resume)
         self._taken, self._sizes = found.named, found.sizes
         for pair in filter(self._is_tracked_array, self._taken):
@@ -221,7 +225,25 @@ class SetUpCheck:
             raise edits.refusal(unnamed, self._spec.changed, terms.bars_edits)
         if is_of_step and found.back:
             self.notices.append(f"keeps its first {some_of({pair.name for pair in found.back})}")
-        return found.back + [pair for pair in pairs if pair.path in trained]
+        return found.back + [pair for pair in pairs if pair.path in not_edited]
+
+    def _by_chance(self, first: Record, pairs: list[Pair], code: LoopCode) -> set[Path]:
+        """What all ranks share and each start makes anew, so not by the size. A collective call."""
+        reach = code.reach_in(self._now)
+        own = {
+            pair.name: self._look[pair.name]
+            for pair in pairs
+            if reach.has(pair)
+            and not edits.is_code(pair, first, self._now)
+            and not edits.is_among(pair.name, self._spec.changed)
+            and _has_its_form(pair, first, self._now)
+        }
+        of_rank_0 = self._group.broadcast(own)
+        equal = self._group.all_gather({name for name in own if of_rank_0.get(name) == own[name]}, "epochs")
+        if shared := set.intersection(*equal):
+            self._look_again(some_of(shared))
+        drawn = set(filter(self._differs_again, shared)) | set(filter(self._differs_only_now, own))
+        return {pair.path for pair in pairs if pair.name in drawn}
 
     def _trained_arrays(self, first: Record, pairs: list[Pair]) -> set[Path]:
         """Tracked arrays that the loop has changed. How set-up fills those has ceased to matter."""
@@ -280,11 +302,29 @@ class SetUpCheck:
         now = self._look.get(name) if summary is None else summary
         return (self._earlier_look or {}).get(name, now) != now
 
+    def _differs_only_now(self, name: str) -> bool:
+        """As memory that nothing has written does in the second look."""
+        return self._earlier_look is not None and name not in self._earlier_look
+
     def _look_again(self, names: str) -> None:
         """Have the gang start once more, unless this is that start. A collective call."""
         if self._earlier_look is None:
             looks = self._group.all_gather(self._look, "epochs")
             self._link.halt(None if self._group.rank else SetUpDiffers(self._link.sender, names, looks))
+
+
+def _has_its_form(pair: Pair, first: Record, now: Record) -> bool:
+    """False for what has a place for each rank, and for what lies in such a list."""
+    for each in filter(None, (pair, pair.above)):
+        if each.first is None or each.now is None:
+            return False
+        if each.path and first.nodes[each.first].edges.keys() != now.nodes[each.now].edges.keys():
+            return False
+    if (array := now.array_at(pair.now)) is None or pair.first is None:
+        return True
+    node = first.nodes[pair.first]
+    shape = node.kept[1] if isinstance(node.kept, tuple) else getattr(value_of(node), "shape", ())
+    return tuple(shape) == tuple(array.shape)
 
 
 def _holders(pair: Pair) -> list[Path]:

@@ -57,11 +57,11 @@ def judge(pairs: list[Pair], first: Record, now: Record, reach: Reach, resume: R
         name = pair.name.removesuffix("()") + "()" * of_code
         old, new = shown(first, pair.first), shown(now, pair.now)
         change = f"was {old}, and is now {new}" if old != new else "has other contents"
-        is_named = _is_among(name, resume.changed) and not terms.bars_edits
+        is_named = is_among(name, resume.changed) and not terms.bars_edits
         is_named |= is_resized and (resume.takes_all or (old, new) == tuple(map(str, resume.workers)))
-        if _is_among(name, kept) and not of_code:
+        if is_among(name, kept) and not of_code:
             edits.back.append(pair)
-        elif _is_among(name, terms.own_limits):
+        elif is_among(name, terms.own_limits):
             continue
         elif not is_named and resume.is_no_edit(pair):
             edits.back += [] if is_resized else [pair]  # Its first value may be of the old size.
@@ -113,6 +113,6 @@ def _is_a_limit(pair: Pair, now: Record, values: tuple[str, str], reach: Reach, 
     return type(holder) is dict and pair.path[-1] not in reach.words and values in limits
 
 
-def _is_among(name: str, given: Collection[str]) -> bool:
+def is_among(name: str, given: Collection[str]) -> bool:
     """A given name stands for all that have its words in a row, so `lr` does for `fit.args.lr`."""
     return any(f".{each}." in f".{name}." for each in given)
