@@ -26,6 +26,9 @@ We first renamed these files at the restart, to give them their state at the che
 
 Whatever is taken out of a file is kept beside it, because it may be another program's.
 
+Joining two parts is right only for plain lines of one writer. An independent check (a model) found a gzip log damaged by it, and a sweep's other runs' lines moved out of
+their shared log. Both are now left as they are, and reading them stops the run. See [the bugs](bugs/spliced-logs.md).
+
 ## What stays open
 
 Reads by native code raise no audit event. The notes are in the program's memory, so they go if it is lost with the gang. A copy of a rank lags behind its twin's lines, and so saves only sizes.

@@ -190,7 +190,9 @@ def test_a_frozen_layer_stays_frozen():
 
 def test_what_describes_the_process_stays_new(tmp_path):
     def make(gang):
-        folder, table = tempfile.mkdtemp(dir=tmp_path), Box()
+        for each in tmp_path.glob(f"{gang.rank}-*"):  # As on another machine.
+            each.rmdir()
+        folder, table = tempfile.mkdtemp(prefix=f"{gang.rank}-", dir=tmp_path), Box()
         clocks = time.time(), time.monotonic() + 3600, time.perf_counter_ns(), datetime.datetime.now()
         return *clocks, os.getpid(), folder, Path(folder, "later"), ({id(table): 1}, table)
 
@@ -200,6 +202,30 @@ def test_what_describes_the_process_stays_new(tmp_path):
 
     first, last = restarted(make, "own", use)
     assert all(one != other for one, other in zip(first, last, strict=True))
+
+
+def test_a_new_folder_gives_way_to_the_one_that_has_the_runs_files(tmp_path):
+    def fit(gang):
+        best = Path(folder := tempfile.mkdtemp(dir=tmp_path), "best")
+        with tempfile.NamedTemporaryFile("w", dir=tmp_path, buffering=1, delete=False) as scratch:
+            name = scratch.name
+            for epoch in gang.epochs(1):
+                for _ in epoch.batches(10):
+                    crash_once_saved(gang, "folder", 4)
+                    if gang.step == 1:
+                        best.write_text("the best")
+                    print(gang.step, file=scratch)
+        return os.listdir(folder), best.exists(), name == scratch.name
+
+    assert train(fit, "folder", 1).values == [(["best"], True, True)]
+
+
+def test_the_first_choice_among_files_comes_back(tmp_path):
+    def make(gang):
+        (tmp_path / ("new" if gang.step else "earlier")).touch()
+        return str(max(tmp_path.iterdir()))
+
+    assert restarted(make, "newest", os.path.basename) == ("earlier", "earlier")
 
 
 def test_a_log_may_be_named_and_opened_by_the_step(tmp_path):
@@ -242,8 +268,9 @@ def test_a_large_buffer_that_nothing_has_written_yet_is_not_refused():
 def test_a_secret_is_not_stored(monkeypatch):
     monkeypatch.setenv("WAREHOUSE", "an innocent name for it")
     made = {"password": "open sesame", "place": "an innocent name for it", "label": "a harmless label"}
+    made["api_key"] = "what may be a key"
     stored = zlib.decompress(record_of(made, room=2**18).encode())
-    assert [each.encode() in stored for each in made.values()] == [False, False, True]
+    assert [each.encode() in stored for each in made.values()] == [False, False, True, False]
 
 
 def test_a_secret_stays_new():

@@ -94,6 +94,29 @@ def test_more_epochs_and_what_the_loop_cannot_read_need_no_name(count):
     assert (resumed.values[0], resumed.generations) == ((4, 2, "new"), 1)
 
 
+def test_a_method_called_eval_reads_nothing_else():
+    options = {"above": "model = argparse.Namespace(eval=int)", "step": "model.eval()"}
+    train("eval", **options)
+    assert train("eval", True, **options).steps == 4
+
+
+@pytest.mark.parametrize("step", ["eval('ARGS.resume')", "getattr(ARGS, 'res' + 'ume'.lower())"])
+def test_code_that_can_read_any_value_makes_each_an_edit(step):
+    train(step, step=step)
+    with pytest.raises(dl.ResumeError, match=r"ARGS\.resume was False"):
+        train(step, True, step=step)
+
+
+@pytest.mark.parametrize(
+    ("name", "old", "new"),
+    [("rate", "0.1", "0.01"), ("tokenizer", "bert-base-uncased", "bert-large-uncased")],
+)
+def test_an_edited_text_is_refused(name, old, new):
+    train(name, above=f"{name} = {old!r}", step=f"len({name})")
+    with pytest.raises(dl.ResumeError, match=rf"changed=\['fit\.{name}'\]"):
+        train(name, True, above=f"{name} = {new!r}", step=f"len({name})")
+
+
 def test_a_number_of_epochs_that_the_loop_reads_is_an_edit():
     step = "weights *= epoch.index < EPOCHS - 1"
     train("reads", step=step)
@@ -192,3 +215,22 @@ def test_a_function_may_read_an_object_that_answers_to_every_attribute():
         return sum(sums)
 
     assert dl.train(fit, dl.range(10), workers=1).values == [45]
+
+
+def test_another_size_does_not_explain_what_set_up_made_of_a_marker(tmp_path):
+    def train(epochs, workers, *changed):
+        def fit(gang):
+            size, baseline = 12 // gang.size, 0 if (tmp_path / "begun").exists() else 9
+            for epoch in gang.epochs(epochs):
+                for _ in epoch.batches(size):
+                    gang.report(baseline=baseline)
+            return baseline
+
+        options = {"name": "marker", "resume": bool(changed), "changed": changed}
+        return dl.train(fit, dl.range(48), workers=workers, **options).values
+
+    train(1, 2)
+    (tmp_path / "begun").touch()
+    with pytest.raises(dl.ResumeError, match=r"changed=\['workers', 'fit.baseline'\]"):
+        train(2, 1, "workers")
+    assert train(2, 1, "workers", "not baseline") == [9]

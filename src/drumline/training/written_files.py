@@ -3,9 +3,11 @@
 A checkpoint cannot know a file that was begun after it, and one rank may read what another wrote.
 """
 
+import math
 import threading
 from collections import defaultdict
 from dataclasses import dataclass, field
+from time import monotonic
 from typing import NamedTuple
 
 MOST_NOTES = 4096
@@ -34,6 +36,9 @@ UNKNOWN = Splice(None, 0)
 @dataclass
 class _Run:
     notes: list[Note] = field(default_factory=list)
+    logs: dict[str, float] = field(default_factory=dict)  # When it began to write each.
+    ended: float = math.inf
+    saved_by: str = ""  # The run whose checkpoint it went on from.
     generation: int = -1
     splices: dict[str, dict[int, Splice]] = field(default_factory=dict)  # Of that one, by name and rank.
 
@@ -46,6 +51,14 @@ def add_note(run: str, note: Note) -> None:
     with _lock:
         (notes := _runs[run].notes).append(note)
         del notes[:-MOST_NOTES]
+        if note.is_log:
+            _runs[run].logs.setdefault(note.name, monotonic())
+
+
+def end(run: str) -> None:
+    with _lock:
+        if known := _runs.get(run):
+            known.ended, known.notes, known.splices = monotonic(), [], {}
 
 
 def notes_since(run: str, step: int) -> list[Note]:
@@ -53,8 +66,13 @@ def notes_since(run: str, step: int) -> list[Note]:
         return [note for note in _runs[run].notes if note.step >= step]
 
 
-def add_splices(run: str, generation: int, rank: int, splices: dict[str, Splice]) -> None:
+def add_splices(
+    run: str, generation: int, rank: int, splices: dict[str, Splice], logs: list[str], saved_by: str
+) -> None:
+    """`logs` names all that the checkpoint knows."""
     with _lock:
+        _runs[run].saved_by = saved_by
+        _runs[run].logs = dict.fromkeys(logs, monotonic()) | _runs[run].logs
         for name, splice in splices.items():
             _splices(run, generation).setdefault(name, {})[rank] = splice
 
@@ -68,7 +86,18 @@ def splice_of(run: str, generation: int, name: str) -> Splice | None:
     """None if the file is right. Ranks that share a log save it at other moments, so they must agree."""
     with _lock:
         found = set(_splices(run, generation).get(name, {}).values())
-    return UNKNOWN if len(found) > 1 else next(iter(found), None)
+        is_shared = _is_shared(run, name)
+    splice = UNKNOWN if len(found) > 1 else next(iter(found), None)
+    if is_shared and splice and isinstance(splice.saved, bytes):  # So that nothing is taken out of it.
+        return Splice(len(splice.saved), splice.offset)
+    return splice
+
+
+def _is_shared(run: str, name: str) -> bool:
+    """Say whether another run may have appended to that log since the checkpoint, as in a sweep."""
+    own = run, _runs[run].saved_by
+    since = _runs[own[1]].logs.get(name, -math.inf) if own[1] in _runs else -math.inf
+    return any(name in each.logs and each.ended > since for key, each in _runs.items() if key not in own)
 
 
 def drop_splice(run: str, generation: int, name: str) -> None:

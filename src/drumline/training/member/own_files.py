@@ -1,5 +1,6 @@
 """The files that the loop writes, such as the best model so far. A checkpoint holds only its logs."""
 
+import contextlib
 import os
 import stat
 import sys
@@ -20,7 +21,6 @@ from drumline.training.messages import Launch
 
 MOST_FILES = 256
 MOST_SETTINGS_BYTES = 2**20  # Of a larger file that set-up reads, only the size is compared.
-MOST_FILES = 256
 _UNKNOWN_DIGEST = -1
 _EVENTS = frozenset({"open", "os.rename", "os.remove"})
 _Version = tuple[int, int, int] | None  # None if there is no such file.
@@ -48,7 +48,8 @@ class OwnFiles:
         self, launch: Launch, step: Callable[[], int], halt_for: Callable[[GangFailedError], object]
     ) -> None:
         self._sender, self._step = (sender := launch.sender), step
-        self._logs = logs = OwnLogs(self._folder, sender)
+        saved_by = launch.resumption.saved.artifact.owner if launch.resumption else sender.run
+        self._logs = logs = OwnLogs(self._folder, sender, saved_by)
         self._is_first = not (sender.generation or launch.resumption)
         self._is_from_nothing = not launch.resumption
         if sender.generation and not sender.copy:
@@ -85,7 +86,7 @@ class OwnFiles:
         is_input = flags & os.O_ACCMODE == os.O_RDONLY and not path.startswith(("/proc/", "/sys/", "/dev/"))
         if is_input and len(self._read_in_set_up) < MOST_FILES and _is_named_by_user(path, caller):
             self._read_in_set_up.add(os.path.abspath(path))
-        is_output = flags & os.O_ACCMODE == os.O_WRONLY and len(self._written_in_set_up) < MOST_FILES
+        is_output = flags & os.O_ACCMODE != os.O_RDONLY and len(self._written_in_set_up) < MOST_FILES
         if is_output and _is_named_by_user(path, caller):
             self._written_in_set_up.add(self._name_of(path))
 
@@ -144,9 +145,7 @@ class OwnFiles:
     ) -> None:
         logs.cut_repeat(name := self._name_of(path := arguments[0]))
         if event == "os.rename":
-            self._before_read(logs, path)
-            self._forget(name)
-            self._on_write(arguments[1], caller)
+            self._on_rename(logs, path, arguments[1], caller)
         elif event == "os.remove":
             self._forget(name)
         elif (flags := arguments[2]) & os.O_APPEND:  # That makes it a log.
@@ -159,6 +158,19 @@ class OwnFiles:
                 self._before_read(logs, path)
             if flags & os.O_ACCMODE != os.O_RDONLY:
                 self._on_write(path, caller)
+
+    def _on_rename(self, logs: OwnLogs, path: Any, target: Any, caller: FrameType | None) -> None:
+        """That reads nothing, so a file that is not right only passes that on to its new name."""
+        is_right = False
+        with contextlib.suppress(GangFailedError):
+            self._before_read(logs, path)
+            is_right = True
+        self._forget(self._name_of(path))
+        self._on_write(target, caller)
+        if not is_right:
+            self._files[name := self._name_of(target)] = _version_of(path), _UNKNOWN_DIGEST
+            self._unchecked.add(name)
+            self._made_at.pop(name, None)
 
     def _before_read(self, logs: OwnLogs, path: Any) -> None:
         self._check(path)

@@ -25,16 +25,19 @@ Saved = bytes | int | None  # As in a `Splice`.
 
 MOST_SAVED_BYTES = 4 << 20  # Of all of a rank's logs.
 MOST_REPEATED_BYTES = 64 << 20
+_BUFFERS = io.BufferedWriter, io.BufferedRandom
 
 
 class OwnLogs:
-    def __init__(self, folder: str, sender: Sender) -> None:
-        self._folder, self._sender = folder, sender
+    def __init__(self, folder: str, sender: Sender, saved_by: str) -> None:
+        """`saved_by` is the run whose checkpoint this generation goes on from."""
+        self._folder, self._sender, self._saved_by = folder, sender, saved_by
         self.names: dict[str, None] = {}
         self._spliced: dict[str, Splice] = {}  # This rank's, until the program says that the file is right.
         self._all_spliced: set[str] | None = None  # Any rank's, as of the first read in this part of the run.
         self._streams: WeakSet[io.IOBase] = WeakSet()
         self._searched: set[tuple[int, str]] = set()
+        self._encoded: set[str] = set()  # Held open, and not as text. An encoder's state may go with them.
         self._own_work = threading.local()
 
     @property
@@ -52,12 +55,17 @@ class OwnLogs:
             kinds = io.TextIOWrapper, io.BufferedWriter
             for each in (each for each in gc.get_objects() if type(each) in kinds):
                 with contextlib.suppress(ValueError):  # It is closed, or has no descriptor.
-                    self._streams.update([each] if each.fileno() in new else [])
+                    is_direct = type(getattr(each, "buffer", each)) in _BUFFERS  # Not through gzip, say.
+                    self._streams.update([each] if is_direct and each.fileno() in new else [])
         self._searched = found
         for each in self._open_streams():
             with contextlib.suppress(ValueError, OSError):  # Its owner meets the error again.
                 each.flush()
-        return [by_path[path] for _, path in found]
+        texts = {each.fileno() for each in self._open_streams() if type(each) is io.TextIOWrapper}
+        # Bytes that can be read through the same descriptor are a database or a mapped array, not a log.
+        held = {fd: by_path[path] for fd, path in found if fd in texts or _access_of(fd) == os.O_WRONLY}
+        self._encoded = set(held.values()) - {name for fd, name in held.items() if fd in texts}
+        return list(held.values())
 
     def _open_streams(self) -> Iterator[Any]:
         for each in list(self._streams):
@@ -68,7 +76,7 @@ class OwnLogs:
         saved, room = {}, 0 if self._sender.copy else MOST_SAVED_BYTES  # A copy lags behind its twin's lines.
         for name in list(self.names):
             self.cut_repeat(name)
-            saved[name] = now = self._contents(name, room)
+            saved[name] = now = None if name in self._encoded else self._contents(name, room)
             room -= len(now) if isinstance(now, bytes) else 0
         return saved
 
@@ -97,11 +105,18 @@ class OwnLogs:
         pipes = {name for name, path in paths.items() if os.path.exists(path) and not os.path.isfile(path)}
         splices = {name: Splice(saved[name], self._size_of(name)) for name in saved.keys() - pipes}
         self._spliced |= {
-            name: each for name, each in splices.items() if has_lost_steps or each.saved is None
+            name: each for name, each in splices.items() if has_lost_steps or self._lacks_lines(name, each)
         }
-        if self._spliced:
-            self._ask(written_files.add_splices, self._sender.rank, self._spliced)
+        if saved or self._spliced:
+            self._ask(written_files.add_splices, self._sender.rank, self._spliced, [*saved], self._saved_by)
         self.look_again()
+
+    def _lacks_lines(self, name: str, splice: Splice) -> bool:
+        """As when a finished run goes on, and its set-up has begun the log anew."""
+        saved, size = splice
+        if saved is None or self._sender.copy:
+            return saved is None
+        return size < saved if isinstance(saved, int) else self._read(name, 0, len(saved)) != saved
 
     def look_again(self) -> None:
         self._all_spliced = None
@@ -128,8 +143,9 @@ class OwnLogs:
             raise GangFailedError(
                 f"the training function reads back {name}, to which its loop appends, but since a restart "
                 "that file has the lines of lost steps too, or lacks some. A log is put right only if it has "
-                f"under {MOST_SAVED_BYTES >> 20} MiB and one rank writes it. Keep what you read in a "
-                "variable. To go on regardless, resume with deterministic=False"
+                f"under {MOST_SAVED_BYTES >> 20} MiB, one rank of one run writes it, and it is not held open "
+                "in a binary or compressed form. Keep what you read in a variable. To go on regardless, "
+                "resume with deterministic=False"
             )
         if isinstance(saved, bytes) and (displaced := self._read(name, 0, offset)) != saved:
             with open(_lost_path(self._path(name)), "ab") as kept:  # Some may be another program's lines.
@@ -157,7 +173,8 @@ class OwnLogs:
             fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
             is_intact = isinstance(splice.saved, int) or file.read(start) == splice.saved
             file.seek(start)
-            if is_intact and file.read(lost) == file.read(lost + 1) and self._splice_of(name) == splice:
+            is_repeat = is_intact and file.read(lost) == file.read(lost + 1)
+            if is_repeat and self._splice_of(name) in (splice, Splice(start, splice.offset)):
                 file.truncate(splice.offset)
                 self._settle(name)
 
@@ -214,6 +231,13 @@ def _written_descriptors() -> list[tuple[int, str]]:
     found = []
     for fd in map(int, os.listdir("/proc/self/fd")):
         with contextlib.suppress(OSError):
-            if fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_ACCMODE == os.O_WRONLY:
+            if _access_of(fd) != os.O_RDONLY:
                 found.append((fd, os.readlink(f"/proc/self/fd/{fd}")))
     return found
+
+
+def _access_of(fd: int) -> int:
+    try:
+        return fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_ACCMODE
+    except OSError:  # Another thread has closed it.
+        return os.O_RDONLY

@@ -17,7 +17,7 @@ from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.set_up import edits, own_values, record
 from drumline.training.member.set_up.edits import Limits, Terms
 from drumline.training.member.set_up.first_values import FirstValues, value_of
-from drumline.training.member.set_up.inputs import variables_named_by
+from drumline.training.member.set_up.inputs import looks_for_files, variables_named_by
 from drumline.training.member.set_up.loop_code import LoopCode
 from drumline.training.member.set_up.record import Pair, Record, compare, record_of
 from drumline.training.member.tracking import Tracker
@@ -187,13 +187,14 @@ class SetUpCheck:
             return is_same_program and self._first["python"] != sys.version_info[:2]
         if pair.first is None or pair.now is None or first.nodes[pair.first].kind != "value":
             return False
-        if self._summary(pair).startswith(record.OF_ENVIRONMENT) and not self._is_resumed:
-            return first.nodes[pair.first].summary.startswith(record.OF_ENVIRONMENT)  # Each node has its own.
+        if self._summary(pair).startswith(record.HIDDEN) and not self._is_resumed:
+            return first.nodes[pair.first].summary.startswith(record.HIDDEN)  # The first may have expired.
         values = value_of(first.nodes[pair.first]), self._now.objects[pair.now]
         if own_values.is_own(values, (own_values.Process(*self._first["process"]), process)):
             return True
         is_no_edit = not self._is_resumed or self._differs_again(pair.name, self._summary(pair))
-        return (is_no_edit or (is_same_program and self.knows_restart)) and own_values.names_own_file(*values)
+        is_no_edit |= is_same_program and self.knows_restart
+        return is_no_edit and own_values.names_own_file(*values, process)
 
     def _judge_edits(
         self, first: Record, pairs: list[Pair], code: LoopCode, terms: Terms, is_same_program: bool
@@ -201,13 +202,14 @@ class SetUpCheck:
         """Returns the differences that are no edits. A collective call."""
         # Then nothing but its step or generation can have made set-up differ.
         is_of_step = is_same_program and self.knows_restart and not self._is_resized
+        is_of_size = is_same_program and not (self.knows_restart or looks_for_files(self._now.objects, code))
         resume = edits.Resume(
             self._spec.changed,
             terms,
             self.first_limits,
             self._batch_size,
             (self._first["workers"], self._group.size),
-            takes_all=(is_same_program and not self.knows_restart) or bool(self._group.rank),
+            takes_all=is_of_size or bool(self._group.rank),
             is_no_edit=lambda pair: is_of_step or self._differs_again(pair.name),
         )
         not_edited, found = self._trained_arrays(first, pairs), edits.Edits()

@@ -69,7 +69,7 @@ def judge(pairs: list[Pair], first: Record, now: Record, reach: Reach, resume: R
             continue
         elif is_named:
             edits.named.append(pair)
-        elif old == str(resume.batch_size) and "batch_size" in resume.changed:
+        elif old == str(resume.batch_size) and (is_resized or "batch_size" in resume.changed):
             edits.named.append(pair)
             edits.sizes[name] = new, change
         elif not _is_a_limit(pair, now, (old, new), reach, resume):

@@ -1,4 +1,4 @@
-"""The environment variables that the user's code names. To change one is to edit the program."""
+"""What set-up may take from outside, such as the environment variables that its code names."""
 
 import os
 from collections.abc import Iterable, Iterator
@@ -6,7 +6,10 @@ from types import CodeType
 
 from drumline.runtime.ownership import is_users
 from drumline.training.member.carried.kinds import Globals
+from drumline.training.member.set_up.loop_code import LoopCode
 from drumline.training.member.set_up.own_values import is_credential
+
+_LOOKS = ("exists", "isfile", "isdir", "is_file", "is_dir", "listdir", "scandir", "iterdir", "glob", "rglob")
 
 
 def variables_named_by(objects: Iterable[object]) -> list[tuple[str, str]]:
@@ -14,6 +17,12 @@ def variables_named_by(objects: Iterable[object]) -> list[tuple[str, str]]:
     codes = {each.code for each in objects if type(each) is Globals and _is_users(each)}
     names = {text for code in codes for text in _texts_in(code)} & os.environ.keys()
     return [(name, os.environ[name]) for name in sorted(names) if not is_credential(name, os.environ[name])]
+
+
+def looks_for_files(objects: Iterable[object], loop: LoopCode) -> bool:
+    """Then it may have found one that the run has written since, and no digest would show that."""
+    codes = {each.code for each in objects if type(each) is Globals and _is_users(each)}
+    return any(not loop.names_outside(code).isdisjoint(_LOOKS) for code in codes)
 
 
 def _is_users(found: Globals) -> bool:

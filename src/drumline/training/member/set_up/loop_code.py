@@ -19,9 +19,8 @@ from drumline.training.member.carried.marks import summary_of
 from drumline.training.member.set_up.record import Pair, Record
 
 # Code that uses one of these can read a value without naming it.
-_READ_ANY = frozenset(
-    {"getattr", "vars", "__dict__", "asdict", "astuple", "attrgetter", "globals", "locals", "eval", "exec"}
-)
+_BUILT_IN = frozenset({"getattr", "vars", "globals", "locals", "eval", "exec"})
+_READ_ANY = frozenset({"__dict__", "asdict", "astuple", "attrgetter", *(f"{each}()" for each in _BUILT_IN)})
 _UNCOUNTED = ("NOP", "EXTENDED_ARG", "NOT_TAKEN")  # They come and go with the layout of the lines.
 
 
@@ -44,6 +43,11 @@ class LoopCode:
     def digests(self) -> dict[str, str]:
         """By function. Lines do not count, and neither does the code above and below the loop."""
         return {f"{label}()": _digest(part) for label, part in self._parts.items() if part}
+
+    def names_outside(self, code: CodeType) -> set[str]:
+        """Those that a function uses above or below the loop, or anywhere if the loop is not in it."""
+        inside = {each.offset for each in self._running.get(code, ())}
+        return set(_words(each for each in dis.get_instructions(code) if each.offset not in inside))
 
     def reach_in(self, record: Record) -> "Reach":
         return Reach(record, {label: set(_words(part)) for label, part in self._parts.items()}, self._running)
@@ -71,7 +75,8 @@ class Reach:
                     if child not in self._reached:
                         self._reached.add(child)
                         waiting.append(child)
-                        if type(obj) is FunctionType and not _is_generated(code := obj.__code__):
+                        if type(obj) is FunctionType and not _is_of_a_dataclass(obj):
+                            code = obj.__code__
                             self.words.update(_words(running.get(code) or dis.get_instructions(code)))
 
     def has(self, pair: Pair) -> bool:
@@ -108,9 +113,11 @@ def _is_read_by_name(obj: Any) -> bool:
     return all(is_users(base.__module__) for base in cls.__mro__[:-1]) and cls is not object
 
 
-def _is_generated(code: CodeType) -> bool:
-    """A dataclass's own methods name all of its fields, to print or compare them."""
-    return code.co_filename == "<string>" and code.co_qualname.startswith("__create_fn__")
+def _is_of_a_dataclass(function: FunctionType) -> bool:
+    """A dataclass's own methods read all of its fields, to print, compare or copy them."""
+    code = function.__code__
+    is_generated = code.co_filename == "<string>" and code.co_qualname.startswith("__create_fn__")
+    return is_generated or function.__globals__.get("__name__") == "dataclasses"
 
 
 def _words(instructions: Iterable[dis.Instruction]) -> Iterator[str]:
@@ -120,6 +127,8 @@ def _words(instructions: Iterable[dis.Instruction]) -> Iterator[str]:
         elif each.opname.startswith(("LOAD_", "STORE_FAST_LOAD", "IMPORT_FROM")):
             found = each.argval if isinstance(each.argval, tuple | frozenset) else (each.argval,)
             yield from (part for word in found if type(word) is str for part in _parts_of(word))
+            if each.opname == "LOAD_GLOBAL" and each.argval in _BUILT_IN:  # `model.eval()` is not one.
+                yield f"{each.argval}()"
 
 
 def _parts_of(word: str) -> list[str]:

@@ -14,10 +14,8 @@ NEAR_S = 30 * 86_400  # A deadline is a reading too.
 SHORTEST_SECRET = 8
 Clocks = tuple[float, float]  # The time of day, and the monotonic one.
 # As `NAME=value`. A short value is a setting, as in SORT_KEY=city or MAX_TOKENS=512.
-_CREDENTIAL = re.compile(
-    r"[^=]*(PASSW|PASSPHRASE|SECRET)|[^=]*(KEY|TOKEN|AUTH|CRED|COOKIE)[^=]*=.{16}|.*://[^/]*:[^/]*@",
-    re.IGNORECASE | re.DOTALL,
-)
+_KEY = re.compile(r"[^=]*(KEY|TOKEN|AUTH|CRED|COOKIE)[^=]*=.{16}", re.IGNORECASE | re.DOTALL)
+_PASSWORD = re.compile(r"[^=]*(PASSW|PASSPHRASE|SECRET)|.*://[^/]*:[^/]*@", re.IGNORECASE | re.DOTALL)
 
 
 class Process(NamedTuple):
@@ -78,8 +76,8 @@ def _is_named_by_start(texts: tuple[Any, Any], processes: tuple[Process, Process
     """They differ only in numbers that are their processes' steps or generations."""
     first, now = (re.split("([0-9]{1,30})", str(each)) for each in texts)
     told = {(each, processes[1].told.get(name)) for name, each in processes[0].told.items()}
-    numbers = ((int(one), int(other)) for one, other in zip(first[1::2], now[1::2], strict=False))
-    return first[::2] == now[::2] and all(each in told for each in numbers if each[0] != each[1])
+    numbers = zip(first[1::2], now[1::2], strict=False)
+    return first[::2] == now[::2] and all((int(a), int(b)) in told for a, b in numbers if a != b)
 
 
 def _is_reading(clock: int, values: tuple[float, float], processes: tuple[Process, Process]) -> bool:
@@ -99,16 +97,24 @@ def is_address(value: int) -> bool:
     return 2**45 <= value < 2**48 and not value % 16
 
 
-def names_own_file(first: Any, now: Any) -> bool:
-    """Say whether it names a file or a folder that is here, or lies in another folder that is."""
+def names_own_file(first: Any, now: Any, process: Process) -> bool:
+    """Say whether this process has the new path open, or only the new one leads anywhere on this machine.
+
+    Otherwise the first comes back, and with it what the loop has written there.
+    """
     if not (isinstance(first, str | PurePath) and isinstance(now, str | PurePath)):
         return False
-    folder = os.path.dirname(now)
-    return os.path.exists(now) or (folder != os.path.dirname(first) and os.path.isdir(folder))
+    with contextlib.suppress(OSError, ValueError):
+        if any(os.path.samefile(now, fd) for fd in process.files):
+            return True
+    folder, first_folder = os.path.dirname(now), os.path.dirname(first)
+    if os.path.exists(now):
+        return not (os.path.isfile(first) or os.path.isdir(first))
+    return folder != first_folder and os.path.isdir(folder) and not os.path.isdir(first_folder)
 
 
 def is_credential(name: str, value: str) -> bool:
-    return bool(_CREDENTIAL.match(f"{name}={value[:4096]}"))
+    return any(each.match(f"{name}={value[:4096]}") for each in (_KEY, _PASSWORD))
 
 
 def secrets() -> set[str]:
@@ -121,4 +127,10 @@ def is_secret(name: str, value: str | bytes, known: Collection[str]) -> bool:
     if len(value) < SHORTEST_SECRET:
         return False
     text = value if isinstance(value, str) else ""
-    return is_credential(name.rpartition(".")[2], text) or any(each in text for each in known)
+    is_password = _PASSWORD.match(f"{name.rpartition('.')[2]}={text[:4096]}")
+    return bool(is_password) or any(each in text for each in known)
+
+
+def may_be_a_key(name: str, value: str) -> bool:
+    """It may as well be a `tokenizer` or a `label_key`, whose edit must be noticed."""
+    return bool(_KEY.match(f"{name.rpartition('.')[2]}={value[:4096]}"))

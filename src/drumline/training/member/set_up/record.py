@@ -27,8 +27,8 @@ from drumline.training.member.set_up import own_values
 KEPT_BYTES, ALL_KEPT_BYTES = 2**16, 2**18
 TELLING_BYTES = 2**24  # In place of both, for all but arrays, if set-up can tell that it is a restart.
 MOST_SHOWN = 60
-# Any variable may be a secret, so of a longer text that is the value of one there is only a digest.
-SHORTEST_HIDDEN, OF_ENVIRONMENT = 16, "the value of an environment variable"
+# There is only a digest of a longer text that is named like a key, or is an environment variable's value.
+SHORTEST_HIDDEN, HIDDEN = 16, "a text that may be a secret"
 KEY, ENTRY, REQUIRES_GRAD = "<key>", "<entry>", "requires_grad"
 _IMMUTABLE = ("value", "link", "fixed")
 
@@ -205,8 +205,9 @@ class _Recorder:
     def _value(self, value: Any, name: str, step: Hashable) -> Node:
         if type(value) in (str, bytes) and own_values.is_secret(str(step), value, self._secrets):
             return Node(name, "exempt", "", {}, 0, None)
-        if type(value) is str and len(value) >= SHORTEST_HIDDEN and value in self._variables:
-            return Node(name, "value", f"{OF_ENVIRONMENT} #{_digest(value)}", {}, 0, None)
+        is_long_text = type(value) is str and len(value) >= SHORTEST_HIDDEN
+        if is_long_text and (value in self._variables or own_values.may_be_a_key(str(step), value)):
+            return Node(name, "value", f"{HIDDEN} #{_digest(value)}", {}, 0, None)
         summary = repr(value) if type(value) is int and abs(value) < 2**256 else summary_of(value)
         summary = summary.replace(self._folder, "").replace(self._folder[:-1] + "'", ".'")
         if len(summary) <= MOST_SHOWN and type(value) in (bool, float, int, str, type(None)):
