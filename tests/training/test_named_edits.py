@@ -234,3 +234,11 @@ def test_another_size_does_not_explain_what_set_up_made_of_a_marker(tmp_path):
     with pytest.raises(dl.ResumeError, match=r"changed=\['workers', 'fit.baseline'\]"):
         train(2, 1, "workers")
     assert train(2, 1, "workers", "not baseline") == [9]
+
+
+@pytest.mark.xfail(strict=True, reason="no code of the loop has the attribute's name")
+def test_an_edit_that_only_a_library_reads_is_refused():
+    above = "import operator; read = operator.methodcaller('__getattribute__', 'resume')"
+    train("library", above=above, step="weights += read(ARGS)")
+    with pytest.raises(dl.ResumeError):
+        train("library", True, above=above, step="weights += read(ARGS)")

@@ -34,6 +34,7 @@ class OwnLogs:
         self._folder, self._sender, self._saved_by = folder, sender, saved_by
         self.names: dict[str, None] = {}
         self._spliced: dict[str, Splice] = {}  # This rank's, until the program says that the file is right.
+        self._apart: set[str] = set()  # Of those, a copy's own files. Its twin's have the same names.
         self._all_spliced: set[str] | None = None  # Any rank's, as of the first read in this part of the run.
         self._streams: WeakSet[io.IOBase] = WeakSet()
         self._searched: set[tuple[int, str]] = set()
@@ -73,10 +74,13 @@ class OwnLogs:
                 yield from () if each.closed else [each]
 
     def capture(self) -> dict[str, Saved]:
-        saved, room = {}, 0 if self._sender.copy else MOST_SAVED_BYTES  # A copy lags behind its twin's lines.
+        saved, room = {}, MOST_SAVED_BYTES
         for name in list(self.names):
             self.cut_repeat(name)
-            saved[name] = now = None if name in self._encoded else self._contents(name, room)
+            may_lag = self._sender.copy and name not in self._apart  # Behind its twin's lines.
+            saved[name] = now = (
+                None if name in self._encoded else self._contents(name, 0 if may_lag else room)
+            )
             room -= len(now) if isinstance(now, bytes) else 0
         return saved
 
@@ -107,15 +111,17 @@ class OwnLogs:
         self._spliced |= {
             name: each for name, each in splices.items() if has_lost_steps or self._lacks_lines(name, each)
         }
-        if saved or self._spliced:
+        if self._sender.copy:
+            self._apart |= self._spliced.keys()
+        elif saved or self._spliced:
             self._ask(written_files.add_splices, self._sender.rank, self._spliced, [*saved], self._saved_by)
         self.look_again()
 
     def _lacks_lines(self, name: str, splice: Splice) -> bool:
-        """As when a finished run goes on, and its set-up has begun the log anew."""
+        """As on a copy's machine, or when a finished run goes on and its set-up has begun the log anew."""
         saved, size = splice
-        if saved is None or self._sender.copy:
-            return saved is None
+        if saved is None:
+            return True
         return size < saved if isinstance(saved, int) else self._read(name, 0, len(saved)) != saved
 
     def look_again(self) -> None:
@@ -179,12 +185,15 @@ class OwnLogs:
                 self._settle(name)
 
     def _splice_of(self, name: str) -> Splice | None:
+        if name in self._apart:
+            return self._spliced.get(name)
         if (splice := self._ask(written_files.splice_of, name)) is None:
             self._spliced.pop(name, None)
         return splice
 
     def _settle(self, name: str) -> None:
-        self._ask(written_files.drop_splice, name)
+        if name not in self._apart:
+            self._ask(written_files.drop_splice, name)
         self._spliced.pop(name, None)
 
     def _ask(self, function: Callable[..., T], *arguments: object) -> T:
