@@ -98,3 +98,16 @@ A spilling shuffle of 10,000 maps, on 3 nodes of 32 slots and with no fault, too
 were made again. That is one run of each. A first try with two passes overloaded neither: both took 7 s.
 
 `tests/simulation/overload.py` drives the scheduler, the queues and the record of health through bursts. Its readers and its driver are models of the real ones.
+
+## An independent check
+
+A model that had not written this ran the nightly job on 2 GB of logs, on 64 nodes of 3 slots with 16 MB stores. The host was at a load of 60 to 90. Every run ended with the same bits.
+The clean runs are 13 to 16% slower than with 0.5.0. They have the release's other changes too, and the cause was not looked for.
+
+| Seconds until the rows are ready | 0.5.0 | Now |
+|---|---|---|
+| Clean, three times each in turn | 6.2, 5.0, 4.2 | 7.0, 5.8, 4.7 |
+| One node killed, and one paused for 3 s | 8.1 | 7.3 |
+| One node silent for good | 7.7 | 11.3 |
+
+It also ran 244 joins, sorts and other shuffles, many with two passes, while 5,451 outputs were taken away or 26 nodes were wiped or paused. Each gave the clean run's rows, in their order.
