@@ -114,7 +114,8 @@ def train(name, set_up, each_step):
             for batch in epoch.batches(5):
                 crash_once_saved(gang, name, 4, at=7)
                 each_step(gang, state)
-                state["weights"] += gang.all_reduce(np.sin(batch["id"][:4]) * (constant or 1))
+                factor = 1 if constant is None else np.mean(constant)
+                state["weights"] += gang.all_reduce(np.sin(batch["id"][:4]) * factor)
         return state["weights"].tolist()
 
     return dl.train(fit, dl.range(100), workers=2, name=name, checkpoint_every=4, max_restarts=1)
@@ -133,8 +134,15 @@ def test_the_last_bit_of_one_element_of_one_rank_stops_the_run(connected):
 
 
 def test_set_up_that_differs_each_time_is_not_taken_for_a_timing(connected):
+    def set_up(_):
+        return np.random.default_rng().random(100_000)  # Too large for the first to come back.
+
     with pytest.raises(dl.GangFailedError, match=r"step 4 ran again.* tracked 'state.weights' came out"):
-        train("unseeded", lambda _: np.random.default_rng().random(), lambda *_: None)
+        train("unseeded", set_up, lambda *_: None)
+
+
+def test_an_unseeded_number_of_set_up_comes_back_so_its_steps_repeat(connected):
+    assert train("small", lambda _: np.random.default_rng().random(), lambda *_: None).generations == 2
 
 
 def test_timings_and_host_names_stop_no_run(connected):
