@@ -62,7 +62,7 @@ if __name__ == "__main__":
 
     async def read(reader):
         state = reader.manifest.ranks[0]
-        return state, {digest: await reader._piece(digest) for digest in state.digests()}
+        return state, {digest: await reader.piece(digest) for digest in state.digests()}
 
     with dl.connect(nodes=1, slots=1):
         dl.train(fit, dl.range(100), workers=1, name="fixture")

@@ -304,11 +304,12 @@ def test_tracked_weights_that_drift_apart_stop_the_run_and_timings_beside_them_d
     def fit(gang, slip_at):
         state = {"weight": np.zeros(1, np.float32), "seconds": np.zeros(1)}
         gang.track(state=state)
-        for epoch in gang.epochs(1):
+        for epoch in gang.epochs(2):
             for batch in epoch.batches(BATCH):
                 sums = gang.map_reduce(lambda piece: sums_of(state["weight"], piece), batch)
                 state["weight"] -= sums[0] / sums[1] / (2 if not gang.rank and gang.step >= slip_at else 1)
                 state["seconds"] += gang.rank
+            break  # So that no check of a last step finds it first.
 
     dl.train(partial(fit, slip_at=99), rows(), workers=2)
     with pytest.raises(dl.GangFailedError, match=r"reads .*state\.weight.*ranks 0 and 1"):
@@ -341,11 +342,12 @@ def test_what_the_function_reads_may_not_come_to_differ_between_two_checks(conne
             factor = state.rates["first"] * state.large[-1] * len(rows["id"])
             return factor * state.small * state.codes * state.mask * np.asarray(state.tensor)
 
-        for epoch in gang.epochs(1):
+        for epoch in gang.epochs(2):
             for batch in epoch.batches(5):
                 gang.map_reduce(sums, batch)
                 if gang.step > 5:
                     exec(change, {"state": state, "rank": gang.rank, "step": gang.step})
+            break  # So that no check of a last step finds it first.
 
     if "timings" in change:
         assert dl.train(fit, dl.range(120), workers=2).steps == 12

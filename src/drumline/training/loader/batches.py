@@ -23,13 +23,15 @@ READ_AHEAD_SHARE = 1 / 4  # The most of a store that its members' reading ahead 
 class Batches:
     """One pass over the rest of an epoch, in the same batches wherever it starts.
 
-    `rows` is the length of the batch that it yielded last.
+    `rows` is the length of the batch that it yielded last. `steps` is the number of the epoch's batches since
+    its last change of size. All ranks know it by their last batch, or else none ever does.
     """
 
     def __init__(
         self, reader: RowReader, rules: Rules, rank: int, size: int, start_step: int, most_ahead_bytes: int
     ) -> None:
         self.rows = 0
+        self.steps: int | None = None
         self._reader = reader
         self._rules = rules
         self._rank = rank
@@ -77,6 +79,8 @@ class Batches:
                         yield batch
             else:
                 lengths = rules.batch_lengths(cut.rows, self._rank, size, step)
+                if rules.tail_steps(size) > 1:  # Otherwise a rank may have yielded its last batch already.
+                    self.steps = step + len(lengths)
                 yield from islice(_recut(held, lengths, cut.columns), max(0, start_step - step), None)
 
     def _cut(self) -> Iterator[RowBatch | EpochEnd | None]:
@@ -164,6 +168,10 @@ class Loader:
             self._reader = reader = RowReader(self._recipient, *position, resizes)
         self._batches = Batches(reader, rules, self._recipient.rank, size, start_step, self._most_ahead_bytes)
         return self._batches
+
+    def is_last(self, step: int, resizes: Resizes) -> bool:
+        """Of the newest pass's batch in hand. It never waits, and is False for batches of one or two rows."""
+        return bool(self._batches and self._batches.steps == step + 1 - batches_before(resizes))
 
     def prepare(self) -> Arrays | None:
         """Prepare the newest pass's next batch. An abandoned pass shares its reader, so it must not."""

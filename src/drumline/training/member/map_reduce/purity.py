@@ -30,7 +30,8 @@ class Findings:
     """What the checks of one function have shown. A process that takes this one's place needs them too."""
 
     calls: int = 0
-    epoch: int = -1  # Of the last call.
+    step: int = -1  # Of the last call.
+    epoch: int = -1  # Likewise.
     result_bytes: int = 0  # Likewise.
     scratch_constants: set[str] = field(default_factory=set)
     # What the first check changed alike for both pieces. Ranks agree on a cache, but not on a maximum.
@@ -182,7 +183,7 @@ def _depends_on_rank(one: int, other: int, names: Collection[str]) -> GangFailed
     return GangFailedError(
         f"map_reduce's function depends on state that differs between ranks {one} and {other}, among: "
         f"{some_of(names)}. Any member may compute any piece, so it may use only its rows and what all ranks "
-        "share. Put anything else into the batch as a column"
+        "share, and no value such as the length of a rank's own batch. Put that into the batch as a column"
     )
 
 

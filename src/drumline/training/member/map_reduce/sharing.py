@@ -69,11 +69,12 @@ class MapReduce:
         self._shelved: dict[int, _Shelved] = {}  # By key.
         self._other_calls = self._key = 0
         self._place: Place | None = None
-        self._calls_in_place = 0
+        self._calls_in_place, self._is_last = 0, False
         self._tensors: list[str] = []  # The columns that this call was given as tensors.
 
-    def on_batch(self, epoch: int, index: int, batch: Rows) -> None:
-        """The loader hands it out."""
+    def on_batch(self, epoch: int, index: int, batch: Rows, is_last: bool) -> None:
+        """The loader hands it out. `is_last` is of the whole run, and equal on all ranks."""
+        self._is_last = is_last
         if self._batch and self.expects_batch:
             self.expects_batch = False
             self._shelved.pop(_shelf_of(*self._batch[0]).key, None)
@@ -122,7 +123,9 @@ class MapReduce:
         count, length = cut(rows, piece_rows)
         calls, scratch = found.calls, None
         is_due = calls < FIRST_CHECKS or calls % CHECK_EVERY == 0 or found.epoch != place[1]
-        found.epoch = place[1]
+        # No later check would find what has come to differ since the one before.
+        is_due |= self._is_last and place[2] and found.step != place[0]
+        found.step, found.epoch = place[:2]
         if is_due and not group.is_replaying:
             piece = {column: values[:length] for column, values in batch.items()}
             with self._seeds:
