@@ -265,6 +265,22 @@ def test_a_large_buffer_that_nothing_has_written_yet_is_not_refused():
     assert restarted(make, "unwritten", len, generations=3) == (10_000, 10_000)
 
 
+@pytest.mark.parametrize("resumes", [False, True])
+def test_nor_is_one_that_differs_only_when_another_value_needs_a_second_start(resumes):
+    def fit(gang, epochs):
+        unwritten, noise = np.empty(5_000_000), np.random.default_rng().random(10_000)
+        for epoch in gang.epochs(epochs):
+            for _ in epoch.batches(10):
+                gang.report(size=len(unwritten) + len(noise))
+                if not resumes:
+                    crash_once_saved(gang, name, 4)
+
+    name = f"second start {resumes}"
+    if resumes:
+        train(lambda gang: fit(gang, 1), name)
+    assert train(lambda gang: fit(gang, 2), name, resume=resumes).steps == 12
+
+
 def test_a_secret_is_not_stored(monkeypatch):
     monkeypatch.setenv("WAREHOUSE", "an innocent name for it")
     made = {"password": "open sesame", "place": "an innocent name for it", "label": "a harmless label"}

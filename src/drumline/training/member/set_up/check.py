@@ -153,6 +153,10 @@ class SetUpCheck:
 
         pairs, partners = differences()
         self._look = {pair.name: self._summary(pair) for pair in pairs}
+        if self._earlier_look is not None and not self._is_resized:
+            # Unwritten memory that was as the first start's in the earlier look has been filled in this one.
+            filled = (pair.name for pair in pairs if pair.first and self._now.array_at(pair.now) is not None)
+            self._earlier_look = dict.fromkeys(filled, "as the first") | self._earlier_look
         back = pairs
         if self._is_resumed:
             back = self._judge_edits(first, pairs, code, terms, is_same_program)
