@@ -180,6 +180,7 @@ def ticks(values, dtype=None):
         lambda rows: rows.select((big * 0 - 2**62 - 2**62) // (c("key") - 1)),
         lambda rows: rows.with_columns(low=pl.lit(-128, pl.Int8)).select(c("low") // -1),
         lambda rows: rows.select(pl.duration(seconds=big)),
+        lambda rows: rows.filter(pl.any_horizontal(pl.duration(seconds=cs.integer()).is_null())),
         lambda rows: rows.select(pl.concat_list(ticks(big * 9), ticks(big * -9)).list.diff()),
         lambda rows: rows.select(pl.duration(days=sold * 1000, time_unit="ns")),
         lambda rows: rows.select(ticks(big, pl.Datetime("ns")).dt.offset_by("300y")),
@@ -262,6 +263,8 @@ TIME, SPAN = ticks(big, pl.Datetime("ns")), ticks(sold * 1000)
         pl.concat_list(TIME.dt.date(), TIME.dt.date()).list.diff(),
         TIME.dt.offset_by("1mo") + pl.duration(hours=sold, minutes=unsold / 7),
         pl.when(sold < 0).then(pl.duration(seconds=big)),
+        pl.all_horizontal(pl.duration(seconds=cs.unsigned_integer()) > dt.timedelta(seconds=350)),
+        pl.max_horizontal(1 + cs.unsigned_integer()),
         pl.duration(seconds=sold / 0),
         pl.duration(seconds=sold / 0 * 0),
         pl.format("1{}-01-01 10:00:00.123456789", sold + 280).str.to_datetime(

@@ -1,5 +1,6 @@
 """Writes an expression out for each column that it makes, so that added columns cannot change it."""
 
+import itertools
 import json
 import re
 from collections.abc import Callable, Sequence
@@ -109,7 +110,14 @@ def expanded(
     """A tree for each of the node's outputs. Raises `RefusedError`."""
     if not has_several(node):
         return [node]
-    (kind, body), names = tagged(node), output_names(node, schema, keys)
+    kind, body = tagged(node)
+    try:
+        names = output_names(node, schema, keys)
+    except pl.exceptions.DuplicateError:  # An operand's outputs may share a name, as those of `1 + all()` do.
+        if visit is not with_all_children:  # Saved runs were planned without expanding those.
+            raise
+        numbers = map(str, itertools.count())
+        names = _names_of(from_deep_tree(node).name.map(lambda _: next(numbers)), schema, keys)
     match node:
         case {"Selector": _}:
             return [{"Column": name} for name in names]
@@ -143,7 +151,11 @@ def has_several(node: Tree) -> bool:
 
 
 def output_names(node: Tree, schema: pl.Schema, keys: Sequence[str] = ()) -> list[str]:
-    rows, expression = without_rows(schema), from_deep_tree(node)
+    return _names_of(from_deep_tree(node), schema, keys)
+
+
+def _names_of(expression: pl.Expr, schema: pl.Schema, keys: Sequence[str]) -> list[str]:
+    rows = without_rows(schema)
     if not keys:
         return rows.select(expression).collect_schema().names()
     # Within `agg`, most selectors leave the keys out. The prefix lets one name a key.
