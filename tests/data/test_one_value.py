@@ -516,11 +516,55 @@ def test_a_function_whose_later_frames_alone_vary_has_one_value():
     assert firsts(rows.join(source, on="id")).join(firsts(rows), on="u", how="semi").count() == 3000
 
 
-@pytest.mark.xfail(strict=True, reason="each step that is planned alone has a copy of the expression")
-def test_a_function_in_an_expression_has_one_value():
-    drawn = c("id").map_elements(lambda _: int(np.random.default_rng().integers(2**62)), pl.Int64)
-    rows = dl.range(100).with_columns(u=drawn)
-    assert rows.join(firsts(rows), on="u", how="semi").count() == 100
+def drawn(values):
+    return values.map_elements(lambda _: random.getrandbits(60), pl.Int64)
+
+
+@pytest.fixture
+def scanned(tmp_path):
+    for part in range(3):
+        pl.select(id=pl.int_range(1000) + 1000 * part, n=1).write_parquet(tmp_path / f"{part}.parquet")
+    return dl.read_parquet(tmp_path)
+
+
+IN_EXPRESSIONS = {
+    "with_columns": lambda rows: rows.with_columns(u=drawn(c("id"))),
+    "select": lambda rows: rows.select("id", u=drawn(c("id")) + 1),
+    "filter": lambda rows: rows.filter(drawn(c("id")) % 2 == 0).with_columns(u="id"),
+    "after a function": lambda rows: rows.map_batches(lambda frame: frame).with_columns(u=drawn(c("id"))),
+    "aggregate": lambda rows: rows.group_by("id").agg(u=drawn(c("n")).max()),
+    "aggregate by order": lambda rows: rows.unique("id").group_by("id").agg(u=drawn(c("n")).first()),
+    "window": lambda rows: rows.with_columns(u=drawn(c("n")).max().over("id")),
+}
+
+
+@pytest.mark.parametrize("step", IN_EXPRESSIONS)
+def test_a_function_in_an_expression_has_one_value(scanned, step):
+    rows = IN_EXPRESSIONS[step](scanned)
+    for one, other in (rows, firsts(rows)), (firsts(rows.join(scanned, on="id")), firsts(rows)):
+        matched = one.select("u", "id").join(other.select("u", found=True), on="u", how="left").collect()
+        assert matched.height > 1000 and not matched["found"].null_count()
+
+
+def test_rows_that_a_function_keeps_in_a_scan_are_counted_as_they_are_kept(scanned):
+    kept = scanned.filter(drawn(c("id")) % 2 == 0)
+    assert (numbered := kept.with_row_index().collect())["index"].to_list() == list(range(numbered.height))
+    assert (counted := kept.with_columns(total=pl.len()).collect())["total"][0] == counted.height
+
+
+@pytest.mark.parametrize("before", [lambda rows: rows, lambda rows: rows.map_batches(lambda frame: frame)])
+def test_a_window_has_one_value_of_a_function_in_its_keys_and_operands(scanned, before):
+    third = drawn(c("id")) % 3
+    found = before(scanned).select(rank=third.rank("min"), size=c("n").sum().over(third)).collect()
+    ranks = found["rank"].value_counts().sort("rank")
+    assert ranks["rank"].to_list() == [1, *(ranks["count"].cum_sum()[:2] + 1)]
+    assert all(rows % size == 0 for size, rows in found["size"].value_counts().rows())
+
+
+def test_the_first_rows_after_an_expressions_function_do_not_depend_on_its_other_uses():
+    rows = events().with_columns(u=c("id").map_batches(lambda ids: ids * 3, pl.Int64, is_elementwise=True))
+    first = rows.join(events().select("id", "item"), on="id").limit(1000).select("u")
+    same(rows.select("u").join(first, on="u", how="semi").collect(), first.collect())
 
 
 def test_a_function_that_leaves_objects_has_one_value_or_is_refused():

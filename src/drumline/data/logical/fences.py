@@ -10,6 +10,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from drumline.data.logical import plan as nodes
+from drumline.data.logical.fingerprint import calls_function
 from drumline.data.logical.lowered import Draw, Fence
 from drumline.data.logical.plan import Plan, consumers, walk
 from drumline.data.logical.properties import shuffles_by_hash
@@ -25,7 +26,7 @@ def with_fences(plan: Plan, version: Version) -> Plan:
     # A function behind a fence gets one too, since each part of the query would otherwise have a copy of it.
     for node in reversed(list(walk(plan))) if version.calls_functions_once else ():
         behind.update(node.inputs if node in fenced or node in behind else ())
-    fenced.update(node for node in behind if isinstance(node, nodes.MapBatches))
+    fenced.update(filter(calls_function, behind))
     apart: dict[Plan, Plan] = {}
     for node in filter(fenced.__contains__, walk(plan)):
         apart[node] = _own_copy(node, apart)

@@ -61,8 +61,12 @@ def fingerprint(plan: Plan, pins: Sequence[bytes]) -> str:
 
 def calls_functions(plan: Plan) -> bool:
     """Whether Python code makes its rows. That may read what no fingerprint covers, such as a saved model."""
-    settings = [settings_of(node) for node in walk(plan) if not isinstance(node, nodes.Scan)]
-    return any(isinstance(node, nodes.MapBatches) for node in walk(plan)) or _holds_function(settings)
+    return any(map(calls_function, walk(plan)))
+
+
+def calls_function(node: Plan) -> bool:
+    """Whether this one node runs the user's Python code, as `map_batches` or within an expression."""
+    return isinstance(node, nodes.MapBatches) or _holds_function(vars(node))
 
 
 def _holds_function(setting: object) -> bool:

@@ -17,7 +17,7 @@ from drumline.data.logical.arithmetic import with_checks
 from drumline.data.logical.determinism import made_deterministic, with_ordered_uniques
 from drumline.data.logical.expressions import column_names, conjuncts
 from drumline.data.logical.fences import share_functions, with_fences
-from drumline.data.logical.fingerprint import calls_functions
+from drumline.data.logical.fingerprint import calls_function, calls_functions
 from drumline.data.logical.lowered import DRAW, Draw, Materialized, Project, Read
 from drumline.data.logical.nested_splits import refuse_if_renamed, with_own_draws
 from drumline.data.logical.overflow import with_wide_windows
@@ -27,7 +27,8 @@ from drumline.data.logical.properties import expressions_by_output, leaves_alone
 from drumline.data.logical.recode import Recode
 from drumline.data.logical.subsets import ByPlace, KeySplit, Split
 from drumline.data.logical.time_comparisons import mend_times
-from drumline.data.logical.window_nodes import AcrossRows, GroupWindow, Totals
+from drumline.data.logical.window_calls import with_calls_first
+from drumline.data.logical.window_nodes import AcrossRows, GroupWindow, Totals, Window
 from drumline.data.versions import CURRENT, Version
 
 # Column names that may be needed, and need not all exist. None is all columns, in their order.
@@ -131,10 +132,10 @@ def _lower(plan: Plan, version: Version) -> Plan:
             case nodes.MapBatches(regroups=(partitions, by)) if version.feeds_functions_whole:
                 return node.with_inputs(nodes.Repartition(node.inputs, partitions, by))
             case Totals() | GroupWindow() if version.has_one_value:
-                return replace(node, expressions=tuple(map(with_ordered_uniques, node.expressions)))
-            case nodes.Reshape():
-                return _as_select(node)
-        return node
+                node = replace(node, expressions=tuple(map(with_ordered_uniques, node.expressions)))
+        if isinstance(node, Window) and version.calls_functions_once and calls_function(node):
+            node = with_calls_first(node) or node
+        return _as_select(node) if isinstance(node, nodes.Reshape) else node
 
     def lower_and_number(old: Plan, node: Plan) -> Plan:
         if isinstance(old, KeySplit) and version.has_one_value:

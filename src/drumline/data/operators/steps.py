@@ -85,6 +85,13 @@ class Fused:
                 (query := operation.apply(query)).collect_schema()
 
 
+class AfterFunction:
+    """Follows an expression that calls a function. Later steps are then planned as for stored rows."""
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        return frames
+
+
 class Constructor(partial[Any]):
     """A `map_batches` class with its arguments. Its fingerprint is that of a `partial`."""
 

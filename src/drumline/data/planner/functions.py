@@ -83,7 +83,7 @@ def columns_used(plan: Plan, function: Plan) -> Wanted:
     """Those that the rest of the optimised plan takes of the rows of a function, or of any copy of it."""
     same, used = set[Plan](), frozenset[str]()
     for node in walk(plan):
-        is_copy = isinstance(node, MapBatches) and node.position == function.position
+        is_copy = node is function or (isinstance(node, MapBatches) and node.position == function.position)
         if same.isdisjoint(node.inputs):
             same |= {node} if is_copy else set()
         elif isinstance(node, Fence):
@@ -115,8 +115,8 @@ async def stored_as_it_is(query: Query, key: str, flow: Flow, used: Wanted) -> F
     if any(part.layout == _HAS_OBJECTS for part in stage.parts):
         if query.version.calls_functions_once:
             raise PlanError(
-                "map_batches: several parts of this query use the function's rows, which must then be "
-                "stored, and a column of Python objects cannot be. Drop it inside the function, or call "
+                "Several parts of this query use a function's rows, which must then be stored, and a "
+                "column of Python objects cannot be. Drop it inside the function, or call "
                 "materialize() after the last step that reads it."
             )
         return flow  # Each use calls the function anew.

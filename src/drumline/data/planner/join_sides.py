@@ -196,7 +196,7 @@ def tested_in_scans(flow: Flow, join: blocks.KeyTests, keys: tuple[str, ...]) ->
 def can_be_sampled(branch: Branch) -> bool:
     """Text is slow to read, a function may have side effects, and row numbers need all partitions."""
     is_text = isinstance(branch.reader, blocks.ReadSplit) and not branch.reader.source.is_columnar
-    kinds = blocks.ReadFrames | steps.CallFunction | steps.AddRowIndex
+    kinds = blocks.ReadFrames | steps.CallFunction | steps.AfterFunction | steps.AddRowIndex
     return not is_text and not any(isinstance(each, kinds) for each in (branch.reader, *branch.steps))
 
 

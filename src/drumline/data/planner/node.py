@@ -6,6 +6,7 @@ from typing import Self, TypeVar
 
 import polars as pl
 
+from drumline.data.logical.fingerprint import calls_function
 from drumline.data.logical.lowered import Read
 from drumline.data.logical.plan import Plan
 from drumline.data.operators import blocks
@@ -83,6 +84,8 @@ class NodePlanner(ABC):
         read = self.node.inputs[0]
         if not (isinstance(read, Read) and flow.schema):
             return None
+        if self.query.version.calls_functions_once and calls_function(read):
+            return None  # Its filter might keep other rows the second time.
         if not self.choose("reads twice", read.source.is_columnar and not flow.stored):
             return None
         names = names or (next(iter(flow.schema)),)

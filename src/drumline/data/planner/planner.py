@@ -15,6 +15,7 @@ from drumline.data.io.parquet import decoded_share
 from drumline.data.logical import arithmetic, overflow
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.expressions import depends_on_types
+from drumline.data.logical.fingerprint import calls_function
 from drumline.data.logical.lowered import (
     CheckedAggregate,
     Draw,
@@ -83,6 +84,13 @@ async def plan_last_stage(
             limits[node.inputs[0]] = node.rows if isinstance(node, Limit) else limits.get(node)
     coarse = set() if query.version.is_old else _cut_coarsely(plan)
     fenced = {node.inputs[0] for node in walk(plan) if isinstance(node, Fence)}
+    in_expressions = {
+        node
+        for node in fenced
+        if query.version.calls_functions_once
+        and not isinstance(node, nodes.MapBatches)
+        and calls_function(node)
+    }
     trusting = (node for node in walk(plan) if isinstance(node, nodes.Select) and node.trusts_first_frames)
     trusted = {each for node in trusting for each in walk(node)}
     needs_types = _feeding_steps(plan) if query.version.learns_schemas else set()
@@ -124,7 +132,13 @@ async def plan_last_stage(
             assert isinstance(node, nodes.MapBatches)
             flow = flow.then(None, steps.HoldTo(function_label(node), learned, node in trusted))
             shown[node] = learned
-        if uses[node] > 1 and node in fenced and isinstance(node, nodes.MapBatches):
+        if node in in_expressions:
+            flow = flow.then(None, steps.AfterFunction())
+        if (
+            uses[node] > 1
+            and node in fenced
+            and (node in in_expressions or isinstance(node, nodes.MapBatches))
+        ):
             flow = await functions.stored_as_it_is(
                 query, keys[node], flow, functions.columns_used(plan, node)
             )
