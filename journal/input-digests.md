@@ -35,6 +35,20 @@ After a `chmod` on a shared disk, the lister at first also digested each file's 
 An overwrite in place that restores the size and time of a file of which the job has read nothing cannot be told from `chmod`. The job then reads only the new version, as if the overwrite had come
 before the listing. Release 0.5.0 refused both.
 
+## Queries that workers run
+
+A task lists its own host's files, so its session is the lister, and a stale copy agreed with itself. That session now passes each reading on to the program,
+and has the program repeat each listing, since the likeliest stale copy is a folder that lacks tonight's file (`data/io/program_files.py`).
+
+| Option | Verdict |
+|---|---|
+| Let the program list for the task | Files that only the cluster's hosts have could not be read |
+| Compare whenever the program's host has the path | Two tasks that each write `/tmp/rows.csv` on their own host would be refused |
+| Note which files tasks open for writing | Native code and child processes would be missed |
+| **Compare unless the file's ctime, or for a name its folder's, is later than the program's start** | The program sends its age, so clocks need not agree. A stale copy that is touched while the program runs passes, as a task's own file does |
+
+The program does as much for such a query as for one of its own: one listing, and a `stat` for each file that is read.
+
 ## Cost
 
 These are seconds of CPU to scan in one thread, as the best of five, in three alternate turns on a loaded host.

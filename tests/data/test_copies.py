@@ -69,16 +69,56 @@ def test_a_large_parquet_copy_that_differs_in_one_value_is_refused(shared_cluste
     assert "differs from the program's" in result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a task's query lists its own host's files")
-def test_a_stale_copy_is_refused_in_a_query_that_a_task_runs(shared_cluster, tmp_path, monkeypatch):
-    in_task = PROGRAM.replace("print(", "print(dl.get(dl.remote(lambda: ").replace(
-        ".sum())", ".sum()).remote()))"
-    )
-    monkeypatch.setitem(globals(), "PROGRAM", in_task)
-    result = run(shared_cluster, tmp_path, "csv", [1, 7, 3], 1000.5)
-    if result.returncode and "differs from" not in result.stderr:
-        pytest.fail(result.output)
-    assert result.stdout != "11\n"
+IN_WORKERS = """
+    import os, pathlib, sys
+    import drumline as dl
+    from drumline.runtime.tasks.setting import folders
+
+    def total(name):
+        path = pathlib.Path("/proc/self/cwd", name)
+        if name.startswith("written"):
+            (path / "new.csv" if path.is_dir() else path).write_text("n\\n50\\n")
+        try:
+            return dl.read_csv(path).collect()["n"].sum()
+        except dl.DataLostError as error:
+            return "refused" if name in str(error) and "differs from the program's" in str(error) else error
+
+    @dl.remote
+    class Reader:
+        def total(self, name):
+            return total(name)
+
+    who, nodes, program, *names = sys.argv[1:]
+    folders.present = lambda: nodes
+    os.chdir(program)
+    call = dl.remote(total) if who == "task" else Reader.remote().total
+    print(*(dl.get(call.remote(name)) for name in names))
+"""
+# By what is read: the program's files, the nodes' files, and the result.
+CASES = {
+    "equal.csv": ({"": 1}, {"": 1}, "1"),
+    "stale.csv": ({"": 1}, {"": 7}, "refused"),
+    "longer.csv": ({"": 1}, {"": 77}, "refused"),
+    "only_on_nodes.csv": ({}, {"": 2}, "2"),
+    "written.csv": ({"": 10}, {}, "50"),
+    "equal": ({"a.csv": 1, "b.csv": 2}, {"a.csv": 1, "b.csv": 2}, "3"),
+    "lacking": ({"a.csv": 1, "b.csv": 2}, {"a.csv": 1}, "refused"),
+    "lacking_a_day": ({"day=1/a.csv": 1, "day=2/a.csv": 2}, {"day=1/a.csv": 1}, "refused"),
+    "extra": ({"a.csv": 1}, {"a.csv": 1, "b.csv": 2}, "refused"),
+    "only_on_nodes": ({}, {"a.csv": 4}, "4"),
+    "written": ({"a.csv": 1, "b.csv": 2}, {"a.csv": 1}, "51"),
+}
+
+
+@pytest.mark.parametrize("who", ["task", "actor"])
+def test_a_query_that_a_worker_runs_is_held_to_the_programs_files(shared_cluster, tmp_path, who):
+    for name, (*by_host, _) in CASES.items():
+        for host, files in zip(["program", "nodes"], by_host, strict=True):
+            for file, value in files.items():
+                (path := tmp_path / host / name / file).parent.mkdir(parents=True, exist_ok=True)
+                path.write_text(f"n\n{value}\n")
+    printed = shared_cluster.run(IN_WORKERS, who, tmp_path / "nodes", tmp_path / "program", *CASES).stdout
+    assert printed.split() == [result for *_, result in CASES.values()]
 
 
 def test_a_report_that_comes_as_the_program_exits_prints_no_traceback(shared_cluster):

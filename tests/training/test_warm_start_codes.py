@@ -112,8 +112,45 @@ def test_only_codes_that_reach_the_run_count(written, stored):
         train(night(REFITTED, c("km") + c("city")), init_from=run)
 
 
-@pytest.mark.xfail(strict=True, reason="the plan does not show what a function does")
-def test_an_untracked_vocabulary_in_a_function_must_keep_its_codes():
-    run = train(rows().map_batches(FIRST.transform))
+class Coder:
+    def __init__(self, state):
+        self.cities = dl.Vocabulary.from_state_dict(state)
+
+    def __call__(self, frame):
+        return self.cities.transform(frame)
+
+
+IN_FUNCTIONS = {
+    "method": lambda cities: rows().map_batches(cities.transform),
+    "closure": lambda cities: (
+        rows().map_batches(lambda frame: cities.transform(frame).select(code="city")).select("code")
+    ),
+    "class": lambda cities: rows().map_batches(Coder, fn_constructor_args=[cities.state_dict()]),
+    "expression": lambda cities: rows().select(
+        c("city").map_elements(lambda city: cities.values["city"].index(city), pl.Int64)
+    ),
+}
+
+
+@pytest.mark.parametrize("way", IN_FUNCTIONS)
+def test_an_untracked_vocabulary_in_a_function_must_keep_its_codes(way):
+    run = train(IN_FUNCTIONS[way](FIRST))
+    train(IN_FUNCTIONS[way](dl.Vocabulary({"city": ["Oslo", "Rome", "Pisa"]})), init_from=run)
     with refused():
-        train(rows().map_batches(REFITTED.transform), init_from=run)
+        train(IN_FUNCTIONS[way](REFITTED), init_from=run)
+
+
+def test_written_rows_show_the_codes_of_a_function(written):
+    run = train(FIRST.transform(rows()))
+    train(written(rows().map_batches(FIRST.transform)), init_from=run)
+    with refused():
+        train(written(rows().map_batches(REFITTED.transform)), init_from=run)
+
+
+def test_one_small_write_among_many_files_must_keep_the_codes(written, tmp_path):
+    many = FIRST.transform(rows(*["Oslo"] * 40)).with_row_index("part")
+    written(REFITTED.transform(rows("Oslo")).with_row_index("part"), "day=2", partition_by="part")
+    for day in 1, 3:
+        written(many, f"day={day}", partition_by="part")
+    with refused():
+        train(dl.read_parquet(tmp_path), init_from=train(many))

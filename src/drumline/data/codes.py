@@ -1,14 +1,18 @@
 """The codes that vocabularies gave a run's rows, which a warm start compares, tracked or not."""
 
+import json
 from collections.abc import Iterator, Sequence
 from graphlib import TopologicalSorter
 from typing import Any, NamedTuple
 
 import msgspec
+import numpy as np
 import polars as pl
 
 from drumline.data.io.files import FileSource
 from drumline.data.io.parquet import footer_entries
+from drumline.data.logical.digests import Digester, set_variables_in
+from drumline.data.logical.fingerprint import calls_function, settings_of
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.optimizer import Wanted, needs_of
 from drumline.data.logical.plan import Concat, Plan, Scan
@@ -21,6 +25,7 @@ Line = tuple[Code, ...]  # Of a vocabulary, and then of those that it is known t
 
 NOTE = "drumline.codes.1"
 AGAIN = "'"  # Is added to a column's name for other columns that were coded under that name, as in a join.
+KIND = "vocabulary"  # Begins the JSON that a `Vocabulary` and its `state_dict` hold.
 
 _extended: dict[Code, Code] = {}  # What this process has fitted with `extends`.
 
@@ -58,14 +63,16 @@ def footer_notes(plan: Plan) -> dict[str, str]:
 
 def doubtful(plan: Plan | None, earlier: Codes) -> dict[str, list[Code]]:
     """By column: the earlier code, and those of the rows that are not known to keep it. Blocks."""
-    found = {}
-    for key, origins in _Search(plan).origins().items() if plan and earlier else ():
+    if not (plan and earlier):
+        return {}
+    search, found = _Search(plan), {}
+    for key, origins in search.origins().items():
         if (then := earlier.get(key)) is None:
             continue
         lines = _lines(origins)
         kept = {code for line in lines if then in line for code in line}
         doubts = {line[0] for line in lines} - kept
-        for table in (each.node.table for each in origins if isinstance(each.node, Recode)):
+        for table in (table for each in origins for table in search.tables_of(each.node, column_of(key))):
             if doubts and _has(table, then):
                 doubts = {code for code in doubts if not _has(table, code)}
         if doubts:
@@ -103,7 +110,11 @@ class _Search:
                 pending += graph[node]
         self._plan, self._inputs = plan, graph
         self._order = list(TopologicalSorter(graph).static_order())
-        self._notes = {node: _notes_of(node) for node in graph}
+        self._tables = {node: _tables_in(node) for node in graph}
+        self._notes = {node: _notes_of(node, self._tables[node]) for node in graph}
+
+    def tables_of(self, node: Plan, column: str) -> list[pl.DataFrame]:
+        return [table for name, table in self._tables[node] if name == column]
 
     def origins(self, wanted: Wanted = None) -> _Origins:
         """Of the codes on which the wanted columns may depend."""
@@ -146,16 +157,45 @@ def _side_by_side(parts: Sequence[_Origins]) -> _Origins:
     return found
 
 
-def _notes_of(node: Plan) -> dict[str, _Note]:
-    """For the codes that begin in this node."""
-    if isinstance(node, Recode) and type(last := node.table["code"].max()) is int:
-        return {node.column: _Note(frozenset([tuple(_line_from(_code(node.table, last)))]), True)}
-    found: dict[str, _Note] = {}
+class _VocabularyFinder(Digester):
+    """Visits all that a function's fingerprint covers."""
+
+    def __init__(self, value: object) -> None:
+        super().__init__()
+        self.states: set[str] = set()
+        self._start = json.dumps({"kind": KIND}).rstrip("}") + ', "version": '
+        self.digest([value, set_variables_in(value)])
+
+    def form(self, value: Any) -> str:
+        if isinstance(value, str) and value.startswith(self._start):
+            self.states.add(value)
+        return "" if isinstance(value, str | np.ndarray | pl.DataFrame | pl.Series) else super().form(value)
+
+
+def _tables_in(node: Plan) -> list[tuple[str, pl.DataFrame]]:
+    """The columns that the node may code, each with the codes. A function counts by what it refers to."""
+    if isinstance(node, Recode):
+        return [(node.column, node.table)]
+    states = _VocabularyFinder(settings_of(node)).states if calls_function(node) else ()
+    columns = (item for state in sorted(states) for item in json.loads(state)["columns"].items())
+    return [(name, _table_of(values)) for name, values in columns]
+
+
+def _notes_of(node: Plan, tables: list[tuple[str, pl.DataFrame]]) -> dict[str, _Note]:
+    """For the codes that begin in this node. A function may put them in any column."""
+    notes = [
+        (name, _Note(frozenset([tuple(_line_from(_code(table, last)))]), isinstance(node, Recode)))
+        for name, table in tables
+        if type(last := table["code"].max()) is int
+    ]
     if isinstance(node, Scan) and isinstance(source := node.source, FileSource) and source.is_columnar:
-        for _, text in footer_entries(source.storage, source.some_latest_files(), NOTE):
-            for key, note in msgspec.json.decode(text, type=dict[str, _Note]).items():
-                other = found.get(key, note)
-                found[key] = _Note(note.lines | other.lines, note.is_alone and other.is_alone)
+        entries = footer_entries(source.storage, source.some_latest_files(), NOTE)
+        for text in dict.fromkeys(text for _, text in entries):
+            notes += msgspec.json.decode(text, type=dict[str, _Note]).items()
+    found: dict[str, _Note] = {}
+    for key, note in notes:
+        other = found.get(key, note)
+        found[key] = _Note(note.lines | other.lines, note.is_alone and other.is_alone)
     return found
 
 

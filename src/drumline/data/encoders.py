@@ -7,7 +7,7 @@ from typing import Any, ClassVar, Self, TypeVar
 
 import polars as pl
 
-from drumline.data.codes import note_extension
+from drumline.data.codes import KIND, note_extension
 from drumline.data.dataset import Dataset, check_count, check_dataset
 from drumline.data.logical.recode import Recode, codes
 from drumline.errors import PlanError
@@ -129,7 +129,7 @@ class Scaler(_Encoder):
 class Vocabulary(_Encoder):
     """Turns text or integer ids into Int64 codes from 1, commonest first. Null and unknown values get 0."""
 
-    _KIND = "vocabulary"
+    _KIND = KIND
 
     @classmethod
     def fit(

@@ -22,14 +22,17 @@ from drumline.data.io.hive import (
     partition_schema,
     partition_values,
 )
-from drumline.data.io.listing import Listing, Piece, cut
+from drumline.data.io.listing import Listing, Piece, cut, decode_pins
+from drumline.data.io.program_files import check_names
 from drumline.data.io.ranges import WHOLE_BYTES
 from drumline.data.io.s3_client import REQUESTS_AT_ONCE
 from drumline.data.io.source import FRAME_BYTES, PLAIN_SCAN, ScanOptions, Split, Tally
 from drumline.data.io.storage import File, Storage
 from drumline.data.io.times import SHORT_YEARS
+from drumline.data.io.written_names import written_by
 from drumline.data.logical.expressions import conjuncts
 from drumline.errors import InputError, PlanError
+from drumline.runtime.context import in_worker
 
 SAMPLING_THREADS = 5
 SEARCHED_FOOTERS = 1000  # For the type of a column that is null in all sampled files.
@@ -295,14 +298,19 @@ class FileSource:
         return reader
 
     def pin(self) -> bytes:
-        return self._listing.pin()
+        pinned = self._listing.pin()
+        if self.storage.is_local and in_worker():
+            check_names(self._listing.files, decode_pins(pinned))
+        return pinned
 
     def some_latest_files(self) -> list[File]:
-        """From all over the last query's files, which may have replaced the sampled ones, and the newest."""
+        """Of the last query's files: one of each write, and in case of other names a few and the newest."""
         if not (files := self._listing.latest_files()):
             return self.sampled_files
         newest = max(files, key=lambda file: file.modified_ns)
-        return list(dict.fromkeys([*islice(_spread(files, NOTED_FOOTERS), NOTED_FOOTERS), newest]))
+        by_write = {written_by(file.path): file for file in files}
+        spread = islice(_spread(files, NOTED_FOOTERS), NOTED_FOOTERS)
+        return list(dict.fromkeys([*spread, newest, *by_write.values()]))
 
     def splits(self, pinned: bytes, target_bytes: int) -> list[Split]:
         return cut(self._listing.pinned_files(pinned), target_bytes)

@@ -8,6 +8,7 @@ import io
 import re
 from bisect import bisect_right
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import lru_cache
@@ -29,6 +30,7 @@ from drumline.data.io.parquet_pages import pages_are_sound
 from drumline.data.io.parquet_statistics import groups_that_may_match, groups_that_may_pass
 from drumline.data.io.parquet_types import times
 from drumline.data.io.ranges import RangeReader
+from drumline.data.io.s3_client import REQUESTS_AT_ONCE
 from drumline.data.io.source import FRAME_BYTES, Split
 from drumline.data.io.storage import File, Storage
 from drumline.data.io.watched import WatchedReads
@@ -92,12 +94,16 @@ def _has_bytes(file: File, request: ReadRequest) -> bool:
 
 def footer_entries(storage: Storage, files: Iterable[File], key: str) -> Iterator[tuple[str, bytes]]:
     """The path and value of each file whose footer has the key. A bad file is left to its reader."""
-    for file in files:
+
+    def entry(file: File) -> tuple[str, bytes | None]:
         value = None
         with suppress(InputError, DataLostError), blamed(file), storage.open(file) as stream:
             value = (Footer(file, stream).metadata.metadata or {}).get(key.encode())
-        if value is not None:
-            yield file.path, value
+        return file.path, value
+
+    with ThreadPoolExecutor(REQUESTS_AT_ONCE) as pool:
+        entries = map(entry, files) if storage.is_local else pool.map(entry, files)
+        yield from ((path, value) for path, value in entries if value is not None)
 
 
 def one_group_of(split: Split, storage: Storage) -> Split:
