@@ -13,4 +13,6 @@ rows are stored or not, so that a later join samples and filters both alike. Suc
 lowered: doing it where windows are built would be shorter, but would change saved runs' fingerprints. Fencing only a function that has two uses was rejected, since a deterministic
 dataset's first rows would then depend on the query. The cost is that columns and filters no longer move past such an expression, if a step that goes by order follows a shuffle.
 
-**Test.** `tests/data/test_one_value.py`: `test_a_function_in_an_expression_has_one_value`, and the three after it.
+**Still open.** A filter on partition keys alone is tried for each folder, and then for its rows. Leaving functions out of that would make a deterministic one read every folder of a table.
+
+**Test.** `tests/data/test_one_value.py`: `test_a_function_in_an_expression_has_one_value`, and the four after it.

@@ -9,4 +9,4 @@ All files of one write have the same note, and their names tell the write, so on
 
 **Still open.** A vocabulary that the function loads itself exists only in executors, after the check. Renamed files do not tell their write, and are still sampled.
 
-**Test.** The last three tests of `tests/training/test_warm_start_codes.py`.
+**Test.** The last four tests of `tests/training/test_warm_start_codes.py`, of which one is expected to fail.

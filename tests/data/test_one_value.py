@@ -561,6 +561,12 @@ def test_a_window_has_one_value_of_a_function_in_its_keys_and_operands(scanned, 
     assert all(rows % size == 0 for size, rows in found["size"].value_counts().rows())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is first tried once for each folder")
+def test_a_random_filter_on_a_partitions_key_keeps_rows_of_every_folder(tmp_path):
+    dl.range(4000).with_columns(day=c("id") % 40).write_parquet(tmp_path, partition_by="day")
+    assert dl.read_parquet(tmp_path).filter(drawn(c("day")) % 2 == 0).collect()["day"].n_unique() == 40
+
+
 def test_the_first_rows_after_an_expressions_function_do_not_depend_on_its_other_uses():
     rows = events().with_columns(u=c("id").map_batches(lambda ids: ids * 3, pl.Int64, is_elementwise=True))
     first = rows.join(events().select("id", "item"), on="id").limit(1000).select("u")

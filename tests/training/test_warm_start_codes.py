@@ -154,3 +154,16 @@ def test_one_small_write_among_many_files_must_keep_the_codes(written, tmp_path)
         written(many, f"day={day}", partition_by="part")
     with refused():
         train(dl.read_parquet(tmp_path), init_from=train(many))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only executors have the vocabulary")
+def test_a_vocabulary_that_a_function_loads_itself_must_keep_its_codes(tmp_path):
+    def night(cities):
+        (path := tmp_path / uuid.uuid4().hex).write_text(cities.state_dict()["json"])
+        return rows().map_batches(
+            lambda frame: dl.Vocabulary.from_state_dict({"json": path.read_text()}).transform(frame)
+        )
+
+    run = train(night(FIRST))
+    with refused():
+        train(night(REFITTED), init_from=run)
