@@ -59,7 +59,7 @@ def test_the_judge_catches_copies_that_are_not_compared_and_a_piece_that_is_left
     uncompared = "training/collectives/relay/team_end.py", "bool(one and other and one != other)", "False"
     left_out = "training/collectives/pieces.py", "for other in others:", "for other in others[-1:]:"
     audit = begin(uncompared, left_out, steps=600)
-    audit.spoil_a_replica(stop_s=0.7)
+    audit.spoil_a_replica(stop_s=0.7, must_count=True)
     audit.finish()
     found = breaches(audit.record, audit.clean)
     assert "map_reduce" in found["exact_members"] and "same_bits" in found

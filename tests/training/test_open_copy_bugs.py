@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.processes import is_running
+from tests.support.seccomp import skip_without_file_guard
 from tests.support.waiting import wait_for
 
 
@@ -91,3 +92,23 @@ def test_members_end_when_one_is_paused_in_a_final_commit_without_a_leader(make_
         wait_for(lambda: not any(is_running(each["pid"]) for each in members[1:]), timeout=12)
     finally:
         c.kill(members[0]["node"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replica may append, or it could not stay")
+def test_a_log_has_each_line_once_with_replicas(make_cluster):
+    skip_without_file_guard()
+    c = make_cluster(nodes=2, slots=1)
+    run = c.start("""
+        import os, time, drumline as dl
+        def fit(gang):
+            for epoch in gang.epochs(1000):
+                for batch in epoch.batches(1):
+                    with open("log", "a") as log:
+                        print(gang.step, file=log)
+                    time.sleep(0.01)
+        dl.train(fit, dl.range(50), workers=1, replicas=2)
+    """)
+    wait_for(lambda: "replica ready" in events(c))
+    run.kill()
+    lines = (c.work / "log").read_text().split()
+    assert len(lines) == len(set(lines))

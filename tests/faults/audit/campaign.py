@@ -325,7 +325,7 @@ class Audit:
     def blackout(self):
         self.strike("kill", *self.hosts.machines)
 
-    def spoil_a_replica(self, stop_s, ending=signal.SIGCONT):
+    def spoil_a_replica(self, stop_s, ending=signal.SIGCONT, must_count=False):
         """It sends wrong numbers, perhaps while its twin is stopped or lost, so that the wrong ones count."""
         rank = self.random.randrange(self.workers)
 
@@ -334,10 +334,16 @@ class Audit:
             pids = [each["pid"] for each in self.members() if each["rank"] == rank]
             return pids if len(pids) > 1 else None
 
+        def has_counted():  # The twin may have sent the step after its last note.
+            last = max(each["step"] for each in self.record.refresh()["got"] if each["pid"] == twin)
+            return sum(each["step"] > last + 1 for each in self.record["spoilt"]) > 1
+
         twin, *_, replica = wait_for(copies, f"two copies of rank {rank}")
         os.kill(twin, signal.SIGSTOP)
         (self.record.folder / f"spoil-{replica}").touch()
         time.sleep(stop_s)
+        if must_count:
+            wait_for(has_counted, "a step with only the wrong numbers")
         with contextlib.suppress(ProcessLookupError):
             os.kill(twin, ending)
         if ending == signal.SIGKILL:  # The next copy must have time to differ before the loop ends.

@@ -36,7 +36,7 @@ class Waiting:
         """
         if self.spin_s == BRIEF_SPIN_S and self._allowed_cores is None:
             allowed = os.sched_getaffinity(0)
-            if len(allowed) / 2 < self._neighbours <= 2 * len(allowed):
+            if len(allowed) > 1 and len(allowed) / 2 < self._neighbours <= 2 * len(allowed):
                 with contextlib.suppress(OSError):  # A sandbox may forbid it.
                     os.sched_setaffinity(0, [sorted(allowed)[self._place % len(allowed)]])
                     self._allowed_cores = allowed
