@@ -1,5 +1,6 @@
 """Gives each call on a worker its caller's variables, whatever earlier calls have done to them."""
 
+import contextlib
 import pickle
 import time
 from collections.abc import Callable
@@ -8,6 +9,7 @@ from typing import Any
 from drumline.errors import PicklingError
 from drumline.runtime.tasks.messages import Definition, TaskSpec
 from drumline.runtime.tasks.setting import folders, received
+from drumline.runtime.variables.blanks import Blanks, Fills, emptied, may_stay
 from drumline.runtime.variables.copies import Copy
 from drumline.runtime.variables.following import follower
 from drumline.runtime.variables.functions import WatchedCode
@@ -26,12 +28,14 @@ class _Function:
         self.replacements = follower.replacements if follower.loans != lent else None
         self.clean_runs = 0
         self._watched: WatchedCode | None = None
+        self.blanks = Blanks()
+        self.kept: Fills = {}
         if is_task:
-            follower.look()
-            try:
+            # If only the program could pickle it, each task gets a new one.
+            with emptied(follower.blanks.fills()), contextlib.suppress(PicklingError):
+                follower.look()
                 self._watched = WatchedCode(self.call, definition.name)
-            except PicklingError:  # Only the program could pickle it, so each task gets a new one.
-                self._watched = None
+                self.blanks = self._watched.blanks()
 
     def has_changed(self, look: Look) -> bool:
         try:
@@ -51,6 +55,7 @@ class FreshStart:
         self._folder: str | None = None
         self._variables = Copy({}, {})
         self._next_thorough = 0.0
+        self._kept: Fills = {}  # In modules.
 
     def define(self, definition: Definition, unused: list[str]) -> None:
         for key in unused:
@@ -77,24 +82,48 @@ class FreshStart:
         last, began = self._functions.get(key or ""), time.monotonic()
         is_rationed = last and last.clean_runs >= THOROUGH_RUNS and began < self._next_thorough
         look = Look.QUICK if is_rationed and call.function == key else Look.THOROUGH
-        is_spoilt = last is not None and last.has_changed(look)
-        if last and is_spoilt and last.replacements is not None:
-            follower.forget_lent()
-        if follower.follow(self._variables, look) and last:
-            last.clean_runs = -1
+        is_spoilt = False
+        if not (last and call.role == "task" and not is_other and self._has_only_loaded(last, look)):
+            is_spoilt = last is not None and (bool(last.kept) or last.has_changed(look))
+            if last and is_spoilt and last.replacements is not None:
+                follower.forget_lent()
+            if (is_changed := follower.follow(self._variables, look)) and last:
+                last.clean_runs = -1
+            if is_other or is_changed or is_spoilt:
+                self._forget_kept()
         if look is Look.THOROUGH:
             self._next_thorough = began + (time.monotonic() - began) / THOROUGH_SHARE
         if key and last:
             last.clean_runs += 1
             if is_spoilt or key not in self._definitions:
-                del self._functions[key]
+                self._functions.pop(key, None)
         self._checked = key
+
+    def _has_only_loaded(self, last: _Function, look: Look) -> bool:
+        """Whether tasks have filled blanks with a model or the like, which stays, and changed nothing else."""
+        shared, own = follower.blanks.fills(), last.blanks.fills()
+        if not ((fills := shared | own) and may_stay(fills, self._kept | last.kept)):
+            return False
+        with emptied(fills):
+            if not follower.is_as_settled(look) or last.has_changed(look):
+                return False
+        self._kept, last.kept = shared, own
+        return True
+
+    def _forget_kept(self) -> None:
+        """It may have been made of the variables that have now been replaced."""
+        self._kept = {}
+        for key in [key for key, each in self._functions.items() if each.kept]:
+            del self._functions[key]
 
     def function(self, call: TaskSpec) -> Callable[..., Any]:
         global last_function
         known, is_task = self._functions.get(call.function), call.role == "task"
         # Functions share the script's classes, so another's definition or task may have changed them.
-        is_stale = known and call.function != self._checked and known.has_changed(Look.QUICK)
+        is_stale = False
+        if known and call.function != self._checked:
+            with emptied(known.blanks.fills() if known.kept else {}):
+                is_stale = known.has_changed(Look.QUICK)
         if known is None or is_stale or known.replacements not in (None, follower.replacements):
             known = self._functions[call.function] = _Function(self._definitions[call.function], is_task)
         self._last_task = call.function if is_task else None

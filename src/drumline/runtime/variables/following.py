@@ -9,11 +9,13 @@ import importlib
 import sys
 import threading
 from collections import defaultdict
-from collections.abc import Callable
-from types import ModuleType
+from collections.abc import Callable, Iterator
+from itertools import chain
+from types import FunctionType, ModuleType
 from typing import Any
 
 from drumline.errors import Error
+from drumline.runtime.variables.blanks import Blank, Blanks, blanks_in
 from drumline.runtime.variables.capturing import Place, capturer
 from drumline.runtime.variables.copies import Copy, Entry, Sheet
 from drumline.runtime.variables.own import Hole, Unsent
@@ -37,6 +39,8 @@ class Follower:
         self._unknown: dict[str, bool] = {}  # Modules that the caller lacks, and if they changed others.
         self._thread = threading.local()
         self._passed_on: tuple[Copy, Copy, Copy] | None = None  # Its own, its caller's, and the two in one.
+        self._blanks: dict[str, list[Blank]] = {}  # By module, as it was settled.
+        self.blanks = Blanks()
         self.loans = 0
         self.replacements = 0  # Counts the times at which functions' objects may have ceased to be modules'.
 
@@ -50,12 +54,7 @@ class Follower:
             copy.take_sheets_of(self._copy)
         self._copy = copy
         if is_other or is_changed:
-            names = [name for name in record.modules if name in copy.modules]
-            stale = [
-                name
-                for name in names
-                if self._sheets.get(name) != (copy.modules[name][0], own.modules[name][0])
-            ]
+            stale = self._stale(own)
             if stale or is_other:
                 self.forget_lent()
             is_changed = bool(stale) and not is_other
@@ -69,6 +68,15 @@ class Follower:
                 _clear_caches()
             self._settle(stale)
         return is_changed
+
+    def is_as_settled(self, look: Look) -> bool:
+        own = capturer.look(look)
+        return own is self._own or not self._stale(own)
+
+    def _stale(self, own: Copy) -> list[str]:
+        theirs = self._copy.modules
+        names = [name for name in record.modules if name in theirs]
+        return [name for name in names if self._sheets.get(name) != (theirs[name][0], own.modules[name][0])]
 
     def forget_lent(self) -> None:
         self._loaded.clear()
@@ -207,6 +215,8 @@ class Follower:
         own = capturer.look(Look.QUICK)
         self._settled |= {place: (key, _item(place)) for key, group in groups.items() for place in group}
         self._sheets |= {name: (self._copy.modules[name][0], own.modules[name][0]) for name in names}
+        self._blanks |= {name: list(_blanks_of(name)) for name in names}
+        self.blanks = Blanks(chain.from_iterable(self._blanks.values()))
 
     def _settle_group(self, key: str, group: Group, is_in_call: bool) -> None:
         (module, path), first = next(iter(group.items()))
@@ -252,6 +262,13 @@ class Follower:
 
 def _fill(hole: Hole) -> Any:
     return hole.filled(Places(importlib.import_module(hole.module)).values.get(hole.path, ABSENT))
+
+
+def _blanks_of(name: str) -> Iterator[Blank]:
+    module = capturer.modules[name]
+    for path in module.items:
+        if type(holder := module.places.holders[path[:-1]]) is not FunctionType:
+            yield from blanks_in(holder if path[:-1] else vars(holder), path[-1:])
 
 
 def _clear_caches() -> None:

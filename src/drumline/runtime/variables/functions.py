@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 from drumline.errors import PicklingError
 from drumline.runtime.context import in_worker
 from drumline.runtime.serialization import dumps, noting_refs, unpicklable
+from drumline.runtime.variables.blanks import Blanks, blanks_in
 from drumline.runtime.variables.capturing import Place, capturer
 from drumline.runtime.variables.following import follower
 from drumline.runtime.variables.pickling import MOST_BYTES, NotingPickler, Pickle
@@ -80,6 +81,10 @@ class WatchedCode(Watched):
         self._shared: dict[int, Place] = {}
         make = functools.partial(_pickle_code, code, what, self.refs, self._shared)
         super().__init__(f"a value that {what} uses", code, make)
+
+    def blanks(self) -> Blanks:
+        """Among the globals that travel with it."""
+        return Blanks(blank for each in self.globals for blank in blanks_in(each.namespace, each.names))
 
     def has_changed(self, look: Look) -> bool:
         if self._shared and any(capturer.roots.get(key) != place for key, place in self._shared.items()):

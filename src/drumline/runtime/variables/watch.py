@@ -140,11 +140,11 @@ class _Names:
     """A mark of some of a namespace's variables, such as the script's globals that one function uses."""
 
     def __init__(self, namespace: dict[str, Any], names: Iterable[str]) -> None:
-        self._get, self._names = namespace.get, tuple(names)
-        self._values = list(map(self._get, self._names))
+        self.namespace, self.names = namespace, tuple(names)
+        self._values = list(map(namespace.get, self.names))
 
     def __call__(self) -> bool:
-        return all(map(operator.is_, map(self._get, self._names), self._values))
+        return all(map(operator.is_, map(self.namespace.get, self.names), self._values))
 
 
 def _globals_of(functions: list[types.FunctionType]) -> list[_Names]:
@@ -195,6 +195,7 @@ class Watched:
         self.name, self.value, self._make = name, value, make
         made = make()
         self.changing: list[Any] = []  # The objects in it that can change.
+        self.globals: list[_Names] = []  # Of the functions that are in it by value.
         self._full: Watch | None = None
         self.is_exact = True  # The quick watch sees every change.
         self.quick = self._watch(made) if made.objects else _NOTHING
@@ -239,16 +240,17 @@ class Watched:
 
     def _watch(self, made: Pickle) -> Watch:
         frames = [part for each, _ in made.code for part in frame_of(each)]
-        marks: list[Mark] = [*_globals_of([each for each, has_globals in made.code if has_globals])]
+        self.globals = _globals_of([each for each, has_globals in made.code if has_globals])
+        marks: list[Mark] = [*self.globals]
         kinds = {kind: is_fixed(kind) for kind in set(map(type, made.objects))}
         self.changing = [each for each in made.objects if not kinds[type(each)]]
         unseen = {kind for kind in kinds if not (kinds[kind] or _shows_its_parts(kind))}
         natives = [each for each in self.changing if type(each) in unseen] if unseen else []
-        arrays = [each for each in natives if _is_array(each)]
+        arrays = [each for each in natives if is_array(each)]
         objects = [each for each in self.changing if type(each) not in unseen or gc.is_tracked(each)]
         pairs = ((each, attributes_of(each)) if type(each).__dictoffset__ else (each,) for each in objects)
         objects = list({id(each): each for each in (*frames, *chain.from_iterable(pairs))}.values())
-        others = [each for each in natives if not _is_array(each)]
+        others = [each for each in natives if not is_array(each)]
         small = self._small_marks(made, others)
         marks += small
         is_seen = len(small) == len(others)
@@ -282,7 +284,7 @@ class Watched:
 _QUICK_MODULES = "builtins", "itertools", "_io", "array", "random"
 
 
-def _is_array(value: Any) -> bool:
+def is_array(value: Any) -> bool:
     kind = type(value)
     is_numpys = (kind.__module__, kind.__name__) == ("numpy", "ndarray")
     return is_numpys and not value.dtype.hasobject and value.dtype.kind != "T"
