@@ -39,6 +39,27 @@ The price is in the last column. A call that follows a `get` reads all large val
 Cutting the quick watch of such a value from 2,000 entries to 48 took its cost from 23 µs a call to 5. Reading only a module's assigned variables again took a changing variable's from 299 µs to 177.
 A process also keeps the pickle of each variable, so a table of up to 100 MiB takes its memory twice.
 
+### What an independent check (a model) changed
+
+**A lazy load ran for every task:** 20 loads for 20 tasks, where 0.5.0 made one. Nothing but the source tells a load from an assignment, so the manual states which fills stay.
+
+| What stays | Result |
+|---|---|
+| Any variable that was `None` | A task's own small setting reaches the next task |
+| The model alone, and the rest is undone | Labels that the load appended elsewhere are gone, and the load does not run again |
+| The model with the flags and small values that the same task filled | Built first. A task that loaded the model and also set an override left that behind, and a test caught it |
+| Two loads that come out equal | Loads twice, and two tasks with one override still leak it |
+| Only large values and libraries' objects in `None` or `{}`, if nothing else changed | Chosen. A load that also sets a flag runs again, until the flag is listed |
+
+The price is that a large value which only some tasks assign to such a variable stays too, as it would in one process.
+
+**Long dicts are exact and free.** CPython up to 3.13 counts each dict's changes, so a watch reads that number. That closes both silent cases for dicts. Lists, arrays and native objects have no such number.
+Reading them at every call would take 0.5 ms for 8 MB, against 50 µs for the task, and reading them after each batch of a worker would make a model of 1 GB cost more than its tasks. So those cases stay open.
+
+**PyTorch models are hashed in place.** Comparing one of 1.4 MB went from 1.6 ms to 0.09, and one of 75 MB from 150 ms to 4.5. Data frames are still pickled.
+
+**A copy is never stored.** Training calls store their own values, so `Copy`'s format had no reader, and is deleted.
+
 ## Until 0.5.0: judging from source
 
 Workers import the user's modules from their source. A program also changes its folder, and assigns to its modules, between calls.

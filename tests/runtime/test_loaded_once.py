@@ -7,19 +7,17 @@ import pytest
 from tests.runtime.test_as_the_program import run
 
 LOAD = """
-import functools, os, uuid, numpy as np
+import os, uuid, numpy as np
 RATE, COUNT, OVERRIDE = 1, 0, None
 def load(): return {"weights": np.full(10**5, RATE), "id": uuid.uuid4().hex}
 """
 CACHES = {
     "variable": "M = None\ndef get():\n    global M\n    M = M or load()\n    return M",
-    "flag": "M, is_loaded = None, False\ndef get():\n    global M, is_loaded\n"
-    "    if not is_loaded:\n        M, is_loaded = load(), True\n    return M",
     "dict": "ALL = {}\ndef get():\n    if 'a' not in ALL:\n        ALL['a'] = load()\n    return ALL['a']",
     "attribute": "class Service:\n    def __init__(self): self.model = None\nS = Service()\n"
     "def get():\n    S.model = S.model or load()\n    return S.model",
-    "connection": "import sqlite3\nM = db = None\ndef get():\n    global M, db\n    if db is None:\n"
-    "        M, db = {'weights': [RATE], 'id': uuid.uuid4().hex}, sqlite3.connect(':memory:')\n    return M",
+    "library": "import io\nM = None\ndef get():\n    global M\n"
+    "    M = M or {**load(), 'weights': [RATE], 'file': io.StringIO()}\n    return M",
     "class": "class One:\n    it = None\ndef get():\n    One.it = One.it or load()\n    return One.it",
 }
 CASES = [(case, "m") for case in CACHES] + [(case, "__main__") for case in CACHES if case != "class"]
@@ -62,7 +60,7 @@ def test_other_changes_do_not_stay_beside_a_model(shared_cluster, change):
     seen = []
     def task(turn):
         is_fresh = m.get() and not (m.OVERRIDE or m.COUNT or seen)
-        if turn % 7 == 6:
+        if turn % 7 == 0:
             {change}
         return is_fresh
     task = dl.remote(task)

@@ -6,6 +6,10 @@ from tests.runtime.test_as_the_program import run
 from tests.runtime.test_settings_and_state import answer
 
 
+def open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
 def test_the_scripts_globals_are_those_of_each_call(shared_cluster):
     program = """
     import drumline as dl
@@ -272,7 +276,7 @@ def test_an_import_sees_a_registry_without_its_own_entry(shared_cluster):
     assert run(shared_cluster, program, names=registry, **modules) == ["['first', 'second']"]
 
 
-@pytest.mark.parametrize("table", ["dict.fromkeys(range(10**5), 0)", "__import__('numpy').zeros(10**6)"])
+@pytest.mark.parametrize("table", ["[0] * 10**5", "__import__('numpy').zeros(10**6)"])
 @pytest.mark.parametrize("holder", ["m.TABLE", "table"])
 def test_a_large_value_that_changes_in_a_burst_arrives_or_is_named(shared_cluster, table, holder):
     program = f"""
@@ -290,26 +294,108 @@ def test_a_large_value_that_changes_in_a_burst_arrives_or_is_named(shared_cluste
     assert run(shared_cluster, program, m=f"TABLE = {table}") == ["[0, 1, 2, 3, 4, 5]", "True", "2"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a burst is compared only at its ends")
+@open_bug("a burst is compared only at its ends")
 def test_a_change_to_a_large_value_that_is_undone_within_a_burst_arrives(shared_cluster):
     program = "task = dl.remote(lambda: m.TABLE[999])\n"
     program += "seen = dl.get([task.remote() for m.TABLE[999] in (0, 0, 0, 2, 0)])"
     assert answer(shared_cluster, "TABLE = [0] * 10**5", program, "seen[3]") == "2\n"
 
 
-def test_a_stored_copy_is_given_to_a_gang_and_its_query(shared_cluster):
+@pytest.mark.parametrize("holder", ["m.TABLE", "table"])
+def test_every_change_to_a_long_dict_arrives(shared_cluster, holder):
+    program = f"""
+    import drumline as dl, m
+    table = dict.fromkeys(range(10**4), 0)
+    task = dl.remote(lambda: {holder}[999])
+    refs = [task.remote() for {holder}[999] in (0, 0, 0, 2, 0, 0, 0, 0, 3)]
+    {holder}["longer"] = 0
+    refs += [task.remote() for _ in range(4)]
+    {holder}[999] = 4
+    print(*dl.get(refs))
+    """
+    module = "TABLE = dict.fromkeys(range(10**4), 0)"
+    assert run(shared_cluster, program, m=module) == ["0 0 0 2 0 0 0 0 3 3 3 3 3"]
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        "dict.fromkeys(range(10**5), 0)",
+        pytest.param("[0] * 10**6", marks=open_bug("a worker compares it only within a share of its time")),
+    ],
+)
+def test_a_change_that_only_some_short_tasks_make_does_not_reach_the_next(shared_cluster, table):
+    program = """
+    import drumline as dl, m
+    @dl.remote
+    def task(turn):
+        seen = m.TABLE[999]
+        if turn % 100 == 99:
+            m.TABLE[999] = 1
+        return seen
+    print(any(dl.get([task.remote(turn) for turn in range(1000)])))
+    """
+    assert run(shared_cluster, program, m=f"TABLE = {table}") == ["False"]
+
+
+def test_each_change_to_a_model_between_two_results_arrives(shared_cluster):
+    program = """
+    import torch, drumline as dl, m
+    last = m.NET[-1]
+    def read(): return m.NET[-1].bias.item(), m.NET[-1].bias.requires_grad, m.NET[-1].training
+    task, seen = dl.remote(read), []
+    for change in (
+        lambda: last.bias.data.fill_(1),
+        lambda: last.bias.detach().numpy().fill(2),
+        lambda: setattr(last.bias, "data", torch.full([1], 3.0)),
+        lambda: setattr(last, "bias", torch.nn.Parameter(torch.full([1], 4.0))),
+        lambda: last.bias.requires_grad_(False),
+        last.eval,
+    ):
+        dl.get([task.remote() for _ in range(5)]), change()
+        seen.append(dl.get(task.remote()) == read())
+    print(all(seen))
+    """
+    module = "from torch import nn\nNET = nn.Sequential(*(nn.Linear(1, 1) for _ in range(9)))"
+    assert run(shared_cluster, program, m=module) == ["True"]
+
+
+@open_bug("only a worker's own import makes an enum's value, or a pydantic default")
+def test_what_an_enum_has_read_from_the_programs_environment_arrives(shared_cluster):
+    program = """
+    import os
+    os.environ["RATE"] = "2"
+    import drumline as dl, m
+    print(dl.get(dl.remote(lambda: m.Config.rate.value).remote()))
+    """
+    module = "import enum, os\nclass Config(enum.Enum):\n    rate = os.environ.get('RATE', '1')"
+    assert run(shared_cluster, program, m=module) == ["2"]
+
+
+@open_bug("each array is pickled with its own bytes")
+def test_a_view_still_shares_the_memory_of_an_array_that_the_program_has_changed(shared_cluster):
+    module = "import numpy as np\nALL = np.zeros(4, int)\nPART = ALL[:2]"
+    assert answer(shared_cluster, module, "m.ALL += 1", "m.ALL.fill(2) or m.PART[0]") == "2\n"
+
+
+@open_bug("the flag travels, and the library's setting does not")
+def test_a_worker_makes_a_set_up_that_the_program_has_made_behind_a_flag(shared_cluster):
+    module = "import decimal\nis_ready = False\ndef digits():\n    global is_ready\n    if not is_ready:\n"
+    module += "        decimal.getcontext().prec, is_ready = 2, True\n    return decimal.getcontext().prec"
+    assert answer(shared_cluster, module, "m.digits()", "m.digits()") == "2\n"
+
+
+def test_an_earlier_copy_is_given_to_a_gang_and_its_query(shared_cluster):
     program = """
     import drumline as dl, stored
-    from drumline.runtime.variables.api import Copy, capture, using
+    from drumline.runtime.variables.api import capture, using
     stored.RATE, stored.WORDS = 2, set(map(str, range(5000)))
-    copy = Copy.from_bytes(capture().to_bytes(most_bytes=5000))
+    copy = capture()
     stored.RATE = 3
-    old, new = copy.digests()["stored"], capture().digests()["stored"]
-    print([name for name in new if old[name] != new[name]], copy.value("stored", "RATE"))
     with using(copy):
         print(*every_way(lambda: str(stored.RATE * len(stored.WORDS))))
     """
-    assert run(shared_cluster, program, stored="RATE = WORDS = 1") == ["['RATE'] 2", " ".join(["10000"] * 5)]
+    assert run(shared_cluster, program, stored="RATE = WORDS = 1") == [" ".join(["10000"] * 5)]
 
 
 @pytest.mark.parametrize("top", ["", "import drumline"])

@@ -29,13 +29,19 @@ answer(*dl.train(fit, workers=1, name="night").values)
     assert [night(program.replace("VALUE", value), files) for value in "12"] == [[1], [2]]
 
 
-def test_a_setting_behind_an_import_counts(night):
+ALL_COUNT = pytest.mark.xfail(strict=True, reason="behind an import, every changed variable counts")
+TIMING = pytest.param('util.TIMES["prepare"] = os.getpid() / 7', marks=ALL_COUNT, id="a timing")
+
+
+@pytest.mark.parametrize("unread", ["", TIMING])
+def test_behind_an_import_only_what_fn_can_reach_counts(night, unread):
     files = {
         "util.py": "TIMES, ALL = {}, {}\ndef show(): print(TIMES)\n"
         "def load(): ALL or ALL.update(rate=int(__import__('sys').argv[-1]))",
         "model.py": "from util import ALL as KNOWN\ndef rate(): return KNOWN['rate']",
     }
-    program = """import os, sys, util
+    program = f"""import os, sys, util
+{unread}
 sys.argv.append("VALUE"), util.load()
 
 def fit(gang):

@@ -100,7 +100,7 @@ class FreshStart:
         self._checked = key
 
     def _has_only_loaded(self, last: _Function, look: Look) -> bool:
-        """Whether tasks have filled blanks with a model or the like, which stays, and changed nothing else."""
+        """Whether tasks have only filled blanks with a model or the like, which then stays."""
         shared, own = follower.blanks.fills(), last.blanks.fills()
         if not ((fills := shared | own) and may_stay(fills, self._kept | last.kept)):
             return False

@@ -37,9 +37,6 @@ def capture(look: Look = Look.THOROUGH) -> Copy:
 
 @contextlib.contextmanager
 def using(copy: Copy) -> Iterator[None]:
-    """A stored copy that lacks a large value takes it from this process, if that has an equal one."""
-    if any(key not in copy.parts for keys in copy.modules.values() for key in keys) and not in_worker():
-        copy = Copy(copy.modules, {**capturer.look(Look.QUICK).parts, **copy.parts}, copy.importing)
     token = _chosen.set(copy)
     try:
         yield

@@ -1,4 +1,4 @@
-"""Variables that start as `None`, `False` or `{}`, where a task may keep a model that it has loaded.
+"""Variables that start as `None` or `{}`, where a task may keep a model that it has loaded.
 
 A worker empties them while it looks for other changes, so it never pickles or compares such a model.
 """
@@ -35,7 +35,7 @@ def blanks_in(holder: Any, names: Iterable[str], is_variable: bool = True) -> It
         value = _namespace(holder).get(name, ABSENT)
         if type(name) is not str or is_dunder(name):
             continue
-        if value is None or value is False or (type(value) is dict and not value):
+        if value is None or (type(value) is dict and not value):
             yield Blank(holder, name, value)
         elif is_variable and not issubclass(type(value), type) and is_users(type(value).__module__):
             yield from blanks_in(attributes := attributes_of(value), list(attributes), is_variable=False)
@@ -73,13 +73,13 @@ def emptied(fills: Fills) -> Iterator[None]:
 
 
 def may_stay(fills: Fills, kept: Fills) -> bool:
-    """What a task has added stays whole, with its flags, and only if some of it is costly to make again."""
-    new = [each.value for key, each in fills.items() if key not in kept or kept[key].value is not each.value]
-    return not new or _is_large_or_a_librarys(new)
+    """All or none. A small value may be one task's own setting, or a part of the load."""
+    new = (each.value for key, each in fills.items() if key not in kept or kept[key].value is not each.value)
+    return all(map(_is_large_or_a_librarys, new))
 
 
-def _is_large_or_a_librarys(values: list[Any]) -> bool:
-    seen, size = set(), 0
+def _is_large_or_a_librarys(value: Any) -> bool:
+    values, seen, size = [value], set(), 0
     for each in values:
         if id(each) in seen:
             continue

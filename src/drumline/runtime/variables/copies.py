@@ -9,7 +9,6 @@ from drumline.runtime.variables.own import Hole
 from drumline.runtime.variables.pickling import unpickled
 from drumline.runtime.variables.places import Path
 
-FORMAT = 1
 INLINE_BYTES = 4096  # A larger pickle is a part of its own, which only a worker that lacks the value fetches.
 
 
@@ -29,7 +28,7 @@ class Sheet(NamedTuple):
     entries: dict[Path, Entry]
     holders: list[Path]
     per_process: list[Path]
-    source: str  # Its digest. A stored copy may be used after an edit.
+    source: str  # Its digest. An actor may start after its module has been reloaded.
 
     def to_bytes(self) -> bytes:
         return pickle.dumps(({path: tuple(each) for path, each in self.entries.items()}, *self[1:]), 5)
@@ -70,44 +69,9 @@ class Copy:
         keys = (keys[0] for keys in self.modules.values())
         self._sheets |= {key: earlier._sheets[key] for key in keys if key in earlier._sheets}
 
-    def digests(self) -> dict[str, dict[str, str]]:
-        """By module and name. Equal digests mean equal values, though equal values may pickle differently."""
-        return {
-            module: {
-                ".".join(path): each.digest for path, each in self.sheet(module).entries.items() if each.group
-            }
-            for module in self.modules
-        }
-
-    def value(self, module: str, name: str) -> Any:
-        """A new copy of it, with a text in place of each connection or lock."""
-        entry = self.sheet(module).entries[tuple(name.split("."))]
-        try:
-            loaded = self.load(entry, lambda hole: f"<a process's own {hole.kind}>")
-        except Exception as error:
-            raise PicklingError(f"{module}.{name} cannot be read from its copy: {error}") from None
-        return loaded if entry.position < 0 else loaded[entry.position]
-
     def load(self, entry: Entry, fill: Callable[[Hole], Any]) -> Any:
         """All of an entry's group."""
         data = self.part(entry.source) if isinstance(entry.source, str) else entry.source
         if data is None:
             raise OverflowError("it is too large to travel, and differs from what the import makes")
         return unpickled(data, fill)
-
-    def to_bytes(self, most_bytes: int | None = None) -> bytes:
-        """Of a value over `most_bytes`, it keeps only the digest."""
-        parts = {
-            key: data
-            for keys in self.modules.values()
-            for key in keys
-            if (data := self.part(key)) and (key == keys[0] or most_bytes is None or len(data) <= most_bytes)
-        }
-        return pickle.dumps((FORMAT, dict(self.modules), parts, self.importing), 5)
-
-    @classmethod
-    def from_bytes(cls, data: bytes) -> "Copy":
-        version, *fields = pickle.loads(data)
-        if version != FORMAT:
-            raise PicklingError("a later release of Drumline stored these variables")
-        return cls(*fields)

@@ -24,6 +24,8 @@ import xxhash
 
 from drumline.errors import Error
 from drumline.runtime.code_names import READS_GLOBAL, names_used
+from drumline.runtime.variables import tensors
+from drumline.runtime.variables.dict_versions import Version, has_version
 from drumline.runtime.variables.pickling import Pickle
 from drumline.runtime.variables.places import PER_PROCESS, attributes_of, namespace_of
 from drumline.runtime.variables.recording import record
@@ -33,6 +35,7 @@ EXACT_ENTRIES, EXACT_BYTES, EXACT_ARRAYS = 2000, 2**16, 32
 # Of any other, every call compares only this much.
 QUICK_ENTRIES, QUICK_MARKS, SAMPLED_ITEMS = 48, 2, 64
 SMALL_PICKLE_BYTES = 4096
+MOST_VERSIONS = 16  # Of a value's longest dicts.
 FEW_PARTS = 40
 
 _CONTAINERS = dict, list, set, collections.deque
@@ -250,6 +253,11 @@ class Watched:
         objects = [each for each in self.changing if type(each) not in unseen or gc.is_tracked(each)]
         pairs = ((each, attributes_of(each)) if type(each).__dictoffset__ else (each,) for each in objects)
         objects = list({id(each): each for each in (*frames, *chain.from_iterable(pairs))}.values())
+        tables = [each for each in objects[:EXACT_ENTRIES] if has_version(each)]
+        tables = sorted(tables, key=len, reverse=True)[:MOST_VERSIONS]
+        if counted := set(map(id, tables)):
+            marks += map(Version, tables)
+            objects = [each for each in objects if id(each) not in counted]
         others = [each for each in natives if not is_array(each)]
         small = self._small_marks(made, others)
         marks += small
@@ -260,12 +268,12 @@ class Watched:
         )
         if self.is_exact:
             return Watch(objects, [*marks, *_marks(_bytes_of, arrays)])
-        if is_seen:
-            self._full = Watch(objects, [*marks, *_marks(_hash_of, arrays)])
+        if (more := [] if is_seen else tensors.marks_of(others)) is not None:
+            self._full = Watch(objects, [*marks, *more, *_marks(_hash_of, arrays)])
         quick, skipped = _first_entries(objects, QUICK_ENTRIES)
-        tensors = [each for each in others if type(each).__module__.startswith("torch")]
+        weights = [each for each in others if type(each).__module__.startswith("torch")]
         marks += _marks(len, skipped[:QUICK_MARKS]) + _marks(_sample_of, arrays[:QUICK_MARKS])
-        return Watch(quick, marks + _marks(_version_of, tensors[:QUICK_MARKS]))
+        return Watch(quick, marks + _marks(_version_of, weights[:QUICK_MARKS]))
 
     @staticmethod
     def _small_marks(made: Pickle, natives: list[Any]) -> list[Mark]:
