@@ -5,6 +5,7 @@ import os
 import stat
 import sys
 from collections.abc import Callable, Mapping
+from contextlib import nullcontext
 from functools import wraps
 from types import FrameType
 from typing import Any
@@ -96,7 +97,8 @@ class OwnFiles:
             is_reached = digest == _UNKNOWN_DIGEST and self._has_reached(name)
             if (version := _version_of(path := os.path.join(self._folder, name))) != seen or is_reached:
                 self._unchecked.discard(name)
-                self._files[name] = version, _digest_of(path)
+                with self._logs.working() if self._logs else nullcontext():  # This is not the loop's read.
+                    self._files[name] = version, _digest_of(path)
         return {name: digest for name, (_, digest) in list(self._files.items()) if digest is not None}
 
     def saved_logs(self) -> dict[str, Saved]:

@@ -36,6 +36,7 @@ class OwnLogs:
         self._spliced: dict[str, Splice] = {}  # This rank's, until the program says that the file is right.
         self._apart: set[str] = set()  # Of those, a copy's own files. Its twin's have the same names.
         self._all_spliced: set[str] | None = None  # Any rank's, as of the first read in this part of the run.
+        self._repairs: dict[str, int] = {}  # Of each, as it was restored.
         self._streams: WeakSet[io.IOBase] = WeakSet()
         self._searched: set[tuple[int, str]] = set()
         self._encoded: set[str] = set()  # Held open, and not as text. An encoder's state may go with them.
@@ -86,7 +87,10 @@ class OwnLogs:
 
     def _contents(self, name: str, most_bytes: int) -> Saved:
         with self._locked(name, "rb") if name in self._spliced else contextlib.nullcontext():
-            before, offset = (name in self._spliced and self._splice_of(name)) or Splice(b"", 0)
+            # A snapshot must not wait for the program, so that is asked only after another rank's repair.
+            if name in self._spliced and self._repairs_of(name) != self._repairs.get(name):
+                self._splice_of(name)
+            before, offset = self._spliced.get(name, Splice(b"", 0))
             added = self._size_of(name) - offset
             if before is None or added < 0:
                 return None
@@ -108,6 +112,7 @@ class OwnLogs:
         paths = {name: self._path(name) for name in saved}
         pipes = {name for name, path in paths.items() if os.path.exists(path) and not os.path.isfile(path)}
         splices = {name: Splice(saved[name], self._size_of(name)) for name in saved.keys() - pipes}
+        self._repairs |= {name: self._repairs_of(name) for name in splices}
         self._spliced |= {
             name: each for name, each in splices.items() if has_lost_steps or self._lacks_lines(name, each)
         }
@@ -156,6 +161,7 @@ class OwnLogs:
         if isinstance(saved, bytes) and (displaced := self._read(name, 0, offset)) != saved:
             with open(_lost_path(self._path(name)), "ab") as kept:  # Some may be another program's lines.
                 kept.write(displaced[len(saved) :] if displaced.startswith(saved) else displaced)
+                kept.write(b"\n")  # So that it always grows.
             added = self._read(name, offset, -1)
             file.truncate(0)
             file.write(saved + added)
@@ -173,7 +179,7 @@ class OwnLogs:
         lost = splice.offset - start
         if not (0 < lost <= MOST_REPEATED_BYTES and self._size_of(name) == splice.offset + lost):
             return
-        with self._working(), contextlib.suppress(OSError), open(self._path(name), "r+b") as file:
+        with self.working(), contextlib.suppress(OSError), open(self._path(name), "r+b") as file:
             # A lease is granted only if nothing else has the file open, and makes others wait to open it.
             fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # The usual signal would end this process.
             fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
@@ -191,6 +197,10 @@ class OwnLogs:
             self._spliced.pop(name, None)
         return splice
 
+    def _repairs_of(self, name: str) -> int:
+        """A number that changes whenever a rank puts the log right."""
+        return self._size_of(_lost_path(name))
+
     def _settle(self, name: str) -> None:
         if name not in self._apart:
             self._ask(written_files.drop_splice, name)
@@ -200,7 +210,7 @@ class OwnLogs:
         return call_in_session(None, function, self._sender.run, self._sender.generation, *arguments)
 
     @contextlib.contextmanager
-    def _working(self) -> Iterator[None]:
+    def working(self) -> Iterator[None]:
         self._own_work.depth = getattr(self._own_work, "depth", 0) + 1
         try:
             yield
@@ -210,7 +220,7 @@ class OwnLogs:
     @contextlib.contextmanager
     def _locked(self, name: str, mode: str) -> Iterator[Any]:
         """Keeps other ranks from putting the file right meanwhile. Gives None if it cannot be opened."""
-        with self._working(), contextlib.ExitStack() as stack:
+        with self.working(), contextlib.ExitStack() as stack:
             file = None
             with contextlib.suppress(OSError):
                 fcntl.flock(file := stack.enter_context(open(self._path(name), mode)), fcntl.LOCK_EX)
@@ -218,7 +228,7 @@ class OwnLogs:
 
     def _read(self, name: str, start: int, count: int) -> bytes:
         if count:  # Opening a pipe would wait.
-            with self._working(), contextlib.suppress(OSError), open(self._path(name), "rb") as file:
+            with self.working(), contextlib.suppress(OSError), open(self._path(name), "rb") as file:
                 file.seek(start)
                 return file.read(count)
         return b""
