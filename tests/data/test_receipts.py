@@ -77,6 +77,15 @@ def test_a_part_that_lands_after_the_next_write_is_not_read(s3_store, in_s3, blo
     assert len(in_s3.parts()) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing cancels a copy that got no answer")
+def test_other_libraries_do_not_see_a_copy_that_lands_after_the_next_write(s3_store, in_s3):
+    in_s3.write(dl.range(6, 1))
+    late = in_s3.parts()
+    in_s3.write(dl.range(2), overwrite=True)
+    s3_store.objects |= late
+    assert sorted(pl.concat(map(pl.read_parquet, in_s3.parts().values()))["id"]) == [0, 1]
+
+
 def test_a_marker_that_lands_after_its_write_shuts_nothing(s3_store, in_s3):
     late = {}
     s3_store.refuse = lambda _: late.update({k: v for k, v in [*s3_store.objects.items()] if "/unfin" in k})

@@ -66,6 +66,22 @@ def test_a_table_of_0_5_0_is_counted_unless_it_has_partitions(tmp_path):
         dl.read_parquet(tmp_path / "plain")
 
 
+def test_a_partition_of_0_5_0_is_whole_under_any_name(tmp_path):
+    dl.range(6).with_columns(day=pl.col("id") % 2).write_parquet(tmp_path, partition_by="day")
+    [part] = tmp_path.glob("day=1/*.parquet")
+    part.rename(part.with_name("part-00001-0-2-0123456789abcdef.parquet"))
+    (tmp_path / "latest").symlink_to("day=1")
+    assert dl.read_parquet(tmp_path / "latest").count() == 3
+
+
+@pytest.mark.xfail(strict=True, reason="a partition may have been dropped on purpose")
+def test_a_copy_that_broke_off_between_two_partitions_is_refused(tmp_path):
+    dl.range(6).with_columns(day=pl.col("id") % 2).write_parquet(tmp_path / "table", partition_by="day")
+    shutil.copytree(tmp_path / "table", tmp_path / "copy", ignore=shutil.ignore_patterns("day=1"))
+    with pytest.raises(dl.InputError):
+        dl.read_parquet(tmp_path / "copy")
+
+
 @pytest.mark.parametrize("source", ["", "day=1", "*/*.csv"])
 @pytest.mark.parametrize("is_an_append", [False, True])
 def test_unfinished_spark_output_is_refused(tmp_path, source, is_an_append):

@@ -1,15 +1,18 @@
 """From the paths that a user names to a pinned list of files, and from that to splits."""
 
+import contextlib
 import os
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple, get_args
 
 import msgspec
+import polars as pl
 
 from drumline.data.io.destination import Destination
 from drumline.data.io.folders import WILDCARD, FolderSearch, Leftovers, is_partition
 from drumline.data.io.included import as_found, as_pinned
 from drumline.data.io.local import LocalStorage
+from drumline.data.io.parquet_keys import NOTE as KEYS_NOTE
 from drumline.data.io.s3 import S3Storage
 from drumline.data.io.s3_client import SCHEME
 from drumline.data.io.source import Split
@@ -101,7 +104,7 @@ class Listing:
                 if not doubts:
                     return files, roots
                 if doubts == last:
-                    self._refuse_shortfalls(each.path for each in search.parts if each.path not in strays)
+                    self._refuse_shortfalls({e.path: e for e in search.parts if e.path not in strays})
                     if not files:
                         raise InputError(f"{self.named[0]}: no such file.")
                     return files, roots
@@ -110,10 +113,18 @@ class Listing:
             raise _unfinished(markers[0], "Write the folder again, with overwrite=True")
         raise InputError(f"{self.named[0]} keeps changing while it is listed.")
 
-    def _refuse_shortfalls(self, parts: Iterable[str]) -> None:
-        if lacking := shortfalls(parts, is_partition):
+    def _refuse_shortfalls(self, parts: dict[str, File]) -> None:
+        def has_keys(path: str) -> bool:
+            """A partition may have been copied, or be reached by a link, under any name."""
+            if is_partition(os.path.basename(os.path.dirname(path))):
+                return True
+            with self.storage.open(parts[path]) as file, contextlib.suppress(pl.exceptions.PolarsError):
+                return KEYS_NOTE in pl.read_parquet_metadata(file)
+            return False
+
+        if lacking := next(shortfalls(parts, has_keys), None):
             raise InputError(
-                f"{lacking[0]}, so it lacks rows. Copy or write the table again. To read only the files "
+                f"{lacking}, so it lacks rows. Copy or write the table again. To read only the files "
                 "that are left, pass a list of them."
             )
 

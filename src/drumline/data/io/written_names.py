@@ -1,9 +1,9 @@
 """The names of the files that `write_parquet` leaves. Each has its write's attempt and tag."""
 
 import re
-from collections import Counter
-from collections.abc import Callable, Iterable
-from posixpath import basename, dirname
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from posixpath import dirname
 from typing import NamedTuple
 
 STAGING = ".drumline-staging-"
@@ -72,15 +72,13 @@ def incomplete_writes(paths: Iterable[str]) -> dict[WriteId, int]:
     return {write: missing for write, missing in writes_among(paths).items() if missing}
 
 
-def shortfalls(paths: Iterable[str], is_partition: Callable[[str], bool]) -> list[str]:
+def shortfalls(paths: Iterable[str], has_keys: Callable[[str], bool]) -> Iterator[str]:
     """Says of each folder that lacks some of a write's files how many. A whole partition may be dropped."""
-    counts = Counter[tuple[str, str, int]]()
+    groups: dict[tuple[str, str], list[re.Match[str]]] = defaultdict(list)
     for found in filter(None, map(_PART.search, paths)):
-        folder = dirname(found.string)
-        if wanted := found["here"] or (not is_partition(basename(folder)) and found["all"]):
-            counts[folder, found["tag"], int(wanted)] += 1
-    return [
-        f"{folder} has {count:,} of the {wanted:,} files that write_parquet put there"
-        for (folder, _, wanted), count in sorted(counts.items())
-        if count < wanted
-    ]
+        groups[dirname(found.string), found["tag"]].append(found)
+    for (folder, _), files in sorted(groups.items()):
+        first = files[0]
+        is_short = len(files) < (wanted := int(first["here"] or first["all"] or 0))
+        if is_short and (first["here"] or not has_keys(first.string)):
+            yield f"{folder} has {len(files):,} of the {wanted:,} files that write_parquet put there"
