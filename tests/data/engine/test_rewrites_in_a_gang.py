@@ -165,13 +165,35 @@ def test_a_restarted_programs_gang_appends_once(shared_cluster, tmp_path):
     assert column(tmp_path / "table", "value") == ALL
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a write is known only within its job")
-def test_a_run_that_is_resumed_in_a_new_job_appends_once(shared_cluster, tmp_path):
-    loop = """
+UNKNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be an edit's new result")
+
+
+@pytest.mark.parametrize(
+    "set_up, each_step, values",
+    [
+        ("pass", "add(rows(gang.step))", ALL),
+        ("pass", "[add(rows(gang.step)) for _ in 'ab']", sorted(ALL * 2)),
+        ("pass", "add(rows(gang.step)); gang.step == 3 and has_died() and is_first('lost') and die()", ALL),
+        ("rewrite(keep(pl.col('value') < gang.step))", "add(rows(gang.step))", ALL),
+        pytest.param(
+            "pass",
+            "add(rows(gang.step), lambda old: dl.from_polars(old.collect()))",
+            ALL,
+            marks=UNKNOWN,
+        ),
+    ],
+    ids=["append", "equal appends", "and a restart", "set-up drops them", "through memory"],
+)
+def test_a_run_that_is_resumed_in_a_new_job_appends_once(shared_cluster, tmp_path, set_up, each_step, values):
+    loop = f"""
+def die():
+    os.kill(os.getpid(), signal.SIGKILL)
+
 def fit(gang):
+    {set_up}
     for epoch in gang.epochs(1):
         for batch in epoch.batches(1):
-            add(rows(gang.step))
+            {each_step}
             while gang.step == 3 and not has_died():
                 time.sleep(0.02)
                 assert not is_saved() or not is_first("died")
@@ -185,6 +207,13 @@ def is_saved():
 dl.train(fit, dl.range(4), workers=1, checkpoint_every=2, name="night", resume=has_died())
 """
     program = HEAD + PROGRAM[: PROGRAM.index("def fit")].format() + loop
-    for _ in range(2):
-        shared_cluster.run(program, tmp_path, check=False)
-    assert column(tmp_path / "table", "value") == ALL
+    for has_died in False, True:
+        shared_cluster.run(program, tmp_path, check=has_died)
+    assert column(tmp_path / "table", "value") == values
+
+
+def test_a_new_run_of_a_name_appends_where_the_last_one_did(shared_cluster, tmp_path):
+    program = PROGRAM.format(set_up="pass", each_epoch="at == 3 and add(rows(at))", workers="1, name='n'")
+    for _ in range(3):
+        shared_cluster.run(HEAD + program, tmp_path)
+    assert column(tmp_path / "table", "value") == [3, 3, 3]

@@ -15,7 +15,14 @@ from drumline.data.io.written_names import WriteId, marked_by, written_by
 RECEIPT = ".drumline-receipt-"
 KEPT_RECEIPTS = 32  # The newest of a folder. A job also keeps all its own while it writes there.
 LATEST_LANDING_NS = 3600 * 10**9  # A file that comes later than this was put there on purpose.
-_NAME = re.compile(rf"(.*)/{re.escape(RECEIPT)}(\d+)-(\d+)-(\d+)-(\w+)")
+_NAME = re.compile(rf"(.*)/{re.escape(RECEIPT)}(\d+)-(\d+)-(\d+)-(\w+)(?:-(\d+)-(\w+))?")
+
+
+class GangMark(NamedTuple):
+    """Which call of a gang's loop made a write, for a job that resumes the run."""
+
+    call: str = ""
+    step: int = 0  # From 1, if the write has built on the folder's rows.
 
 
 class Receipt(NamedTuple):
@@ -23,15 +30,19 @@ class Receipt(NamedTuple):
     folder: str
     size: int  # Of the write's files together.
     write: WriteId
+    mark: GangMark = GangMark()
 
     @property
     def name(self) -> str:
-        return f"{RECEIPT}{self.number:06}-{self.size}-{self.write.attempt}-{self.write.tag}"
+        name = f"{RECEIPT}{self.number:06}-{self.size}-{self.write.attempt}-{self.write.tag}"
+        return f"{name}-{self.mark.step}-{self.mark.call}" if self.mark.call else name
 
 
 def receipt_at(path: str) -> Receipt | None:
-    found = _NAME.fullmatch(path)
-    return found and Receipt(int(found[2]), found[1], int(found[3]), WriteId(found[5], int(found[4])))
+    if not (found := _NAME.fullmatch(path)):
+        return None
+    mark = GangMark(found[7] or "", int(found[6] or 0))
+    return Receipt(int(found[2]), found[1], int(found[3]), WriteId(found[5], int(found[4])), mark)
 
 
 def is_within(path: str, folder: str) -> bool:

@@ -39,6 +39,15 @@ class Caller(NamedTuple):
     lines: str
     is_rebuild: bool = False  # A task that had finished, and whose result was lost.
     had_raised: bool = False  # A task that is retried for an exception.
+    series: int = 0  # Of a gang's run, and of those that resume it.
+
+    @property
+    def mark(self) -> str:
+        """What a job that resumes the run knows this call by. Set-up is that job's own."""
+        step = self.step
+        if not step or step.step < 0:
+            return ""
+        return _quick_digest([self.series, step.rank, step.step, step.epoch, step.is_in_batch, self.lines])
 
     @property
     def place(self) -> Place:
@@ -83,9 +92,9 @@ def current_caller(is_writing: bool = False) -> Caller:
     recalled: Recalled = pickle.loads(answer.data)
     lineage: list[tuple[object, int]] = [each for each in recalled.runs if each[0] >= 0] or [(call.id, 0)]
     if place := place_of(call):
-        generation, copy, *step = place
+        series, generation, copy, *step = place
         lineage += [(tuple(step[:2]), copy), ((step[0],), generation)]
-        return Caller(tuple(lineage), (), call.scope, Step(*step), round, lines)
+        return Caller(tuple(lineage), (), call.scope, Step(*step), round, lines, series=series)
     function = _task_digest(call.function, call.setting) if is_writing and call.role == "task" else ""
     values = digest_of([round.values, function, call.arguments])
     round = Round(values, round.counts, round.is_named and not call.needs)

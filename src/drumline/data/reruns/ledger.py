@@ -7,7 +7,7 @@ from typing import Any, Concatenate, NamedTuple, ParamSpec, TypeVar
 
 from msgspec.structs import replace
 
-from drumline.data.io.receipts import Receipt
+from drumline.data.io.receipts import GangMark, Receipt
 from drumline.data.reruns import write_inputs
 from drumline.data.reruns.callers import Caller, InputFiles, Reads
 from drumline.data.reruns.description import digest_of, is_same_version
@@ -43,6 +43,11 @@ class WriteCall(NamedTuple):
     is_input_old: bool  # It reads files in its folder that are older than its process.
     may_be_fed_back: bool  # Its rows from memory may have been read from the folder.
 
+    @property
+    def mark(self) -> GangMark:
+        step = self.caller.step
+        return GangMark(self.caller.mark, step.step + 1 if step and self.note.kind != "plain" else 0)
+
 
 class Verdict(NamedTuple):
     is_made: bool
@@ -56,6 +61,7 @@ class Ledger:
         self._history = WriteHistory(log)
         self._reads = EarlyReads(self._history)
         self._verdicts: dict[str, Verdict] = {}  # By tag, since a worker may ask twice.
+        self._taken_over: dict[str, object] = {}  # By the tag of another job's write, who last came to it.
         if log.is_kept:
             checks_at_end.add(self._reads.check_end)
 
@@ -105,6 +111,8 @@ class Ledger:
             sources=sorted(self.own_tags(call.reads.tags))[:MOST_INPUTS],
         )
         now = self._situation(call)
+        if note.kind != "plain" and now.is_intact and self._takes_over(call, now):
+            return Verdict(True)
         if found := same_write(self._as_copy(note, now), now):
             history.come_to(found, caller)
             self._reads.take_answers(note.folder)
@@ -120,7 +128,24 @@ class Ledger:
         starts_over = note.kind == "plain" or (note.kind == "rewrite" and has_lost_steps)
         history.begin(replace(note, starts_over=starts_over, content=content_of(note, now)), caller)
         self._reads.answers[note.tag] = self._reads.take_answers(note.folder)
-        return Verdict(False, [each.note.tag for each in lost], [each.note.tag for each in now.history])
+        own = [*(each.note.tag for each in now.history), *self._taken_over]
+        return Verdict(False, [each.note.tag for each in lost], own)
+
+    def _takes_over(self, call: WriteCall, now: Situation) -> bool:
+        """Whether a lost step of the run that this job resumes made the write, and its rows have stayed."""
+        mark, lineage, found = call.mark, call.caller.lineage, None
+        passed = {each.note.tag for each in now.history if each.is_passed}
+        for each in reversed(call.receipts if mark.call else ()):
+            is_new = (tag := each.write.tag) not in self._history.notes and self._taken_over.get(
+                tag
+            ) != lineage
+            if each.mark.call == mark.call and is_new:
+                found = tag
+            if each.mark.step < mark.step or tag in passed:  # It may have dropped the earlier ones' rows.
+                break
+        if found:
+            self._taken_over[found] = lineage
+        return bool(found)
 
     def _situation(self, call: WriteCall) -> Situation:
         history, caller, tags = self._history, call.caller, [each.write.tag for each in call.receipts]
@@ -142,7 +167,8 @@ class Ledger:
             may_be_fed_back=call.may_be_fed_back and call.note.replaces_rows and not caller.had_raised,
             is_on_course=functools.partial(history.is_on_course, caller=caller),
             are_functions_same=are_functions_same,
-            stems_from=history.stems_from,
+            origins=history.origins,
+            replaced_tags={each.tag for each in set(call.reads.inputs) - set(call.other_files)},
         )
 
     def _is_only_for_its_result(self, caller: Caller, now: Situation) -> bool:

@@ -54,6 +54,7 @@ class WriteHistory:
             is_in_this_attempt=is_by_another_call and not is_ahead,
             is_kept_by_once=not other and not recorded_results(log).keys().isdisjoint(note.keys),
             is_of_caller=bool(other) and is_ahead,
+            is_passed=bool(other and other.lineage == caller.lineage),
         )
 
     def is_on_course(self, write: Earlier, caller: Caller) -> bool:
@@ -67,13 +68,13 @@ class WriteHistory:
         """Whether the program is on its way back to a run that began after that write, and has not ended."""
         return any(run > write.number for run in self.log.runs_ahead())
 
-    def stems_from(self, write: Earlier, source: Earlier) -> bool:
-        pending, seen = [write.note.tag], set()
+    def origins(self, note: WriteNote) -> list[WriteNote]:
+        pending, found = list(note.sources), {note.tag: note}
         while pending:
-            if (tag := pending.pop()) not in seen:
-                seen.add(tag)
-                pending += self.notes[tag][1].sources
-        return source.note.tag in seen
+            if (tag := pending.pop()) not in found:
+                found[tag] = self.notes[tag][1]
+                pending += found[tag].sources
+        return list(found.values())
 
     def forms_of(self, inputs: Iterable[InputFiles]) -> list[str]:
         """The same for a folder that has been made again with the same rows."""

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from drumline.data.io.receipts import is_within
 from drumline.data.reruns.clock_readings import Interval, Reading
@@ -60,6 +61,9 @@ class WriteNote(Struct, frozen=True, tag="write 2"):
     starts_over: bool = False  # Once it is made, the folder's earlier receipts no longer count.
     finished: bool = False
     uses: bytes = b""  # What its functions used, once it has finished.
+    height: int = 0  # Of its rows from memory.
+    paths: str = ""  # A digest of those that it names, with any times in them.
+    above: str = ""  # A digest of the script above it, and of all else that `submit` sent.
 
 
 class Earlier(NamedTuple):
@@ -72,6 +76,7 @@ class Earlier(NamedTuple):
     is_whole: bool = False  # Its files are there.
     is_kept_by_once: bool = False  # It will not be made again.
     is_of_caller: bool = False  # An earlier run of the caller's task made it, in this attempt.
+    is_passed: bool = False  # The caller itself has made it, or come to it.
 
 
 class Situation(NamedTuple):
@@ -84,7 +89,8 @@ class Situation(NamedTuple):
     may_be_fed_back: bool  # Its rows from memory may have been read from the folder.
     is_on_course: Callable[[Earlier], bool]  # Since that write there has been no retry, and no new run.
     are_functions_same: Callable[[Earlier], bool]  # Nothing that they used has changed.
-    stems_from: Callable[[Earlier, Earlier], bool]  # The first's rows come from the second's, by any way.
+    origins: Callable[[WriteNote], list[WriteNote]]  # It, and the writes that its rows come from by any way.
+    replaced_tags: set[str]  # Of the files that it reads in its own folder.
 
 
 def same_write(new: WriteNote, now: Situation) -> Earlier | None:
@@ -93,10 +99,14 @@ def same_write(new: WriteNote, now: Situation) -> Earlier | None:
     since = now.history[max(starts, default=-1) + 1 :]
     here = [each for each in since if (each.note.folder, each.note.keys) == (new.folder, new.keys)]
     ahead = [each for each in here if each.is_ahead]
+    # A change to a table has not reached a partition that was written again since.
+    overtaken = [e for e in ahead if any(each.note.folder != new.folder for each in _overtakers(e, now))]
+    ahead = [each for each in ahead if each not in overtaken]
     alike = [each for each in ahead if _is_same_call(each.note, new)]
     if new.kind == "compaction":
         is_done = now.is_intact and bool(now.inputs_ahead)
-        return next((each for each in alike if is_done and each.note.place.round == new.place.round), None)
+        done = (each for each in alike if is_done and not _overtakers(each, now))
+        return next((each for each in done if each.note.place.round == new.place.round), None)
     if new.kind == "plain":
         return _same_plain_write(new, now, ahead, alike)
     if found := _same_rewrite(new, now, alike):
@@ -107,6 +117,13 @@ def same_write(new: WriteNote, now: Situation) -> Earlier | None:
                 "Nothing was written. If they are new input, delete the whole folder before you fill it"
             )
         return found
+    for each in (each for each in overtaken if each.note.kind == "rewrite"):
+        if not now.replaced_tags <= {other.note.tag for other in _overtakers(each, now)}:
+            raise ResumeError(
+                f"write_parquet: this job has already changed the rows of {new.folder} in place, and has "
+                "since written a part of them again, so only some have that change. Nothing was written. "
+                "Write the changed rows to a folder of their own, or delete this one and fill it again"
+            )
     if not new.place.step and any(each.is_in_this_attempt and _is_equal(each.note, new) for each in here):
         raise ResumeError(
             f"write_parquet: this job has made the same write over its own input in {new.folder} before, and "
@@ -190,7 +207,10 @@ def _check_skipped(new: WriteNote, now: Situation, doubts: list[Earlier]) -> Non
     """Refuse unless these are other rounds of a loop, which the program has skipped by its own marks."""
     rounds = [note.place.round for note in (new, *(each.note for each in doubts))]
     is_new_round = all(each.note.place.round != new.place.round for each in now.history)
-    is_same_loop = all(each.note.query == new.query or now.is_on_course(each) for each in doubts)
+    is_same_loop = all(
+        each.note.query == new.query or each.note.above == new.above or now.is_on_course(each)
+        for each in doubts
+    )
     if new.is_programs and is_new_round and is_same_loop and all(e.values and e.is_named for e in rounds):
         return
     raise ResumeError(
@@ -230,7 +250,28 @@ def _stands(earlier: Earlier, new: WriteNote, now: Situation) -> bool:
     """Whether unchanged code has come to the same place, so that other rows can only be a repeat's."""
     if new.place.step:  # A retry may resume the run with other values, but cannot undo a rewrite.
         return new.kind == "rewrite" or now.is_on_course(earlier)
-    return earlier.note.place == new.place and new.place.round.is_named and now.is_on_course(earlier)
+    is_here = earlier.note.place == new.place and new.place.round.is_named and now.is_on_course(earlier)
+    return is_here and not (new.kind == "rewrite" and _has_picked_others(earlier.note, new, now))
+
+
+def _has_picked_others(old: WriteNote, new: WriteNote, now: Situation) -> bool:
+    """A program that asks for other files or brings more rows may go on to mark those as written."""
+
+    def is_like(first: WriteNote, second: WriteNote) -> bool:
+        is_same_query = (first.query, first.paths) == (second.query, second.paths)
+        is_same_query = is_same_query and times_follow(first, second, may_be_rounded=False)
+        has_same_files = is_same_query or second.other_files in ("", first.other_files)
+        return has_same_files and second.height in (0, first.height)
+
+    firsts = now.origins(old)
+    staged = now.origins(replace(new, sources=[tag for tag in new.sources if tag not in now.replaced_tags]))
+    return not all(any(is_like(first, each) for first in firsts) for each in staged)
+
+
+def _overtakers(earlier: Earlier, now: Situation) -> list[Earlier]:
+    """The writes that were made after it, though the caller has passed them on its way there."""
+    later = now.history[now.history.index(earlier) + 1 :]
+    return [e for e in later if e.is_passed or (e.is_in_this_attempt and not earlier.is_of_caller)]
 
 
 def _starts_over(earlier: Earlier, new: WriteNote) -> bool:
@@ -242,13 +283,17 @@ def _is_in_folder(earlier: Earlier, now: Situation) -> bool:
     if earlier.is_whole:
         return True
     later = now.history[(at := now.history.index(earlier)) + 1 :]
-    if not later or not now.is_intact or at < now.last_foreign:
+    if not later or at < now.last_foreign or _overtakers(earlier, now):
         return False
-    old = earlier.note
+    old, last = earlier.note, later[-1].note
+    # A rewrite of its table may have dropped all its rows. That one checks its own files.
+    is_dropped = last.kind == "rewrite" and not is_within(last.folder, old.folder) and not now.has_rows
+    if not now.is_intact and not (is_dropped and old in now.origins(last)):
+        return False
 
     def replaces_it(other: Earlier) -> bool:
         """Rows from memory may have been read from it, unless they are the same call's next round."""
         may_be_its = other.note.rows and other.note.place.lines != old.place.lines
-        return _starts_over(other, old) and not may_be_its and not now.stems_from(other, earlier)
+        return _starts_over(other, old) and not may_be_its and old not in now.origins(other.note)
 
     return not any(map(replaces_it, later)) or any(each.is_kept_by_once for each in later)

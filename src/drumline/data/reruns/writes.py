@@ -18,6 +18,7 @@ from drumline.data.output_folder import Folder
 from drumline.data.planner.query import run_query
 from drumline.data.reruns import old_writes, write_inputs
 from drumline.data.reruns.callers import Caller, Listings, current_caller, inputs_of, listings_of, reads_of
+from drumline.data.reruns.clock_readings import FreshPath
 from drumline.data.reruns.description import (
     describe,
     digest_of,
@@ -25,6 +26,7 @@ from drumline.data.reruns.description import (
     have_functions,
     input_digests,
     nodes_of,
+    paths_form,
 )
 from drumline.data.reruns.ledger import Ledger, WriteCall, ask, ledger_of
 from drumline.data.reruns.listings import FixedFiles
@@ -35,6 +37,7 @@ from drumline.runtime.context import in_worker
 from drumline.runtime.reruns import fresh
 from drumline.runtime.reruns.job_log import JobLog, job_log_of
 from drumline.runtime.reruns.opened_folders import is_unopened
+from drumline.runtime.reruns.places import current_place
 from drumline.runtime.session import Session
 
 
@@ -70,7 +73,7 @@ def write_once(
     verdict = ask(session, Ledger.begin, call)
     if verdict.is_made:
         return None
-    own_tags = publish.OwnTags([*verdict.lost_tags, *old_writes.tags_of(log)], verdict.own_tags)
+    own_tags = publish.OwnTags([*verdict.lost_tags, *old_writes.tags_of(log)], verdict.own_tags, call.mark)
     with contextlib.ExitStack() as stack:
         uses = bytearray()
         if log.is_kept and note.has_functions:
@@ -97,6 +100,7 @@ def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller, reads_fol
     origins = [node.result.query.pinned.plan for node in nodes if isinstance(node, Materialized)]
     described = describe([[plan_form(each, _settings) for each in (plan, *origins)], folder.partition_by])
     frames = frame_sources(plan)
+    paths = [path for source, _ in listings_of(pinned) for path in paths_form(source)]
     return WriteNote(
         folder.real_url,
         tag,
@@ -114,6 +118,9 @@ def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller, reads_fol
         has_functions=have_functions([plan, *origins] if kind == "rewrite" else [plan]),
         replaces_rows=folder.has_rows(),
         is_programs=not caller.lineage,
+        height=sum(each.height for each in frames),
+        paths=digest_of([each.rest if isinstance(each, FreshPath) else each for each in paths]),
+        above=current_place().above,
     )
 
 
@@ -126,7 +133,7 @@ def _settings(node: Plan) -> object:
     if not isinstance(node, Scan):
         return None if isinstance(node, Materialized) else list(settings_of(node).values())
     if isinstance(source := node.source, FileSource):
-        return source_form(source), source.named_paths
+        return source_form(source), paths_form(source)
     return "frame" if isinstance(source, FrameSource) else source_form(source)
 
 

@@ -2,6 +2,7 @@
 
 import functools
 import hashlib
+import hmac
 import os
 import zlib
 from collections.abc import Callable, Iterator
@@ -18,12 +19,17 @@ member_place: Callable[[], tuple[int, ...]] | None = None  # Set in a gang's mem
 
 
 def place_of(call: TaskSpec) -> tuple[int, ...]:
-    """If a running call stems from a gang: the generation, copy, `run_digest`, rank and place in the code."""
+    """If a call stems from a gang: the series, generation, copy, `run_digest`, rank and place in the code."""
     return member_place() if member_place else call.place
 
 
 def run_digest(run: str) -> int:
     return zlib.crc32(run.encode())
+
+
+def new_series(key: bytes, driver: str, run: str) -> int:
+    """The same on all ranks. Another cluster's run may have the same id, and write to the same table."""
+    return int.from_bytes(hmac.digest(key, f"series {driver} {run}".encode(), "sha256")[:7])
 
 
 @functools.cache

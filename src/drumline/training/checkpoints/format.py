@@ -142,6 +142,7 @@ class RankState(Struct, frozen=True):
     ended_by: EndedBy | None = None  # Only in a final checkpoint.
 
     per_rank: list[str] | None = None  # The names given to `track_per_rank`. New in format 5.
+    series: int = 0  # Tells the run, and those that resume it, from all others. New in format 5.
 
     def digests(self) -> Iterator[str]:
         carried = self.carried.packed() if self.carried else ()

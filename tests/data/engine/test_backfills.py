@@ -1,0 +1,151 @@
+"""Programs that keep their own marks, or mix writes to a table with writes to its partitions."""
+
+import polars as pl
+import pytest
+
+from tests.data.engine.test_stopped_programs import run
+
+DAYS = """
+import shutil
+
+def write_days(rows):
+    rows.write_parquet(HERE / "out", partition_by="day", overwrite=True)
+
+for day in "ab":
+    write(read(f"in/{day}.parquet"), f"out/day={day}")
+"""
+OTHER_ROWS = "write_days(dl.range(1).select(v=c('id') + 7, day=pl.lit('a')))"
+INBOX = """
+if not is_first("began"):
+    pl.DataFrame(dict(v=[3])).write_parquet(HERE / "in/b.parquet")
+new = sorted((HERE / "in").iterdir())
+{}
+point("written")
+[each.unlink() for each in new]
+point("taken")
+"""
+
+
+def arrive(folder, **days):
+    for name, values in days.items():
+        pl.DataFrame({"v": values}).write_parquet(folder / f"in/{name}.parquet", mkdir=True)
+
+
+def rows_in(folder):
+    return sorted(pl.read_parquet(folder / "out/**/*.parquet")["v"])
+
+
+@pytest.mark.parametrize("way", ["loss", "retry"])
+@pytest.mark.parametrize("stops", ["b-done", "b-written c-written"])
+def test_a_backfill_from_files_skips_the_days_that_it_has_marked(shared_cluster, tmp_path, way, stops):
+    arrive(tmp_path, a=[1], b=[2], c=[3])
+    program = """
+for day in [day for day in "abc" if not (HERE / f"done {day}").exists()]:
+    append(read(f"in/{day}.parquet"), "out")
+    point(f"{day}-written")
+    (HERE / f"done {day}").touch()
+    point(f"{day}-done")
+"""
+    job = run(shared_cluster, tmp_path, program, way, stops)
+    assert not job.returncode, job.output
+    assert rows_in(tmp_path) == [1, 2, 3]
+
+
+def run_on_inbox(cluster, folder, steps, stop):
+    arrive(folder, a=[1, 2])
+    pl.DataFrame({"v": [0]}).write_parquet(folder / "out/first.parquet", mkdir=True)
+    return run(cluster, folder, INBOX.format(steps), "loss", stop)
+
+
+@pytest.mark.parametrize("stop", ["written", "taken"])
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "append(dl.read_parquet(new), 'out')",
+        "append(dl.from_polars(pl.read_parquet(new)), 'out')",
+        "write(dl.read_parquet(new), 'stage'); append(read('stage'), 'out')",
+    ],
+    ids=["files", "memory", "staged"],
+)
+def test_files_that_arrive_before_a_restart_are_not_taken_for_appended(shared_cluster, tmp_path, steps, stop):
+    job = run_on_inbox(shared_cluster, tmp_path, steps, stop)
+    assert "Nothing was written" in job.output and (tmp_path / "in/b.parquet").exists()
+    assert rows_in(tmp_path) == [0, 1, 2]
+
+
+def test_the_next_file_is_not_taken_for_the_last_though_their_names_are_times(shared_cluster, tmp_path):
+    steps = """
+new = [new[-1].rename(HERE / f"in/{dt.datetime.now():%Y-%m-%dT%H:%M:%S.%f}.parquet")]
+append(dl.read_parquet(new), "out")
+"""
+    assert "Nothing was written" in run_on_inbox(shared_cluster, tmp_path, steps, "taken").output
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the write looks like a repeat")
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "append(read('in'), 'out')",
+        "write(dl.from_polars(pl.read_parquet([*HERE.glob('out/*.parquet'), *new])), 'out')",
+    ],
+    ids=["whole folder", "table in memory"],
+)
+def test_a_file_that_the_program_marks_itself_is_not_lost(shared_cluster, tmp_path, steps):
+    run_on_inbox(shared_cluster, tmp_path, steps, "written")
+    assert 3 in rows_in(tmp_path) or (tmp_path / "in/b.parquet").exists()
+
+
+@pytest.mark.parametrize("stage", ["'stage'", "f'stage {os.urandom(8).hex()}'"])
+def test_an_append_stands_though_its_folder_of_input_has_grown(shared_cluster, tmp_path, stage):
+    steps = f"write(read('in'), stage := {stage}); append(read(stage), 'out'); new = []"
+    job = run_on_inbox(shared_cluster, tmp_path, steps, "written")
+    assert not job.returncode and rows_in(tmp_path) == [0, 1, 2], job.output
+
+
+@pytest.mark.parametrize(
+    "last, corrected, rows",
+    [
+        ("write_days(read('out').unique())", "a", [3, 5]),
+        ("write_days(read('out').with_columns(c('v') * 10))", "ab", [30, 30, 30, 30]),
+        ("write_days(read('out').with_columns(c('v') * 10))", "a", None),
+        (OTHER_ROWS, "a", [7]),
+    ],
+    ids=["compaction", "rewrite of all", "rewrite of some", "other rows"],
+)
+def test_a_tables_write_covers_the_partitions_that_a_retry_has_corrected(
+    shared_cluster, tmp_path, last, corrected, rows
+):
+    program = f"{DAYS}{last}; sys.exit(3)"
+    arrive(tmp_path, a=[1, 1], b=[5, 5])
+    assert run(shared_cluster, tmp_path, program, "retry", "").returncode == 3
+    arrive(tmp_path, **{day: [3, 3] for day in corrected})
+    for _ in range(2):
+        job = run(shared_cluster, tmp_path, program, "retry", "")
+        if rows:
+            assert job.returncode == 3 and rows_in(tmp_path) == rows, job.output
+        else:
+            assert "only some have that change" in job.output
+
+
+REFUSED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the day may have gone above the write"
+)
+
+
+@pytest.mark.parametrize(
+    "last, rows",
+    [
+        (OTHER_ROWS, [7]),
+        ("write_days(read('out').filter(c('day') != 'a'))", [2]),
+        pytest.param(
+            "write_days(read('out').select('day', c('v') * 2)); shutil.rmtree(HERE / 'out/day=a')",
+            [4],
+            marks=REFUSED,
+        ),
+    ],
+    ids=["other rows", "filter", "deletion"],
+)
+def test_a_restart_does_not_bring_back_a_partition_that_has_gone(shared_cluster, tmp_path, last, rows):
+    arrive(tmp_path, a=[1], b=[2])
+    job = run(shared_cluster, tmp_path, f"{DAYS}{last}; point('end')", "loss", "end")
+    assert not job.returncode and rows_in(tmp_path) == rows, job.output
