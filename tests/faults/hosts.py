@@ -90,6 +90,9 @@ class Hosts(Cluster):
             print(f"--- {id}", *self.log(id).splitlines()[-30:], sep="\n")
         shutil.rmtree(self.dir, ignore_errors=True)
 
+    def _start_of(self, id):
+        return id, len(self._lives[id])
+
     def _ip(self, id):
         return self._network.addresses[self._index[id]]
 

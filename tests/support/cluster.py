@@ -96,12 +96,16 @@ class Cluster:
 
     def kill(self, *ids):
         """Raises `ProcessLookupError` for a machine that has ended by itself."""
-        starts = {id: (self.dir / "run" / f"{id}.pid").read_text() for id in ids}
+        starts = {id: self._start_of(id) for id in ids}
         living = [id for id in ids if starts[id] not in self._killed]
         self.pause(*living)  # So that none of them sees another die.
         for id in living:
             kill_group(self.pid(id))
             self._killed.add(starts[id])
+
+    def _start_of(self, id):
+        """Differs each time that machine is started."""
+        return (self.dir / "run" / f"{id}.pid").read_text()
 
     def pause(self, *ids):
         for id in ids:
