@@ -62,3 +62,15 @@ Seconds for three `train` calls of one submitted program, each with a function i
 | 20 million | 1.17, 0.86, 0.71 | 0.85, 0.67, 0.56 |
 
 The difference is within the noise, and other changes lie between the two. Each watched worker has one more small process.
+
+An independent check (a model) then timed submitted programs on a heavily loaded machine, the versions in turn.
+
+| | 0.5.0 | Stored calls |
+|---|---|---|
+| `examples/nightly`, 1 GB, 4 ranks, 3 epochs, in seconds | 31.4, 27.5, 28.7 | 26.1, 30.7, 26.7 |
+| Opening and reading a 4 KB file, in µs | 28, 22, 35 | 113, 91, 119 |
+| The same in four children, in µs a file | 18, 13, 27 | 159, 103, 175 |
+| Opening a log and adding to it, in µs | 16, 14, 25 | 153, 108, 110 |
+| Writing a file and renaming it, in µs | 1,628, 994, 2,561 | 2,388, 2,194, 2,241 |
+
+One watcher answers for a rank and all its children, so a loader's workers wait for each other.

@@ -7,10 +7,11 @@ import contextlib
 import ctypes
 import fcntl
 import os
+import signal
 import struct
 import sys
 from collections.abc import Mapping
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 _X86_CALLS = {
     "open": 2,
@@ -38,6 +39,7 @@ _RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
 _QUESTION, _ANSWER = struct.Struct("QI4xi12x6Q"), struct.Struct("QqiI")
 _PR_SET_NO_NEW_PRIVS, _PR_SET_PTRACER = 38, 0x59616D61
 _AT_FDCWD, _PATH_MAX = -100, 4096
+_ROUTINE_SIGNALS = signal.SIGCHLD, signal.SIGPROF, signal.SIGVTALRM, signal.SIGWINCH
 
 
 class Question(NamedTuple):
@@ -87,7 +89,27 @@ def install(supervisor: int, calls: Mapping[str, tuple[int, int] | None]) -> int
     listener: int = libc.syscall(*map(ctypes.c_long, (seccomp, _SET_MODE_FILTER, _FILTER_FLAGS)), program)
     if listener < 0:
         raise OSError(f"seccomp: {os.strerror(ctypes.get_errno())}")
+    _restart_calls_after_signals()
     return listener
+
+
+def _restart_calls_after_signals() -> None:
+    """A call that waits for its answer fails if a handler runs, and `os.rename` for one does not try again.
+
+    PyTorch's loader has a handler for its children's ends. Other signals are meant to cut a wait short.
+    """
+    native: Any = sys.modules["_signal"]
+    set_handler = native.signal
+
+    def set_restarting(number: int, handler: object) -> object:
+        before = set_handler(number, handler)
+        if number in _ROUTINE_SIGNALS:
+            signal.siginterrupt(number, False)
+        return before
+
+    native.signal = set_restarting
+    for each in _ROUTINE_SIGNALS:
+        signal.siginterrupt(each, False)
 
 
 def command(module: str) -> list[str]:

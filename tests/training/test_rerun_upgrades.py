@@ -108,6 +108,21 @@ lose_machine(), answer(result)
     assert answer_of(cluster, AS_RELEASED + program) == [90]
 
 
+def test_a_run_is_not_trained_again_on_its_own_result(cluster):
+    program = """
+from drumline.runtime.reruns import files
+if not again:
+    (top / "day").write_text("1")
+    digests = {files.name_of(str(top / "day")): files.digest(str(top / "day"))}
+    OldNote = lambda *given, new=OldNote: new(*given, files=digests, ended_at=time.time())
+result = dl.train(lambda gang: int((top / "day").read_text()) + 1, workers=1).values[0]
+(top / "day").write_text(str(result))
+time.sleep(0.1), lose_machine(), answer(result)
+"""
+    [refusal] = answer_of(cluster, AS_RELEASED + program)
+    assert "day has changed since a run that read it ended" in str(refusal)
+
+
 # The first try keeps only what 0.4.0 noted.
 AS_0_4_0 = (
     AS_RELEASED.partition("    dl.train(summing()")[0].replace(

@@ -23,10 +23,6 @@ def weight():
     return dl.load_checkpoint("m").state["w"].item()
 
 
-def open_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 def tune_once(rows=None, amount=1):
     dl.train(adding(amount), rows, workers=1, name="m", init_from="m")
 
@@ -123,12 +119,32 @@ def test_an_actor_that_is_built_again_starts_where_it_first_did(connected, tmp_p
     assert outlasting_a_loss(tuner.weight.remote) == 101
 
 
-@open_bug("the program's second call looks like its next round")
 def test_a_method_that_is_called_again_after_its_actors_loss_starts_where_it_first_did(connected, tmp_path):
     dl.train(adding(100), workers=1, name="m")
     tuner = dl.remote(Tuner).options(max_restarts=1).remote()
     outlasting_a_loss(lambda: tuner.tune.remote(tmp_path))
     assert weight() == 101
+    dl.get(tuner.tune.remote(tmp_path))
+    assert weight() == 102
+
+
+def test_so_does_that_of_a_new_actor(connected, tmp_path):
+    dl.train(adding(100), workers=1, name="m")
+    tuners = iter(kept := [dl.remote(Tuner).remote() for _ in range(2)])
+    outlasting_a_loss(lambda: next(tuners).tune.remote(tmp_path))
+    assert dl.get(kept[1].weight.remote()) == 101
+    assert weight() == 101
+
+
+def test_and_a_task_with_no_retries(connected, tmp_path):
+    tune = dl.remote(lambda amount: (tune_once(None, amount), lose_once(tmp_path))).options(max_retries=0)
+    dl.train(adding(100), workers=1, name="m")
+    for first, second, expected in (1, 1, 101), (2, 3, 106):  # With other arguments, it is the next round.
+        (tmp_path / "lost").unlink(missing_ok=True)
+        with pytest.raises(dl.WorkerCrashedError):
+            dl.get(tune.remote(first))
+        dl.get(tune.remote(second))
+        assert weight() == expected
 
 
 FIRST_NIGHT = """import drumline as dl, numpy as np
@@ -285,4 +301,11 @@ def test_an_actor_that_is_built_again_does_not_undo_what_was_trained_since(conne
         dl.get(tuner.tune.remote(tmp_path))
     with pytest.raises(dl.Error, match="may be its own result"):
         dl.get(tuner.weight.remote())
+    assert weight() == 102
+
+
+def test_a_skipped_round_is_no_suspect_once_the_name_has_been_trained_from_nothing(connected, tmp_path):
+    test_a_lost_task_that_skips_its_finished_days_goes_on_from_the_last(connected, tmp_path)
+    dl.train(adding(100), workers=1, name="m"), tune_once()
+    dl.get(dl.remote(tune_once).remote())
     assert weight() == 102

@@ -31,10 +31,13 @@ from drumline.runtime.variables.api import capture
 _TRACKERS = frozenset(
     {"aim", "clearml", "comet_ml", "mlflow", "neptune", "tensorboard", "tensorboardX", "wandb"}
 )
-_SYSTEM = "/proc /sys /dev /etc /bin /sbin /lib /lib64 /usr /run /var/cache ~/.cache"
+_SYSTEM = "/proc /sys /dev /etc /run /var/cache ~/.cache"
+# A container often has the user's files in /usr/src or /usr/local.
+_INSTALLED = r"(/usr(/local)?)?/(s?bin|lib(32|64|exec)?|share|include|etc|cuda[^/]*)/"
 _BY_VALUE = b"_make_function"  # In a pickle, how cloudpickle builds a function of the script.
 _PACKAGE = Path(drumline.__file__).parent
 _ENVIRONMENT_MODULES = "os", "posixpath", "collections.abc"
+_OPENING_MODULES = "codecs", "configparser", "pathlib", "pathlib._abc", "pathlib._local"
 
 current: "FileWatch | None" = None
 is_executor = False
@@ -49,6 +52,7 @@ class FileWatch:
         self.set_aside = ""  # A replaced run's file, which this process has tried to read.
         self._lock, self._pid = threading.RLock(), os.getpid()
         self._variables: list[str] = []
+        self._settings: list[Event] = []  # Reads in /etc, where only those of the user's own code count.
         self._socket: socket.socket | None = None
         settings = _outside(), leftovers, call is None
         self._files = file_watcher.Files(*settings)  # Without a filter, Python's own opens feed it.
@@ -89,6 +93,8 @@ class FileWatch:
             return ""
 
     def _events(self) -> Iterator[Event]:
+        while self._settings:
+            yield self._settings.pop()
         if not self._socket:
             self._files.look()
             while self._files.events:
@@ -131,6 +137,11 @@ class FileWatch:
             path = os.fsdecode(arguments[event == "os.rename"])
             if not _TRACKERS.isdisjoint(sys.modules) and _is_in_tracker(sys._getframe()):
                 self.ignore(path.removeprefix("file:").partition("?")[0])
+            elif path.startswith("/etc/") and _is_asked_by_user(sys._getframe().f_back, _OPENING_MODULES):
+                if path not in self._seen and os.getpid() == self._pid:
+                    self._seen.add(path)
+                    self._settings.append((file_watcher.READ, path, None))
+                    os.write(self._rope, b".")
             elif not (self._socket or self._is_judging):
                 self._judge(path, {"open": arguments[-1], "os.rename": os.O_WRONLY}.get(event, os.O_RDWR))
 
@@ -217,7 +228,7 @@ def _outside() -> str:
     ]
     patterns = [re.escape(os.path.join(os.path.expanduser(each), "")) for each in folders]
     node = re.escape(str(Path(current_worker().scratch_dir).parents[1]))
-    return "|".join([*patterns, rf"{node}/(?!scratch/[^/]+/program\.)"])
+    return "|".join([*patterns, _INSTALLED, rf"{node}/(?!scratch/[^/]+/program\.)"])
 
 
 def _is_in_tracker(frame: FrameType | None) -> bool:

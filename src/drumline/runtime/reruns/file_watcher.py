@@ -5,6 +5,8 @@ It never waits for the worker, whose native code may hold the GIL while it waits
 
 import contextlib
 import errno
+import fcntl
+import itertools
 import marshal
 import os
 import re
@@ -12,6 +14,7 @@ import select
 import socket
 import stat
 import struct
+import time
 
 from drumline import seccomp
 
@@ -20,6 +23,8 @@ MOST_FILES = 1024  # Any more are data.
 MOST_KEPT_BYTES = 64 << 10  # Of a file's content before its first write.
 MESSAGE_BYTES, _ORDER_BYTES = 1 << 17, 1 << 18
 READ, LISTED, WRITTEN, CREATED, REMOVED, APPENDED, PARTIAL, SET_ASIDE, BARRED = range(9)
+_COMPILED = re.compile(r"/__pycache__/([^/.]+)\.[^/]+\.pyc$")
+_NO_TEXT = re.compile("[\ud800-\udfff]")  # What bytes become that are not UTF-8.
 
 Stamp = tuple[int, int] | None  # Size and time of change, or None if there is no such file.
 Event = tuple[int, str, bytes | None]  # A written file comes with its earlier content, if that is small.
@@ -64,11 +69,15 @@ class Files:
         return self.on_open(path, question.arguments[0] if "open" in question.call else os.O_WRONLY)
 
     def on_open(self, name: str, flags: int) -> int:
+        if flags & os.O_ACCMODE == os.O_RDONLY:  # An import reads that in its source's place.
+            name = _COMPILED.sub(r"/\1.py", name)
         if not (path := self._path_of(name)) or flags & os.O_PATH:
             return 0
         if flags & os.O_APPEND:
             self._add(self._written, APPENDED, path)
             return 0
+        if path in self.unchanged:  # It may be reading what it has just written.
+            self._look_at(path)
         mode = flags & os.O_ACCMODE
         if mode != os.O_WRONLY and not flags & os.O_TRUNC and path not in self._written:
             if self._is_barred(path):
@@ -82,10 +91,14 @@ class Files:
         return 0
 
     def look(self) -> None:
-        for path, (stamp, content) in list(self.unchanged.items()):
-            if stamp_of(path) != stamp:
-                del self.unchanged[path]
-                self._add(self._written, WRITTEN if stamp else CREATED, path, content)
+        for path in list(self.unchanged):
+            self._look_at(path)
+
+    def _look_at(self, path: str) -> None:
+        stamp, content = self.unchanged[path]
+        if stamp_of(path) != stamp:
+            del self.unchanged[path]
+            self._add(self._written, WRITTEN if stamp else CREATED, path, content)
 
     def _on_removal(self, name: str) -> int:
         if path := self._path_of(name):
@@ -100,16 +113,10 @@ class Files:
         if path not in self._leftovers:
             return False
         stamp, content, aside = self._leftovers[path]
-        is_as_left = stamp_of(path) == stamp
-        if is_as_left and content is None and not aside:
+        if stamp and stamp_of(path) == stamp and not (aside and _undo(path, stamp, content, aside)):
             self.events.append((BARRED, path, None))
             return True
         del self._leftovers[path]
-        with contextlib.suppress(FileNotFoundError):  # Another rank was first.
-            if is_as_left and content is not None:
-                _replace(path, content, aside)
-            elif is_as_left:
-                os.rename(path, aside)
         if not stamp_of(path):
             self.events.append((SET_ASIDE, path, None))
         return False
@@ -122,7 +129,10 @@ class Files:
     def _path_of(self, name: str) -> str:
         """Empty unless it may be the user's data."""
         above = path = os.path.normpath(name)
-        if self._outside.match(path + "/") or "__pycache__" in path or not path.isprintable():
+        if self._outside.match(path + "/") or "__pycache__" in path:
+            return ""
+        if _NO_TEXT.search(path):
+            self._add(self._read, PARTIAL, "")
             return ""
         while above and above not in self._ignored:
             above = above.rpartition("/")[0]
@@ -144,13 +154,38 @@ def _content_of(path: str, stamp: Stamp) -> bytes | None:
     return None
 
 
+def _undo(path: str, stamp: Stamp, content: bytes | None, aside: str) -> bool:
+    """Moves the file aside, and puts any earlier content in its place. False if it is still as it was."""
+    with contextlib.suppress(OSError), open(path, "r+b" if os.access(path, os.W_OK) else "rb") as file:
+        _lock(file.fileno())
+        if stamp_of(path) == stamp:
+            names = (aside if number == 1 else f"{aside}-{number}" for number in itertools.count(1))
+            aside = next(name for name in names if stamp_of(name) in (None, stamp))
+            os.rename(path, aside) if content is None else _replace(os.path.realpath(path), content, aside)
+    return stamp_of(path) != stamp
+
+
+def _lock(file: int) -> None:
+    """Every rank may come here at once. The wait is short, since the worker itself may hold the lock."""
+    for _ in range(200):
+        try:
+            return fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            time.sleep(0.01)
+        except OSError:  # This file system has no locks.
+            return
+
+
 def _replace(path: str, content: bytes, aside: str) -> None:
     """Other ranks may be reading it, so it is never missing or half written."""
-    with open(temporary := f"{aside}.{os.getpid()}", "wb") as file:
+    import shutil  # Few watchers need it, and each worker waits for its own to start.
+
+    folder, name = os.path.split(path)
+    if not stamp_of(aside):
+        shutil.copy2(path, aside)  # Not every file system has links.
+    with open(temporary := os.path.join(folder, f".{name}.{os.urandom(4).hex()}"), "wb") as file:
         file.write(content)
-    os.chmod(temporary, os.stat(path).st_mode)
-    with contextlib.suppress(OSError):
-        os.link(path, aside)
+    shutil.copymode(path, temporary)
     os.replace(temporary, path)
 
 

@@ -56,6 +56,10 @@ def digest(name: str) -> str:
     return MISSING
 
 
+def digest_of(content: bytes) -> str:
+    return hashlib.sha1(content).hexdigest()
+
+
 def changed_at(name: str) -> float:
     """Or 0 if it is gone."""
     path = path_of(name)

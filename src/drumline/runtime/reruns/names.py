@@ -35,6 +35,7 @@ class Asker(NamedTuple):
     run: int | None = None  # The index of the call that it works for.
     is_for_query: bool = False
     is_first: bool = True  # Its process has not asked for that name before.
+    given_up: tuple[str, ...] = ()  # The runs of equal calls that had failed with their workers.
 
 
 class Names:
@@ -46,6 +47,7 @@ class Names:
         self._indices = {entry: call.index for call, entry in log.notes(Entry)} | old_names.entries_of(log)
         self._earlier = set(self._indices)
         self._present: dict[tuple[object, ...], Entry] = {}  # The loads since each name's last run.
+        self._heirs: dict[tuple[str, str], str] = {}  # By name and a call that was given up, its repeat.
         self._asked: Counter[Entry] = Counter()
         self._given_to_queries: dict[tuple[str, int], str] = {}
         for entry in self._earlier:
@@ -199,6 +201,9 @@ class Names:
     def _go_back(self, line: Timeline, asker: Asker) -> None:
         call, _, _ = asker.task.partition("/")
         earlier = {each.task for each in line.met if call and each.task.startswith(f"{call}/")}
+        for each in asker.given_up:  # Only the first equal call repeats it. The next is another round.
+            if self._heirs.setdefault((line.name, each), asker.task) == asker.task:
+                earlier.add(each)
         line.go_back((earlier | set(asker.lost)) - {asker.task, ""})
 
     def _settle(self, line: Timeline) -> None:

@@ -20,6 +20,7 @@ from drumline.runtime.reruns.retries import checks_at_end
 class Shelf:
     def __init__(self, log: JobLog) -> None:
         self.outputs: set[str] = set()  # Of the runs that this attempt has come to.
+        self.repeated: dict[str, str] = {}  # A digest of each, as the last repeated ending left it.
         self._label = f"drumline-{_short(log.nonce or log.session.caller.job)}"
         checks_at_end.add(self._check_end)
 
@@ -34,6 +35,19 @@ class Shelf:
         finally:
             for name, copy in copies.items():
                 os.replace(copy, copy + _short(files.digest(name)))
+
+    @contextlib.contextmanager
+    def copying(self, names: Iterable[str]) -> Iterator[dict[str, str]]:
+        """Gives the path of each file's copy. Those that are still there at the end are removed."""
+        copies = {name: files.beside(name, f"{self._label}.copy") for name in names}
+        try:
+            for name, copy in copies.items():
+                shutil.copy2(files.path_of(name), copy)
+            yield copies
+        finally:
+            for copy in copies.values():
+                with contextlib.suppress(FileNotFoundError):
+                    os.unlink(copy)
 
     def put_back(self, digests: Mapping[str, str]) -> None:
         """The program has come to the step that left these contents. An unfinished run has no digests."""

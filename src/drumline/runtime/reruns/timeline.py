@@ -59,6 +59,7 @@ class Timeline:
         self._is_early = False  # A load may have been given an earlier round's answer.
         self._passed: list[Entry] = []  # The finished runs that `own` stems from, and that were skipped.
         self._given: set[Entry] = set()  # Those of them that a load has gone by.
+        self._cut_off: set[Entry] = set()  # Those of these that the name no longer stems from.
         self._before: dict[Entry, tuple[Entry | None, float]] = {}
 
     def ahead(self, before: float = math.inf, states: Collection[str] = ("finished",)) -> list[Entry]:
@@ -106,6 +107,7 @@ class Timeline:
     def read(self) -> None:
         self.is_read = True
         self._given.update(self._passed)
+        self._cut_off -= set(self._passed)
         for each in self.going:
             self._check_own_result(each)
 
@@ -123,6 +125,8 @@ class Timeline:
 
     def end(self, entry: Entry) -> None:
         self.going.discard(entry)
+        if entry.state == "finished" and not self.is_read:
+            self._cut_off |= self._given
         self._slot, self.is_read = entry.slot, False
         if entry.state == "finished":
             self.own, self._has_come, self._passed = entry, True, []
@@ -215,7 +219,7 @@ class Timeline:
 
     def _check_own_result(self, now: Entry) -> None:
         """A round that had finished, but was not yet marked as done, would be trained on top of itself."""
-        for old in self._given:
+        for old in self._given - self._cut_off:
             is_other_round = old.is_sure and now.is_sure and _calls_of(old) == _calls_of(now)
             rounds = zip(_rounds_of(old), _rounds_of(now), strict=True)
             is_other_round &= any(one.is_surely_not(other) for one, other in rounds)

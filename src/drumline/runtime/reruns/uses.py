@@ -67,9 +67,10 @@ class Watch:
             self._listed.add(os.path.normpath(files.path_of(name)))
         elif kind == file_watcher.READ and name in self._written:
             self._updated.add(name)  # The report of another rank may have come first.
-        elif kind == file_watcher.READ and name not in self._read and not name.endswith(".py"):
+        elif kind == file_watcher.READ and name not in self._read and files.path_of(name) != files.script():
             self._read[name] = files.digest(name)
-            if os.path.dirname(files.path_of(name)) in self._listed:
+            # Each import lists its folders.
+            if os.path.dirname(files.path_of(name)) in self._listed and not name.endswith(".py"):
                 self._read.setdefault(files.listing_of(name), files.digest(files.listing_of(name)))
         elif kind in (file_watcher.APPENDED, file_watcher.REMOVED):
             self._logs.add(name)

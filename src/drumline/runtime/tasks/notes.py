@@ -16,6 +16,7 @@ from drumline.runtime.tasks.messages import TaskSpec
 current_keys: ContextVar[tuple[str, ...]] = ContextVar("keys", default=())
 keys_of_scope: dict[str, tuple[str, ...]] = {}
 member_place: Callable[[], tuple[int, ...]] | None = None  # Set in a gang's member.
+GivenUp = tuple[bytes, ...]  # The notes of equal calls that had failed with their workers.
 
 
 def place_of(call: TaskSpec) -> tuple[int, ...]:
@@ -50,6 +51,7 @@ class Recalled(NamedTuple):
     had_finished: bool = False
     had_raised: bool = False
     runs: tuple[tuple[int, int], ...] = ()  # The call and its ancestors, each with the number of its run.
+    given_up: GivenUp = ()
 
 
 class Run(NamedTuple):
@@ -61,6 +63,7 @@ class Run(NamedTuple):
     follows_only_errors: bool  # No earlier run was lost.
     parent: "Run | None"
     notes: "Notes"
+    given_up: GivenUp = ()
 
     def with_ancestors(self) -> Iterator["Run"]:
         run: Run | None = self
@@ -76,6 +79,7 @@ class Run(NamedTuple):
             any(run.is_rebuild for run in runs),
             all(run.follows_only_errors for run in runs),
             tuple((run.call, run.number) for run in runs),
+            tuple(note for run in runs for note in run.given_up),
         )
         repeated = {run.call: run.number for run in runs if run.number > 1}
         for author, note in self.notes if repeated or even_if_first else ():
@@ -87,11 +91,27 @@ class Run(NamedTuple):
 Notes = list[tuple[Run, bytes]]
 
 
+def _likeness(call: TaskSpec) -> object:
+    """Not its actor, since the caller may build another. Large arguments get a new ref each time."""
+    needs = call.needs[:-1] if call.arguments is None else call.needs
+    return call.function, call.arguments and hashlib.sha1(call.arguments).digest(), needs
+
+
 class JobNotes:
     """What outlives the records of single calls."""
 
     def __init__(self) -> None:
         self._of_gangs: dict[str, Notes] = {}
+        self._given_up: dict[object, GivenUp] = {}
+
+    def give_up(self, call: TaskSpec, notes: Notes | None) -> None:
+        """The call has failed with its worker, so its caller may make it again."""
+        own = [note for by, note in notes or () if any(run.call == call.id for run in by.with_ancestors())]
+        if own:
+            self._given_up[_likeness(call)] = (*self.given_up_like(call), *own)
+
+    def given_up_like(self, call: TaskSpec) -> GivenUp:
+        return self._given_up.get(_likeness(call), ()) if self._given_up else ()
 
     def generation_of(self, lease: Lease | None) -> Run | None:
         """A gang's generations count as runs of one call, from which its members' calls stem."""

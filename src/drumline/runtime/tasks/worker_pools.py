@@ -26,6 +26,7 @@ from drumline.runtime.tasks.messages import (
     Value,
     failed,
 )
+from drumline.runtime.tasks.notes import JobNotes
 from drumline.runtime.tasks.references import ReferenceTable, TaskRecord
 from drumline.runtime.worker_links import WorkerLink
 
@@ -42,6 +43,7 @@ class JobState:
         self.joined: dict[str, Callable[[bool], None]] = {}
         self.readers: defaultdict[str, set[str]] = defaultdict(set)  # The nodes with a copy of each object.
         self.cluster_slots = self.waiting_workers = 0
+        self.notes = JobNotes()
 
     def setting_of(self, call: TaskSpec) -> Definition | None:
         return self.definitions[call.setting[0]] if call.setting else None
@@ -148,6 +150,7 @@ class WorkerPool:
                 case dispatch.Interrupt(lease):
                     job.workers.signal(self._leases[lease], signal.SIGINT)
                 case dispatch.GiveUp(task, why):
+                    job.notes.give_up(task.call, task.notes)
                     job.references.settle(task, [failed(WorkerCrashedError, f"{task.name} failed: {why}")])
         if self._idle_check is None and self.dispatcher.has_idle_workers:
             self._idle_check = self._loop.call_later(dispatch.IDLE_S / 4, self._check_idle)
@@ -264,6 +267,8 @@ class ActorSupervisor:
             (self._pool.release if self._pool else self._job.workers.stop)(self._lease)
         self._lease = self._worker = None
         again, failing = self.calls.ended(for_good or not self._pool)
+        for task in failing:
+            self._job.notes.give_up(task.call, task.notes)
         for task in (self._constructor, *failing):
             self._job.references.settle(task, [failed(ActorDiedError, end.message)])
         if again:

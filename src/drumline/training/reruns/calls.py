@@ -9,6 +9,7 @@ import shutil
 import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import replace
+from pathlib import Path
 
 from msgspec import structs
 
@@ -20,7 +21,7 @@ from drumline.protocol.call_messages import RUN_ID, LoggedCall
 from drumline.protocol.control_messages import FailRun, GetRun
 from drumline.runtime.context import in_worker
 from drumline.runtime.reruns import files, sealing
-from drumline.runtime.reruns.file_watcher import Leftover, stamp_of
+from drumline.runtime.reruns.file_watcher import MOST_KEPT_BYTES, Leftover, stamp_of
 from drumline.runtime.reruns.job_log import JobLog, is_main_thread, job_log_of
 from drumline.runtime.reruns.names import names_of
 from drumline.runtime.reruns.retries import last_end
@@ -68,6 +69,14 @@ def _check_name(spec: TrainSpec) -> None:
         raise ValueError(
             f"the name {spec.name!r} looks like a run's id. Use another, such as 'run-{spec.name}'"
         )
+
+
+def _is_small(path: str) -> bool:
+    return (stamp := stamp_of(path)) is not None and stamp[0] <= MOST_KEPT_BYTES
+
+
+def _text_of(path: str) -> str:
+    return Path(path).read_bytes().decode(errors="surrogateescape")
 
 
 class _Call:
@@ -179,15 +188,17 @@ class _Call:
                 os.makedirs(os.path.dirname(files.path_of(new)), exist_ok=True)
                 shutil.copy2(files.path_of(name), files.path_of(new))
         stamps = {new: stamp_of(files.path_of(new)) for new in names.values()}
+        intact = [name for name, new in names.items() if new == name and name not in changed]
         with shelf_of(log).keeping(filter(lambda name: self._is_a_later_steps(name, stored), changed)):
-            leftovers = {path: each for path, each in self._leftovers(stored).items() if each[1] is not None}
-            with watching(log, Watch(log, stored.uses), False, stored.call.index):
-                watched = TrainCall(0, watched_as=stored.call.index, leftovers=leftovers)
-                is_same = self._session.run(repeat_end(self._session, match.form.spec, run, watched))
+            is_same = self._repeat_end(match, run, intact)
+        shelf_of(log).repeated |= {name: files.digest(name) for name in stamps}
+        # One that got its earlier content back has a new stamp, even if only the loop writes it.
+        first = {name: files.digest_of(content) for name, content in stored.contents(log).items()}
         lost = [
             new
             for name, new in names.items()
-            if (name in changed or not stamps[new]) and stamp_of(files.path_of(new)) in (None, stamps[new])
+            if name in changed or not stamps[new]
+            if stamp_of(files.path_of(new)) in (None, stamps[new]) or files.digest(new) == first.get(name)
             if files.digest(new) != outputs[name]
         ]
         has_written = any(stamp_of(files.path_of(name)) != stamp for name, stamp in stamps.items())
@@ -196,6 +207,26 @@ class _Call:
             self._matcher.reason = f"the code below its loop {cause}"
             return False
         return True
+
+    def _repeat_end(self, match: Match, run: str, intact: list[str]) -> bool:
+        """An `intact` file that it reads and writes stays as the run left it, unless only its ids differ.
+
+        It would otherwise lack what the loop had written, or have the ending's part twice.
+        """
+        stored, log = match.stored, self._log
+        pairs = self._call.pairs_with(stored.note) if isinstance(stored.note, CallNote) else []
+        small = {name for name in intact if _is_small(files.path_of(name))}
+        leftovers = {path: each for path, each in self._leftovers(stored).items() if each[1] is not None}
+        with shelf_of(log).copying(small | (stored.uses.updated & set(intact))) as copies:
+            with watching(log, Watch(log, stored.uses), False, stored.call.index) as used:
+                watched = TrainCall(0, watched_as=stored.call.index, leftovers=leftovers)
+                is_same = self._session.run(repeat_end(self._session, match.form.spec, run, watched))
+            for name in used.uses().updated & copies.keys():
+                path = os.path.realpath(files.path_of(name))
+                is_small = name in small and _is_small(path)
+                if not (is_small and values.renamed(_text_of(copies[name]), pairs) == _text_of(path)):
+                    shutil.move(copies[name], path)
+        return is_same
 
     def _is_a_later_steps(self, name: str, stored: Stored) -> bool:
         """Whether an earlier attempt went on to change that file, other than by a run that was replaced."""
@@ -282,20 +313,24 @@ class _Call:
         return finished
 
     def _leftovers_in(self, entry: Entry, stored: Stored) -> dict[str, Leftover]:
-        """Of the last run that finished in that slot, also if unfinished ones have held it since."""
+        """Of the runs that have held that slot. A resume goes on from an unfinished one, with its files."""
         earlier = {each.run for each in self._matcher.line.entries if each.slot == entry.slot}
-        runs = [
-            each for each in self._runs.earlier if each.call.run in earlier and each.call.state == "finished"
-        ]
-        found = self._leftovers(runs[-1]) if runs else {}
+        found: dict[str, Leftover] = {}
+        for each in self._runs.earlier:
+            is_undone = each.call.state == "finished" or not self._call.present.spec.resume
+            if each.call.run in earlier and each is not stored and is_undone:
+                found |= self._leftovers(each)
         return {path: each for path, each in found.items() if files.name_of(path) not in stored.uses.outputs}
 
     def _leftovers(self, old: Stored) -> dict[str, Leftover]:
-        """The files that a finished run wrote, and that are as it or a later one left them."""
+        """The files that a run wrote, and that are as it or a later one left them."""
         later = [old, *(each for each in self._runs.earlier if self._log.is_unclaimed(each.call.index))]
         contents, found = old.contents(self._log), {}
         for name in sorted(old.uses.outputs, key=lambda name: name not in old.uses.updated)[:_MOST_LEFTOVERS]:
-            if files.digest(name) in (each.uses.outputs.get(name) for each in later):
+            # One that was lost with its program has no digests, but nobody has had a chance to edit since.
+            is_cut_off = old.is_open and not old.precedes_retry and not old.uses.outputs[name]
+            is_unknown_own = is_cut_off and 0 < files.changed_at(name) < self._call.interval.start
+            if is_unknown_own or files.digest(name) in (each.uses.outputs.get(name) for each in later):
                 can_go = name in contents or name in old.uses.created
                 aside = files.beside(name, f"before-{old.call.run}-was-replaced") if can_go else ""
                 found[files.path_of(name)] = stamp_of(files.path_of(name)), contents.get(name), aside

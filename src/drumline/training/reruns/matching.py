@@ -10,6 +10,7 @@ from drumline.runtime.reruns import files
 from drumline.runtime.reruns.job_log import JobLog, is_main_thread
 from drumline.runtime.reruns.names import names_of
 from drumline.runtime.reruns.retries import last_end
+from drumline.runtime.reruns.shelf import shelf_of
 from drumline.runtime.reruns.timeline import Entry
 from drumline.runtime.reruns.uses import change_in
 from drumline.training.reruns.notes import Call, CallNote, Form
@@ -83,8 +84,7 @@ class Matcher:
             return entry, None
         if old and self._is_same_round(entry, old):
             return entry, old
-        uses = old and old.uses
-        if self.line.is_read or (uses and (uses.updated or self.line.name in uses.loads)):
+        if self._builds_on_itself(old) if old else self.line.is_read:
             raise may_follow_error(entry)
         if old and isinstance(old.note, OldNote) and old.precedes_retry and not old.note.steady:
             raise ResumeError(
@@ -153,10 +153,9 @@ class Matcher:
         Training it again is right either way, unless it builds on itself.
         """
         is_last = stored.call.state == "finished" and stored is self._runs.earlier[-1]
-        builds_on_itself = self.line.is_read or stored.uses.updated or self.line.name in stored.uses.loads
         now = self._here.round
         is_known = now.is_named and not (now.values and isinstance(stored.note, OldNote))
-        if is_last and not (is_known or builds_on_itself) and is_main_thread():
+        if is_last and not (is_known or self._builds_on_itself(stored)) and is_main_thread():
             self.reason = "no variable tells the rounds of its loop apart"
             return True
         return False
@@ -173,7 +172,7 @@ class Matcher:
         if has_ended or stored.precedes_retry:  # The present call would read its own files.
             inputs = {renamed(name, pairs): digest for name, digest in uses.inputs.items()}
             uses = replace(uses, inputs=inputs if has_ended else uses.inputs | inputs)
-        if change := change_in(self._log, uses, load):
+        if change := change_in(self._log, uses, load) or self._changed_start(stored):
             self.reason = f"{change} has changed"
             return False
         if has_ended and stored.precedes_retry and (uses.is_partial or not uses.included):
@@ -181,14 +180,31 @@ class Matcher:
             return False
         return True
 
+    def _changed_start(self, stored: Stored) -> str:
+        """A file that the run read and then wrote, which a newer run or a retry has since written."""
+        if not stored.uses.updated:
+            return ""
+        above = [each for each in self._runs.present[:] if _attempt_of(each) > _attempt_of(stored)]
+        newer = {name for each in above if each.call.index > stored.call.index for name in each.uses.outputs}
+        contents, repeated = stored.contents(self._log), shelf_of(self._log).repeated
+        for name in sorted(stored.uses.updated):
+            if name in newer:
+                return name
+            if stored.precedes_retry and files.changed_at(name) >= self._call.interval.start:
+                known = [each.uses.outputs.get(name) for each in self._runs.earlier]
+                known += repeated.get(name), files.digest_of(contents[name]) if name in contents else None
+                if files.digest(name) not in known:
+                    return name
+        return ""
+
     def check_inputs(self) -> None:
         """The program may have saved a run's result over that run's input."""
         began_at = self._call.interval.start
         alike = [each.stored for each in self._alike if each.difference < Difference.OTHER]
         here = self.line.counterpart(self._here)
-        edited = [
-            each for each in self._runs.earlier if here and each.call.run == here.run and each.precedes_retry
-        ]
+        placed = (each for each in self._runs.earlier if here and each.call.run == here.run)
+        # The oldest releases noted too little for a finished run to be alike.
+        edited = [each for each in placed if each.precedes_retry or isinstance(each.note, OldNote)]
         for stored in (each for each in [*alike, *edited] if not each.is_open):
             ended_at = stored.note.ended_at or time.time()
             until = min(began_at, last_end()) if stored.precedes_retry else began_at
@@ -212,9 +228,24 @@ class Matcher:
         if entry.keys or entry.round.values:
             return True
         if old.precedes_retry:
-            return note.rows.paths == call.rows.paths
+            return note.rows.paths == call.rows.paths and not self._may_follow_unedited(entry, old, note)
         is_alike = call.rows.is_alike(note.rows) and call.rows.has_files_of(note.rows)
         return is_alike and call.difference_from(note, False) <= Difference.TIMING
+
+    def _may_follow_unedited(self, entry: Entry, old: Stored, note: CallNote) -> bool:
+        """If no edit explains another value or query, it may stem from a mark that the first try has made."""
+        call = self._call
+        if not self._builds_on_itself(old) or not entry.place or entry.place.is_edited:
+            return False
+        is_alike = call.rows.is_alike(note.rows) and call.difference_from(note, True) <= Difference.TIMING
+        return note.code == call.parts.code and not is_alike
+
+    def _builds_on_itself(self, stored: Stored) -> bool:
+        return bool(self.line.is_read or stored.uses.updated or self.line.name in stored.uses.loads)
+
+
+def _attempt_of(stored: Stored) -> int:
+    return stored.note.attempt if isinstance(stored.note, CallNote) else -1
 
 
 def may_follow_error(entry: Entry) -> ResumeError:

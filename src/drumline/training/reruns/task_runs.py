@@ -4,7 +4,7 @@ import asyncio
 import os
 import pickle
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from drumline.data.reruns.description import digest_of, parts_of
@@ -40,7 +40,7 @@ class _Finished(NamedTuple):
 
 
 _returned: dict[str, tuple[TaskSpec, str]] = {}  # By name, the first run that a call here was last given.
-_running: tuple[TaskSpec, str, tuple[str, ...]] | None = None  # With its `Asker.task` and `Asker.lost`.
+_running: tuple[TaskSpec, Asker] | None = None
 _entries: dict[str, Entry] = {}  # In the program, by the token of a call that is under way.
 
 
@@ -54,9 +54,13 @@ def present_asker() -> Asker:
     if not _running or _running[0] is not call:
         # An actor's constructor has the same id each time that it runs.
         token = f"{call.id if call.role == 'constructor' else secrets.token_hex(8)}/{secrets.token_hex(8)}"
-        earlier = map(pickle.loads, _ask(call, pickle.dumps(_Began(token))).earlier)
-        _running = call, token, tuple(each.task for each in earlier if type(each) is _Began)
-    return Asker(current_place(), *_running[1:], run)
+        recalled = _ask(call, pickle.dumps(_Began(token)))
+        _running = call, Asker(task=token, lost=_tasks(recalled.earlier), given_up=_tasks(recalled.given_up))
+    return _running[1]._replace(place=current_place(), run=run)
+
+
+def _tasks(found: Iterable[bytes]) -> tuple[str, ...]:
+    return tuple(note.task for note in map(pickle.loads, found) if type(note) is _Began)
 
 
 def train_in_worker(session: Session, fn: Callable[..., object], spec: TrainSpec) -> FinishedRun:
