@@ -81,7 +81,7 @@ So the lane has one thread, and four while turns read blocks and mostly wait. Th
 
 ## Measurements
 
-All are from one 32-core host, which other work kept at a load of 20 to 60, without TLS. Figures for 0.5.0 in the table above and this one are from the study of the collapse, but for spilled pieces.
+All are from one 32-core host, which other work kept at a load of 20 to 60, without TLS. Figures for 0.5.0 in the table above and this one are from an earlier study of the collapse (by a model), but for spilled pieces.
 
 | Script | 0.5.0 | Now |
 |---|---|---|

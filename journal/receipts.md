@@ -17,7 +17,9 @@ with the first equal write that is ahead, so two equal writes of one task or ste
 Answers to queries are held in the program's memory, and go to the job's log only when a write is about to replace their rows. A job that rewrites nothing
 stores none.
 
-## Where it differs from the study's model
+## Where it differs from the first proposal
+
+An earlier study (by a model) proposed receipts, and tried its rules only on modelled histories.
 
 | The model | What is built | Why |
 |---|---|---|

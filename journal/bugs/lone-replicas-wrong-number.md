@@ -8,6 +8,6 @@
 
 **Fix.** None is possible without computing the step again, from a checkpoint before the loss. That is the restart which replicas are promised to avoid. Until its next copy is ready, a rank is as exposed to a faulty machine as in a run without replicas.
 
-It takes a machine that computes wrongly, which the promises leave out, and a run without replicas misses the same fault. So it is listed among the limits.
+It takes a machine that computes wrongly, which the promises leave out, and a run without replicas misses the same fault. But computing those steps again would notice it, so an independent check (a model) kept it among the known issues.
 
 **Test.** `tests/training/test_lone_replica.py`, which is expected to fail.

@@ -78,6 +78,8 @@ IN_WORKERS = """
         path = pathlib.Path("/proc/self/cwd", name)
         if name.startswith("written"):
             (path / "new.csv" if path.is_dir() else path).write_text("n\\n50\\n")
+        if name.startswith("chmod"):
+            path.chmod(0o644)
         try:
             return dl.read_csv(path).collect()["n"].sum()
         except dl.DataLostError as error:
@@ -119,6 +121,15 @@ def test_a_query_that_a_worker_runs_is_held_to_the_programs_files(shared_cluster
                 path.write_text(f"n\n{value}\n")
     printed = shared_cluster.run(IN_WORKERS, who, tmp_path / "nodes", tmp_path / "program", *CASES).stdout
     assert printed.split() == [result for *_, result in CASES.values()]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="any new ctime is taken for the task's own write")
+def test_a_workers_stale_copy_is_refused_after_a_chmod(shared_cluster, tmp_path):
+    for host, value in ("program", 1), ("nodes", 7):
+        (tmp_path / host).mkdir()
+        (tmp_path / host / "chmod.csv").write_text(f"n\n{value}\n")
+    result = shared_cluster.run(IN_WORKERS, "task", tmp_path / "nodes", tmp_path / "program", "chmod.csv")
+    assert result.stdout.strip() == "refused"
 
 
 def test_a_report_that_comes_as_the_program_exits_prints_no_traceback(shared_cluster):

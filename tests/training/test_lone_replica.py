@@ -1,4 +1,4 @@
-"""A limit: nothing checks what a replica sent while its twin was lost."""
+"""A known issue: nothing checks what a replica sent while its twin was lost."""
 
 import pytest
 
