@@ -74,3 +74,5 @@ An independent check (a model) then timed submitted programs on a heavily loaded
 | Writing a file and renaming it, in µs | 1,628, 994, 2,561 | 2,388, 2,194, 2,241 |
 
 One watcher answers for a rank and all its children, so a loader's workers wait for each other.
+On a quieter machine a read took 154, 192 and 156 µs against 20, 17 and 20, and in four children 39, 42 and 46 against 6, 7 and 7.
+Importing PyTorch took 1.6, 1.7 and 1.6 s against 1.2, 1.3 and 1.3. The kernel's `SYNC_WAKE_UP` for listeners was not tried.
