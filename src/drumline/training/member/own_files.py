@@ -1,6 +1,7 @@
 """The files that the loop writes, such as the best model so far. A checkpoint holds only its logs."""
 
 import contextlib
+import logging
 import os
 import stat
 import sys
@@ -24,6 +25,7 @@ MOST_FILES = 256
 MOST_SETTINGS_BYTES = 2**20  # Of a larger file that set-up reads, only the size is compared.
 _UNKNOWN_DIGEST = -1
 _EVENTS = frozenset({"open", "os.rename", "os.remove"})
+_OPENS_A_LOG = logging.FileHandler._open.__code__
 _Version = tuple[int, int, int] | None  # None if there is no such file.
 
 
@@ -248,10 +250,12 @@ class OwnFiles:
 
 def _is_named_by_user(path: str, frame: FrameType | None) -> bool:
     """Say whether the user's code opens it or passed it to a library, which may also have caches."""
-    called = None
-    while frame and not is_users(frame.f_globals.get("__name__")):
+    # A handler makes its path absolute, and may have it from `basicConfig` or `dictConfig`.
+    called, is_by_logging = None, frame is not None and frame.f_code is _OPENS_A_LOG
+    while frame and not is_users(module := frame.f_globals.get("__name__")):
+        is_by_logging &= str(module).partition(".")[0] == "logging"
         called, frame = frame, frame.f_back
-    if not (frame and called):
+    if is_by_logging or not (frame and called):
         return bool(frame)
     code, variables = called.f_code, called.f_locals
     given = (variables.get(name) for name in code.co_varnames[: code.co_argcount + code.co_kwonlyargcount])
