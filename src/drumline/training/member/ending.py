@@ -10,10 +10,15 @@ from drumline.training.member.carried.marks import Leaf
 from drumline.training.member.set_up.edits import Limits
 from drumline.training.member.snapshots import Pieces, Snapshots
 
-OLD_EXIT = "exit"  # In `changed`, it lets a run go on that an earlier release saved after its own exit.
+OLD_EXIT = "exit"  # In `changed`, it lets a run go on that an earlier release saved as finished.
 IS_OVER = (
     "the function ended this run's loop itself, by `break` or `return`, so the run is over. Start a new run "
     "with init_from. To be able to raise a limit later, give it to gang.epochs(n, max_steps=...)"
+)
+HOLDS_OLD_END = (
+    "an earlier release saved this finished run as its function returned, so what the code below its "
+    "loop did to tracked state, such as to load the best weights, is in the saved state. To go on from "
+    f"that, pass changed=[{OLD_EXIT!r}] to train. Or start a new run with init_from"
 )
 HAS_NO_STEPS = "the run has finished, and has no steps left. Give it more epochs, or start a new run"
 
