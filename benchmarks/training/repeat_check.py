@@ -10,7 +10,7 @@ import torch
 
 import drumline as dl
 from drumline.torch import average_gradients
-from drumline.training.member.summaries import Summariser
+from drumline.training.member.determinism.summaries import Summariser
 
 # Layers, their width, and how many of them are trained.
 MODELS = {

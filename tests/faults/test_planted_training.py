@@ -41,7 +41,7 @@ def test_1_a_late_commit_from_an_aborted_generation(planted, short_job):
 def test_2_a_restart_that_is_off_by_one_batch(planted, short_job, shift, complaint):
     old = "= start.epoch, start.batch\n"
     cluster = planted(
-        ("training/member/steps.py", old, f"= start.epoch, start.batch and start.batch {shift}\n")
+        ("training/member/loop/steps.py", old, f"= start.epoch, start.batch and start.batch {shift}\n")
     )
     [found] = with_a_restart(cluster, short_job)["each_row_once"]
     assert found.startswith("epoch 0") and complaint in found
@@ -50,7 +50,7 @@ def test_2_a_restart_that_is_off_by_one_batch(planted, short_job, shift, complai
 def test_6_rows_that_go_to_other_ranks_after_a_restart(planted, short_job):
     # Every epoch is still exact, so only the bits can tell.
     edit = (
-        "training/member/rows.py",
+        "training/member/loop/rows.py",
         "Loader(ticket, group.rank",
         "Loader(ticket, (group.rank + group.generation) % group.size",
     )

@@ -14,7 +14,7 @@ from drumline.boosting.own_metrics import OwnMetrics, Share
 from drumline.boosting.rounds import VERSION, Saved
 from drumline.training.checkpoints.format import Packed, RankState
 from drumline.training.checkpoints.packing import unpack
-from drumline.training.member.tracking import Tracker
+from drumline.training.member.state.tracking import Tracker
 
 xgb, lgb = pytest.importorskip("xgboost"), pytest.importorskip("lightgbm")
 

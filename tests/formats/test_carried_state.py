@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from drumline.training.checkpoints.format import RankState
-from drumline.training.member.tracking import Tracker
+from drumline.training.member.state.tracking import Tracker
 
 FIXTURE = Path(__file__).with_name("rank-state-2.bin")
 

@@ -10,7 +10,7 @@ from drumline.control.records.digests import Digests
 from drumline.control.records.etcd.rejoin import History
 from drumline.control.records.etcd.term import Head
 from drumline.protocol.backup_messages import RunVersion
-from drumline.training.member import variables
+from drumline.training.member.state import variables
 
 FIXTURE = Path(__file__).with_name("checked-records-1.bin")
 RECORDS = [

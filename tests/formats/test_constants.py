@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 
 from drumline.training.checkpoints.format import Position, RankState
-from drumline.training.member.tracking import Tracker
+from drumline.training.member.state.tracking import Tracker
 from drumline.training.repeats import StepRecord, StoredSummaries
 from tests.formats.test_carried_state import run
 

@@ -11,7 +11,7 @@ import numpy as np
 import drumline as dl
 from drumline.training.checkpoints.format import decode_manifest, encode_manifest
 from drumline.training.member.carried.marks import marks_of
-from drumline.training.member.tracking import Tracker
+from drumline.training.member.state.tracking import Tracker
 
 FIXTURE = Path(__file__).with_name("manifest-3.bin")
 

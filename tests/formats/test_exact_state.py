@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from drumline.training.checkpoints.format import RankState
-from drumline.training.member.tracking import Tracker
+from drumline.training.member.state.tracking import Tracker
 from tests.formats.test_carried_state import run
 
 FIXTURE = Path(__file__).with_name("rank-state-3-exact.bin")

@@ -9,9 +9,9 @@ import pytest
 
 from drumline.errors import ResumeError
 from drumline.training.checkpoints.format import LeftEpoch, Position, RankState
-from drumline.training.member import ending
 from drumline.training.member.carried.marks import Leaf
-from drumline.training.member.tracking import Tracker
+from drumline.training.member.loop import ending
+from drumline.training.member.state.tracking import Tracker
 
 FIXTURE = Path(__file__).with_name("left-epoch-4.bin")
 STOPPED = Path(__file__).with_name("stopped-4.bin")

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from drumline.training.checkpoints.format import RankState
-from drumline.training.member.tracking import Tracker
+from drumline.training.member.state.tracking import Tracker
 from tests.formats.test_carried_state import run
 
 sklearn, torch, tqdm = map(pytest.importorskip, ["sklearn", "torch", "tqdm"])

@@ -13,8 +13,8 @@ from drumline.protocol.control_messages import GetSummaries
 from drumline.training.checkpoints.format import Position
 from drumline.training.driver.repeat_check import RepeatCheck
 from drumline.training.member.carried.digests import ArrayDigests
-from drumline.training.member.summaries import Summariser
-from drumline.training.member.tracking import Tracker
+from drumline.training.member.determinism.summaries import Summariser
+from drumline.training.member.state.tracking import Tracker
 from drumline.training.messages import Sender
 from drumline.training.old_samples import OldSample, OldSummary
 from drumline.training.repeats import VERSION, StepRecord, StoredSummaries

@@ -26,14 +26,14 @@ import pytest
 
 from drumline.runtime.serialization import dumps
 from drumline.training.checkpoints.packing import pack, unpack
-from drumline.training.member import generators, polars_seeds
 from drumline.training.member.carried import arrays
 from drumline.training.member.carried.baseline import Baseline
 from drumline.training.member.carried.bytecode import site_at
 from drumline.training.member.carried.frames import calls_below, hidden_state
 from drumline.training.member.carried.reader import ChangeReader
 from drumline.training.member.carried.writer import ChangeWriter
-from drumline.training.member.tracking import Tracker
+from drumline.training.member.determinism import generators, polars_seeds
+from drumline.training.member.state.tracking import Tracker
 from tests.formats.test_carried_state import run
 
 SAVED_AT, STEPS = 3, 7

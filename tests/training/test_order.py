@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import drumline as dl
-from drumline.training.member.snapshots import Snapshots
+from drumline.training.member.state.snapshots import Snapshots
 from tests.training.programs import began_at, crash_once_saved
 from tests.training.test_resizing import Stop, stop_once_saved
 

@@ -11,8 +11,8 @@ import pytest
 import drumline as dl
 from drumline.training import repeats
 from drumline.training.checkpoints.format import Position
-from drumline.training.member.arithmetic import arithmetic
 from drumline.training.member.carried.digests import ArrayDigests, numbers_in
+from drumline.training.member.determinism.arithmetic import arithmetic
 from drumline.training.messages import Sender, StepSummary
 from drumline.training.repeats import Differs, Repeats, Same, StepRecord, StoredSummaries, Undecided
 from tests.training.programs import crash_once_saved

@@ -8,8 +8,8 @@ import sys
 import pytest
 
 from drumline.errors import ResumeError
-from drumline.training.member import variables
-from drumline.training.member.settings import Settings
+from drumline.training.member.state import variables
+from drumline.training.member.state.settings import Settings
 
 
 @pytest.fixture

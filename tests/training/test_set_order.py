@@ -14,7 +14,7 @@ from hypothesis import strategies as st
 import drumline as dl
 from drumline.node.environment import worker_environment
 from drumline.training.checkpoints.packing import pack, unpack
-from drumline.training.member.tracking import Tracker
+from drumline.training.member.state.tracking import Tracker
 from tests.formats.test_carried_state import run
 from tests.training.programs import REPOSITORY, crash_once_saved
 

@@ -13,7 +13,7 @@ import pytest
 from tqdm import tqdm
 
 import drumline as dl
-from drumline.training.member.settings import Settings
+from drumline.training.member.state.settings import Settings
 from tests.training.programs import began_at, crash_once_saved
 
 

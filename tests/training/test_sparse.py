@@ -10,7 +10,7 @@ from msgspec.structs import replace
 import drumline as dl
 from drumline.training import api
 from drumline.training.collectives.group import Peer
-from drumline.training.member.tracking import Tracker
+from drumline.training.member.state.tracking import Tracker
 from tests.training.programs import crash_once_saved
 
 # Not imported here: every test process collects this file, and its gangs would all wait for PyTorch.

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from drumline.training.member.tracking import Tracker
+from drumline.training.member.state.tracking import Tracker
 
 
 def restarted(build, train):

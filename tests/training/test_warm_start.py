@@ -9,7 +9,7 @@ import pytest
 
 import drumline as dl
 from drumline.training.checkpoints.packing import pack
-from drumline.training.member.warm_start import initial_states
+from drumline.training.member.state.warm_start import initial_states
 from drumline.training.messages import InitialState
 from tests.training.programs import crash_once_saved
 

@@ -6,8 +6,8 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from drumline.training.member.tracking import Tracker
-from drumline.training.member.whole_state import WholeState
+from drumline.training.member.copies.whole_state import WholeState
+from drumline.training.member.state.tracking import Tracker
 
 
 class Member:

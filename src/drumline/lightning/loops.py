@@ -15,8 +15,8 @@ from lightning.pytorch.trainer.states import RunningStage, TrainerFn
 
 from drumline.lightning.logs import join_epoch, logging_batch, numbers_in
 from drumline.lightning.settings import Settings
-from drumline.training.member.epoch import Batch
 from drumline.training.member.handle import Gang
+from drumline.training.member.loop.epoch import Batch
 
 STOPPER_LIMITS = "monitor", "patience", "min_delta", "stopping_threshold", "divergence_threshold"
 # Of what `FitLoop._carried` lists after the optimisers and schedulers.

@@ -11,8 +11,8 @@ from torch._C._distributed_c10d import GradBucket
 
 from drumline.torch.means import OVERLAP_FROM_BYTES, Term, is_wide, weighted_means
 from drumline.training.checkpoints.packing import pack
+from drumline.training.member.determinism.torch_seeds import end_set_up
 from drumline.training.member.handle import Gang
-from drumline.training.member.torch_seeds import end_set_up
 
 _compared: WeakSet[torch.nn.Module] = WeakSet()
 _held: list[tuple[torch.Tensor, torch.futures.Future[torch.Tensor]]] = []  # Buckets of this backward pass.

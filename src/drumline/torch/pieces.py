@@ -10,8 +10,8 @@ from torch.optim.optimizer import register_optimizer_step_post_hook
 from torch.utils.weak import WeakIdKeyDictionary
 
 from drumline.errors import GangFailedError
-from drumline.training.member.epoch import Batch
 from drumline.training.member.handle import Gang
+from drumline.training.member.loop.epoch import Batch
 
 
 def shared_backward(

@@ -19,7 +19,7 @@ from drumline.training.driver.run_state import TrainCall, TrainSpec
 from drumline.training.failures import AlreadyFinishedError
 from drumline.training.member.actor import Member
 from drumline.training.member.driver_link import DriverLink
-from drumline.training.member.tracking import Tracker
+from drumline.training.member.state.tracking import Tracker
 from drumline.training.messages import Launch, MemberCutOff
 from drumline.training.repeats import Differs, NotCompared, RepeatAgainError, Same, StepRecord, Verdict
 

@@ -12,7 +12,7 @@ from drumline.training.member.carried import arrays
 from drumline.training.member.carried.arrays import Path
 from drumline.training.member.carried.baseline import saves_itself
 from drumline.training.member.carried.kinds import PLAIN, are_plain, contents, is_dead_proxy, kind_of
-from drumline.training.member.in_place import has_state_dict, state_of
+from drumline.training.member.state.in_place import has_state_dict, state_of
 
 MOST_NAMED_ENTRIES = 64  # A larger container of plain values is one value.
 

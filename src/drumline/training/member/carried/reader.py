@@ -12,7 +12,6 @@ import numpy as np
 from drumline.errors import ResumeError
 from drumline.pickled import StoredUnpickler
 from drumline.training.checkpoints import set_layouts
-from drumline.training.member import in_place
 from drumline.training.member.carried import (
     arrays,
     buffers,
@@ -40,7 +39,8 @@ from drumline.training.member.carried.kinds import (
     put_back,
 )
 from drumline.training.member.carried.writer import EXTRAS, HOOKS, OVERLAPS, SETS, VARIABLE
-from drumline.training.member.generators import global_generators
+from drumline.training.member.determinism.generators import global_generators
+from drumline.training.member.state import in_place
 
 
 class ChangeReader(StoredUnpickler):

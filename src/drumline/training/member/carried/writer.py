@@ -59,7 +59,7 @@ from drumline.training.member.carried.kinds import (
     kind_of,
 )
 from drumline.training.member.carried.managers import held_by_managers
-from drumline.training.member.generators import global_generators
+from drumline.training.member.determinism.generators import global_generators
 
 Change = tuple[Any, ...]  # A path, a kind, and then what that kind needs.
 # Kinds of change beside those of objects, and names of streams beside those of variables.

@@ -16,7 +16,7 @@ from drumline.training.member.carried.marks import Leaf, Marks, is_flat, leaves_
 from drumline.training.member.map_reduce import memos
 from drumline.training.member.map_reduce.constants import constants_of
 from drumline.training.member.map_reduce.inputs import Inputs
-from drumline.training.member.tracking import Tracker
+from drumline.training.member.state.tracking import Tracker
 from drumline.training.repeats import some_of
 
 Rows = dict[str, Array]

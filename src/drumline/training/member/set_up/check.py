@@ -20,7 +20,7 @@ from drumline.training.member.set_up.first_values import FirstValues, value_of
 from drumline.training.member.set_up.inputs import looks_for_files, variables_named_by
 from drumline.training.member.set_up.loop_code import LoopCode
 from drumline.training.member.set_up.record import Pair, Record, compare, record_of
-from drumline.training.member.tracking import Tracker
+from drumline.training.member.state.tracking import Tracker
 from drumline.training.messages import Launch, SetUpDiffers
 from drumline.training.repeats import some_of
 

@@ -9,8 +9,12 @@ import numpy as np
 import numpy.random  # NumPy would load it on first use, which is in each member and not in the warm parent.
 
 from drumline.training.loader.messages import RowTicket
-from drumline.training.member.polars_seeds import polars_state, set_polars_state, watch_polars_seed
-from drumline.training.member.torch_seeds import Sharing, seed_torch
+from drumline.training.member.determinism.polars_seeds import (
+    polars_state,
+    set_polars_state,
+    watch_polars_seed,
+)
+from drumline.training.member.determinism.torch_seeds import Sharing, seed_torch
 
 
 def seed_generators(seed: int, rank: int, data: RowTicket | None) -> None:

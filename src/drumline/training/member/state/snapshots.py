@@ -16,9 +16,9 @@ from drumline.training.checkpoints.format import MAX_INLINE_BYTES, EpochStart, P
 from drumline.training.checkpoints.packing import pack
 from drumline.training.checkpoints.sharing import Upload, uploads_of
 from drumline.training.collectives.group import CollectiveGroup
+from drumline.training.member.determinism.one_model import OneModel
 from drumline.training.member.driver_link import DriverLink
-from drumline.training.member.one_model import OneModel
-from drumline.training.member.tracking import NO_VALUE, Tracker
+from drumline.training.member.state.tracking import NO_VALUE, Tracker
 from drumline.training.messages import Launch, SnapshotTaken
 
 POLL_INTERVAL_S = 0.02

@@ -8,7 +8,7 @@ from drumline.errors import ResumeError
 from drumline.training.checkpoints.format import EndedBy, LeftEpoch, Position, RankState
 from drumline.training.member.carried.marks import Leaf
 from drumline.training.member.set_up.edits import Limits
-from drumline.training.member.snapshots import Pieces, Snapshots
+from drumline.training.member.state.snapshots import Pieces, Snapshots
 
 OLD_EXIT = "exit"  # In `changed`, it lets a run go on that an earlier release saved as finished.
 IS_OVER = (

@@ -12,7 +12,7 @@ from drumline.training.loader.batches import Loader
 from drumline.training.loader.column_types import empty_batch
 from drumline.training.loader.resizing import Resize, Resizes
 from drumline.training.member.driver_link import DriverLink
-from drumline.training.member.epoch import Batch
+from drumline.training.member.loop.epoch import Batch
 from drumline.training.member.reporter import Reporter
 from drumline.training.messages import Launch
 

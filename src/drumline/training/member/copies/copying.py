@@ -20,11 +20,11 @@ from drumline.training.checkpoints.format import MAX_INLINE_BYTES, Position
 from drumline.training.collectives.call_log import MOST_BYTES, MOST_CALLS, Replay, Section
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.collectives.relay.exchange import RelayExchange
+from drumline.training.member.copies.file_guard import FileGuard
+from drumline.training.member.copies.whole_state import WholeState
 from drumline.training.member.driver_link import DriverLink
-from drumline.training.member.file_guard import FileGuard
-from drumline.training.member.snapshots import Snapshots
-from drumline.training.member.tracking import Tracker
-from drumline.training.member.whole_state import WholeState
+from drumline.training.member.state.snapshots import Snapshots
+from drumline.training.member.state.tracking import Tracker
 from drumline.training.messages import HandOver, Launch, Resumption
 from drumline.training.move_messages import HandedOver, LeftLoop, StateDigested
 

@@ -19,8 +19,8 @@ from drumline.training.checkpoints.packing import unpack
 from drumline.training.member.carried.arrays import Path, arrays_in
 from drumline.training.member.carried.digests import array_digest
 from drumline.training.member.carried.kinds import PLAIN, kind_of
-from drumline.training.member.in_place import children, has_state_dict, is_array, is_torch, state_of
-from drumline.training.member.tracked_constants import Constants, constants_in
+from drumline.training.member.state.in_place import children, has_state_dict, is_array, is_torch, state_of
+from drumline.training.member.state.tracked_constants import Constants, constants_in
 from drumline.training.messages import InitialState
 from drumline.training.repeats import some_of
 

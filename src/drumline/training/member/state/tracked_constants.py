@@ -11,7 +11,7 @@ import numpy as np
 
 from drumline.training.member.carried.kinds import PLAIN
 from drumline.training.member.carried.marks import MOST_NAMED_ENTRIES
-from drumline.training.member.in_place import children
+from drumline.training.member.state.in_place import children
 
 MOST_DEPTH = 6
 Path = tuple[Hashable, ...]

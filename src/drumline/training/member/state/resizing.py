@@ -11,9 +11,9 @@ from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.carried import random_states
 from drumline.training.member.carried.kinds import kind_of
 from drumline.training.member.carried.marks import Leaf, Marks, leaves_of, marks_of
-from drumline.training.member.generators import global_generators
-from drumline.training.member.polars_seeds import polars_state, set_polars_state
-from drumline.training.member.tracking import Tracker
+from drumline.training.member.determinism.generators import global_generators
+from drumline.training.member.determinism.polars_seeds import polars_state, set_polars_state
+from drumline.training.member.state.tracking import Tracker
 from drumline.training.messages import Resumption
 from drumline.training.repeats import some_of
 

@@ -12,7 +12,7 @@ from drumline.training.collectives.connect import Listener
 from drumline.training.collectives.relay.loop import Relay
 from drumline.training.collectives.relay.reports import Report
 from drumline.training.collectives.relay.spill import Spill
-from drumline.training.member.lease import FileLease
+from drumline.training.member.copies.lease import FileLease
 from drumline.training.relay_messages import (
     FILE_LEASE_S,
     HAND_OVER_FLAG,

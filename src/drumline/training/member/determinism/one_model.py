@@ -9,10 +9,10 @@ from weakref import WeakKeyDictionary
 
 from drumline.errors import GangFailedError
 from drumline.training.collectives.group import CollectiveGroup
-from drumline.training.member.arithmetic import arithmetic
 from drumline.training.member.carried.arrays import memory_of
 from drumline.training.member.carried.digests import ArrayDigests, digest_of_parts, is_float, numbers_in
-from drumline.training.member.tracking import Tracker
+from drumline.training.member.determinism.arithmetic import arithmetic
+from drumline.training.member.state.tracking import Tracker
 from drumline.training.messages import Launch
 from drumline.training.repeats import some_of
 

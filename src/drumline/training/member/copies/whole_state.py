@@ -19,9 +19,9 @@ from drumline.training.member.carried.digests import MOST_NAMED_ENTRIES, array_d
 from drumline.training.member.carried.exempt import is_progress_bar
 from drumline.training.member.carried.kinds import Kind, are_plain, contents, kind_of
 from drumline.training.member.carried.walk import Found, Path, walk
-from drumline.training.member.generators import generator_states
-from drumline.training.member.in_place import has_state_dict
-from drumline.training.member.tracking import Tracker
+from drumline.training.member.determinism.generators import generator_states
+from drumline.training.member.state.in_place import has_state_dict
+from drumline.training.member.state.tracking import Tracker
 from drumline.training.repeats import LIBRARY_PREFIX
 
 # Mappings and objects get a digest for each entry, down to this depth. A clock reading in one entry then

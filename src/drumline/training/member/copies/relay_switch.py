@@ -1,7 +1,7 @@
 """The one order to a gang with direct links: to go on through relays, so that it can take in new copies."""
 
 from drumline.training.collectives.group import CollectiveGroup
-from drumline.training.member.awaited_order import AwaitedOrder
+from drumline.training.member.loop.awaited_order import AwaitedOrder
 from drumline.training.messages import Launch
 from drumline.training.move_messages import AwaitRelays
 

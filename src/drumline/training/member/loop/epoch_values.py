@@ -9,8 +9,8 @@ from drumline.errors import ResumeError
 from drumline.training.member.carried import arrays, instances
 from drumline.training.member.carried.kinds import CONTAINERS, contents, kind_of, put_back
 from drumline.training.member.carried.marks import Leaf, Marks, is_flat, leaves_of, marks_of
-from drumline.training.member.snapshots import Snapshots
-from drumline.training.member.tracking import Tracker
+from drumline.training.member.state.snapshots import Snapshots
+from drumline.training.member.state.tracking import Tracker
 from drumline.training.messages import Resumption
 
 

@@ -17,9 +17,9 @@ from typing import Any
 import numpy as np
 
 from drumline.runtime.ownership import is_users
-from drumline.training.member import variables
 from drumline.training.member.carried import random_states
-from drumline.training.member.generators import global_generators
+from drumline.training.member.determinism.generators import global_generators
+from drumline.training.member.state import variables
 
 Values = dict[tuple[str, str], Any]  # By a module and a name.
 ENVIRONMENT = "os.environ"  # In place of a module.

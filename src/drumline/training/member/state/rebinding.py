@@ -14,7 +14,7 @@ from drumline.training.member.carried.digests import ArrayDigests, numbers_in
 from drumline.training.member.carried.frames import calls_below, read_variables
 from drumline.training.member.carried.kinds import Globals, contents, kind_of
 from drumline.training.member.carried.marks import marks_below
-from drumline.training.member.in_place import has_state_dict, is_array
+from drumline.training.member.state.in_place import has_state_dict, is_array
 
 MOST_ENTRIES = 4096  # In a container that is searched for a tracked object.
 MOST_DEPTH = 4

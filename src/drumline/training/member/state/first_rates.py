@@ -6,7 +6,7 @@ from typing import Any
 
 from drumline.training.member.carried.kinds import kind_of
 from drumline.training.member.carried.walk import walk
-from drumline.training.member.in_place import children, has_state_dict
+from drumline.training.member.state.in_place import children, has_state_dict
 
 Groups = list[dict[str, Any]]
 MOST_DEPTH = 3

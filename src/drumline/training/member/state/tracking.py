@@ -11,20 +11,20 @@ from msgspec.structs import replace
 from drumline.errors import ResumeError
 from drumline.training.checkpoints.format import VERSION, Origin, Packed, RankState
 from drumline.training.checkpoints.packing import pack, unpack
-from drumline.training.member import in_place, tracked_constants, warm_start
 from drumline.training.member.carried.arrays import Path, arrays_in, memory_of
 from drumline.training.member.carried.carrier import Capture, Carrier
 from drumline.training.member.carried.marks import Leaf, leaves_of, marks_below
-from drumline.training.member.first_rates import FirstRates
-from drumline.training.member.generators import generator_states, restore_generators
-from drumline.training.member.gradient_weights import GradientWeights
-from drumline.training.member.own_files import OwnFiles
-from drumline.training.member.rebinding import Holders
-from drumline.training.member.schedulers import Schedulers
+from drumline.training.member.determinism.generators import generator_states, restore_generators
+from drumline.training.member.files.own_files import OwnFiles
+from drumline.training.member.loop.gradient_weights import GradientWeights
+from drumline.training.member.loop.table_use import TableUse
 from drumline.training.member.set_up import old_integers
 from drumline.training.member.set_up.old_assignments import FirstSetUp
-from drumline.training.member.settings import Settings
-from drumline.training.member.table_use import TableUse
+from drumline.training.member.state import in_place, tracked_constants, warm_start
+from drumline.training.member.state.first_rates import FirstRates
+from drumline.training.member.state.rebinding import Holders
+from drumline.training.member.state.schedulers import Schedulers
+from drumline.training.member.state.settings import Settings
 from drumline.training.messages import InitialState
 
 Point = Literal["track", "epochs", "batches"]  # The places in the user's function where state returns.

@@ -1,0 +1,1 @@
+"""What makes a run repeat its bits, and the checks that it does."""

@@ -1,0 +1,1 @@
+"""The files that a training function reads and writes by itself."""

@@ -1,0 +1,1 @@
+"""Where the training function stands in its loops, and what it is handed there."""
