@@ -111,3 +111,15 @@ The clean runs are 13 to 16% slower than with 0.5.0. They have the release's oth
 | One node silent for good | 7.7 | 11.3 |
 
 It also ran 244 joins, sorts and other shuffles, many with two passes, while 5,451 outputs were taken away or 26 nodes were wiped or paused. Each gave the clean run's rows, in their order.
+
+## The whole job on a quiet host
+
+An independent check (a model) saw preprocessing 13 to 16% slower than 0.5.0's on 64 nodes of a loaded host. That size has not been timed on a quiet one.
+The `host` size with 10 epochs has, at e94e431c, with all of the new contracts. The releases took turns on 32 idle cores, and every run ended with the same weights.
+
+| Seconds | 0.5.0 | e94e431c |
+|---|---|---|
+| First step | 3.79, 3.29, 3.29 | 3.73, 3.28, 3.26 |
+| Clean | 29.7, 23.6, 25.3 | 30.9, 25.4, 24.6 |
+| With a node killed | 32.2, 25.3, 26.2 | 31.1, 30.1, 25.9 |
+| Recovery gap | 0.75, 0.66, 0.72 | 0.79, 0.73, 0.74 |
