@@ -19,3 +19,12 @@
 A first run with 26 workers, at a load of over 100, took 773 s and failed three tests. One was [a race in the product](bugs/then-slipped-past-its-refusal.md).
 One killed a machine that was dead already, and passed only while its processes had not been reaped. In the third, a controller vanished with nothing in its log.
 Process ids came round about once a minute, and the fixtures signalled dead machines by their old ids, so another test may have killed it. That was not proved. The fixtures now check a process's start first.
+
+## Result
+
+At 5ac3d328, in a fresh clone on 32 idle cores, `.ci/run` took 1,003 s: 80 to install and 911 for 8,800 tests. That misses the target by 103 s.
+All cores were busy throughout, a quarter of them in the kernel, so more workers cannot help. What is left is to use less CPU. These were seen but not tried:
+
+- Each `drumline status` that a waiting test polls starts Python anew, for 0.35 s.
+- Each fresh node imports NumPy and Polars, for 0.7 s, and PyTorch for 3 s more if the test needs it.
+- A test that connects from pytest's own process copies the variables of all test modules with its calls. One such test of many tasks takes 159 s, against 60 s with 0.5.0.

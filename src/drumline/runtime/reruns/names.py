@@ -204,7 +204,7 @@ class Names:
         for each in asker.given_up:  # Only the first equal call repeats it. The next is another round.
             if self._heirs.setdefault((line.name, each), asker.task) == asker.task:
                 earlier.add(each)
-        line.go_back((earlier | set(asker.lost)) - {asker.task, ""})
+        line.go_back((earlier | set(asker.lost)) - {asker.task, ""}, asker.task)
 
     def _settle(self, line: Timeline) -> None:
         """Others go by the newest run of a name, and an earlier stage may have been trained after a later."""

@@ -61,6 +61,7 @@ class Timeline:
         self._given: set[Entry] = set()  # Those of them that a load has gone by.
         self._cut_off: set[Entry] = set()  # Those of these that the name no longer stems from.
         self._before: dict[Entry, tuple[Entry | None, float]] = {}
+        self._redone_by: dict[Entry, set[str]] = {}  # For a lost task's run, the tasks in its place.
 
     def ahead(self, before: float = math.inf, states: Collection[str] = ("finished",)) -> list[Entry]:
         """The runs that the program has yet to come to. Not those whose calls were taken out of it."""
@@ -146,8 +147,11 @@ class Timeline:
                 self.begin(entry)
                 self.end(entry)
 
-    def go_back(self, tasks: Collection[str]) -> None:
+    def go_back(self, tasks: Collection[str], heir: str) -> None:
         """A task runs again, so its lost runs lie ahead once more, unless others have been built on them."""
+        for each in self.entries if tasks else ():
+            if each.task in tasks:
+                self._redone_by.setdefault(each, set()).add(heir)
         lost = sorted((each for each in self.met if each.task in tasks), key=lambda each: each.slot)
         runs = [each for each in lost if each in self._before]
         self.going -= set(runs)
@@ -220,6 +224,8 @@ class Timeline:
     def _check_own_result(self, now: Entry) -> None:
         """A round that had finished, but was not yet marked as done, would be trained on top of itself."""
         for old in self._given - self._cut_off:
+            if now.task not in self._redone_by.get(old, [now.task]):
+                continue  # Only a task that runs again can repeat the lost one's call.
             is_other_round = old.is_sure and now.is_sure and _calls_of(old) == _calls_of(now)
             rounds = zip(_rounds_of(old), _rounds_of(now), strict=True)
             is_other_round &= any(one.is_surely_not(other) for one, other in rounds)
