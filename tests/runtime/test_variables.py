@@ -276,29 +276,75 @@ def test_an_import_sees_a_registry_without_its_own_entry(shared_cluster):
     assert run(shared_cluster, program, names=registry, **modules) == ["['first', 'second']"]
 
 
-@pytest.mark.parametrize("table", ["[0] * 10**5", "__import__('numpy').zeros(10**6)"])
+LARGE = [
+    "[0] * 10**5",
+    "__import__('numpy').zeros(10**6)",
+    "__import__('torch').zeros(10**5)",
+    "__import__('polars').zeros(10**4, eager=True)",
+    "__import__('collections').OrderedDict.fromkeys(range(10**4), 0)",
+]
+
+
+@pytest.mark.parametrize("table", LARGE)
 @pytest.mark.parametrize("holder", ["m.TABLE", "table"])
-def test_a_large_value_that_changes_in_a_burst_arrives_or_is_named(shared_cluster, table, holder):
+def test_every_change_to_a_large_value_in_a_burst_arrives(shared_cluster, table, holder):
     program = f"""
     import drumline as dl, m
     table = {table}
     task = dl.remote(lambda: int({holder}[7]))
-    print(dl.get([task.remote() for {holder}[7] in range(6)]))
-    refs = [task.remote() for {holder}[7] in (1, 1, 1, 1, 2)]
-    try:
-        dl.get(refs)
-    except dl.Error as error:
-        print("changed in place during a burst" in str(error))
-    print(dl.get(task.remote()))
+    refs = [task.remote() for {holder}[7] in (0, 0, 0, 2, 0, 0, 0, 0, 3)]
+    {holder}[7] = 4
+    print(*dl.get(refs), dl.get(task.remote()))
     """
-    assert run(shared_cluster, program, m=f"TABLE = {table}") == ["[0, 1, 2, 3, 4, 5]", "True", "2"]
+    assert run(shared_cluster, program, m=f"TABLE = {table}") == ["0 0 0 2 0 0 0 0 3 4"]
 
 
-@open_bug("a burst is compared only at its ends")
-def test_a_change_to_a_large_value_that_is_undone_within_a_burst_arrives(shared_cluster):
-    program = "task = dl.remote(lambda: m.TABLE[999])\n"
-    program += "seen = dl.get([task.remote() for m.TABLE[999] in (0, 0, 0, 2, 0)])"
-    assert answer(shared_cluster, "TABLE = [0] * 10**5", program, "seen[3]") == "2\n"
+@pytest.mark.parametrize(
+    ("read", "argument"),
+    [
+        ("__import__(x).TABLE[7]", "'m'"),
+        ("pickle.loads(x)()", "pickle.dumps(m.read)"),
+        ("x[0]['f']()", "[{'f': m.read}]"),
+        ("x()", "dl.put(m.read)"),
+        ("TABLE[7]", "0"),
+    ],
+)
+def test_a_change_arrives_however_the_task_reaches_the_module(shared_cluster, read, argument):
+    program = f"""
+    import pickle, drumline as dl, m
+    from m import TABLE
+    task, x = dl.remote(lambda x: {read}), {argument}
+    print(*dl.get([task.remote(x) for TABLE[7] in (0, 0, 0, 2, 0)]))
+    """
+    assert run(shared_cluster, program, m="TABLE = [0] * 10**5\ndef read(): return TABLE[7]") == ["0 0 0 2 0"]
+
+
+def test_tasks_that_cannot_reach_a_module_do_not_compare_its_values(shared_cluster):
+    module = """
+    __per_process__, READS = ["READS"], []
+    class Costly:
+        def __getstate__(self): READS.append(1)
+    VALUE = Costly()
+    """
+    program = """
+    import time, numpy as np, drumline as dl, m
+    weights = np.ones(3)
+    task = dl.remote(lambda rows: time.sleep(0) or int(np.dot(rows, weights)))
+    dl.get(task.remote([0, 0, 0])), m.READS.clear()
+    print(*dl.get([task.remote([n, 1, 1]) for n in range(3)]), m.READS)
+    """
+    assert run(shared_cluster, program, m=module) == ["2 3 4 []"]
+
+
+def test_a_change_behind_a_read_only_array_arrives(shared_cluster):
+    program = """
+    import numpy as np, drumline as dl
+    table = np.zeros(10**5, int)
+    view, table.flags.writeable = table[:], False
+    task = dl.remote(lambda: table[7])
+    print(*dl.get([task.remote() for view[7] in (0, 0, 0, 2, 0)]))
+    """
+    assert run(shared_cluster, program) == ["0 0 0 2 0"]
 
 
 @pytest.mark.parametrize("holder", ["m.TABLE", "table"])
@@ -317,19 +363,13 @@ def test_every_change_to_a_long_dict_arrives(shared_cluster, holder):
     assert run(shared_cluster, program, m=module) == ["0 0 0 2 0 0 0 0 3 3 3 3 3"]
 
 
-@pytest.mark.parametrize(
-    "table",
-    [
-        "dict.fromkeys(range(10**5), 0)",
-        pytest.param("[0] * 10**6", marks=open_bug("a worker compares it only within a share of its time")),
-    ],
-)
+@pytest.mark.parametrize("table", ["dict.fromkeys(range(10**5), 0)", "[0] * 10**6", *LARGE[1:]])
 def test_a_change_that_only_some_short_tasks_make_does_not_reach_the_next(shared_cluster, table):
     program = """
     import drumline as dl, m
     @dl.remote
     def task(turn):
-        seen = m.TABLE[999]
+        seen = int(m.TABLE[999])
         if turn % 100 == 99:
             m.TABLE[999] = 1
         return seen

@@ -2,7 +2,6 @@
 
 import contextlib
 import pickle
-import time
 from collections.abc import Callable
 from typing import Any
 
@@ -15,9 +14,6 @@ from drumline.runtime.variables.following import follower
 from drumline.runtime.variables.functions import WatchedCode
 from drumline.runtime.variables.watch import Look
 
-THOROUGH_RUNS = 2  # Of a function that changes nothing, before thorough looks are rationed.
-THOROUGH_SHARE = 0.05  # Of a worker's time.
-
 last_function: Callable[..., Any] | None = None  # That of the task which is running.
 
 
@@ -26,7 +22,6 @@ class _Function:
         lent = follower.loans
         self.call: Callable[..., Any] = pickle.loads(definition.code)
         self.replacements = follower.replacements if follower.loans != lent else None
-        self.clean_runs = 0
         self._watched: WatchedCode | None = None
         self.blanks = Blanks()
         self.kept: Fills = {}
@@ -37,9 +32,9 @@ class _Function:
                 self._watched = WatchedCode(self.call, definition.name)
                 self.blanks = self._watched.blanks()
 
-    def has_changed(self, look: Look) -> bool:
+    def has_changed(self) -> bool:
         try:
-            return self._watched is None or self._watched.has_changed(look)
+            return self._watched is None or self._watched.has_changed(Look.THOROUGH)
         except PicklingError:
             return True
 
@@ -54,7 +49,7 @@ class FreshStart:
         self._key = ""  # Of the present setting.
         self._folder: str | None = None
         self._variables = Copy({}, {})
-        self._next_thorough = 0.0
+        self._look = Look.THOROUGH  # At the modules. Quick after a task that could not reach them.
         self._kept: Fills = {}  # In modules.
 
     def define(self, definition: Definition, unused: list[str]) -> None:
@@ -79,24 +74,20 @@ class FreshStart:
             self._key = call.setting[0]
         folders.enter(self._folder)
         key, self._last_task = self._last_task, None
-        last, began = self._functions.get(key or ""), time.monotonic()
-        is_rationed = last and last.clean_runs >= THOROUGH_RUNS and began < self._next_thorough
-        look = Look.QUICK if is_rationed and call.function == key else Look.THOROUGH
+        last = self._functions.get(key or "")
+        look, self._look = self._look, Look.THOROUGH
         is_spoilt = False
         if not (last and call.role == "task" and not is_other and self._has_only_loaded(last, look)):
-            is_spoilt = last is not None and (bool(last.kept) or last.has_changed(look))
+            is_spoilt = last is not None and (bool(last.kept) or last.has_changed())
             if last and is_spoilt and last.replacements is not None:
                 follower.forget_lent()
-            if (is_changed := follower.follow(self._variables, look)) and last:
-                last.clean_runs = -1
+            is_changed = follower.follow(self._variables, Look.THOROUGH if is_spoilt else look)
             if is_other or is_changed or is_spoilt:
                 self._forget_kept()
-        if look is Look.THOROUGH:
-            self._next_thorough = began + (time.monotonic() - began) / THOROUGH_SHARE
-        if key and last:
-            last.clean_runs += 1
-            if is_spoilt or key not in self._definitions:
-                self._functions.pop(key, None)
+        if key and (is_spoilt or key not in self._definitions):
+            self._functions.pop(key, None)
+        if call.is_self_contained:
+            self._look = Look.QUICK
         self._checked = key
 
     def _has_only_loaded(self, last: _Function, look: Look) -> bool:
@@ -105,7 +96,7 @@ class FreshStart:
         if not ((fills := shared | own) and may_stay(fills, self._kept | last.kept)):
             return False
         with emptied(fills):
-            if not follower.is_as_settled(look) or last.has_changed(look):
+            if not follower.is_as_settled(look) or last.has_changed():
                 return False
         self._kept, last.kept = shared, own
         return True
@@ -123,7 +114,7 @@ class FreshStart:
         is_stale = False
         if known and call.function != self._checked:
             with emptied(known.blanks.fills() if known.kept else {}):
-                is_stale = known.has_changed(Look.QUICK)
+                is_stale = known.has_changed()
         if known is None or is_stale or known.replacements not in (None, follower.replacements):
             known = self._functions[call.function] = _Function(self._definitions[call.function], is_task)
         self._last_task = call.function if is_task else None

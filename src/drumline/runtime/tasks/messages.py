@@ -68,6 +68,7 @@ class TaskSpec(_Compact, tag=1):
         b""  # Pickled: to call first, and its result last. The calls that this one makes inherit it.
     )
     place: tuple[int, ...] = ()  # Of the gang member from which it stems. See `place_of`.
+    is_self_contained: bool = False  # It cannot reach the variables of the user's modules.
 
 
 class Definition(_Compact, tag=2, gc=True, weakref=True):

@@ -20,6 +20,7 @@ from drumline.runtime.tasks.setting import SentSetting as SentSetting
 from drumline.runtime.tasks.writing import write_value
 from drumline.runtime.variables.functions import WatchedCode
 from drumline.runtime.variables.pickling import MOST_BYTES, digest_of
+from drumline.runtime.variables.reach import is_data
 from drumline.runtime.variables.watch import Look
 
 # A store dies with its node, so the driver keeps even large arguments itself, within these bounds.
@@ -81,10 +82,17 @@ class _Definable:
         self.target, self._sent = target, _Sent()
         self.name: str = getattr(target, "__name__", type(target).__name__)
 
-    def define(self, client: Client, look: Look) -> tuple[str, ObjectRef[None]]:
+    def self_contained(self, client: Client) -> tuple[str, ObjectRef[None]] | None:
+        """What `define` last gave, if that still holds and cannot reach the user's modules."""
+        present = self._sent.present
+        if present and present[0].is_self_contained and present[2].client is client:
+            return None if present[0].has_changed(Look.THOROUGH) else present[1:]
+        return None
+
+    def define(self, client: Client) -> tuple[str, ObjectRef[None]]:
         """Return its key, and a ref to keep until the call has been posted."""
         present = self._sent.present
-        if present and present[2].client is client and not present[0].has_changed(look):
+        if present and present[2].client is client and not present[0].has_changed(Look.THOROUGH):
             return present[1:]
         watched = WatchedCode(self.target, self.name)
         if watched.data is None:
@@ -179,10 +187,11 @@ class RemoteFunction(_RemoteCode):
     def remote(self, /, *args: Any, **kwargs: Any) -> Any:
         """Start a task, and return a ref to its result at once; with `num_returns`, a list of refs."""
         client, code, options = current_client(), self._code, self._options
-        setting = SentSetting.present(client, Look.BURST)
-        key, _hold = code.define(client, Look.BURST)
+        known = code.self_contained(client) if is_data(args) and is_data(kwargs.values()) else None
+        setting = SentSetting.of_folder(client) if known else SentSetting.present(client)
+        key, _hold = known or code.define(client)
         call, _refs = _new_call(client, key, "task", options, args, kwargs)
-        call.setting = setting.keys
+        call.setting, call.is_self_contained = setting.keys, bool(known)
         call.retry_exceptions, call.name = bool(options.retry_exceptions), options.name or ""
         return _submit(client, call)
 
@@ -212,7 +221,7 @@ class ActorClass(_RemoteCode):
         client, code, options = current_client(), self._code, self._options
         is_own = code.target.__module__.startswith("drumline.")  # It runs the user's code only in a setting.
         setting = options.setting or (None if is_own else SentSetting.present(client))
-        key, _hold = code.define(client, Look.THOROUGH)
+        key, _hold = code.define(client)
         call, _refs = _new_call(client, key, "constructor", options, args, kwargs)
         if options.lease and options.max_restarts:
             raise ValueError("an actor that is given a lease ends with it, so it cannot have max_restarts")

@@ -24,7 +24,6 @@ from drumline.runtime.tasks.messages import (
 )
 from drumline.runtime.tasks.refs import ObjectRef
 from drumline.runtime.tasks.writing import write_value
-from drumline.runtime.variables.watch import burst
 
 SLOW_BATCH_S = 0.01
 
@@ -91,7 +90,6 @@ class Runner:
             finally:
                 if end_watch:
                     end_watch()
-            burst.end()
             if call.role == "constructor":
                 self._actor, result = result, None
             return self._outcome(call, result)

@@ -6,6 +6,7 @@ import os
 import pickle
 import secrets
 
+from drumline.runtime.context import in_worker
 from drumline.runtime.session_calls import call_patiently
 from drumline.runtime.tasks.client import Client
 from drumline.runtime.tasks.messages import Definition, FetchPart
@@ -13,7 +14,6 @@ from drumline.runtime.tasks.refs import ObjectRef
 from drumline.runtime.variables.api import capture
 from drumline.runtime.variables.copies import Copy
 from drumline.runtime.variables.pickling import digest_of
-from drumline.runtime.variables.watch import Look
 
 
 class SentSetting:
@@ -48,13 +48,21 @@ class SentSetting:
         return ObjectRef(self._client, ref)
 
     @classmethod
-    def present(cls, client: Client, look: Look = Look.THOROUGH) -> "SentSetting":
+    def present(cls, client: Client) -> "SentSetting":
         global _newest
-        folder, variables = folders.present(), capture(look)
+        folder, variables = folders.present(), capture()
         newest = newest if (newest := _newest) and newest._client is client else None
         if not (newest and newest._variables is variables and newest._folder == folder):
             newest = _newest = cls(client, folder, variables, newest)
         return newest
+
+    @classmethod
+    def of_folder(cls, client: Client) -> "SentSetting":
+        """For a call that cannot reach the modules. The program's last copy leaves workers as they are."""
+        newest = None if in_worker() else _newest
+        if newest and newest._client is client and newest._folder == folders.present():
+            return newest
+        return cls.present(client)
 
     def for_one_query(self) -> "SentSetting":
         """An executor starts afresh at the first method that it is called for with this."""

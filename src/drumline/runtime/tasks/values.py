@@ -21,7 +21,6 @@ from drumline.runtime.failures import passed_through_user_code, sendable, task_e
 from drumline.runtime.serialization import dumps, unpack
 from drumline.runtime.tasks.client import Client, worker_client
 from drumline.runtime.tasks.messages import ReadValue, Stored, Value, Wait
-from drumline.runtime.variables.watch import burst
 from drumline.storage.object_client import Store
 
 T = TypeVar("T")
@@ -46,7 +45,6 @@ def with_store(
 
 def fetch(client: Client, ids: list[int], timeout_s: float | None = None) -> list[Any]:
     """Wait for the objects, and raise the first error that any of them turns out to be."""
-    burst.end()
     deadline = None if timeout_s is None else time.monotonic() + float(timeout_s)
     values = _wait_for_values(client, ids, deadline)
     return [read(client, ref, values[ref], deadline) for ref in ids]
@@ -54,8 +52,6 @@ def fetch(client: Client, ids: list[int], timeout_s: float | None = None) -> lis
 
 async def fetch_async(client: Client, ref: int) -> Any:
     """Like `fetch`, on any event loop."""
-    if not client.is_own_thread:
-        burst.end()
     [value] = await client.ask_async(Wait(0, [ref], 1, None, True))
     assert value
     if value.failure:

@@ -11,7 +11,6 @@ from drumline.runtime.tasks.messages import Cancel, FindActor, Kill, Put, TaskSp
 from drumline.runtime.tasks.refs import ObjectRef, foreign_ref
 from drumline.runtime.tasks.remote import ActorHandle
 from drumline.runtime.tasks.writing import write_value
-from drumline.runtime.variables.watch import burst
 
 T = TypeVar("T")
 
@@ -55,7 +54,6 @@ def wait(
         raise ValueError("wait takes a list of different refs")
     if type(num_returns) is not int or not 1 <= num_returns <= len(ids):
         raise ValueError(f"num_returns must be from 1 to the number of refs, {len(ids)}, not {num_returns!r}")
-    burst.end()
     while True:
         answers = client.ask(Wait(0, ids, num_returns, None if timeout is None else float(timeout), False))
         ready: list[ObjectRef[T]] = []

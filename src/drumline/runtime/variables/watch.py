@@ -17,26 +17,26 @@ import threading
 import types
 import uuid
 from collections.abc import Callable, Iterable
-from itertools import chain
+from itertools import chain, filterfalse
 from typing import Any
 
 import xxhash
 
-from drumline.errors import Error
 from drumline.runtime.code_names import READS_GLOBAL, names_used
 from drumline.runtime.variables import tensors
 from drumline.runtime.variables.dict_versions import Version, has_version
 from drumline.runtime.variables.pickling import Pickle
 from drumline.runtime.variables.places import PER_PROCESS, attributes_of, namespace_of
+from drumline.runtime.variables.reach import is_self_contained
 from drumline.runtime.variables.recording import record
 
-# A value within these bounds is compared whole at every call of a task.
+# A value within these bounds is compared whole even by a quick look.
 EXACT_ENTRIES, EXACT_BYTES, EXACT_ARRAYS = 2000, 2**16, 32
-# Of any other, every call compares only this much.
+# Of any other, a quick look compares only this much.
 QUICK_ENTRIES, QUICK_MARKS, SAMPLED_ITEMS = 48, 2, 64
 SMALL_PICKLE_BYTES = 4096
 MOST_VERSIONS = 16  # Of a value's longest dicts.
-FEW_PARTS = 40
+FEW_PARTS, LONG_LIST = 40, 500
 
 _CONTAINERS = dict, list, set, collections.deque
 _SHOWS_ITS_PARTS = {
@@ -66,8 +66,7 @@ Mark = Callable[[], object]
 
 
 class Look(enum.Enum):
-    QUICK = enum.auto()
-    BURST = enum.auto()  # Thorough for the first calls of a burst. `Burst.end` answers for the others.
+    QUICK = enum.auto()  # It can miss a change inside a large value, so no call's values rest on it.
     THOROUGH = enum.auto()
 
 
@@ -139,6 +138,24 @@ def _addresses(parts: list[Any]) -> bytes:
 _NOTHING = Watch(())
 
 
+class _Items:
+    """A mark of a long list. It reads the items' addresses, and never visits the items."""
+
+    def __init__(self, items: list[Any]) -> None:
+        self._items, self._kept = items, items.copy()
+        self._addresses = _addresses(self._kept)
+        self._start = _pointer_at(id(items) + _ITEMS_OFFSET)
+
+    def __call__(self) -> bool:
+        # No bytecode runs between taking the length and reading, so no thread can resize the list there.
+        sizes = map(_POINTER_BYTES.__mul__, map(len, (self._items,)))
+        return next(map(_read_memory, (self._start,), sizes)) == self._addresses
+
+
+def _is_long_list(value: Any) -> bool:
+    return type(value) is list and len(value) > LONG_LIST
+
+
 class _Names:
     """A mark of some of a namespace's variables, such as the script's globals that one function uses."""
 
@@ -179,8 +196,19 @@ def _version_of(tensor: Any) -> object:
     return getattr(tensor, "_version", None)
 
 
+def _is_frozen(array: Any) -> bool:
+    """The flag alone does not tell: it can be set again, and an earlier view can still write."""
+    while is_array(array) and not array.flags.writeable:
+        array = array.base
+    return type(array.obj if type(array) is memoryview else array) is bytes
+
+
+def _layout_of(array: Any) -> tuple[Any, ...]:
+    return array.shape, array.dtype
+
+
 def _hash_of(array: Any) -> tuple[Any, ...]:
-    return array.shape, xxhash.xxh3_64_digest(array.ravel("K").view("u1"))
+    return array.shape, array.dtype, xxhash.xxh3_64_digest(array.ravel("K").view("u1"))
 
 
 def _sample_of(array: Any) -> tuple[Any, ...]:
@@ -188,7 +216,7 @@ def _sample_of(array: Any) -> tuple[Any, ...]:
 
 
 def _bytes_of(array: Any) -> tuple[Any, ...]:
-    return array.shape, array.tobytes()
+    return array.shape, array.dtype, array.tobytes()
 
 
 class Watched:
@@ -209,8 +237,8 @@ class Watched:
         self.digest, self.data, self.is_passing = made.digest, made.data, made.is_passing
         if self.is_passing:  # Once that import has ended, its code goes by name.
             self.quick = Watch.of_all([self.quick, Watch([record.importing])]) or Watch((), [object])
+        self.is_self_contained = is_self_contained(made)
         self.ids = set(map(id, self.changing))
-        self._burst, self._is_trusted = -1, False
 
     def has_changed(self, look: Look) -> bool:
         return self.quick.has_changed() or (not self.is_exact and self.has_hidden_change(look))
@@ -218,27 +246,6 @@ class Watched:
     def has_hidden_change(self, look: Look) -> bool:
         if self.is_exact or look is Look.QUICK:
             return False
-        if look is Look.BURST and self._is_trusted and self._burst == burst.number:
-            burst.unchecked.add(self)
-            return False
-        if self in burst.unchecked:
-            burst.unchecked.discard(self)
-            self.verify()
-        elif self._differs():
-            return True
-        self._is_trusted, self._burst = look is Look.BURST and self._burst == burst.number, burst.number
-        return False
-
-    def verify(self) -> None:
-        """Raises if calls that had only the quick watch may have been given an old value."""
-        if not self.quick.has_changed() and self._differs() and self._make().digest == self._make().digest:
-            raise Error(
-                f"{self.name} was changed in place during a burst of tasks, some of which may have its old "
-                "value. It is too costly to compare at each call. Assign a new object, pass it as an "
-                "argument, wait for a task before you change it, or list it in __per_process__"
-            )
-
-    def _differs(self) -> bool:
         return self._full.has_changed() if self._full else self._make().digest != self.digest
 
     def _watch(self, made: Pickle) -> Watch:
@@ -249,7 +256,8 @@ class Watched:
         self.changing = [each for each in made.objects if not kinds[type(each)]]
         unseen = {kind for kind in kinds if not (kinds[kind] or _shows_its_parts(kind))}
         natives = [each for each in self.changing if type(each) in unseen] if unseen else []
-        arrays = [each for each in natives if is_array(each)]
+        arrays = [each for each in natives if is_array(each) and not _is_frozen(each)]
+        marks += _marks(_layout_of, [each for each in natives if is_array(each) and _is_frozen(each)])
         objects = [each for each in self.changing if type(each) not in unseen or gc.is_tracked(each)]
         pairs = ((each, attributes_of(each)) if type(each).__dictoffset__ else (each,) for each in objects)
         objects = list({id(each): each for each in (*frames, *chain.from_iterable(pairs))}.values())
@@ -269,7 +277,8 @@ class Watched:
         if self.is_exact:
             return Watch(objects, [*marks, *_marks(_bytes_of, arrays)])
         if (more := [] if is_seen else tensors.marks_of(others)) is not None:
-            self._full = Watch(objects, [*marks, *more, *_marks(_hash_of, arrays)])
+            more += [*map(_Items, filter(_is_long_list, objects)), *_marks(_hash_of, arrays)]
+            self._full = Watch(filterfalse(_is_long_list, objects), [*marks, *more])
         quick, skipped = _first_entries(objects, QUICK_ENTRIES)
         weights = [each for each in others if type(each).__module__.startswith("torch")]
         marks += _marks(len, skipped[:QUICK_MARKS]) + _marks(_sample_of, arrays[:QUICK_MARKS])
@@ -309,20 +318,3 @@ def _first_entries(objects: list[Any], room: int) -> tuple[list[Any], list[Any]]
         elif base and size > QUICK_ENTRIES:
             skipped.append(each)
     return quick, skipped
-
-
-class Burst:
-    """The calls of tasks between two waits for a result."""
-
-    def __init__(self) -> None:
-        self.number = 0
-        self.unchecked: set[Watched] = set()
-
-    def end(self) -> None:
-        self.number += 1
-        while self.unchecked:
-            with contextlib.suppress(KeyError):  # Another thread has taken the last.
-                self.unchecked.pop().verify()
-
-
-burst = Burst()
