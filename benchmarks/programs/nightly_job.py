@@ -28,6 +28,11 @@ import drumline as dl
 MARK_EVERY = 32
 STALL_S = 0.0005  # Gathering a batch takes far less, so a longer call was waiting.
 MIXER, SHIFT = np.uint64(0x9E3779B97F4A7C15), np.uint64(29)
+NIGHT_ROWS = 524_288  # In one of Fernhollow's steps.
+
+# Four times for each step. As a variable of the loop, they would make every checkpoint larger than the last.
+__per_process__ = ["times"]
+times = []
 
 
 class Audit:
@@ -55,15 +60,19 @@ class Audit:
         self.mixed_ids[:] = self.x_sums[:] = 0
 
 
-def fit(gang: dl.Gang, epochs: int, batch_size: int, has_pieces: bool = False) -> dict:
-    model, audit, clock = Model(), Audit(batch_size), time.time  # A rank may change machines.
+def fit(gang: dl.Gang, epochs: int, batch_size: int, has_pieces: bool = False, then: int = 0) -> dict:
+    night_batch = NIGHT_ROWS // gang.size if then else 0
+    model, audit = Model(), Audit(max(batch_size, night_batch))
+    clock = time.time  # A rank may change machines.
     gang.track(weights=model.weights, velocity=model.velocity)
     gang.track(epochs=audit.epochs, now=audit.now, mixed_ids=audit.mixed_ids, x_sums=audit.x_sums)
-    times, epoch_starts, generation, first_step_at = [], [], None, None
-    for epoch in gang.epochs(epochs):
-        for batch in epoch.batches(batch_size):
+    epoch_starts, generation, first_step, first_step_at = [], None, 0, None
+    for epoch in gang.epochs(epochs + bool(then)):
+        is_whole = epoch.index < epochs
+        for batch in epoch.batches(batch_size) if is_whole else epoch.batches(night_batch, limit=then):
             if generation != gang.generation:
-                times, epoch_starts, generation = [], [clock()], gang.generation
+                times.clear()
+                epoch_starts, generation, first_step = [clock()], gang.generation, gang.step
                 first_step_at = first_step_at or time.time()
             given = clock()
             if has_pieces:
@@ -78,9 +87,9 @@ def fit(gang: dl.Gang, epochs: int, batch_size: int, has_pieces: bool = False) -
             reduced = clock()
             gang.report(loss=(loss := model.update(sums)))
             audit.add(batch, loss)
-            if gang.rank == 0 and len(times) % (4 * MARK_EVERY) == 0:
+            if gang.rank == 0 and (gang.step - first_step) % MARK_EVERY == 0:
                 print("mark", gang.generation, gang.step, time.time(), flush=True)
-            times += given, computed, reduced, clock()
+            times.extend((given, computed, reduced, clock()))
         audit.end_epoch()
         epoch_starts.append(clock())
     weights = hashlib.sha256(model.weights.tobytes()).hexdigest()[:16]
@@ -113,8 +122,12 @@ def step_figures(times: list[float], epoch_starts: list[float]) -> dict:
     given, computed, reduced, ended = np.reshape(times, (-1, 4)).T
     steps, inputs = np.diff(ended), given[1:] - ended[:-1]
     first_epoch_steps = np.searchsorted(given, epoch_starts[1])
-    later = slice(first_epoch_steps - 1 if first_epoch_steps < len(given) else 0, None)
+    later = slice(first_epoch_steps - 1 if 1 < first_epoch_steps < len(given) else 0, None)
     return {
+        "first_epoch_step_ms": steps[: later.start or None].mean() * 1e3,
+        "later_step_ms": steps[later].mean() * 1e3,
+        "later_median_ms": np.median(steps[later]) * 1e3,
+        "later_p99_ms": np.percentile(steps[later], 99) * 1e3,
         "median_step_ms": np.median(steps) * 1e3,
         "p99_step_ms": np.percentile(steps, 99) * 1e3,
         "mean_step_ms": steps.mean() * 1e3,
@@ -154,9 +167,13 @@ def main() -> None:
     parser.add_argument("--logs", help="read the logs or their copies from this folder, as on s3://")
     parser.add_argument("--timeline", action="store_true", help="print each stage's load: see timeline.py")
     parser.add_argument("--steps", type=int, help="stop after so many, to time the first. Nothing is checked")
+    parser.add_argument(
+        "--then", type=int, default=0, help="unchecked steps of 524,288 rows, after the epochs"
+    )
+    parser.add_argument("--answer", help="the reference's JSON, where this machine lacks its file")
     args = parser.parse_args()
     answer = Path(args.data, f"reference-{args.copies}.json" if args.copies else "reference.json")
-    expected, figures, found = json.loads(answer.read_text()), {}, []
+    expected, figures, found = json.loads(args.answer or answer.read_text()), {}, []
 
     session = dl.connect()
     connected, timeline = time.time(), Timeline(session, STARTED) if args.timeline else None
@@ -176,13 +193,16 @@ def main() -> None:
         rows = rows.materialize()
         figures |= {"rows_ready_at": time.time(), "prep_s": time.time() - connected}
     if args.epochs:
-        function = partial(fit, epochs=args.epochs, batch_size=args.batch, has_pieces=args.pieces)
+        function = partial(
+            fit, epochs=args.epochs, batch_size=args.batch, has_pieces=args.pieces, then=args.then
+        )
         options = {"replicas": args.replicas} if args.replicas > 1 else {}
         result = dl.train(function, rows, workers=args.workers, slots_per_worker=args.slots, **options)
     figures |= {"started_at": STARTED, "ended_at": time.time()}
     if args.epochs:
-        ranks, last = result.values, result.values[0]["epochs"][-1]
-        figures |= {key: np.mean([rank["times"][key] for rank in ranks]) for key in ranks[0]["times"]}
+        ranks, last = result.values, result.values[0]["epochs"][args.epochs - 1]
+        timed = [rank["times"] for rank in ranks]  # A rank that moved late has few.
+        figures |= {key: np.mean([t[key] for t in timed if key in t]) for key in max(timed, key=len)}
         figures |= {"steps": result.steps, "generations": result.generations, "weights": ranks[0]["weights"]}
         figures |= {
             "total_s": figures["ended_at"] - STARTED,
