@@ -19,6 +19,8 @@ from drumline.errors import Error
 
 _PR_SET_CHILD_SUBREAPER = 36
 _SYS_PIDFD_OPEN = 434  # The same on x86-64 and Arm.
+_SYS_STATX = {"x86_64": 332, "aarch64": 291}
+_AT_EMPTY_PATH, _STATX_BTIME = 0x1000, 0x800
 _MFD_CLOEXEC = 1
 _SIGEV_SIGNAL, _TIMER_ABSTIME = 0, 1
 # Libraries of arithmetic choose their code by the maker and by these, of x86-64 and then of Arm.
@@ -39,6 +41,14 @@ def pidfd_open(pid: int) -> int:
 
 def memfd_create(name: str) -> int:
     return _checked(_libc.memfd_create(name.encode(), _MFD_CLOEXEC))
+
+
+def birth_ns(fd: int) -> int:
+    """When the file was created, or 0 if its file system does not say."""
+    status, number = ctypes.create_string_buffer(256), _SYS_STATX.get(os.uname().machine, -1)
+    _libc.syscall(ctypes.c_long(number), fd, b"", _AT_EMPTY_PATH, _STATX_BTIME, status)
+    known, seconds, nanoseconds = struct.unpack_from("=I76xqI", status)
+    return int(seconds * 10**9 + nanoseconds) if known & _STATX_BTIME else 0
 
 
 def check_kernel() -> None:

@@ -74,27 +74,34 @@ IN_WORKERS = """
     import drumline as dl
     from drumline.runtime.tasks.setting import folders
 
-    def total(name):
+    def total(name, rows):
         path = pathlib.Path("/proc/self/cwd", name)
         if name.startswith("written"):
             (path / "new.csv" if path.is_dir() else path).write_text("n\\n50\\n")
         if name.startswith("chmod"):
-            path.chmod(0o644)
+            path.chmod(0o755)
+        if name.startswith("locked"):
+            (path / ".lock").touch()
+        if name.startswith("passed"):
+            path.touch()
+        if name.startswith("written_with_an_old_time"):
+            os.utime(path, (1000, 1000))
         try:
-            return dl.read_csv(path).collect()["n"].sum()
+            return (dl.read_csv(path) if rows is None else rows).collect()["n"].sum()
         except dl.DataLostError as error:
             return "refused" if name in str(error) and "differs from the program's" in str(error) else error
 
     @dl.remote
     class Reader:
-        def total(self, name):
-            return total(name)
+        def total(self, name, rows):
+            return total(name, rows)
 
     who, nodes, program, *names = sys.argv[1:]
     folders.present = lambda: nodes
     os.chdir(program)
     call = dl.remote(total) if who == "task" else Reader.remote().total
-    print(*(dl.get(call.remote(name)) for name in names))
+    passed = {name: dl.read_csv(f"/proc/self/cwd/{name}") for name in names if name.startswith("passed")}
+    print(*(dl.get(call.remote(name, passed.get(name))) for name in names))
 """
 # By what is read: the program's files, the nodes' files, and the result.
 CASES = {
@@ -108,7 +115,15 @@ CASES = {
     "lacking_a_day": ({"day=1/a.csv": 1, "day=2/a.csv": 2}, {"day=1/a.csv": 1}, "refused"),
     "extra": ({"a.csv": 1}, {"a.csv": 1, "b.csv": 2}, "refused"),
     "only_on_nodes": ({}, {"a.csv": 4}, "4"),
-    "written": ({"a.csv": 1, "b.csv": 2}, {"a.csv": 1}, "51"),
+    "written": ({"a.csv": 1}, {"a.csv": 1}, "51"),
+    "written_beside_a_stale_copy": ({"a.csv": 1, "b.csv": 2}, {"a.csv": 1}, "refused"),
+    "written_scratch": ({"other.csv": 1}, {"new.csv": 1}, "50"),
+    "written_with_an_old_time.csv": ({"": 10}, {}, "50"),
+    "chmod.csv": ({"": 1}, {"": 7}, "refused"),
+    "chmod": ({"a.csv": 1}, {"a.csv": 1, "b.csv": 2}, "refused"),
+    "locked": ({"a.csv": 1, "b.csv": 2}, {"a.csv": 1}, "refused"),
+    "passed.csv": ({"": 1}, {"": 7}, "refused"),
+    "passed_equal.csv": ({"": 1}, {"": 1}, "1"),
 }
 
 
@@ -121,15 +136,6 @@ def test_a_query_that_a_worker_runs_is_held_to_the_programs_files(shared_cluster
                 path.write_text(f"n\n{value}\n")
     printed = shared_cluster.run(IN_WORKERS, who, tmp_path / "nodes", tmp_path / "program", *CASES).stdout
     assert printed.split() == [result for *_, result in CASES.values()]
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="any new ctime is taken for the task's own write")
-def test_a_workers_stale_copy_is_refused_after_a_chmod(shared_cluster, tmp_path):
-    for host, value in ("program", 1), ("nodes", 7):
-        (tmp_path / host).mkdir()
-        (tmp_path / host / "chmod.csv").write_text(f"n\n{value}\n")
-    result = shared_cluster.run(IN_WORKERS, "task", tmp_path / "nodes", tmp_path / "program", "chmod.csv")
-    assert result.stdout.strip() == "refused"
 
 
 def test_a_report_that_comes_as_the_program_exits_prints_no_traceback(shared_cluster):
@@ -176,10 +182,10 @@ def hosts(tmp_path, monkeypatch):
         with contextlib.chdir(tmp_path / "program"):
             return local.LocalStorage().find(str(name))
 
-    def in_program(_, function, readings):
+    def in_program(_, function, readings, *more):
         calls.append(readings)
         with contextlib.chdir(tmp_path / "program"):
-            return function(readings)
+            return function(readings, *more)
 
     def counted(file, ranges, real=ledger.digest_of):
         digested.append(file.name)

@@ -561,7 +561,6 @@ def test_a_window_has_one_value_of_a_function_in_its_keys_and_operands(scanned, 
     assert all(rows % size == 0 for size, rows in found["size"].value_counts().rows())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is first tried once for each folder")
 def test_a_random_filter_on_a_partitions_key_keeps_rows_of_every_folder(tmp_path):
     dl.range(4000).with_columns(day=c("id") % 40).write_parquet(tmp_path, partition_by="day")
     assert dl.read_parquet(tmp_path).filter(drawn(c("day")) % 2 == 0).collect()["day"].n_unique() == 40

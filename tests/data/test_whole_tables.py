@@ -74,12 +74,31 @@ def test_a_partition_of_0_5_0_is_whole_under_any_name(tmp_path):
     assert dl.read_parquet(tmp_path / "latest").count() == 3
 
 
-@pytest.mark.xfail(strict=True, reason="a partition may have been dropped on purpose")
 def test_a_copy_that_broke_off_between_two_partitions_is_refused(tmp_path):
     dl.range(6).with_columns(day=pl.col("id") % 2).write_parquet(tmp_path / "table", partition_by="day")
     shutil.copytree(tmp_path / "table", tmp_path / "copy", ignore=shutil.ignore_patterns("day=1"))
-    with pytest.raises(dl.InputError):
+    with pytest.raises(dl.InputError, match="1 of the table's 2 partitions"):
         dl.read_parquet(tmp_path / "copy")
+    assert [dl.read_parquet(tmp_path / "copy" / part).count() for part in ("*", "day=0")] == [3, 3]
+
+
+def test_a_table_may_be_moved_and_copied_after_its_partitions_changed(tmp_path):
+    dl.range(6).with_columns(day=pl.col("id") % 3).write_parquet(tmp_path / "new", partition_by="day")
+    table = (tmp_path / "new").rename(tmp_path / "table")
+    dl.range(5).write_parquet(table / "day=1", overwrite=True)
+    assert dl.read_parquet(shutil.copytree(table, tmp_path / "copy")).count() == 9
+    shutil.rmtree(table / "day=0")
+    assert dl.read_parquet(table).count() == 7
+
+
+def test_a_copy_in_s3_must_have_the_partitions_that_its_original_may_drop(s3_store):
+    options = {"storage_options": s3_store.options()}
+    dl.range(6).with_columns(day=pl.col("id") % 2).write_parquet("s3://b/t", partition_by="day", **options)
+    left = {key: data for key, data in s3_store.objects.items() if "day=1" not in key}
+    s3_store.objects = left | {f"copy/{key}": data for key, data in left.items()}
+    assert dl.read_parquet("s3://b/t/", **options).count() == 3
+    with pytest.raises(dl.InputError, match="1 of the table's 2 partitions"):
+        dl.read_parquet("s3://b/copy", **options)
 
 
 @pytest.mark.parametrize("source", ["", "day=1", "*/*.csv"])

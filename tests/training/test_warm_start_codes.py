@@ -147,11 +147,14 @@ def test_written_rows_show_the_codes_of_a_function(written):
         train(written(rows().map_batches(REFITTED.transform)), init_from=run)
 
 
-def test_one_small_write_among_many_files_must_keep_the_codes(written, tmp_path):
+@pytest.mark.parametrize("are_renamed", [False, True])
+def test_one_small_write_among_many_files_must_keep_the_codes(written, tmp_path, are_renamed):
     many = FIRST.transform(rows(*["Oslo"] * 40)).with_row_index("part")
     written(REFITTED.transform(rows("Oslo")).with_row_index("part"), "day=2", partition_by="part")
     for day in 1, 3:
         written(many, f"day={day}", partition_by="part")
+    for at, path in enumerate(sorted(tmp_path.rglob("*.parquet")) if are_renamed else []):
+        path.rename(path.with_name(f"{at}.parquet"))
     with refused():
         train(dl.read_parquet(tmp_path), init_from=train(many))
 

@@ -66,6 +66,8 @@ def doubtful(plan: Plan | None, earlier: Codes) -> dict[str, list[Code]]:
     if not (plan and earlier):
         return {}
     search, found = _Search(plan), {}
+    if earlier.keys() - search.origins().keys():
+        search = _Search(plan, reads_all=True)
     for key, origins in search.origins().items():
         if (then := earlier.get(key)) is None:
             continue
@@ -100,7 +102,7 @@ def note_extension(values: Sequence[Any], kept: int) -> None:
 class _Search:
     """Follows codes through a plan, and through those that made its stored rows."""
 
-    def __init__(self, plan: Plan) -> None:
+    def __init__(self, plan: Plan, reads_all: bool = False) -> None:
         graph, pending = dict[Plan, Sequence[Plan]](), [plan]
         while pending:
             if (node := pending.pop()) not in graph:
@@ -111,7 +113,7 @@ class _Search:
         self._plan, self._inputs = plan, graph
         self._order = list(TopologicalSorter(graph).static_order())
         self._tables = {node: _tables_in(node) for node in graph}
-        self._notes = {node: _notes_of(node, self._tables[node]) for node in graph}
+        self._notes = {node: _notes_of(node, self._tables[node], reads_all) for node in graph}
 
     def tables_of(self, node: Plan, column: str) -> list[pl.DataFrame]:
         return [table for name, table in self._tables[node] if name == column]
@@ -181,7 +183,7 @@ def _tables_in(node: Plan) -> list[tuple[str, pl.DataFrame]]:
     return [(name, _table_of(values)) for name, values in columns]
 
 
-def _notes_of(node: Plan, tables: list[tuple[str, pl.DataFrame]]) -> dict[str, _Note]:
+def _notes_of(node: Plan, tables: list[tuple[str, pl.DataFrame]], reads_all: bool) -> dict[str, _Note]:
     """For the codes that begin in this node. A function may put them in any column."""
     notes = [
         (name, _Note(frozenset([tuple(_line_from(_code(table, last)))]), isinstance(node, Recode)))
@@ -189,7 +191,9 @@ def _notes_of(node: Plan, tables: list[tuple[str, pl.DataFrame]]) -> dict[str, _
         if type(last := table["code"].max()) is int
     ]
     if isinstance(node, Scan) and isinstance(source := node.source, FileSource) and source.is_columnar:
-        entries = footer_entries(source.storage, source.some_latest_files(), NOTE)
+        entries = list(footer_entries(source.storage, source.some_latest_files(), NOTE))
+        if entries or reads_all:  # A huge table of raw rows is spared a request for each file.
+            entries += footer_entries(source.storage, source.other_latest_files(), NOTE)
         for text in dict.fromkeys(text for _, text in entries):
             notes += msgspec.json.decode(text, type=dict[str, _Note]).items()
     found: dict[str, _Note] = {}

@@ -23,6 +23,7 @@ from drumline.data.io.hive import (
     partition_values,
 )
 from drumline.data.io.listing import Listing, Piece, cut, decode_pins
+from drumline.data.io.local import LocalStorage
 from drumline.data.io.program_files import check_names
 from drumline.data.io.ranges import WHOLE_BYTES
 from drumline.data.io.s3_client import REQUESTS_AT_ONCE
@@ -30,7 +31,7 @@ from drumline.data.io.source import FRAME_BYTES, PLAIN_SCAN, ScanOptions, Split,
 from drumline.data.io.storage import File, Storage
 from drumline.data.io.times import SHORT_YEARS
 from drumline.data.io.written_names import written_by
-from drumline.data.logical.expressions import conjuncts
+from drumline.data.logical.expressions import tests_of_keys
 from drumline.errors import InputError, PlanError
 from drumline.runtime.context import in_worker
 
@@ -299,8 +300,8 @@ class FileSource:
 
     def pin(self) -> bytes:
         pinned = self._listing.pin()
-        if self.storage.is_local and in_worker():
-            check_names(self._listing.files, decode_pins(pinned))
+        if isinstance(self.storage, LocalStorage) and in_worker():
+            check_names(self._listing.files, decode_pins(pinned), self.storage.is_programs)
         return pinned
 
     def some_latest_files(self) -> list[File]:
@@ -311,6 +312,11 @@ class FileSource:
         by_write = {written_by(file.path): file for file in files}
         spread = islice(_spread(files, NOTED_FOOTERS), NOTED_FOOTERS)
         return list(dict.fromkeys([*spread, newest, *by_write.values()]))
+
+    def other_latest_files(self) -> list[File]:
+        """Those for which none of `some_latest_files` speaks, since their names do not tell their write."""
+        some, files = set(self.some_latest_files()), self._listing.latest_files() or ()
+        return [file for file in files if not written_by(file.path) and file not in some]
 
     def splits(self, pinned: bytes, target_bytes: int) -> list[Split]:
         return cut(self._listing.pinned_files(pinned), target_bytes)
@@ -355,9 +361,7 @@ class FileSource:
         return other
 
     def _folder_tests(self, predicate: pl.Expr | None, options: ScanOptions) -> list[pl.Expr]:
-        tests = [] if predicate is None or not self.hive else conjuncts(predicate)
-        tests = [test for test in tests if set(test.meta.root_names()) <= self.hive.keys()]
-        return tests + [
+        return tests_of_keys(predicate, self.hive) + [
             cs.by_name(keys.column).to_physical().is_between(keys.low, keys.high)
             for keys in options.key_ranges
             if keys.column in self.hive

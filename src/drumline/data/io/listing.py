@@ -13,6 +13,7 @@ from drumline.data.io.folders import WILDCARD, FolderSearch, Leftovers, is_parti
 from drumline.data.io.included import as_found, as_pinned
 from drumline.data.io.local import LocalStorage
 from drumline.data.io.parquet_keys import NOTE as KEYS_NOTE
+from drumline.data.io.receipts import broken_copies, is_within
 from drumline.data.io.s3 import S3Storage
 from drumline.data.io.s3_client import SCHEME
 from drumline.data.io.source import Split
@@ -20,6 +21,7 @@ from drumline.data.io.staging import finish_committed, finish_marked, is_long_un
 from drumline.data.io.storage import File, Inode, Storage, absolute_path
 from drumline.data.io.written_names import incomplete_writes, marked_by, shortfalls, written_by
 from drumline.errors import InputError, PlanError, ResumeError
+from drumline.runtime.context import in_worker
 
 Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
 
@@ -68,7 +70,9 @@ class Listing:
         if len({path.startswith(SCHEME) for path in self.named}) > 1:
             raise PlanError("Read local and s3:// paths apart, and combine them with dl.concat.")
         is_remote = self.named[0].startswith(SCHEME)
-        self.storage: Storage = S3Storage(storage_options or {}) if is_remote else LocalStorage()
+        self.storage: Storage = (
+            S3Storage(storage_options or {}) if is_remote else LocalStorage(is_programs=not in_worker())
+        )
         self._glob, self._leftovers = glob, leftovers
         self._latest: tuple[bytes, bytes] | None = None  # The last pin, and its files' versions.
 
@@ -105,6 +109,7 @@ class Listing:
                     return files, roots
                 if doubts == last:
                     self._refuse_shortfalls({e.path: e for e in search.parts if e.path not in strays})
+                    self._refuse_broken_copies(files, roots, search.receipts)
                     if not files:
                         raise InputError(f"{self.named[0]}: no such file.")
                     return files, roots
@@ -127,6 +132,13 @@ class Listing:
                 f"{lacking}, so it lacks rows. Copy or write the table again. To read only the files "
                 "that are left, pass a list of them."
             )
+
+    def _refuse_broken_copies(self, files: list[File], roots: set[str], receipts: set[File]) -> None:
+        """A glob, or the name of a partition, asks only for what is there."""
+        folders = roots.intersection(self.named)
+        of_whole_tables = (each for each in receipts if any(is_within(each.path, root) for root in folders))
+        if complaint := next(broken_copies(files, of_whole_tables), None):
+            raise InputError(complaint)
 
     def _finish_write(self, finish: Callable[[Destination, str], bool | None], path: str) -> bool | None:
         destination = Destination(self.storage.client if isinstance(self.storage, S3Storage) else None)

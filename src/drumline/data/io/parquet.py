@@ -34,7 +34,7 @@ from drumline.data.io.s3_client import REQUESTS_AT_ONCE
 from drumline.data.io.source import FRAME_BYTES, Split
 from drumline.data.io.storage import File, Storage
 from drumline.data.io.watched import WatchedReads
-from drumline.data.logical.expressions import conjuncts
+from drumline.data.logical.expressions import tests_of_keys
 from drumline.data.operators import codec
 from drumline.errors import DataLostError, InputError
 
@@ -309,8 +309,7 @@ class _Reader:
         """Whether the filter may keep rows of a partition that has these keys."""
         request = self._request
         keys = {name: key for name, key in columns.keys.items() if key.dtype == request.schema.get(name)}
-        tests = conjuncts(request.predicate) if keys and request.predicate is not None else []
-        tests = [test for test in tests if set(test.meta.root_names()) <= keys.keys()]
+        tests = tests_of_keys(request.predicate, keys)
         with suppress(*POLARS_ERRORS):  # The read raises it again, if a row gets as far as this test.
             return not tests or not pl.DataFrame(keys).filter(tests).is_empty()
         return True

@@ -1,7 +1,7 @@
 """Holds a query that a task or an actor runs to the program's files, though it lists its own host's.
 
-The program has no say about a path at which it has nothing, or about what has changed on this host since
-the program began, since a task may have written that. See journal/input-digests.md.
+The program has no say about a path at which it has nothing. If the task itself made the reader, it has none
+either about a file that was written on this host since the program began. See journal/input-digests.md.
 """
 
 import contextlib
@@ -9,40 +9,46 @@ import os
 import stat
 import time
 from collections.abc import Callable, Sequence
-from pathlib import Path
 
 from drumline.data.io import ledger
 from drumline.data.io.ledger import Reading
 from drumline.data.io.storage import File
 from drumline.data.io.watched import described
 from drumline.errors import DataLostError, InputError
-from drumline.linux import boot_s, stat_of
+from drumline.linux import birth_ns, boot_s, stat_of
 from drumline.runtime.context import current_worker, in_worker
 from drumline.runtime.session_calls import call_in_session
 
 Search = Callable[[], tuple[list[File], object]]
 
 
-def first_wrong(readings: Sequence[Reading]) -> File | None:
+def first_wrong(readings: Sequence[Reading], is_programs: bool) -> File | None:
     """As `ledger.first_wrong`. In a worker, it raises if this host's own file is a stale copy."""
     if (wrong := ledger.first_wrong(readings)) is None and in_worker():
         paths, age_ns = call_in_session(None, _with_other_bytes, readings)
         began_ns = time.time_ns() - age_ns
         for path in paths:
-            if not _has_changed(path, began_ns):
+            if is_programs or not _was_written(path, began_ns):
                 raise stale(path, current_worker().node.id)
     return wrong
 
 
-def check_names(search: Search, files: Sequence[File]) -> None:
+def check_names(search: Search, files: Sequence[File], is_programs: bool) -> None:
     """In a worker. Raises if the program's host finds other files than these, which this host found."""
     own = {file.path for file in files}
     lacking, extra, age_ns = call_in_session(None, _other_names, search, own)
     began_ns = time.time_ns() - age_ns
-    for path in [*(each for each in lacking if not os.path.lexists(each)), *extra]:
-        if not _has_changed(next(filter(os.path.isdir, Path(path).parents)), began_ns):
-            folder, name = os.path.split(path)
-            raise stale(folder, current_worker().node.id, f": only one of them has {name}")
+
+    def is_copy(path: str) -> bool:
+        return is_programs or not _was_written(path, began_ns)
+
+    odd = [path for path in extra if is_copy(path) and _exists(path)]
+    if lacking and any(map(is_copy, own)):
+        # On a shared disk, another writer's file may have come and gone between the two looks.
+        odd += call_in_session(None, _existing, [path for path in lacking if not _exists(path)])
+    if odd:
+        folder, name = os.path.split(odd[0])
+        raise stale(folder, current_worker().node.id, f": only one of them has {name}")
 
 
 def stale(path: str, node: str, detail: str = "") -> DataLostError:
@@ -52,13 +58,21 @@ def stale(path: str, node: str, detail: str = "") -> DataLostError:
     )
 
 
-def _has_changed(path: str | Path, since_ns: int) -> bool:
+def _exists(path: str) -> bool:
+    with contextlib.suppress(OSError):  # Opening the folder renews what NFS has cached of its names.
+        os.close(os.open(os.path.dirname(path), os.O_RDONLY))
+    return os.path.lexists(path)
+
+
+def _was_written(path: str, since_ns: int) -> bool:
+    """A ctime also moves with `chmod` or a link, and `tar` gives a new file any time of modification."""
     try:
         handle = os.open(path, os.O_RDONLY)  # Unlike `stat`, this passes NFS's cache.
     except OSError:
         return True
     try:
-        return os.fstat(handle).st_ctime_ns >= since_ns
+        status = os.fstat(handle)
+        return min(status.st_ctime_ns, max(status.st_mtime_ns, birth_ns(handle))) >= since_ns
     finally:
         os.close(handle)
 
@@ -87,6 +101,10 @@ def _other_names(search: Search, paths: set[str]) -> tuple[list[str], list[str],
     with contextlib.suppress(InputError):
         own = {file.path for file in search()[0]}
     return sorted(own - paths), sorted(each for each in paths - own if not os.path.lexists(each)), _age_ns()
+
+
+def _existing(paths: list[str]) -> list[str]:
+    return list(filter(_exists, paths))
 
 
 def _age_ns() -> int:

@@ -7,7 +7,7 @@ operations, and so also works after a `map_batches`.
 
 import json
 import re
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import lru_cache
 from typing import Any
@@ -179,6 +179,17 @@ def conjuncts(predicate: pl.Expr) -> list[pl.Expr]:
         case [one, other] if any(predicate.meta.eq(both) for both in (one & other, other & one)):
             return [*conjuncts(one), *conjuncts(other)]
     return [predicate]
+
+
+def tests_of_keys(predicate: pl.Expr | None, keys: Collection[str]) -> list[pl.Expr]:
+    """The parts that give one answer for all rows with equal keys. A Python function may not."""
+    tests = conjuncts(predicate) if keys and predicate is not None else []
+    return [
+        test
+        for test in tests
+        if set(test.meta.root_names()).issubset(keys)
+        and '"AnonymousFunction"' not in test.meta.serialize(format="json")
+    ]
 
 
 def with_operands(node: Tree, change: Callable[[Tree], Tree]) -> Tree:
