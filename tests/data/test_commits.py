@@ -181,7 +181,7 @@ def test_one_that_completes_a_dead_writers_commit_stops_at_each_step(new_table, 
     helper = Interruption(monkeypatch)
     for step in itertools.count():
         table = new_table()
-        write = killed_after(0, table, monkeypatch)
+        write = killed_after(4, table, monkeypatch)
         was_stopped = helper.start(write.staging.settle, step)
         table.check_no_mixture_shows()
         assert table.write("c0")
@@ -336,7 +336,7 @@ def test_a_reply_with_status_200_and_no_body_is_no_success(s3_store):
 
 
 def killed_after(moves, table, monkeypatch):
-    """Leaves the write b0 committed, with so many of its four markers and two files moved in."""
+    """Leaves b0 with so many of its four markers and two files moved in. It commits after the markers."""
     write, move, turns = table.begin("b0"), Destination.move, itertools.count()
 
     def move_or_die(*arguments):
@@ -352,8 +352,8 @@ def killed_after(moves, table, monkeypatch):
 
 
 @pytest.mark.parametrize("below", ["", "/day=1", "/*/*.parquet"])
-def test_a_write_that_has_committed_shows_before_its_first_marker(new_table, monkeypatch, below):
-    killed_after(0, table := new_table(), monkeypatch)
+def test_a_write_that_has_committed_shows_before_its_first_file(new_table, monkeypatch, below):
+    killed_after(4, table := new_table(), monkeypatch)
     assert set(table.read(below)) == {"b0"}
 
 
@@ -406,12 +406,26 @@ def test_a_copy_of_a_half_committed_table_is_not_read_as_a_mixture(tmp_path, mon
     assert table.read() == ["b0"] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the verdict comes before the first marker")
-def test_other_libraries_see_that_a_write_has_committed(tmp_path, monkeypatch):
-    table = Table(str(tmp_path), {})
-    assert table.write("a0")
-    killed_after(0, table, monkeypatch)
-    assert "b0" in map(tag_in, table.raw())
+def test_other_libraries_never_show_other_rows_than_drumline(new_table, monkeypatch):
+    writer = Interruption(monkeypatch)
+    for step in itertools.count():
+        write = (table := new_table()).begin("b0")
+        if not writer.start(lambda: table.end(write, "b0"), step):  # noqa: B023
+            break
+        shown = {below: table.raw(below) for below in ("/", "/day=1/")}
+        for below, paths in shown.items():
+            rows = table.read(below)
+            assert any("unfinished-write" in path for path in paths) or list(map(tag_in, paths)) == rows
+        writer.wake()
+        assert writer.result
+
+
+@pytest.mark.parametrize("markers", [1, 3])
+def test_a_write_that_died_among_its_markers_has_not_happened(new_table, monkeypatch, markers):
+    killed_after(markers, table := new_table(), monkeypatch)
+    assert table.read() == ["a0"] * 2
+    publish.prepare(CURRENT, table.folder)
+    assert list(map(tag_in, table.raw())) == ["a0"] * 2
 
 
 def test_a_dead_writes_files_are_removed_from_a_full_disk(tmp_path, monkeypatch):
@@ -470,7 +484,7 @@ def test_a_writer_that_wakes_after_a_later_write_knows_that_its_own_was_made(tmp
 
 @pytest.mark.parametrize("below", ["", "/day=1", "/*/*.parquet"])
 def test_a_reader_completes_a_tables_first_write(new_table, monkeypatch, below):
-    killed_after(0, table := Table((other := new_table()).name + "-new", other.options), monkeypatch)
+    killed_after(4, table := Table((other := new_table()).name + "-new", other.options), monkeypatch)
     assert set(table.read(below)) == {"b0"}
 
 

@@ -13,7 +13,15 @@ from drumline.data.io.folders import is_leftover, is_partition, may_lie_in_a_tab
 from drumline.data.io.receipts import KEPT_RECEIPTS, Receipt, receipt_at
 from drumline.data.io.s3_client import SCHEME, S3Client
 from drumline.data.io.s3_errors import BadKeysError
-from drumline.data.io.staging import CLOSING, OPEN, VERDICT, Staging, finish_marked
+from drumline.data.io.staging import (
+    CLOSING,
+    OPEN,
+    VERDICT,
+    Staging,
+    finish_marked,
+    is_uncommitted,
+    markers_where,
+)
 from drumline.data.io.storage import absolute_path
 from drumline.data.io.written_names import STAGING, WriteId, marked_by, tag_in, written_by
 from drumline.errors import Error, PlanError
@@ -69,7 +77,8 @@ class Folder:
             except OSError as error:
                 raise OSError(f"the write that left {marker} must be completed first: {error}") from None
         entries = self._with_receipts() if markers else entries
-        self.before = [entry for entry in entries if not receipt_at(entry.path)]
+        early = markers_where(functools.partial(is_uncommitted, self.destination), (e.path for e in entries))
+        self.before = [entry for entry in entries if not receipt_at(entry.path) and entry.path not in early]
         found = (receipt_at(entry.path) for entry in [*entries, *self._above(is_partition)])
         self.receipts = sorted({each.write: each for each in found if each}.values())
 

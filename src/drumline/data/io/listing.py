@@ -3,6 +3,7 @@
 import contextlib
 import os
 from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from typing import Any, NamedTuple, get_args
 
 import msgspec
@@ -17,7 +18,13 @@ from drumline.data.io.receipts import broken_copies, is_within
 from drumline.data.io.s3 import S3Storage
 from drumline.data.io.s3_client import SCHEME
 from drumline.data.io.source import Split
-from drumline.data.io.staging import finish_committed, finish_marked, is_long_under_way
+from drumline.data.io.staging import (
+    finish_committed,
+    finish_marked,
+    is_long_under_way,
+    is_uncommitted,
+    markers_where,
+)
 from drumline.data.io.storage import File, Inode, Storage, absolute_path
 from drumline.data.io.written_names import incomplete_writes, marked_by, shortfalls, written_by
 from drumline.errors import InputError, PlanError, ResumeError
@@ -91,8 +98,11 @@ class Listing:
                     continue
                 raise InputError(*error.args) from None
             strays = search.strays()
-            files = [file for file in files if file.path not in strays or file.path in self.named]
-            doubts: object = (markers := [path for path in search.markers if path not in strays])
+            void = strays | markers_where(
+                partial(self._finish_write, is_uncommitted), set(search.markers) - strays
+            )
+            files = [file for file in files if file.path not in void or file.path in self.named]
+            doubts: object = (markers := [path for path in search.markers if path not in void])
             if markers:
                 old = _without_write_of(markers, files)
                 if old and self._finish_write(is_long_under_way, markers[0]):
@@ -104,7 +114,7 @@ class Listing:
                 # Part of a write's files may be what was asked for, or what a commit had moved in by then.
                 # So may a folder whose marker was listed before its write's receipt.
                 parts = incomplete_writes(file.path for file in files if roots)
-                doubts = (parts or strays) and (parts, strays)
+                doubts = (parts or strays or not files) and (parts, strays)
                 if not doubts:
                     return files, roots
                 if doubts == last:

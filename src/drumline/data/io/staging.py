@@ -3,6 +3,7 @@
 A write happens if its plan becomes the verdict while the folder is open. Only one verdict can be stored, so
 a rival that stores a refusal first has stopped the write for good. Every step may be repeated, or come late
 from a process that was paused: files enter the table only from here, and only those that the plan names go.
+Markers enter before the verdict, so that no library shows the old rows of a write that has happened.
 """
 
 import contextlib
@@ -19,7 +20,7 @@ from msgspec import Struct
 from drumline.data.io.destination import Destination, Entry
 from drumline.data.io.receipts import receipt_at
 from drumline.data.io.storage import absolute_path
-from drumline.data.io.written_names import STAGING, is_part
+from drumline.data.io.written_names import STAGING, is_part, marked_by
 from drumline.durable import Versioned
 
 PLAN_FORMAT = 2
@@ -28,6 +29,7 @@ OPEN = "open"  # Written once, before any other file, and deleted before any oth
 CLOSING = "closing"  # The writer is about to look for rivals, and then to commit.
 VERDICT = "verdict/plan.json"
 STAGED_RECEIPT = "receipt"
+STAGED_MARKER = "marker-"
 LONGEST_WAIT_S = 10.0  # For a reader, while another process is moving a write's files in.
 _WATCHED_S = 1.0
 _REFUSAL = b"null"
@@ -99,6 +101,10 @@ class Staging:
         `spread` may have other machines make some of the moves.
         """
         self.files.sync(self.path)
+        self._mark(plan, self.names())
+        if self.names() & {OPEN, VERDICT} != {OPEN}:  # A rival may have missed a marker that was on its way.
+            self._unmark()
+            return False
         if self._carry_out(verdict := self._decide(msgspec.json.encode(plan)), spread):
             return True
         if plan.receipt in (table := self._stamps()):
@@ -109,6 +115,11 @@ class Staging:
         has_rival_won = any(own and each and each.number == own.number for each in others)
         has_old_files = bool(plan.old) and plan.old.items() <= table.items()
         return False if verdict == _REFUSAL or has_old_files or has_rival_won else None
+
+    def is_uncommitted(self) -> bool:
+        """Whether it is certain that only its markers have entered the table so far."""
+        verdict = self.files.read(self._path_of(VERDICT))
+        return verdict in (None, _REFUSAL) and self.files.read(self._path_of(OPEN)) is not None
 
     def is_long_under_way(self) -> bool:
         """Whether another process is moving the files in, and will be for long. No old one has gone."""
@@ -128,6 +139,8 @@ class Staging:
         if OPEN in (names := self.names()):
             is_decided = VERDICT in names
             self._carry_out(self.files.read(self._path_of(VERDICT)) if is_decided else self._decide(_REFUSAL))
+            if self.is_uncommitted() and CLOSING in self.names():
+                self._unmark()
         elif not has_files:  # It may be about to open.
             return self.files.delete_empty_folders(self.path)
         self.remove()
@@ -165,8 +178,8 @@ class Staging:
     ) -> bool:
         """Old files go last: they may be the query's input, and a crash must not lose both versions."""
         if not plan.is_in(table) and plan.can_go_on(staged, table):
-            self._move_in(plan.markers, staged)
-            self._delete_sources(plan.markers)
+            if not staged.isdisjoint(plan.markers):  # Release 0.5.0 stored its verdict first.
+                self._mark(plan, staged)
             if spread and self.files.s3:
                 spread(self._moves(plan.parts, staged, table))
                 table = self._stamps()
@@ -183,6 +196,17 @@ class Staging:
         if plan.receipt:
             self._move_in({STAGED_RECEIPT: plan.receipt}, staged)
         return True
+
+    def _mark(self, plan: CommitPlan, staged: set[str]) -> None:
+        self._move_in(plan.markers, staged)
+        self._delete_sources(plan.markers)
+
+    def _unmark(self) -> None:
+        """Only for a write that can no longer commit. Sources go first, so that no marker follows."""
+        sources = [self._path_of(name) for name in self.names() if name.startswith(STAGED_MARKER)]
+        for_each(self.files.delete, self.files.delete_together(sources))
+        own = os.path.basename(self.path)
+        self._delete([name for name in self._stamps() if (by := marked_by(f"/{name}")) and by.staging == own])
 
     def _moves(self, names: dict[str, str], staged: set[str], table: Collection[str] = ()) -> Moves:
         wanted = (name for name in names if name in staged and names[name] not in table)
@@ -239,6 +263,17 @@ def finish_marked(files: Destination, marker: str) -> None:
     """Finish the write that left this marker, if its plan is still there."""
     if staging := staging_of(files, marker):
         finish_committed(files, staging.path)
+
+
+def is_uncommitted(files: Destination, marker: str) -> bool:
+    return bool((staging := staging_of(files, marker)) and staging.is_uncommitted())
+
+
+def markers_where(is_so: Callable[[str], object], paths: Iterable[str]) -> set[str]:
+    """The markers among these paths that pass a test, which is made on one marker of each write."""
+    writes = {path: write for path in paths if (write := marked_by(path))}
+    answers = {write: is_so(path) for write, path in {write: path for path, write in writes.items()}.items()}
+    return {path for path, write in writes.items() if answers[write]}
 
 
 def is_long_under_way(files: Destination, marker: str) -> bool:
