@@ -564,6 +564,10 @@ def test_a_window_has_one_value_of_a_function_in_its_keys_and_operands(scanned, 
 def test_a_random_filter_on_a_partitions_key_keeps_rows_of_every_folder(tmp_path):
     dl.range(4000).with_columns(day=c("id") % 40).write_parquet(tmp_path, partition_by="day")
     assert dl.read_parquet(tmp_path).filter(drawn(c("day")) % 2 == 0).collect()["day"].n_unique() == 40
+    assert dl.read_parquet(tmp_path).select(drawn(c("day"))).collect()["day"].n_unique() == 4000
+    dl.read_parquet(tmp_path).collect().drop("day").write_csv(plain := tmp_path / "day=1/a.csv")
+    half = dl.read_csv(plain, hive_partitioning=True).filter(drawn(c("day")) % 2 == 0)
+    assert 1000 < half.count() < 3000
 
 
 def test_the_first_rows_after_an_expressions_function_do_not_depend_on_its_other_uses():

@@ -1,12 +1,15 @@
 """A warm start is refused unless all the coded rows that it reads are known to keep the earlier codes."""
 
+import pickle
 import uuid
+from functools import partial
 
 import numpy as np
 import polars as pl
 import pytest
 
 import drumline as dl
+from drumline.data import codes
 
 pytestmark = pytest.mark.usefixtures("connected")
 c = pl.col
@@ -159,14 +162,29 @@ def test_one_small_write_among_many_files_must_keep_the_codes(written, tmp_path,
         train(dl.read_parquet(tmp_path), init_from=train(many))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only executors have the vocabulary")
-def test_a_vocabulary_that_a_function_loads_itself_must_keep_its_codes(tmp_path):
+def loading(cities, folder):
+    (path := folder / uuid.uuid4().hex).write_bytes(pickle.dumps(cities))
+    return lambda frame: pickle.loads(path.read_bytes()).transform(frame)
+
+
+@pytest.mark.parametrize("stored", ["not", "in files", "in sorted files", "in the cluster"])
+def test_a_vocabulary_that_a_function_loads_itself_must_keep_its_codes(tmp_path, written, stored):
     def night(cities):
-        (path := tmp_path / uuid.uuid4().hex).write_text(cities.state_dict()["json"])
-        return rows().map_batches(
-            lambda frame: dl.Vocabulary.from_state_dict({"json": path.read_text()}).transform(frame)
-        )
+        coded = rows().map_batches(loading(cities, tmp_path))
+        if "files" in stored:
+            return written(coded.sort("km") if "sorted" in stored else coded)
+        return coded if stored == "not" else coded.materialize()
 
     run = train(night(FIRST))
-    with refused():
-        train(night(REFITTED), init_from=run)
+    train(night(extended(FIRST, "Pisa")), init_from=run)
+    for other in night(REFITTED), REFITTED.transform(rows()):
+        with refused():
+            train(other, init_from=run)
+
+
+def test_a_vocabulary_that_turns_up_after_training_began_is_refused():
+    uses = codes.Uses(lambda state: False)
+    uses.watch(partial(codes.refuse_new, codes.codes_of(FIRST.transform(rows()).plan)))
+    assert uses.add("resumed", FIRST.state_dict()["json"])
+    with pytest.raises(dl.PlanError, match="after training had begun"):
+        uses.add("new", REFITTED.state_dict()["json"])

@@ -1,7 +1,7 @@
 """The codes that vocabularies gave a run's rows, which a warm start compares, tracked or not."""
 
 import json
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from graphlib import TopologicalSorter
 from typing import Any, NamedTuple
 
@@ -15,8 +15,10 @@ from drumline.data.logical.digests import Digester, set_variables_in
 from drumline.data.logical.fingerprint import calls_function, settings_of
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.optimizer import Wanted, needs_of
-from drumline.data.logical.plan import Concat, Plan, Scan
+from drumline.data.logical.plan import Concat, Plan, Scan, walk
 from drumline.data.logical.recode import Recode
+from drumline.data.used_vocabularies import Uses as Uses
+from drumline.errors import PlanError
 from drumline.storage.artifact_client import digest_of
 
 Code = tuple[int, str]  # The last code, and a digest of the values up to it.
@@ -45,15 +47,29 @@ class _Origin(NamedTuple):
 _Origins = dict[str, frozenset[_Origin]]  # By column.
 
 
-def codes_of(plan: Plan | None) -> Codes:
-    """Blocks, since it reads the footers of a few Parquet files."""
-    found = _Search(plan).origins() if plan else {}
+def codes_of(plan: Plan | None, loaded: Collection[str] = ()) -> Codes:
+    """Blocks, since it reads footers. `loaded` has the vocabularies that its functions loaded themselves."""
+    found = _Search(plan, loaded).origins() if plan else {}
     return {key: max(line[0] for line in _lines(origins)) for key, origins in found.items()}
 
 
-def footer_notes(plan: Plan) -> dict[str, str]:
+def is_in_plan(plan: Plan, state: str) -> bool:
+    return any(state in _states_in(node) for node in walk(plan))
+
+
+def refuse_new(saved: Codes, state: str) -> None:
+    """For a vocabulary that turns up after a run has begun. `saved` are the codes that it resumes with."""
+    for column, table in _tables_of([state]):
+        if table.height and _code(table, table.height) not in saved.values():
+            raise PlanError(
+                f"A function loaded a Vocabulary for {column!r} only after training had begun, so the run's "
+                "checkpoints lack its codes. Load it in the program, and let the function refer to it."
+            )
+
+
+def footer_notes(plan: Plan, loaded: Collection[str] = ()) -> dict[str, str]:
     """For the files that the plan's rows are written to, since their integers do not say what they mean."""
-    search, notes = _Search(plan), {}
+    search, notes = _Search(plan, loaded), {}
     for key, origins in search.origins().items():
         others = None if plan.schema is None else frozenset(plan.schema) - {column_of(key)}
         is_alone = column_of(key) not in map(column_of, search.origins(others))
@@ -61,13 +77,13 @@ def footer_notes(plan: Plan) -> dict[str, str]:
     return {NOTE: msgspec.json.encode(notes, order="deterministic").decode()} if notes else {}
 
 
-def doubtful(plan: Plan | None, earlier: Codes) -> dict[str, list[Code]]:
+def doubtful(plan: Plan | None, earlier: Codes, loaded: Collection[str] = ()) -> dict[str, list[Code]]:
     """By column: the earlier code, and those of the rows that are not known to keep it. Blocks."""
     if not (plan and earlier):
         return {}
-    search, found = _Search(plan), {}
+    search, found = _Search(plan, loaded), {}
     if earlier.keys() - search.origins().keys():
-        search = _Search(plan, reads_all=True)
+        search = _Search(plan, loaded, reads_all=True)
     for key, origins in search.origins().items():
         if (then := earlier.get(key)) is None:
             continue
@@ -102,7 +118,7 @@ def note_extension(values: Sequence[Any], kept: int) -> None:
 class _Search:
     """Follows codes through a plan, and through those that made its stored rows."""
 
-    def __init__(self, plan: Plan, reads_all: bool = False) -> None:
+    def __init__(self, plan: Plan, loaded: Collection[str], reads_all: bool = False) -> None:
         graph, pending = dict[Plan, Sequence[Plan]](), [plan]
         while pending:
             if (node := pending.pop()) not in graph:
@@ -113,6 +129,7 @@ class _Search:
         self._plan, self._inputs = plan, graph
         self._order = list(TopologicalSorter(graph).static_order())
         self._tables = {node: _tables_in(node) for node in graph}
+        self._tables[plan] += _tables_of(loaded)  # Which function loaded them is not known.
         self._notes = {node: _notes_of(node, self._tables[node], reads_all) for node in graph}
 
     def tables_of(self, node: Plan, column: str) -> list[pl.DataFrame]:
@@ -178,7 +195,16 @@ def _tables_in(node: Plan) -> list[tuple[str, pl.DataFrame]]:
     """The columns that the node may code, each with the codes. A function counts by what it refers to."""
     if isinstance(node, Recode):
         return [(node.column, node.table)]
-    states = _VocabularyFinder(settings_of(node)).states if calls_function(node) else ()
+    return _tables_of(_states_in(node))
+
+
+def _states_in(node: Plan) -> Collection[str]:
+    if isinstance(node, Materialized):
+        return frozenset(node.result.query.vocabularies.states)
+    return _VocabularyFinder(settings_of(node)).states if calls_function(node) else ()
+
+
+def _tables_of(states: Collection[str]) -> list[tuple[str, pl.DataFrame]]:
     columns = (item for state in sorted(states) for item in json.loads(state)["columns"].items())
     return [(name, _table_of(values)) for name, values in columns]
 

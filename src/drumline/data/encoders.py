@@ -10,6 +10,7 @@ import polars as pl
 from drumline.data.codes import KIND, note_extension
 from drumline.data.dataset import Dataset, check_count, check_dataset
 from drumline.data.logical.recode import Recode, codes
+from drumline.data.used_vocabularies import note_use
 from drumline.errors import PlanError
 
 Rows = TypeVar("Rows", Dataset, pl.DataFrame, pl.LazyFrame)
@@ -178,6 +179,7 @@ class Vocabulary(_Encoder):
     @property
     def values(self) -> dict[str, list[Any]]:
         """By column. The value at position `i` has the code `i + 1`."""
+        note_use(self._json)
         return self._columns
 
     @property
@@ -187,7 +189,7 @@ class Vocabulary(_Encoder):
 
     def transform(self, rows: Rows) -> Rows:
         """Replaces the columns with their codes."""
-        known = self._columns
+        known = self.values
         for name, dtype in _types("Vocabulary.transform", rows, known).items():
             table = _code_table(name, dtype, known[name])
             if isinstance(rows, Dataset):

@@ -31,7 +31,7 @@ from drumline.data.io.source import FRAME_BYTES, PLAIN_SCAN, ScanOptions, Split,
 from drumline.data.io.storage import File, Storage
 from drumline.data.io.times import SHORT_YEARS
 from drumline.data.io.written_names import written_by
-from drumline.data.logical.expressions import tests_of_keys
+from drumline.data.logical.expressions import has_function, spelled_out, tests_of_keys
 from drumline.errors import InputError, PlanError
 from drumline.runtime.context import in_worker
 
@@ -55,6 +55,7 @@ class ReadRequest:
     options: ScanOptions = PLAIN_SCAN
     folder_keys: Collection[str] = ()  # The columns that some files hold, and that folders name too.
     reads_folders: bool = False  # Then even a folder above the input overrules a footer's note of its key.
+    has_function: bool = False  # In the predicate.
 
     def keys_in_folder(self, file: File, held: Collection[str] = ()) -> dict[str, str | None]:
         """What the file's folder says of those columns, apart from the ones that the file holds."""
@@ -69,6 +70,7 @@ class ReadRequest:
     def finish(self, rows: pl.LazyFrame) -> pl.LazyFrame:
         """From the needed columns to the result."""
         rows = rows.with_columns(self.constants) if self.constants else rows
+        rows = spelled_out(rows) if self.has_function else rows
         rows = rows if self.predicate is None else rows.filter(self.predicate)
         rows = rows if self.options.key_test is None else rows.filter(self.options.key_test)
         return rows.select(cs.by_name(self.columns))
@@ -378,6 +380,7 @@ class FileSource:
         used = {*columns, *(() if predicate is None else predicate.meta.root_names())}
         needed = [name for name in self._stored if name in used] or list(self._stored)[:1]
         tests = self._folder_tests(predicate, options)
+        calls_function = predicate is not None and has_function(predicate)
 
         def origin(piece: Piece) -> tuple[str, str]:
             folder = _folder(piece.file) if self.hive else ""
@@ -402,6 +405,7 @@ class FileSource:
                 options,
                 self._folder_keys,
                 self._reads_folders,
+                calls_function,
             )
             yield from self.format.read(list(run), request)
 

@@ -184,12 +184,16 @@ def conjuncts(predicate: pl.Expr) -> list[pl.Expr]:
 def tests_of_keys(predicate: pl.Expr | None, keys: Collection[str]) -> list[pl.Expr]:
     """The parts that give one answer for all rows with equal keys. A Python function may not."""
     tests = conjuncts(predicate) if keys and predicate is not None else []
-    return [
-        test
-        for test in tests
-        if set(test.meta.root_names()).issubset(keys)
-        and '"AnonymousFunction"' not in test.meta.serialize(format="json")
-    ]
+    return [test for test in tests if set(test.meta.root_names()).issubset(keys) and not has_function(test)]
+
+
+def has_function(expression: pl.Expr) -> bool:
+    return '"AnonymousFunction"' in expression.meta.serialize(format="json")
+
+
+def spelled_out(rows: pl.LazyFrame) -> pl.LazyFrame:
+    """Polars keeps a constant column as one value, and would call a function on that once for each frame."""
+    return rows.map_batches(lambda frame: pl.DataFrame(frame.get_columns()), predicate_pushdown=False)
 
 
 def with_operands(node: Tree, change: Callable[[Tree], Tree]) -> Tree:

@@ -10,6 +10,7 @@ from drumline.data.io.memory import FrameSource
 from drumline.data.io.source import Source
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.digests import Digester
+from drumline.data.logical.expressions import has_function
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.plan import Plan, walk
 from drumline.data.logical.recode import Recode
@@ -71,7 +72,7 @@ def calls_function(node: Plan) -> bool:
 
 def _holds_function(setting: object) -> bool:
     if isinstance(setting, pl.Expr):
-        return '"AnonymousFunction"' in setting.meta.serialize(format="json")
+        return has_function(setting)
     if isinstance(setting, dict):
         setting = list(setting.values())
     return isinstance(setting, list | tuple) and any(map(_holds_function, setting))

@@ -15,7 +15,14 @@ from typing import Any, Literal, Self, dataclass_transform
 import polars as pl
 
 from drumline.data.io.source import Source
-from drumline.data.logical.expressions import check_aggregates, check_row_wise, depends_on_types, plan_errors
+from drumline.data.logical.expressions import (
+    check_aggregates,
+    check_row_wise,
+    depends_on_types,
+    has_function,
+    plan_errors,
+    spelled_out,
+)
 from drumline.data.logical.struct_types import with_true_types
 from drumline.errors import PlanError
 
@@ -98,7 +105,7 @@ class ByRow(Plan):
 class Computation(ByRow):
     """Evaluates expressions. What only types can show is checked when the rows come, if it was not before."""
 
-    _awaits_types = False
+    _awaits_types = _has_function = False
     _checked = pl.Schema()
 
     @property
@@ -107,6 +114,8 @@ class Computation(ByRow):
 
     def check(self, schema: pl.Schema | None) -> None:
         varying = check_row_wise(self.operator, self.computed, schema)
+        if any(map(has_function, varying)):
+            object.__setattr__(self, "_has_function", True)
         if schema is None:
             object.__setattr__(self, "_awaits_types", any(map(depends_on_types, self.computed)))
         if isinstance(self, Select) and not _reads_columns(varying, schema):
@@ -116,7 +125,8 @@ class Computation(ByRow):
             )
 
     def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
-        result: pl.LazyFrame = getattr(frames[0], self.operator)(*self.computed)
+        rows = spelled_out(frames[0]) if self._has_function else frames[0]
+        result: pl.LazyFrame = getattr(rows, self.operator)(*self.computed)
         if self._awaits_types and (schema := frames[0].collect_schema()) != self._checked:
             result.collect_schema()
             self.check(schema)

@@ -18,6 +18,7 @@ from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.partitions import by_folder
 from drumline.data.operators.work import Part
 from drumline.data.planner import sizes
+from drumline.data.used_vocabularies import footer_notes
 from drumline.errors import Error
 
 GROUP_ROWS = 2**17
@@ -72,6 +73,7 @@ class WriteParquet:
     partition_by: tuple[str, ...] = ()
     notes: Mapping[str, str] | None = None  # Further entries for each footer.
     may_cut: bool = True  # False for the rows of files that have been cut already.
+    follows_function: bool = False  # Then the rows' codes are known only once they are made.
 
     def __call__(self, context: Context, frames: Frames) -> None:
         if not self.keep_frames:
@@ -80,8 +82,9 @@ class WriteParquet:
             frames = flat_map(partial(codec.slices, limit_bytes=LARGEST_FILE_BYTES), frames)
         for folder, frame in (each for whole in frames for each in by_folder(whole, self.partition_by)):
             name = f"{uuid.uuid4().hex}.staged"
+            notes = {**(self.notes or {}), **(footer_notes() if self.follows_function else {})}
             try:
-                self.destination.write(f"{self.staging}/{name}", encode(frame, self.partition_by, self.notes))
+                self.destination.write(f"{self.staging}/{name}", encode(frame, self.partition_by, notes))
             except OSError as error:
                 raise Error(
                     f"write_parquet: every node must be able to write {self.staging}: {error}"

@@ -7,6 +7,7 @@ from functools import partial
 
 from drumline.data import resuming
 from drumline.data.block_stream import Plan
+from drumline.data.codes import Uses
 from drumline.errors import Error
 from drumline.runtime.session import Session
 from drumline.training.checkpoints.format import Position
@@ -54,6 +55,10 @@ class Inputs:
     @property
     def training_plan(self) -> Plan | None:
         return self._plans.get("data")
+
+    @property
+    def vocabularies(self) -> Uses | None:
+        return self._services["data"].vocabularies if "data" in self._services else None
 
     async def rematerialize(self, records: Mapping[str, bytes]) -> None:
         """The terms name materialized rows by their blocks, which an earlier planner may have cut otherwise.

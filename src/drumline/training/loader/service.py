@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from drumline.data.block_stream import BlockStream, Plan, open_block_stream
+from drumline.data.codes import Uses
 from drumline.errors import Error
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.connection import Connection
@@ -153,6 +154,10 @@ class RowService:
     @property
     def fingerprint(self) -> str:
         return self._stream.fingerprint
+
+    @property
+    def vocabularies(self) -> Uses:
+        return self._stream.vocabularies
 
     async def record(self) -> list[bytes]:
         """What a checkpoint must hold. The pieces, joined, are a successor's `saved`."""
