@@ -428,6 +428,15 @@ def test_a_write_that_died_among_its_markers_has_not_happened(new_table, monkeyp
     assert list(map(tag_in, table.raw())) == ["a0"] * 2
 
 
+def test_a_mixture_that_was_copied_without_its_verdict_stays_shut(tmp_path, monkeypatch):
+    assert (table := Table(str(tmp_path), {})).write("a0")
+    shutil.rmtree(killed_after(5, table, monkeypatch).staging.path + "/verdict")
+    for _ in range(2):
+        with pytest.raises(dl.InputError, match="unfinished-write"):
+            table.read()
+        publish.prepare(CURRENT, table.folder)
+
+
 def test_a_dead_writes_files_are_removed_from_a_full_disk(tmp_path, monkeypatch):
     table = Table(str(tmp_path), {})
     staged = Path(table.begin("b0").staging.path)
@@ -503,6 +512,8 @@ def test_a_reader_may_help_a_writer_whose_grant_hides_missing_keys(s3_store, mon
         return send
 
     def copy_late(*arguments):
+        if "/part-" not in arguments[-1]:
+            return copy(*arguments)
         monkeypatch.setattr(S3Client, "copy", forbidding(copy))
         assert table.read() == ["b0"] * 2
         S3Client.copy(*arguments)

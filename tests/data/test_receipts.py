@@ -77,13 +77,19 @@ def test_a_part_that_lands_after_the_next_write_is_not_read(s3_store, in_s3, blo
     assert len(in_s3.parts()) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing cancels a copy that got no answer")
-def test_other_libraries_do_not_see_a_copy_that_lands_after_the_next_write(s3_store, in_s3):
+def test_a_copy_that_reaches_the_store_after_the_next_write_finds_no_source(in_s3, monkeypatch):
+    requests, move = [], Destination.move
+    monkeypatch.setattr(Destination, "move", lambda *given: (requests.append(given), move(*given)))
     in_s3.write(dl.range(6, 1))
-    late = in_s3.parts()
     in_s3.write(dl.range(2), overwrite=True)
-    s3_store.objects |= late
-    assert sorted(pl.concat(map(pl.read_parquet, in_s3.parts().values()))["id"]) == [0, 1]
+    for given in requests:
+        move(*given)
+    assert requests and sorted(pl.concat(map(pl.read_parquet, in_s3.parts().values()))["id"]) == [0, 1]
+
+
+def test_a_stored_receipts_name_gives_its_partitions_and_home():
+    receipt = receipts.receipt_at("/t/" + (name := ".drumline-receipt-000002-900-0-ab12-7-cd34.3.0a1b2c3d"))
+    assert (receipt.spread, receipt.mark, receipt.name) == ((3, "0a1b2c3d"), ("cd34", 7), name)
 
 
 def test_a_marker_that_lands_after_its_write_shuts_nothing(s3_store, in_s3):

@@ -98,9 +98,7 @@ class Listing:
                     continue
                 raise InputError(*error.args) from None
             strays = search.strays()
-            void = strays | markers_where(
-                partial(self._finish_write, is_uncommitted), set(search.markers) - strays
-            )
+            void = strays | self._early_markers(set(search.markers) - strays, search.parts)
             files = [file for file in files if file.path not in void or file.path in self.named]
             doubts: object = (markers := [path for path in search.markers if path not in void])
             if markers:
@@ -127,6 +125,12 @@ class Listing:
         if markers:
             raise _unfinished(markers[0], "Write the folder again, with overwrite=True")
         raise InputError(f"{self.named[0]} keeps changing while it is listed.")
+
+    def _early_markers(self, markers: set[str], parts: set[File]) -> set[str]:
+        """Those of writes that have not committed, and may never."""
+        begun = {written_by(part.path) for part in parts} if markers else ()
+        alone = (path for path in markers if marked_by(path) not in begun)
+        return markers_where(partial(self._finish_write, is_uncommitted), alone)
 
     def _refuse_shortfalls(self, parts: dict[str, File]) -> None:
         def has_keys(path: str) -> bool:

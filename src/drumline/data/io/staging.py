@@ -20,7 +20,7 @@ from msgspec import Struct
 from drumline.data.io.destination import Destination, Entry
 from drumline.data.io.receipts import receipt_at
 from drumline.data.io.storage import absolute_path
-from drumline.data.io.written_names import STAGING, is_part, marked_by
+from drumline.data.io.written_names import STAGING, is_part, marked_by, written_by
 from drumline.durable import Versioned
 
 PLAN_FORMAT = 2
@@ -205,8 +205,10 @@ class Staging:
         """Only for a write that can no longer commit. Sources go first, so that no marker follows."""
         sources = [self._path_of(name) for name in self.names() if name.startswith(STAGED_MARKER)]
         for_each(self.files.delete, self.files.delete_together(sources))
-        own = os.path.basename(self.path)
-        self._delete([name for name in self._stamps() if (by := marked_by(f"/{name}")) and by.staging == own])
+        own, paths = os.path.basename(self.path), [f"/{name}" for name in self._stamps()]
+        # A copy that was taken during a commit may have the write's parts without its verdict.
+        if not any(write and write.staging == own for write in map(written_by, paths)):
+            self._delete([path[1:] for path in paths if (write := marked_by(path)) and write.staging == own])
 
     def _moves(self, names: dict[str, str], staged: set[str], table: Collection[str] = ()) -> Moves:
         wanted = (name for name in names if name in staged and names[name] not in table)
