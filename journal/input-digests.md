@@ -45,7 +45,9 @@ and has the program repeat each listing, since the likeliest stale copy is a fol
 | Let the program list for the task | Files that only the cluster's hosts have could not be read |
 | Compare whenever the program's host has the path | Two tasks that each write `/tmp/rows.csv` on their own host would be refused |
 | Note which files tasks open for writing | Native code and child processes would be missed |
-| **Compare unless the file's ctime, or for a name its folder's, is later than the program's start** | The program sends its age, so clocks need not agree. A stale copy that is touched while the program runs passes, as a task's own file does. That is a known issue and no limit, since the difference is seen and then excused |
+| Compare unless the file's ctime, or for a name its folder's, is later than the program's start | Built first. A `chmod`, or a lock file in the folder, excused a stale copy |
+| Go by the time of modification alone | A task that unpacks an archive would be refused |
+| **Compare unless the task made the reader, and the file was born or modified after the program's start** | The program sends its age, so clocks need not agree. A missing name is excused only if all listed files are such. A `touch` or a new copy of stale bytes still looks like the task's write |
 
 The program does as much for such a query as for one of its own: one listing, and a `stat` for each file that is read.
 
