@@ -429,7 +429,8 @@ def test_a_write_that_died_among_its_markers_has_not_happened(new_table, monkeyp
 
 
 def test_a_mixture_that_was_copied_without_its_verdict_stays_shut(tmp_path, monkeypatch):
-    assert (table := Table(str(tmp_path), {})).write("a0")
+    table = Table(str(tmp_path), {})
+    assert table.write("a0")
     shutil.rmtree(killed_after(5, table, monkeypatch).staging.path + "/verdict")
     for _ in range(2):
         with pytest.raises(dl.InputError, match="unfinished-write"):

@@ -45,7 +45,7 @@ def _add(group: str, digest: str, state: str | None) -> bool | None:
 
 
 def _notes(group: str) -> Mapping[str, str]:
-    return uses.notes(uses.states) if (uses := by_stage.get(group)) else {}
+    return uses.notes(uses.states) if (uses := by_stage.get(group)) and uses.states else {}
 
 
 # In an executor, which runs one call at a time. Polars calls functions in threads of its own.
