@@ -412,7 +412,6 @@ def test_what_an_enum_has_read_from_the_programs_environment_arrives(shared_clus
     assert run(shared_cluster, program, m=module) == ["2"]
 
 
-@open_bug("each array is pickled with its own bytes")
 def test_a_view_still_shares_the_memory_of_an_array_that_the_program_has_changed(shared_cluster):
     module = "import numpy as np\nALL = np.zeros(4, int)\nPART = ALL[:2]"
     assert answer(shared_cluster, module, "m.ALL += 1", "m.ALL.fill(2) or m.PART[0]") == "2\n"

@@ -10,6 +10,7 @@ from drumline.runtime.variables.copies import INLINE_BYTES, Copy, Entry, Sheet
 from drumline.runtime.variables.pickling import SCALARS, Pickle, Variable, digest_of, pickle_of
 from drumline.runtime.variables.places import ABSENT, Path, Places, first_line
 from drumline.runtime.variables.recording import Imported, record
+from drumline.runtime.variables.views import sharing
 from drumline.runtime.variables.watch import Look, Watch, Watched, frame_of, is_fixed
 
 Place = tuple[str, Path]  # With its module.
@@ -245,14 +246,18 @@ class Capturer:
 
 
 def _groups(items: dict[Place, Watched]) -> Iterator[list[Place]]:
-    """The places that share an object, directly or through others."""
+    """The places that share an object or memory, directly or through others."""
     owners: dict[int, Place] = {}
     groups: dict[Place, set[Place]] = {}
+    runs = sharing(holder for item in items.values() for holder in item.holders)
+    memories = {id(holder): id(run[0]) for run in runs for holder in run}
     for place, item in items.items():
-        if others := {owners[key] for key in owners.keys() & item.ids}:
+        viewed = {memories[key] for key in map(id, item.holders) if key in memories}
+        ids = item.ids | viewed if viewed else item.ids
+        if others := {owners[key] for key in owners.keys() & ids}:
             group = {place}.union(*(groups.get(other, {other}) for other in others))
             groups |= dict.fromkeys(group, group)
-        owners |= dict.fromkeys(item.ids, place)
+        owners |= dict.fromkeys(ids, place)
     return map(sorted, {id(each): each for each in groups.values()}.values())
 
 

@@ -15,6 +15,7 @@ from drumline.runtime.serialization import dumps, noting_refs, unpicklable
 from drumline.runtime.variables.blanks import Blanks, blanks_in
 from drumline.runtime.variables.capturing import Place, capturer
 from drumline.runtime.variables.following import follower
+from drumline.runtime.variables.lent_memory import LentMemory
 from drumline.runtime.variables.pickling import MOST_BYTES, NotingPickler, Pickle
 from drumline.runtime.variables.places import PER_PROCESS, per_process_names
 from drumline.runtime.variables.watch import Look, Watched
@@ -29,8 +30,11 @@ class _FunctionPickler(NotingPickler):
     def __init__(self, most_bytes: int = MOST_BYTES) -> None:
         super().__init__(most_bytes)
         self.shared: dict[int, Place] = {}
+        self._lent = LentMemory(_modules_value, self.marks)
 
     def reducer_override(self, obj: Any) -> Any:
+        if lent := self._lent.reduced(obj):
+            return lent
         reduced = super().reducer_override(obj)
         if type(obj) is FunctionType and reduced is not NotImplemented:
             used, module = reduced[2][1]["__globals__"], str(obj.__globals__.get("__name__"))

@@ -17,6 +17,7 @@ from drumline.runtime.serialization import CodePickler, noting_refs
 from drumline.runtime.variables.own import Hole, Why, is_generator, is_open_file, parts_of, why_it_stays
 from drumline.runtime.variables.places import ABSENT, Path
 from drumline.runtime.variables.recording import record
+from drumline.runtime.variables.views import Views
 
 MOST_BYTES = 100 * 2**20  # Of a larger value only the digest travels.
 SCALARS = frozenset({type(None), bool, int, float, complex, str, bytes})
@@ -29,6 +30,8 @@ class Pickle(NamedTuple):
     objects: list[Any]  # All that is in it, apart from scalars.
     code: Sequence[tuple[Any, bool]] = ()  # What is in it by value, and whether with its globals.
     is_passing: bool = False  # It holds code of a module that is still being imported.
+    marks: Sequence[Callable[[], object]] = ()  # It is out of date once one of them gives another value.
+    may_stay: bool = False  # It holds a connection, so a worker may keep its own value.
 
 
 class Variable(NamedTuple):
@@ -43,7 +46,11 @@ def digest_of(data: bytes) -> str:
 
 class _Sink:
     def __init__(self, room: int) -> None:
-        self.hash, self.room = xxhash.xxh3_128(), room
+        self._most = room
+        self.empty()
+
+    def empty(self) -> None:
+        self.hash, self.room = xxhash.xxh3_128(), self._most
         self.pieces: list[memoryview] = []
 
     def write(self, data: Any) -> None:
@@ -61,22 +68,35 @@ class NotingPickler(CodePickler):
         self._sink = sink
         self._code: list[Any] = []
         self._bound: set[FunctionType] = set()  # Those that take no globals along.
+        self._views: Views | None = None
+        self.marks: list[Callable[[], object]] = []
 
     def reducer_override(self, obj: Any) -> Any:
+        if self._views and (view := self._views.reduced(obj)):
+            return view
         reduced = super().reducer_override(obj)
         if reduced is not NotImplemented and (type(obj) is FunctionType or issubclass(type(obj), type)):
             self._code.append(obj)
         return reduced
 
-    def pickled(self, value: Any) -> Pickle:
+    def _dump(self, value: Any) -> list[Any]:
         self.dump(value)
-        objects = [each for _, each in self.memo.copy().values() if type(each) not in SCALARS]
+        return [each for _, each in self.memo.copy().values() if type(each) not in SCALARS]
+
+    def pickled(self, value: Any) -> Pickle:
+        objects = self._dump(value)
+        if views := Views(objects, lambda: {key: at for key, (at, _) in self.memo.copy().items()}):
+            self._views, self._code = views, []
+            self.clear_memo()
+            self._sink.empty()
+            self.marks.clear()
+            objects = self._dump(value)
         data = b"".join(self._sink.pieces) if self._sink.room >= 0 else None
         code = [
             (each, type(each) is FunctionType and each not in self._bound)
             for each in (*self._code, *self._bound)
         ]
-        return Pickle(self._sink.hash.hexdigest(), data, objects, code, self.has_met_import)
+        return Pickle(self._sink.hash.hexdigest(), data, objects, code, self.has_met_import, self.marks)
 
 
 class _Stuck(Exception):
@@ -169,7 +189,7 @@ class _CarefulPickler(_ValuePickler):
     def pickled(self, value: Any) -> Pickle:
         result = super().pickled(value)
         result.objects.extend(each for _, each in self._sets.values())
-        return result
+        return result._replace(may_stay=any(each.why is Why.CONNECTION for each in self._holes.values()))
 
 
 def _has_no_order(value: Any) -> bool:

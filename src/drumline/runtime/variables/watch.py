@@ -23,12 +23,13 @@ from typing import Any
 import xxhash
 
 from drumline.runtime.code_names import READS_GLOBAL, names_used
-from drumline.runtime.variables import tensors
+from drumline.runtime.variables import frames, tensors
 from drumline.runtime.variables.dict_versions import Version, has_version
 from drumline.runtime.variables.pickling import Pickle
 from drumline.runtime.variables.places import PER_PROCESS, attributes_of, namespace_of
 from drumline.runtime.variables.reach import is_self_contained
 from drumline.runtime.variables.recording import record
+from drumline.runtime.variables.views import holders_in
 
 # A value within these bounds is compared whole even by a quick look.
 EXACT_ENTRIES, EXACT_BYTES, EXACT_ARRAYS = 2000, 2**16, 32
@@ -192,6 +193,15 @@ def _marks(mark: Callable[[Any], object], values: list[Any]) -> list[Mark]:
     return [functools.partial(mark, each) for each in values]
 
 
+def _marks_in_place(natives: list[Any]) -> list[Mark] | None:
+    """None if some of them can only be compared by their pickle."""
+    rest = list(filterfalse(frames.is_frame, natives))
+    if (of_rest := tensors.marks_of(rest) if rest else []) is None:
+        return None
+    of_frames = frames.marks_of(list(filter(frames.is_frame, natives)))
+    return None if of_frames is None else of_rest + of_frames
+
+
 def _version_of(tensor: Any) -> object:
     return getattr(tensor, "_version", None)
 
@@ -238,6 +248,8 @@ class Watched:
         if self.is_passing:  # Once that import has ended, its code goes by name.
             self.quick = Watch.of_all([self.quick, Watch([record.importing])]) or Watch((), [object])
         self.is_self_contained = is_self_contained(made)
+        # A small view must travel even if the value that holds its array cannot.
+        self.holders = holders_in(self.changing) if made.data and not made.may_stay else []
         self.ids = set(map(id, self.changing))
 
     def has_changed(self, look: Look) -> bool:
@@ -249,9 +261,9 @@ class Watched:
         return self._full.has_changed() if self._full else self._make().digest != self.digest
 
     def _watch(self, made: Pickle) -> Watch:
-        frames = [part for each, _ in made.code for part in frame_of(each)]
+        code = [part for each, _ in made.code for part in frame_of(each)]
         self.globals = _globals_of([each for each, has_globals in made.code if has_globals])
-        marks: list[Mark] = [*self.globals]
+        marks: list[Mark] = [*self.globals, *made.marks]
         kinds = {kind: is_fixed(kind) for kind in set(map(type, made.objects))}
         self.changing = [each for each in made.objects if not kinds[type(each)]]
         unseen = {kind for kind in kinds if not (kinds[kind] or _shows_its_parts(kind))}
@@ -260,7 +272,7 @@ class Watched:
         marks += _marks(_layout_of, [each for each in natives if is_array(each) and _is_frozen(each)])
         objects = [each for each in self.changing if type(each) not in unseen or gc.is_tracked(each)]
         pairs = ((each, attributes_of(each)) if type(each).__dictoffset__ else (each,) for each in objects)
-        objects = list({id(each): each for each in (*frames, *chain.from_iterable(pairs))}.values())
+        objects = list({id(each): each for each in (*code, *chain.from_iterable(pairs))}.values())
         tables = [each for each in objects[:EXACT_ENTRIES] if has_version(each)]
         tables = sorted(tables, key=len, reverse=True)[:MOST_VERSIONS]
         if counted := set(map(id, tables)):
@@ -276,7 +288,7 @@ class Watched:
         )
         if self.is_exact:
             return Watch(objects, [*marks, *_marks(_bytes_of, arrays)])
-        if (more := [] if is_seen else tensors.marks_of(others)) is not None:
+        if (more := [] if is_seen else _marks_in_place(others)) is not None:
             more += [*map(_Items, filter(_is_long_list, objects)), *_marks(_hash_of, arrays)]
             self._full = Watch(filterfalse(_is_long_list, objects), [*marks, *more])
         quick, skipped = _first_entries(objects, QUICK_ENTRIES)

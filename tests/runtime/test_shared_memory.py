@@ -1,0 +1,106 @@
+"""Arrays and tensors that share memory in the program share it on workers."""
+
+import pickle
+
+import numpy as np
+import pandas as pd
+import pytest
+import torch
+
+from drumline.runtime.variables.pickling import NotingPickler
+from tests.runtime.test_as_the_program import run
+
+
+def copied(*values):
+    return pickle.loads(NotingPickler().pickled(values).data)
+
+
+@pytest.mark.parametrize(
+    ("whole", "view"),
+    [
+        (np.arange(12.0), lambda a: a[2:8].reshape(2, 3).T),
+        (np.arange(12), lambda a: a[::-2]),
+        (np.arange(12), lambda a: a.view("u1")),
+        (np.arange(12), lambda a: np.broadcast_to(a, (2, 12))),
+        (np.arange(12).astype("M8[D]"), lambda a: a[3:]),
+        (np.arange(12).astype(object), lambda a: a[::-2]),
+        (np.arange(12).reshape(3, 4)[:, 1], lambda a: a[1:]),
+        (np.asfortranarray(np.arange(12).reshape(3, 4)), lambda a: a[1]),
+        (np.ma.masked_equal(np.arange(5), 2), lambda a: a[1:]),
+        (np.arange(12.0), lambda a: torch.from_numpy(a[4:])),
+        (torch.arange(12.0), lambda a: a[4:].view(2, 4)),
+        (torch.arange(12.0), lambda a: a.view(torch.int32)),
+        (torch.arange(12.0), lambda a: a.numpy()[4:]),
+    ],
+)
+def test_a_write_shows_in_a_view(whole, view):
+    part, copy = copied(view(whole), whole)
+    assert (type(part), part.tolist(), copy.tolist()) == (
+        type(view(whole)),
+        view(whole).tolist(),
+        whole.tolist(),
+    )
+    assert len({NotingPickler().pickled((part, copy)).digest for _ in range(5)}) == 1
+    copy += 1
+    assert part.tolist() == view(copy).tolist() != view(whole).tolist()
+
+
+def test_the_rest_of_an_array_does_not_travel_with_its_views():
+    column = np.ones((1000, 1000))[:, 0]
+    assert len(NotingPickler().pickled((column, column[:500])).data) < 20_000
+
+
+def test_frames_that_share_until_a_write_stay_apart():
+    frame = pd.DataFrame({"a": [1, 2], "b": [3, 4]})
+    first, second, column = copied(frame, frame.copy(deep=False), frame["a"])
+    first.iloc[0, 0] = 9
+    assert second["a"][0] == column[0] == 1
+
+
+def check(cluster, module, script, whole, part):
+    program = f"""
+    import numpy as np, drumline as dl, m
+    {script}
+    def write():
+        {whole}[...] += 1
+        return int({part}[0])
+    task, seen = dl.remote(write), []
+    for {whole}[...] in 0, 4:
+        trained = dl.train(lambda _: write(), workers=1).values
+        seen.append({{*dl.get([task.remote() for _ in range(12)]), *trained}})
+    print(*seen)
+    """
+    assert run(cluster, program, m=f"import numpy as np\n{module}") == ["{1} {5}"]
+
+
+def open_bug(*case):
+    return pytest.param(*case, marks=pytest.mark.xfail(strict=True, reason="they travel as separate copies"))
+
+
+@pytest.mark.parametrize(
+    ("module", "script", "whole", "part"),
+    [
+        ("", "a = np.zeros(4); b = a[2:]", "a", "b"),
+        ("", "import torch; a = torch.zeros(4); b = a[2:]", "a", "b"),
+        ("A = np.zeros(10**5); B = A[2:]", "", "m.A", "m.B"),
+        ("import torch; A = torch.zeros(4); B = [A[2:]]", "", "m.A", "m.B[0]"),
+        ("A = np.zeros(4)", "b = m.A[2:]", "m.A", "b"),
+        ("A = np.zeros(4)", "a, b = m.A, m.A[2:]", "a", "b"),
+        ("class C: A = {'w': np.zeros(4)}", "b = m.C.A['w']", "m.C.A['w']", "b"),
+        ("import torch; N = torch.nn.Linear(2, 2)", "b = m.N.bias.data[1:]", "m.N.bias.data", "b"),
+        ("import torch; N = torch.nn.Linear(2, 2)", "b = m.N.bias", "b.data", "m.N.bias.data"),
+        open_bug("", "a = np.zeros(4); m.B = a[2:]", "a", "m.B"),
+    ],
+)
+def test_a_write_on_a_worker_shows_in_a_view(shared_cluster, module, script, whole, part):
+    check(shared_cluster, module, script, whole, part)
+
+
+def test_a_view_keeps_its_values_when_the_module_gets_another_array(shared_cluster):
+    program = """
+    import drumline as dl, m
+    part = m.ALL[2:]
+    task = dl.remote(lambda: part[0] + m.ALL[0])
+    print(*dl.get([task.remote() for m.ALL in (m.ALL, m.ALL + 1, m.ALL + 2, m.ALL)]))
+    """
+    assert run(shared_cluster, program, m="import numpy as np\nALL = np.arange(4)") == ["2 3 4 2"]
