@@ -104,3 +104,23 @@ def test_a_view_keeps_its_values_when_the_module_gets_another_array(shared_clust
     print(*dl.get([task.remote() for m.ALL in (m.ALL, m.ALL + 1, m.ALL + 2, m.ALL)]))
     """
     assert run(shared_cluster, program, m="import numpy as np\nALL = np.arange(4)") == ["2 3 4 2"]
+
+
+def test_a_view_joins_an_array_that_a_module_gets_later(shared_cluster):
+    program = """
+    import numpy as np, drumline as dl, m
+    part = (whole := np.zeros(4, int))[2:]
+    task = dl.remote(lambda: m.ALL.fill(1) or part[0])
+    print(*dl.get([task.remote() for m.ALL in (whole.copy(), whole)]))
+    """
+    assert run(shared_cluster, program, m="") == ["0 1"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a whole variable or an array is lent")
+def test_the_scripts_name_for_a_list_inside_a_modules_variable_stays_that_list(shared_cluster):
+    program = """
+    import drumline as dl, m
+    rates = m.CONFIG["rates"]
+    print(dl.get(dl.remote(lambda: rates.append(1) or m.CONFIG["rates"]).remote()))
+    """
+    assert run(shared_cluster, program, m="CONFIG = {'rates': []}") == ["[1]"]

@@ -280,7 +280,7 @@ LARGE = [
     "[0] * 10**5",
     "__import__('numpy').zeros(10**6)",
     "__import__('torch').zeros(10**5)",
-    "__import__('polars').zeros(10**4, eager=True)",
+    "__import__('polars').zeros(10**5, eager=True)",
     "__import__('collections').OrderedDict.fromkeys(range(10**4), 0)",
 ]
 

@@ -10,7 +10,7 @@ from drumline.runtime.variables.copies import INLINE_BYTES, Copy, Entry, Sheet
 from drumline.runtime.variables.pickling import SCALARS, Pickle, Variable, digest_of, pickle_of
 from drumline.runtime.variables.places import ABSENT, Path, Places, first_line
 from drumline.runtime.variables.recording import Imported, record
-from drumline.runtime.variables.views import sharing
+from drumline.runtime.variables.views import bounds_of, sharing
 from drumline.runtime.variables.watch import Look, Watch, Watched, frame_of, is_fixed
 
 Place = tuple[str, Path]  # With its module.
@@ -134,6 +134,7 @@ class Capturer:
     def __init__(self) -> None:
         self.modules: dict[str, _Module] = {}
         self.roots: dict[int, Place] = {}  # By id, the variables' values that can change or must stay.
+        self.bounds: list[tuple[int, int, Place]] = []  # Of the memory of their arrays and tensors.
         self._copy = Copy({}, {})
         self._version = -1  # Of the record.
         self._all: Watch | None = None  # The modules' watches in one.
@@ -237,6 +238,7 @@ class Capturer:
             each.share(shared[name])
             each.has_other_objects = False
         self._inexact = [each for each in items.values() if not each.is_exact]
+        self.bounds = [(*bounds_of(each), place) for place, item in items.items() for each in item.holders]
         self.roots = {
             id(value): (name, path)
             for name, module in reversed(self.modules.items())

@@ -7,6 +7,7 @@ from typing import Any
 
 import xxhash
 
+LEAST_BYTES = 2**18  # Smaller ones are pickled as quickly, and without an import of Arrow.
 MOST_SPARE = 4  # A slice of texts keeps all of its parent's, and is then quicker to pickle.
 
 
@@ -17,6 +18,8 @@ def is_frame(value: Any) -> bool:
 
 def marks_of(frames: list[Any]) -> list[Callable[[], object]] | None:
     """None unless Arrow's buffers hold all that is in them."""
+    if frames and sum(each.estimated_size() for each in frames) < LEAST_BYTES:
+        return None
     for column in (column for frame in frames for column in _columns_of(frame)):
         kind = column.dtype
         is_plain = kind.is_numeric() or kind.is_temporal() or str(kind) in ("String", "Binary", "Boolean")

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 from drumline.errors import PicklingError
-from drumline.runtime.variables.capturing import capturer
+from drumline.runtime.variables.capturing import Place, capturer
 from drumline.runtime.variables.own import parts_of
 from drumline.runtime.variables.pickling import SCALARS
 from drumline.runtime.variables.places import ABSENT, Path, attributes_of, namespace_of
@@ -28,6 +28,22 @@ class _Lender(NamedTuple):
     def mark(self) -> object:
         is_there = _follow(vars(sys.modules[self.module]), self.steps) is self.value
         return is_there and bounds_of(holder_of(self.value))
+
+
+class _PlacesAround:
+    """A mark of the variables that have an array within whose bounds these addresses lie."""
+
+    def __init__(self, start: int, end: int) -> None:
+        self._start, self._end = start, end
+        self._known: tuple[object, set[Place]] = None, set()
+
+    def __call__(self) -> list[Place]:
+        if self._known[0] is not (bounds := capturer.bounds):
+            self._known = (
+                bounds,
+                {place for low, high, place in bounds if low <= self._start and self._end <= high},
+            )
+        return sorted(self._known[1])
 
 
 class _Loan(NamedTuple):
@@ -55,21 +71,12 @@ class LentMemory:
         self._value_of, self._marks = value_of, marks
         self._lenders = functools.cache(lambda module, path: list(_lenders_in(module, path)))
 
-    @functools.cached_property
-    def _bounds(self) -> list[tuple[int, int, str, Path]]:
-        return [
-            (*bounds_of(holder), name, path)
-            for name, module in capturer.modules.copy().items()
-            for path, item in module.items.items()
-            for holder in item.holders
-        ]
-
     def reduced(self, value: Any) -> tuple[Any, ...] | None:
         if not is_holder(holder := holder_of(value)):
             return None
         start, end = bounds_of(holder)
-        places = dict.fromkeys(each[2:] for each in self._bounds if each[0] <= start and end <= each[1])
-        lenders = [each for place in places for each in self._lenders(*place)]
+        self._marks.append(places := _PlacesAround(start, end))
+        lenders = [each for place in places() for each in self._lenders(*place)]
         same = [each for each in lenders if each.value is value]
         around = (each for each in lenders if holder is value and each.start <= start and end <= each.end)
         for lender in same or (each for each in around if _can_lend(each.value)):
