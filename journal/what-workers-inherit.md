@@ -54,7 +54,7 @@ A process also keeps the pickle of each variable, so a table of up to 100 MiB ta
 The price is that a large value which only some tasks assign to such a variable stays too, as it would in one process.
 
 **Long dicts are exact and free.** CPython up to 3.13 counts each dict's changes, so a watch reads that number. That closes both silent cases for dicts. Lists, arrays and native objects have no such number.
-Reading them at every call would take 0.5 ms for 8 MB, against 50 µs for the task, and reading them after each batch of a worker would make a model of 1 GB cost more than its tasks. So those cases stay open.
+Reading them at every call would take 0.5 ms for 8 MB, against 50 µs for the task, and reading them after each batch of a worker would make a model of 1 GB cost more than its tasks. So those cases stayed open, until [every call was made to compare](comparing-at-every-call.md).
 
 **PyTorch models are hashed in place.** Comparing one of 1.4 MB went from 1.6 ms to 0.09, and one of 75 MB from 150 ms to 4.5. Data frames are still pickled.
 
