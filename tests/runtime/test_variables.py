@@ -400,7 +400,6 @@ def test_each_change_to_a_model_between_two_results_arrives(shared_cluster):
     assert run(shared_cluster, program, m=module) == ["True"]
 
 
-@open_bug("only a worker's own import makes an enum's value, or a pydantic default")
 def test_what_an_enum_has_read_from_the_programs_environment_arrives(shared_cluster):
     program = """
     import os
@@ -417,7 +416,6 @@ def test_a_view_still_shares_the_memory_of_an_array_that_the_program_has_changed
     assert answer(shared_cluster, module, "m.ALL += 1", "m.ALL.fill(2) or m.PART[0]") == "2\n"
 
 
-@open_bug("the flag travels, and the library's setting does not")
 def test_a_worker_makes_a_set_up_that_the_program_has_made_behind_a_flag(shared_cluster):
     module = "import decimal\nis_ready = False\ndef digits():\n    global is_ready\n    if not is_ready:\n"
     module += "        decimal.getcontext().prec, is_ready = 2, True\n    return decimal.getcontext().prec"

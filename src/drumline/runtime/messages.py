@@ -31,6 +31,8 @@ class Module(Struct, frozen=True):
     before: dict[str, bytes] = {}  # The sheets of the program's other modules as its import began.
     after: bytes | None = None  # Its own, as that ended.
     refusal: str | None = None
+    environment: dict[bytes, bytes | None] = {}  # Variables that its import must find as the program's did.
+    has_set_ups: bool = True  # False spares each worker the search for them.
 
 
 class FindModule(Request[Module | None], id=702):

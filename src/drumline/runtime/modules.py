@@ -29,8 +29,11 @@ from drumline.runtime.library_versions import LibraryVersions
 from drumline.runtime.messages import Environment, FindModule, Module
 from drumline.runtime.ownership import PYTHONS_FOLDERS, installed_version, is_installed
 from drumline.runtime.session_calls import call_patiently
+from drumline.runtime.variables.environment import for_workers, reading
 from drumline.runtime.variables.following import follower
+from drumline.runtime.variables.guards import guards_in
 from drumline.runtime.variables.recording import record
+from drumline.runtime.variables.set_ups import note_import
 
 
 class ModuleLibrary(MetaPathFinder):
@@ -89,7 +92,11 @@ class ModuleLibrary(MetaPathFinder):
             return Module(None, b"", None, refusal=objection)
         if (module := self.find(name)) is None or name not in sys.modules:
             return module
-        if (imported := record.modules.get(name)) and imported.before is not None:
+        if imported := record.modules.get(name):
+            read = for_workers(imported.module, module.source, imported.environment)
+            guards = guards_in(module.source, module.path or "")
+            module = replace(module, environment=read, has_set_ups=bool(guards.by_line))
+        if imported and imported.before is not None:
             return replace(module, before=imported.before, after=imported.after)
         if imported and imported.was_edited(module.source):
             advice = "Reload the module, or import drumline before it"
@@ -182,9 +189,14 @@ class _ShippedLoader(SourceFileLoader):
         self._source, self._module = module.source, module
 
     def exec_module(self, module: ModuleType) -> None:
-        follower.run_import(
-            module, self._source, super().exec_module, self._module.before, self._module.after
-        )
+        follower.run_import(module, self._source, self._execute, self._module.before, self._module.after)
+
+    def _execute(self, module: ModuleType) -> None:
+        given = self._module.environment
+        with reading(module, given) if given else contextlib.nullcontext():
+            super().exec_module(module)
+        if self._module.has_set_ups:
+            note_import(module, self._source)
 
     def get_data(self, path: str) -> bytes:
         return self._source if path == self.path else super().get_data(path)

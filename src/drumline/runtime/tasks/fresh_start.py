@@ -29,7 +29,7 @@ class _Function:
             # If only the program could pickle it, each task gets a new one.
             with emptied(follower.blanks.fills()), contextlib.suppress(PicklingError):
                 follower.look()
-                self._watched = WatchedCode(self.call, definition.name)
+                self._watched = WatchedCode(self.call, definition.name, is_sent=False)
                 self.blanks = self._watched.blanks()
 
     def has_changed(self) -> bool:

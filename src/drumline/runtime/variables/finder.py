@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import ModuleType
 
+from drumline.runtime.variables.environment import reading
 from drumline.runtime.variables.recording import is_own, record
 
 
@@ -33,6 +34,8 @@ class _RecordingLoader(SourceFileLoader):
         from drumline.runtime.variables.capturing import capturer  # Importing `drumline` must stay quick.
 
         before = capturer.history()
-        imported = record.run(module, self.get_data(self.path), super().exec_module)
+        with reading(module, {}) as read:
+            imported = record.run(module, self.get_data(self.path), super().exec_module)
+        imported.environment = read
         before.pop(name := module.__name__, None)
         imported.before, imported.after = before, capturer.history([name]).get(name)

@@ -15,6 +15,7 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 from drumline.errors import Error
+from drumline.runtime.variables import set_ups
 from drumline.runtime.variables.blanks import Blank, Blanks, blanks_in
 from drumline.runtime.variables.capturing import Place, capturer
 from drumline.runtime.variables.copies import Copy, Entry, Sheet
@@ -212,6 +213,7 @@ class Follower:
                     groups[entry.group][name, path] = entry
         for key, group in groups.items():
             self._settle_group(key, group, is_in_call)
+        set_ups.note_flags()
         own = capturer.look(Look.QUICK)
         self._settled |= {place: (key, _item(place)) for key, group in groups.items() for place in group}
         self._sheets |= {name: (self._copy.modules[name][0], own.modules[name][0]) for name in names}

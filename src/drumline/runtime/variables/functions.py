@@ -18,6 +18,7 @@ from drumline.runtime.variables.following import follower
 from drumline.runtime.variables.lent_memory import LentMemory
 from drumline.runtime.variables.pickling import MOST_BYTES, NotingPickler, Pickle
 from drumline.runtime.variables.places import PER_PROCESS, per_process_names
+from drumline.runtime.variables.set_ups import with_set_ups
 from drumline.runtime.variables.watch import Look, Watched
 
 _first_pickles: dict[tuple[str, str], bytes] = {}  # Of the script's `__per_process__` variables.
@@ -27,8 +28,9 @@ _own_values: dict[tuple[str, str], Any] = {}  # Those that this worker has made 
 class _FunctionPickler(NotingPickler):
     """A global that is a module's object, as after `from settings import CONFIG`, stays that object."""
 
-    def __init__(self, most_bytes: int = MOST_BYTES) -> None:
+    def __init__(self, most_bytes: int = MOST_BYTES, is_sent: bool = True) -> None:
         super().__init__(most_bytes)
+        self._is_sent = is_sent
         self.shared: dict[int, Place] = {}
         self._lent = LentMemory(_modules_value, self.marks)
 
@@ -45,6 +47,8 @@ class _FunctionPickler(NotingPickler):
                 elif place := capturer.roots.get(id(value)):
                     self.shared[id(value)], used[name] = place, _Call(_modules_value, place)
             used |= {PER_PROCESS: own} if own else {}
+            if self._is_sent:
+                return *reduced[:-1], with_set_ups(obj, reduced[-1])
         return reduced
 
 
@@ -80,10 +84,10 @@ def _modules_value(module: str, path: tuple[str, ...]) -> Any:
 class WatchedCode(Watched):
     """Make it after a look at the modules, whose objects it refers to."""
 
-    def __init__(self, code: Callable[..., Any], what: str) -> None:
+    def __init__(self, code: Callable[..., Any], what: str, is_sent: bool = True) -> None:
         self.refs: list[Any] = []
         self._shared: dict[int, Place] = {}
-        make = functools.partial(_pickle_code, code, what, self.refs, self._shared)
+        make = functools.partial(_pickle_code, code, what, self.refs, self._shared, is_sent)
         super().__init__(f"a value that {what} uses", code, make)
 
     def blanks(self) -> Blanks:
@@ -96,8 +100,10 @@ class WatchedCode(Watched):
         return super().has_changed(look)
 
 
-def _pickle_code(code: Callable[..., Any], what: str, refs: list[Any], shared: dict[int, Place]) -> Pickle:
-    pickler = _FunctionPickler()
+def _pickle_code(
+    code: Callable[..., Any], what: str, refs: list[Any], shared: dict[int, Place], is_sent: bool
+) -> Pickle:
+    pickler = _FunctionPickler(is_sent=is_sent)
     try:
         with noting_refs() as found:
             made = pickler.pickled(code)

@@ -16,6 +16,7 @@ _LOCKS = {type(make()): make for make in (threading.Lock, threading.RLock, threa
 _SYSTEM = "_thread threading _queue socket ssl _ssl select sqlite3 _asyncio multiprocessing _multiprocessing"
 _GENERATORS = "Random", "SystemRandom", "RandomState", "Generator"
 _unopened: set[str] = set()  # Variables that have None on this worker, and a connection in its caller.
+lacking: set[tuple[str, str]] = set()  # Modules' variables of which some part has not reached this worker.
 
 
 class Why(enum.Enum):
@@ -51,6 +52,7 @@ class Hole(NamedTuple):
             return next(make for kind, make in _LOCKS.items() if kind.__qualname__ == self.kind)()
         if self.why is Why.LISTED and own is not ABSENT:
             return own
+        lacking.add((self.module, self.path[0]))
         if self.why is Why.CONNECTION and (own is None or variable is None):
             _unopened.add(name)
             return None if own is None else ABSENT

@@ -26,6 +26,7 @@ class Imported:
         # Pickled: the program's small variables just before and after the import, if that was watched.
         self.before: dict[str, bytes] | None = None
         self.after: bytes | None = None
+        self.environment: dict[bytes, bytes | None] | None = None  # What it read of that, likewise.
 
     def was_patched(self) -> bool:
         """IPython's autoreload gives functions new code, and imports nothing."""

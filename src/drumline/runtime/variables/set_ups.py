@@ -1,0 +1,316 @@
+"""A worker makes up for a set-up that its caller has run behind a flag, when it first comes to the test.
+
+It does so for what cannot travel. All variables that did travel, and the flag, keep their values.
+"""
+
+import builtins
+import contextlib
+import copy
+import functools
+import gc
+import linecache
+import os
+import sys
+import threading
+from collections import deque
+from collections.abc import Callable, Iterator
+from types import FunctionType, ModuleType
+from typing import Any
+
+from drumline.errors import Error
+from drumline.runtime.ownership import is_users
+from drumline.runtime.variables.capturing import capturer
+from drumline.runtime.variables.guards import HOOK, Guard, guards_in
+from drumline.runtime.variables.own import Unsent, lacking
+from drumline.runtime.variables.pickling import Variable, pickle_of
+from drumline.runtime.variables.places import ABSENT, PER_PROCESS, Places, attributes_of, put
+from drumline.runtime.variables.recording import record
+from drumline.runtime.variables.watch import Look, Watched, is_fixed
+
+Key = tuple[str, Any]  # A flag, with the value that says "done".
+_OWN = "__set_ups__"  # Among the globals of functions that came by value.
+_modules: dict[int, "_SetUps"] = {}  # By their namespaces' ids.
+_sources: dict[str, bytes | str] = {}  # Of functions that travel by value, by path.
+_made_by_path: dict[str, dict[Key, dict[str, Any]]] = {}  # Each copy of such a function has new globals.
+_lock = threading.RLock()
+
+
+class _SetUps:
+    """Those of one namespace. `first` has its variables as they were before any had run."""
+
+    def __init__(self, space: dict[str, Any], source: bytes | str, path: str, first: dict[str, Any]) -> None:
+        self._name, self._space, self._is_module = space.get("__name__", ""), space, first is space
+        self.by_line, self._hooked, _ = guards_in(source, path)
+        self._guards = [each for guards in self.by_line.values() for each in guards]
+        self._first = {each.flag: _value(each.flag, first) for each in self._guards}
+        self._unfilled: dict[str, Any] = {}  # What set-ups add to.
+        for name in {name for each in self._guards for name in each.added_to} - self._listed():
+            with contextlib.suppress(Exception):
+                self._unfilled[name] = copy.copy(first[name])
+        self._own_at_import = {each.flag: self._own_parts(each) for each in self._guards}
+        self.owed: set[Key] = set()
+        self._running: set[str] = set()
+        # Those that have run here, each with what it put in place of values that had not travelled.
+        self._made = {} if self._is_module else _made_by_path.setdefault(path, {})
+
+    def done(self) -> list[Key]:
+        return [(each.flag, each.done) for each in self._guards if self._is_done(each)]
+
+    def owe(self, done: list[Key]) -> None:
+        for key in done:
+            made = self._made.get(key)
+            if made is None or any(self._space.get(name) is not each for name, each in made.items()):
+                self.owed.add(key)
+
+    def note_flags(self) -> None:
+        done = self.done()
+        self._made, self.owed = {key: each for key, each in self._made.items() if key in done}, set()
+        self.owe(done)
+        if self.owed and self._hooked:
+            # This also finds a function that only a decorator holds.
+            for each in gc.get_referrers(self._space):
+                if type(each) is FunctionType and each.__globals__ is self._space:
+                    self.hook(each)
+            self._hooked = {}
+
+    def hook(self, function: FunctionType) -> None:
+        function.__code__ = self._hooked.get(function.__code__, function.__code__)
+
+    def make_up_for(self, guard: Guard) -> None:
+        key = guard.flag, guard.done
+        if key not in self.owed or guard.flag in self._running or not self._is_done(guard):
+            return
+        unsent = {name for name in guard.names if _lacks(self._name, name, self._space.get(name))}
+        listed = guard.names & self._listed()
+        unsent |= {name for name in listed if not self._is_module and self._space.get(name) is None}
+        is_needed = bool(unsent or listed) or self._acts_on_a_library(guard)
+        self._running.add(guard.flag)
+        try:
+            if guard.code:
+                with _variables_kept(self._variables, self._advice(guard)), _generators_kept():
+                    self._run(guard, FunctionType(guard.code, self._space), is_needed)
+            elif is_needed:
+                raise Error(
+                    "a worker cannot repeat a set-up that takes arguments or writes files, or whose flag is "
+                    f"also set elsewhere. {self._advice(guard)}"
+                )
+        finally:
+            self._running.discard(guard.flag)
+        self._made[key] = {name: self._space.get(name) for name in unsent}
+        self.owed.discard(key)
+
+    def _run(self, guard: Guard, set_up: FunctionType, is_needed: bool) -> None:
+        given = {name: self._digest(name) for name in guard.added_to & self._unfilled.keys()}
+        self._space.update({name: copy.copy(self._unfilled[name]) for name in given})
+        first = self._first[guard.flag]
+        restored = self._own_parts(guard) - self._own_at_import[guard.flag]  # As by a checkpoint.
+        exec(f"{guard.flag} = __first__", {"__first__": None if first is ABSENT else first}, self._space)
+        try:
+            set_up()
+        except Exception as error:
+            if is_needed:  # Otherwise all that it is seen to make has arrived, as from the caller's own file.
+                error.add_note(self._advice(guard))
+                raise
+        for name, *_ in restored - self._own_parts(guard):
+            raise Error(f"{self._name}.{name} would be set up twice. {self._advice(guard)}")
+        for name, digest in given.items():
+            if is_needed and self._digest(name) != digest and not _lacks(self._name, name, None):
+                raise Error(f"{self._name}.{name} is not what its set-up alone makes. {self._advice(guard)}")
+
+    def _own_parts(self, guard: Guard) -> set[tuple[str, Any, int]]:
+        """The counts, and the lengths of lists, in the listed variables that a set-up adds to."""
+        found: set[tuple[str, Any, Any]] = set()
+        for name in (guard.filled | guard.added_to) & self._listed() if self._is_module else ():
+            value = self._space.get(name)
+            for key, each in value.items() if isinstance(value, dict) else [(None, value)]:
+                if type(each) in (int, list):
+                    found.add((name, key, len(each) if type(each) is list else each))
+        return found
+
+    def _acts_on_a_library(self, guard: Guard) -> bool:
+        for name in guard.filled | guard.called:
+            if (value := self._space.get(name, ABSENT)) is ABSENT or _is_librarys_own(value):
+                return True
+            if name in guard.called and is_fixed(type(value)):  # It goes by name, as a logger does.
+                return True
+        return guard.has_effect
+
+    def _is_done(self, guard: Guard) -> bool:
+        """Whether the flag travels, and says that set-up has run since the import."""
+        now, first = (
+            type(each) is type(guard.done) and each == guard.done
+            for each in (_value(guard.flag, self._space), self._first[guard.flag])
+        )
+        *above, name = path = guard.flag.partition("[")[0].split(".")
+        if first or not now or path[0] in self._listed() or _is_librarys_own(self._space.get(path[0])):
+            return False
+        return not above or name not in getattr(_value(".".join(above), self._space), PER_PROCESS, ())
+
+    def _variables(self) -> Iterator[tuple[Any, str, tuple[str, ...], Watched]]:
+        """All that have travelled, each with its holder, its module and its path."""
+        capturer.look(Look.THOROUGH)
+        for name, module in capturer.modules.items():
+            yield from ((module.places.holders[at[:-1]], name, at, item) for at, item in module.items.items())
+        if not self._is_module:
+            holder: Any = type("Globals", (), {})()
+            holder.__dict__ = self._space
+            places = Places(holder)
+            # The script's listed variables begin as they were at its first call, so perhaps filled.
+            filled = {at: each for at, each in places.per_process.items() if not _is_empty(each)}
+            for at, value in (places.values | filled).items():
+                if at not in places.definitions:
+                    make = functools.partial(pickle_of, [Variable(self._name, at, value)], {})
+                    yield places.holders[at[:-1]], "", at, Watched(".".join(at), value, make)
+
+    def _digest(self, name: str) -> str:
+        return pickle_of([Variable(self._name, (name,), self._space.get(name))], {}).digest
+
+    def _listed(self) -> set[str]:
+        return set(self._space.get(PER_PROCESS, ()))
+
+    def _advice(self, guard: Guard) -> str:
+        return (
+            f"The program has run the set-up behind {self._name}.{guard.flag} in {guard.function}, and each "
+            "process needs its own. List the flag, and what set-up fills, in the module's __per_process__"
+        )
+
+
+def note_import(module: ModuleType, source: bytes) -> None:
+    if (set_ups := _SetUps(vars(module), source, module.__file__ or "", vars(module))).by_line:
+        _modules[id(vars(module))] = set_ups
+
+
+def note_flags() -> None:
+    """Modules have just been given their caller's variables."""
+    for each in list(_modules.values()):
+        each.note_flags()
+
+
+def with_set_ups(function: FunctionType, set_state: Callable[..., None]) -> Callable[..., None]:
+    """What completes the copy of a function that travels with its globals."""
+    if not is_users(function.__globals__.get("__name__")):
+        return set_state
+    path = function.__code__.co_filename
+    if (
+        home := record.modules.get(function.__globals__.get("__name__", ""))
+    ) and home.module.__file__ == path:
+        _sources[path] = home.source
+    source = _sources.get(path) or _sources.setdefault(path, "".join(linecache.getlines(path)))
+    guards = guards_in(source, path)
+    if function.__code__ not in guards.hooked:
+        return set_state
+    done = _SetUps(function.__globals__, source, path, guards.literals).done()
+    return functools.partial(_complete, set_state, source, path, done) if done else set_state
+
+
+def _complete(
+    set_state: Callable[..., None],
+    source: bytes | str,
+    path: str,
+    done: list[Key],
+    function: FunctionType,
+    state: Any,
+) -> None:
+    set_state(function, state)
+    _sources[path], space = source, function.__globals__
+    if _OWN not in space:
+        space[_OWN] = {}
+    if path not in space[_OWN]:
+        space[_OWN][path] = _SetUps(space, source, path, guards_in(source, path).literals)
+    space[_OWN][path].owe(done)
+    space[_OWN][path].hook(function)
+
+
+def _before_test(line: int) -> None:
+    space = (frame := sys._getframe(1)).f_globals
+    set_ups = _modules.get(id(space)) or space.get(_OWN, {}).get(frame.f_code.co_filename)
+    if set_ups and set_ups.owed:
+        with _lock:
+            for guard in set_ups.by_line.get(line, ()):
+                if not guard.instance or frame.f_locals.get("self") is space.get(guard.instance):
+                    set_ups.make_up_for(guard)
+
+
+setattr(builtins, HOOK, _before_test)
+
+
+def _lacks(module: str, name: str, value: Any) -> bool:
+    return type(value) is Unsent or (module, name) in lacking
+
+
+def _is_gap(value: Any) -> bool:
+    return value is None or type(value) is Unsent
+
+
+def _is_empty(value: Any) -> bool:
+    return value is None or value is ABSENT or (type(value) in (dict, list, set, int, bool) and not value)
+
+
+def _is_librarys_own(value: Any) -> bool:
+    return value is os.environ or (issubclass(type(value), ModuleType) and not is_users(value.__name__))
+
+
+def _value(expression: str, space: dict[str, Any]) -> Any:
+    try:
+        return eval(expression, {}, space)
+    except Exception:
+        return ABSENT
+
+
+@contextlib.contextmanager
+def _variables_kept(
+    variables: Callable[[], Iterator[tuple[Any, str, tuple[str, ...], Watched]]], advice: str
+) -> Iterator[None]:
+    """Afterwards they hold the same objects with the same contents, but for gaps that were filled."""
+    kept = [(*each, _contents(each[3].changing)) for each in variables()]
+    digests = {}
+    try:
+        yield
+    finally:
+        for holder, module, path, item, contents in kept:
+            if not (has_gaps := _lacks(module, path[0], item.value)):
+                digests[module, path] = item.digest
+            if not (has_gaps and _is_gap(item.value)):
+                put(holder, path[-1], item.value)
+            for container, content in contents:
+                _refill(container, content, has_gaps)
+    for _, module, path, item in variables():
+        if digests.get((module, path), item.digest) != item.digest:
+            raise Error(f"{item.name} changes when a worker repeats its set-up. {advice}")
+
+
+def _contents(objects: list[Any]) -> list[tuple[Any, list[Any]]]:
+    containers = [each for each in objects if issubclass(type(each), dict | list | set | deque)]
+    return [(each, _parts(each)) for each in (*containers, *filter(None, map(attributes_of, objects)))]
+
+
+def _parts(container: Any) -> list[Any]:
+    return [*container, *container.values()] if isinstance(container, dict) else list(container)
+
+
+def _refill(container: Any, parts: list[Any], has_gaps: bool) -> None:
+    if list(map(id, _parts(container))) == list(map(id, parts)):
+        return
+    content: Any = parts
+    if isinstance(container, dict):
+        content = dict(zip(parts, parts[len(parts) // 2 :], strict=False))
+        content |= {key: each for key, each in container.items() if has_gaps and _is_gap(content.get(key))}
+    elif has_gaps and any(map(_is_gap, parts)):
+        return
+    container.clear()
+    (container.update if isinstance(container, dict | set) else container.extend)(content)
+
+
+@contextlib.contextmanager
+def _generators_kept() -> Iterator[None]:
+    """A resumed run comes to the test at another step, and must still draw the same numbers."""
+    ways = (
+        ("random", "getstate", "setstate"),
+        ("numpy.random", "get_state", "set_state"),
+        ("torch", "get_rng_state", "set_rng_state"),
+    )
+    with contextlib.ExitStack() as stack:
+        for name, read, write in ways:
+            if module := sys.modules.get(name):
+                stack.callback(getattr(module, write), getattr(module, read)())
+        yield
