@@ -175,17 +175,41 @@ RESUMES = """
     [
         ("m.up()", "2", "True (2, 2)"),
         ("m.up()", "OWN.get(0, 0) + 2", "refused"),
-        pytest.param(
-            "",
-            "2",
-            "True (2, 2)",
-            marks=pytest.mark.xfail(strict=True, reason="the checkpoint has the flag, and not the setting"),
-        ),
+        ("", "2", "True (2, 2)"),
+        ("", "OWN.get(0, 0) + 2", "True (2, 2)"),
     ],
 )
 def test_a_run_whose_loop_comes_to_the_set_up_resumes_exactly(shared_cluster, first, value, expected):
     module = TOP + guarded(f"OWN[0] = {value}; np.random.seed(1); {SET}")
     assert run(shared_cluster, RESUMES.format(first), m=module)[-1] == expected
+
+
+@pytest.mark.parametrize("listed", ["[]", "['flag', 'ROWS']"])
+@pytest.mark.parametrize("home", ["script", "module"])
+def test_a_resume_repeats_a_set_up_that_the_loop_has_run(shared_cluster, home, listed):
+    source = TOP.replace("threading.Lock()", "None") + guarded(f"ROWS.append(1); {SET}")
+    source += f"__per_process__ = {listed}\ndef ask(): return up() or digits() * len(ROWS)\n"
+    program = f"""
+    import os, drumline as dl
+{textwrap.indent(source if home == "script" else "from m import ask", "    ")}
+    def fit(gang, epochs):
+        gang.track(seen=(seen := []))
+        for epoch in gang.epochs(epochs):
+            seen.append(ask())
+        return seen
+    for n in 1, 2, 3:
+        result = dl.train(lambda gang: fit(gang, n), workers=1, name="run-%d" % os.getpid(), resume=n > 1)
+    print(result.values[0])
+    """
+    assert run(shared_cluster, program, m=source)[-1] == "[2, 2, 2]"
+
+
+def test_a_late_import_does_not_repeat_a_set_up_that_the_task_has_run(shared_cluster):
+    program = """
+    import drumline as dl, m, late
+    print(dl.get(dl.remote(lambda: m.up(2) or __import__("late") and m.up(3) or m.digits()).remote()))
+    """
+    assert run(shared_cluster, program, m=TOP + guarded("np.set_printoptions(n)", "n"), late="") == ["2"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no global names the flag")
@@ -255,3 +279,9 @@ def test_a_librarys_setting_from_arguments_is_not_lost_if_its_result_is_kept(sha
     print(dl.get(dl.remote(lambda: m.up("raise") or m.np.geterr()["over"]).remote()))
     """
     assert run(shared_cluster, program, m=TOP + guarded("db = np.seterr(how)", "how")) == ["raise"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the checkpoint lacks the arguments")
+def test_a_resume_repeats_a_set_up_that_took_arguments(shared_cluster):
+    module = TOP + guarded("OWN[0] = 2; np.set_printoptions(n)", "n=2")
+    assert run(shared_cluster, RESUMES.format(""), m=module)[-1] == "True (2, 2)"

@@ -14,6 +14,7 @@ from drumline.runtime.variables.following import follower
 from drumline.runtime.variables.functions import dumps_function
 from drumline.runtime.variables.own import is_generator
 from drumline.runtime.variables.pickling import Variable
+from drumline.runtime.variables.set_ups import redoing_set_ups
 from drumline.runtime.variables.watch import Look
 
 __all__ = [
@@ -22,6 +23,7 @@ __all__ = [
     "capture",
     "data_variables",
     "dumps_function",
+    "redoing_set_ups",
     "refuse_in_a_workers_import",
     "using",
     "value_at_import",

@@ -213,7 +213,7 @@ class Follower:
                     groups[entry.group][name, path] = entry
         for key, group in groups.items():
             self._settle_group(key, group, is_in_call)
-        set_ups.note_flags()
+        set_ups.note_flags(names if is_in_call else None)  # A call may have set others' flags itself.
         own = capturer.look(Look.QUICK)
         self._settled |= {place: (key, _item(place)) for key, group in groups.items() for place in group}
         self._sheets |= {name: (self._copy.modules[name][0], own.modules[name][0]) for name in names}

@@ -12,18 +12,18 @@ import linecache
 import os
 import sys
 import threading
-from collections import deque
-from collections.abc import Callable, Iterator
+import traceback
+from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any
 
 from drumline.errors import Error
-from drumline.runtime.ownership import is_users
+from drumline.runtime.ownership import is_installed, is_users
 from drumline.runtime.variables.capturing import capturer
 from drumline.runtime.variables.guards import HOOK, Guard, guards_in
-from drumline.runtime.variables.own import Unsent, lacking
+from drumline.runtime.variables.keeping import can_be_kept, generators_kept, lacks, variables_kept
 from drumline.runtime.variables.pickling import Variable, pickle_of
-from drumline.runtime.variables.places import ABSENT, PER_PROCESS, Places, attributes_of, put
+from drumline.runtime.variables.places import ABSENT, PER_PROCESS, Places
 from drumline.runtime.variables.recording import record
 from drumline.runtime.variables.watch import Look, Watched, is_fixed
 
@@ -39,7 +39,7 @@ class _SetUps:
     """Those of one namespace. `first` has its variables as they were before any had run."""
 
     def __init__(self, space: dict[str, Any], source: bytes | str, path: str, first: dict[str, Any]) -> None:
-        self._name, self._space, self._is_module = space.get("__name__", ""), space, first is space
+        self.name, self._space, self._is_module = space.get("__name__", ""), space, first is space
         self.by_line, self._hooked, _ = guards_in(source, path)
         self._guards = [each for guards in self.by_line.values() for each in guards]
         self._first = {each.flag: _value(each.flag, first) for each in self._guards}
@@ -80,14 +80,14 @@ class _SetUps:
         key = guard.flag, guard.done
         if key not in self.owed or guard.flag in self._running or not self._is_done(guard):
             return
-        unsent = {name for name in guard.names if _lacks(self._name, name, self._space.get(name))}
+        unsent = {name for name in guard.names if lacks(self.name, name, self._space.get(name))}
         listed = guard.names & self._listed()
         unsent |= {name for name in listed if not self._is_module and self._space.get(name) is None}
         is_needed = bool(unsent or listed) or self._acts_on_a_library(guard)
         self._running.add(guard.flag)
         try:
             if guard.code:
-                with _variables_kept(self._variables, self._advice(guard)), _generators_kept():
+                with variables_kept(self._variables, self._advice(guard)), generators_kept():
                     self._run(guard, FunctionType(guard.code, self._space), is_needed)
             elif is_needed:
                 raise Error(
@@ -102,9 +102,8 @@ class _SetUps:
     def _run(self, guard: Guard, set_up: FunctionType, is_needed: bool) -> None:
         given = {name: self._digest(name) for name in guard.added_to & self._unfilled.keys()}
         self._space.update({name: copy.copy(self._unfilled[name]) for name in given})
-        first = self._first[guard.flag]
         restored = self._own_parts(guard) - self._own_at_import[guard.flag]  # As by a checkpoint.
-        exec(f"{guard.flag} = __first__", {"__first__": None if first is ABSENT else first}, self._space)
+        self._assign(guard.flag, self._first[guard.flag])
         try:
             set_up()
         except Exception as error:
@@ -112,10 +111,34 @@ class _SetUps:
                 error.add_note(self._advice(guard))
                 raise
         for name, *_ in restored - self._own_parts(guard):
-            raise Error(f"{self._name}.{name} would be set up twice. {self._advice(guard)}")
+            raise Error(f"{self.name}.{name} would be set up twice. {self._advice(guard)}")
         for name, digest in given.items():
-            if is_needed and self._digest(name) != digest and not _lacks(self._name, name, None):
-                raise Error(f"{self._name}.{name} is not what its set-up alone makes. {self._advice(guard)}")
+            if is_needed and self._digest(name) != digest and not lacks(self.name, name, None):
+                raise Error(f"{self.name}.{name} is not what its set-up alone makes. {self._advice(guard)}")
+
+    def undone(self) -> list[tuple[Guard, Any]]:
+        """With their flags' values, also those that are listed."""
+        values = ((each, _value(each.flag, self._space)) for each in self._guards)
+        return [(each, value) for each, value in values if not _says_done(each, value)]
+
+    def redo(self, undone: list[tuple[Guard, Any]]) -> None:
+        """Those whose flags a checkpoint has since set. It has brought all but the libraries' state."""
+        seen = set()
+        for guard, before in undone:
+            if guard.flag in seen or not _says_done(guard, _value(guard.flag, self._space)):
+                continue
+            # A second run could change a model or an array, which cannot be put back.
+            is_safe = all(can_be_kept(self._space.get(name)) for name in guard.names)
+            if guard.code and is_safe and self._acts_on_a_library(guard):
+                seen.add(guard.flag)
+                variables = functools.partial(self._variables, guard.names & self._listed())
+                advice = f"Call {guard.function} above the training loop"
+                with variables_kept(variables, advice), generators_kept():
+                    self._assign(guard.flag, before)
+                    FunctionType(guard.code, self._space)()
+
+    def _assign(self, flag: str, value: Any) -> None:
+        exec(f"{flag} = __value__", {"__value__": None if value is ABSENT else value}, self._space)
 
     def _own_parts(self, guard: Guard) -> set[tuple[str, Any, int]]:
         """The counts, and the lengths of lists, in the listed variables that a set-up adds to."""
@@ -138,16 +161,16 @@ class _SetUps:
     def _is_done(self, guard: Guard) -> bool:
         """Whether the flag travels, and says that set-up has run since the import."""
         now, first = (
-            type(each) is type(guard.done) and each == guard.done
-            for each in (_value(guard.flag, self._space), self._first[guard.flag])
+            _says_done(guard, _value(guard.flag, self._space)),
+            _says_done(guard, self._first[guard.flag]),
         )
         *above, name = path = guard.flag.partition("[")[0].split(".")
         if first or not now or path[0] in self._listed() or _is_librarys_own(self._space.get(path[0])):
             return False
         return not above or name not in getattr(_value(".".join(above), self._space), PER_PROCESS, ())
 
-    def _variables(self) -> Iterator[tuple[Any, str, tuple[str, ...], Watched]]:
-        """All that have travelled, each with its holder, its module and its path."""
+    def _variables(self, listed: Iterable[str] = ()) -> Iterator[tuple[Any, str, tuple[str, ...], Watched]]:
+        """Those and all that have travelled, each with its holder, its module and its path."""
         capturer.look(Look.THOROUGH)
         for name, module in capturer.modules.items():
             yield from ((module.places.holders[at[:-1]], name, at, item) for at, item in module.items.items())
@@ -159,18 +182,25 @@ class _SetUps:
             filled = {at: each for at, each in places.per_process.items() if not _is_empty(each)}
             for at, value in (places.values | filled).items():
                 if at not in places.definitions:
-                    make = functools.partial(pickle_of, [Variable(self._name, at, value)], {})
-                    yield places.holders[at[:-1]], "", at, Watched(".".join(at), value, make)
+                    yield places.holders[at[:-1]], "", at, self._watched(at, value)
+        else:
+            for name in listed:
+                if not _is_empty(value := self._space.get(name)):
+                    yield sys.modules[self.name], "", (name,), self._watched((name,), value)
+
+    def _watched(self, path: tuple[str, ...], value: Any) -> Watched:
+        make = functools.partial(pickle_of, [Variable(self.name, path, value)], {})
+        return Watched(".".join(path), value, make)
 
     def _digest(self, name: str) -> str:
-        return pickle_of([Variable(self._name, (name,), self._space.get(name))], {}).digest
+        return pickle_of([Variable(self.name, (name,), self._space.get(name))], {}).digest
 
     def _listed(self) -> set[str]:
         return set(self._space.get(PER_PROCESS, ()))
 
     def _advice(self, guard: Guard) -> str:
         return (
-            f"The program has run the set-up behind {self._name}.{guard.flag} in {guard.function}, and each "
+            f"The program has run the set-up behind {self.name}.{guard.flag} in {guard.function}, and each "
             "process needs its own. List the flag, and what set-up fills, in the module's __per_process__"
         )
 
@@ -180,10 +210,25 @@ def note_import(module: ModuleType, source: bytes) -> None:
         _modules[id(vars(module))] = set_ups
 
 
-def note_flags() -> None:
-    """Modules have just been given their caller's variables."""
+def note_flags(names: list[str] | None) -> None:
+    """Those modules, or all, have just been given their caller's variables."""
     for each in list(_modules.values()):
-        each.note_flags()
+        if names is None or each.name in names:
+            each.note_flags()
+
+
+@contextlib.contextmanager
+def redoing_set_ups() -> Iterator[None]:
+    """For a block that restores variables from a checkpoint, whose process had run set-ups in its loop."""
+    found = dict(_modules)
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        space, path = frame.f_globals, frame.f_code.co_filename
+        if id(space) not in found and space.get("__name__") == "__main__" and not is_installed(path):
+            found[id(space)] = _SetUps(space, "".join(linecache.getlines(path)), path, {})
+    undone = [(each, each.undone()) for each in found.values()]
+    yield
+    for each, guards in undone:
+        each.redo(guards)
 
 
 def with_set_ups(function: FunctionType, set_state: Callable[..., None]) -> Callable[..., None]:
@@ -234,12 +279,8 @@ def _before_test(line: int) -> None:
 setattr(builtins, HOOK, _before_test)
 
 
-def _lacks(module: str, name: str, value: Any) -> bool:
-    return type(value) is Unsent or (module, name) in lacking
-
-
-def _is_gap(value: Any) -> bool:
-    return value is None or type(value) is Unsent
+def _says_done(guard: Guard, value: Any) -> bool:
+    return type(value) is type(guard.done) and bool(value == guard.done)
 
 
 def _is_empty(value: Any) -> bool:
@@ -255,62 +296,3 @@ def _value(expression: str, space: dict[str, Any]) -> Any:
         return eval(expression, {}, space)
     except Exception:
         return ABSENT
-
-
-@contextlib.contextmanager
-def _variables_kept(
-    variables: Callable[[], Iterator[tuple[Any, str, tuple[str, ...], Watched]]], advice: str
-) -> Iterator[None]:
-    """Afterwards they hold the same objects with the same contents, but for gaps that were filled."""
-    kept = [(*each, _contents(each[3].changing)) for each in variables()]
-    digests = {}
-    try:
-        yield
-    finally:
-        for holder, module, path, item, contents in kept:
-            if not (has_gaps := _lacks(module, path[0], item.value)):
-                digests[module, path] = item.digest
-            if not (has_gaps and _is_gap(item.value)):
-                put(holder, path[-1], item.value)
-            for container, content in contents:
-                _refill(container, content, has_gaps)
-    for _, module, path, item in variables():
-        if digests.get((module, path), item.digest) != item.digest:
-            raise Error(f"{item.name} changes when a worker repeats its set-up. {advice}")
-
-
-def _contents(objects: list[Any]) -> list[tuple[Any, list[Any]]]:
-    containers = [each for each in objects if issubclass(type(each), dict | list | set | deque)]
-    return [(each, _parts(each)) for each in (*containers, *filter(None, map(attributes_of, objects)))]
-
-
-def _parts(container: Any) -> list[Any]:
-    return [*container, *container.values()] if isinstance(container, dict) else list(container)
-
-
-def _refill(container: Any, parts: list[Any], has_gaps: bool) -> None:
-    if list(map(id, _parts(container))) == list(map(id, parts)):
-        return
-    content: Any = parts
-    if isinstance(container, dict):
-        content = dict(zip(parts, parts[len(parts) // 2 :], strict=False))
-        content |= {key: each for key, each in container.items() if has_gaps and _is_gap(content.get(key))}
-    elif has_gaps and any(map(_is_gap, parts)):
-        return
-    container.clear()
-    (container.update if isinstance(container, dict | set) else container.extend)(content)
-
-
-@contextlib.contextmanager
-def _generators_kept() -> Iterator[None]:
-    """A resumed run comes to the test at another step, and must still draw the same numbers."""
-    ways = (
-        ("random", "getstate", "setstate"),
-        ("numpy.random", "get_state", "set_state"),
-        ("torch", "get_rng_state", "set_rng_state"),
-    )
-    with contextlib.ExitStack() as stack:
-        for name, read, write in ways:
-            if module := sys.modules.get(name):
-                stack.callback(getattr(module, write), getattr(module, read)())
-        yield

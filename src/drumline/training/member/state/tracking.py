@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from drumline.errors import ResumeError
+from drumline.runtime.variables.api import redoing_set_ups
 from drumline.training.checkpoints.format import VERSION, Origin, Packed, RankState
 from drumline.training.checkpoints.packing import pack, unpack
 from drumline.training.member.carried.arrays import Path, arrays_in, memory_of
@@ -259,14 +260,15 @@ class Tracker:
 
         It also goes last, since that call may replace parts of an object to which the loop has other names.
         """
-        self._restore_carried(saved, point)
-        self._find_anchors(point)
-        self._load_tracked(saved, point, self.objects)
-        if saved.carried:
-            loaded = self.marks_by_name() if self._tracked_wins else {}
+        with redoing_set_ups():
             self._restore_carried(saved, point)
-            now = self.marks_by_name() if self._tracked_wins else {}
-            self._load_tracked(saved, point, [name for name in loaded if now[name] != loaded[name]])
+            self._find_anchors(point)
+            self._load_tracked(saved, point, self.objects)
+            if saved.carried:
+                loaded = self.marks_by_name() if self._tracked_wins else {}
+                self._restore_carried(saved, point)
+                now = self.marks_by_name() if self._tracked_wins else {}
+                self._load_tracked(saved, point, [name for name in loaded if now[name] != loaded[name]])
         if self._schedulers and saved.set_up and (self._is_resumed or self.resize):
             self._schedulers.follow_edits(
                 (set_up := unpack(saved.set_up, self._pieces))["schedulers"], set_up.get("lambdas", {})
