@@ -3,13 +3,14 @@
 **The problem.** Since [a call starts with a copy of everything](what-workers-inherit.md), the flag in `if not is_ready: ...` travels, and what it guards may not. The worker then skips its set-up.
 0.5.0 told such flags from settings by reading the source. We looked for a refusal that names `__per_process__`, judges nothing from source, and lets `settings.DEBUG = True` and `configure(verbose=True)` pass.
 
-**We found none, and changed no code.** The bug stays in [the known issues](../docs/known-issues.md), with its expected failure in `tests/runtime/test_variables.py`.
+**We found none.** The values alone cannot tell a flag from a setting, as the first table shows. A right answer matters more than judging nothing from source, so
+[what we built](#what-we-built) reads it. Unlike in 0.5.0, the source never decides which values travel: all do. It only decides what else a worker runs.
 
 ## What was measured
 
 Each program has a module with `flag = False`. It calls the module's functions, which set the flag, and then runs one task, whose right answer is 2. Each ran once on each version.
 
-| | The module | 0.5.0 | Now |
+| | The module | 0.5.0 | With the copy alone |
 |---|---|---|---|
 | 1 | The flag guards setting `decimal`'s precision | 2 | **28, silently** |
 | 2 | `configure(True)` sets the flag, which is a setting | 2 | 2 |
@@ -42,7 +43,43 @@ None was built. The verdicts follow from the table.
 | Compare libraries' state between the program and the worker | Each library needs its own code, and a native one may show nothing. It would not tell whether a flag has anything to do with a difference |
 | Trace the program, and refuse a flag that one call has read and then flipped | It alone separates 1, 3 and 8 from 2, 4 and 5. But it refuses 9 and "warn once", which are right today. It needs the bytecode to see which name an instruction reads, and on Python 3.11 a trace function, which debuggers and coverage tools also want |
 
-## What is left to try
+## What we built
 
-The last rule can be narrowed: refuse only if that call also made a connection, changed a listed value or called into a library. The first two would close 3 and 8.
-The third is needed for 1, and again hits a table that a library loads behind a flag. Measure its refusals on real modules, and the cost of the tracing, before building it.
+A flag is a variable that an `if` tests and that the code behind that `if` sets to a constant. Given that, there were four ways.
+
+| Way | Verdict |
+|---|---|
+| The flag, and what its code changed, start as the import left them | Not built. A task that only reads the table of program 9, and never calls its loader, would find it empty, silently. That is right with the copy alone |
+| Workers call the function as they import the module | Not built. They would run code that no task reaches, and the rest of the function too |
+| A stand-in for the flag, which knows who tests it | Not built. `flag is True` and `json.dumps` would go wrong in programs that are right |
+| Everything travels. A worker that comes to the test runs the guarded code alone, once, and then puts back all variables that had travelled | Chosen. Data always equals the program's, or the call is refused. Only what could not travel is new |
+
+All ten programs now give 2 in tasks, nested tasks, actors, queries and gangs, and a warning that the program gave is not given again (`tests/runtime/test_set_ups.py`).
+
+We read the syntax tree, not the bytecode, since the guarded code has to be compiled by itself, and the tree is the same in each Python version.
+A function gets the extra call before its test only on a worker that has inherited a set flag. All other code is untouched.
+
+- A list or count that set-up adds to begins as the import left it, or a library would be given each entry twice. If the result is not the program's, the call is refused.
+- The global random generators are put back. A resumed run comes to the test at a later step, where a seed would change its numbers.
+- Code that takes arguments is not repeated, since the program's are unknown. Nor is code that is seen to write files: a second `rmtree` would lose tasks' output.
+  The copy stands if such code only filled variables that travelled. Otherwise the call is refused.
+
+## Checkpoints
+
+A test of resumes showed the same fault there: a checkpoint brought back a flag that the loop had set, even a listed one, without the library's setting.
+A restore now repeats each set-up whose flag it has set, if that acts on a library. It does so at once, since the old process had come to the test, and since other code for a function would count as an edit.
+It leaves out, and does not refuse, one that uses locals or mentions a model or an array. Most of those, such as freezing a layer once, change only what the checkpoint holds.
+
+## Cost and reach
+
+The search takes 10 to 40 microseconds of CPU a line, and 21 ms for the nightly job, which has no flag. At first each worker searched. Now the program does, once, and says which modules have any.
+In 331,000 lines of Python's library, PyTorch and Matplotlib it found 12 tests. Two were switches that an `except` turns off, which no longer count.
+
+## Wrong guesses
+
+- The first version knew only modules. A remote function can travel by value with copies of its globals, as the script's do, and still skipped its set-up.
+- We meant to cover `self.is_ready` in every object. A layer that initialises itself from its first batch would then be refused, so only an object that its own module makes at the top counts.
+
+## What is still open
+
+Flags in closures and other objects, and a library's setting that is made from arguments by a call whose result is kept. Both have an expected failure, and so has a set-up that a restore leaves out.

@@ -14,7 +14,7 @@ Two more silent results followed from its manual: a task kept the first value of
 | What cannot be pickled | Refusing the call hits every module with a client. Leaving the whole variable behind loses `config.rate` beside `config.lock` | A hole in the pickle, which the worker fills from the same place in its own value, or with a stand-in that raises when used |
 | What a task leaves behind | Keeping it is quick for lazy caches, but makes results depend on placement | It is undone before the next task. A lazy cache needs one line |
 | What an import on a worker sees | The call's values make a registry refuse its own entry as a duplicate | The small values that it saw in the program. The call's come afterwards |
-| A flag that says "set up" | The prototype refused flags that a module's function flips, which reads bytecode | It travels. If the connection beside it is then None, the error says what to list |
+| A flag that says "set up" | The prototype refused flags that a module's function flips, which reads bytecode | It travels, and workers [make up for the set-up](set-up-flags.md) |
 | A call at the top of an imported module | Refusing any call during a worker's import breaks a module that collects its vocabulary at its top | That module's code goes by value, like the script's. Only a worker's import of it is refused |
 
 **Seeing changes.** Pickling at each call would take 67 ms for a dict of 200,000 entries. So a watch keeps the objects that the pickler met, and compares the addresses of all that they refer to, with one call of `gc.get_referents`.
