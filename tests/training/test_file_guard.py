@@ -18,7 +18,7 @@ import polars as pl
 from drumline import linux
 from drumline.training.member.copies.file_guard import FileGuard
 
-guard = FileGuard(socket.socket(fileno=0), may_append="replica" in sys.argv[1])
+guard = FileGuard(socket.socket(fileno=0))
 exec(sys.argv[1])
 """
 HARMLESS = """
@@ -51,8 +51,7 @@ def _needs_seccomp():
         ("open('out/log', 'a')", "append to {}/out/log"),
         ("import logging; logging.basicConfig(filename='out/log')", "append to {}/out/log"),
         ("open('own', 'a'); guard.keep_pace(); open('own', 'a')", ""),
-        ("'replica'; open('out/log', 'a')", ""),
-        ("'replica'; open('out/log', 'a').truncate(0)", "overwrite {}/out/log"),
+        ("own = open('own', 'a'); guard.keep_pace(); own.truncate(0)", "overwrite {}/own"),
         ("os.link('out/log', 'link'); open('link', 'w')", "overwrite {}/link"),
         ("pl.DataFrame({'a': [1]}).write_parquet('out/log')", "overwrite {}/out/log"),
         ("ctypes.PyDLL(None).fopen(b'out/log', b'w')", "overwrite {}/out/log"),  # With the GIL held.

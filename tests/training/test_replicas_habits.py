@@ -23,7 +23,7 @@ def fit(gang):
     weights = np.zeros(1)
     gang.track(weights=weights)
     if kind in ("csv", "csv anew"):
-        file = open(f"{released}-{os.getpid()}", "w") if kind == "csv anew" else open(released + "-log", "a")
+        file = open(f"{released}-{os.getpid()}", "w" if kind == "csv anew" else "a")
         by_name, plain = csv.DictWriter(file, ["step"]), csv.writer(file)
     if kind == "libraries":
         model, words, bar = SGDClassifier(random_state=0), HashingVectorizer(), tqdm()

@@ -39,6 +39,7 @@ class _Run:
     logs: dict[str, float] = field(default_factory=dict)  # When it began to write each.
     ended: float = math.inf
     saved_by: str = ""  # The run whose checkpoint it went on from.
+    read_natively: dict[str, int] = field(default_factory=dict)  # The generation that first did, by log.
     generation: int = -1
     splices: dict[str, dict[int, Splice]] = field(default_factory=dict)  # Of that one, by name and rank.
 
@@ -80,6 +81,17 @@ def add_splices(
 def names_to_splice(run: str, generation: int) -> set[str]:
     with _lock:
         return set(_splices(run, generation))
+
+
+def note_native_read(run: str, generation: int, name: str) -> bool:
+    """Say whether a restart may help, which it has not if an earlier generation did the same."""
+    with _lock:
+        return _runs[run].read_natively.setdefault(name, generation) == generation
+
+
+def names_read_natively(run: str, generation: int) -> set[str]:
+    with _lock:
+        return {name for name, first in _runs[run].read_natively.items() if first < generation}
 
 
 def splice_of(run: str, generation: int, name: str) -> Splice | None:

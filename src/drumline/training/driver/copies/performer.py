@@ -425,7 +425,6 @@ class Copies:
             launch = self._host.launch_for(self._sender(crew, rank), peers, relay)
             spec = replace(launch.spec, tickets=tickets, initial=None)
             launch = replace(launch, spec=spec, resumption=handed.resumption, hand_over=handed)
-            launch = replace(launch, is_replica=self._run.spec.replicas > 1)
             self._host.tasks.spawn(self._run_member(member, launch))
 
     async def _run_member(self, member: ActorHandle, launch: Launch) -> None:

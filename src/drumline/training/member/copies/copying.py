@@ -70,7 +70,7 @@ class Copying:
         self._guard: FileGuard | None = None
         if handed and isinstance(relay := group.exchange, RelayExchange):
             try:
-                self._guard = FileGuard(relay.link.sock, may_append=launch.is_replica)
+                self._guard = FileGuard(relay.link.sock)
             except OSError as error:
                 raise GangFailedError(f"this kernel cannot guard files from its code: {error}") from None
             on_new_socket.append(self._guard.allow)

@@ -40,7 +40,7 @@ class FileGuard:
     `OSError` if the kernel gives none. If the supervisor ends, this process is killed, as a lost member.
     """
 
-    def __init__(self, overseer: socket.socket, may_append: bool = False) -> None:
+    def __init__(self, overseer: socket.socket) -> None:
         from drumline.linux import kill_when_closed  # The supervisor cannot import this.
 
         self._is_lifted = False
@@ -48,7 +48,7 @@ class FileGuard:
         temporary = os.fsencode(tempfile.gettempdir())  # It tries a write, so this comes before the filter.
         lifeline, their_end = os.pipe()
         with theirs, open(their_end, "wb") as unused_output:
-            command = [*seccomp.command(__name__), *["--may-append"] * may_append]
+            command = seccomp.command(__name__)
             self._supervisor = subprocess.Popen(command, stdin=theirs.fileno(), stdout=unused_output)
         # It stays open. Otherwise calls would fail once the supervisor ends, and the function might see that.
         listener = seccomp.install(
@@ -82,10 +82,9 @@ class FileGuard:
 class _Judge:
     """Says what harm a system call would do. It remembers what the guarded processes have made."""
 
-    def __init__(self, temporary: str, may_append: bool) -> None:
+    def __init__(self, temporary: str) -> None:
         self._made: set[Path] = set()
         self._made_in_set_up: set[Path] = set()  # The twin has run set-up too, so it uses other files.
-        self._may_append = may_append
         self._temporary = {Path(os.path.realpath(each)) for each in (temporary, "/dev/shm")}
         self._keeps_pace = False
         self.allowed: set[int] = set()  # The inodes of Drumline's sockets, until they connect.
@@ -147,7 +146,7 @@ class _Judge:
         has_content = os.path.isfile(file) and (self._keeps_pace or os.path.getsize(file))
         if may_overwrite and has_content:
             return self._changing("overwrite", file)
-        if flags & os.O_APPEND and os.path.isfile(file) and not self._may_append:
+        if flags & os.O_APPEND and os.path.isfile(file):
             return "" if file in self._made_in_set_up else self._changing("append to", file)
         return ""
 
@@ -173,13 +172,13 @@ def _entry(path: str) -> Path:
     return Path(os.path.realpath(folder), name)
 
 
-def _supervise(member: socket.socket, may_append: bool) -> None:
+def _supervise(member: socket.socket) -> None:
     """Answer the kernel until the last process with the filter has ended."""
     temporary, received, *_ = socket.recv_fds(member, _PATH_MAX, 2)
     if not received:
         return
     listener, overseer = received
-    judge, is_lifted, waiting = _Judge(os.fsdecode(temporary), may_append), False, 0
+    judge, is_lifted, waiting = _Judge(os.fsdecode(temporary)), False, 0
     held: list[int] = []
     events = select.poll()
     for source in listener, member, overseer:
@@ -221,4 +220,4 @@ def _supervise(member: socket.socket, may_append: bool) -> None:
 
 
 def main() -> None:
-    _supervise(socket.socket(fileno=0), "--may-append" in sys.argv)
+    _supervise(socket.socket(fileno=0))

@@ -17,6 +17,8 @@ from weakref import WeakSet
 from drumline.errors import GangFailedError
 from drumline.runtime.session_calls import call_in_session
 from drumline.training import written_files
+from drumline.training.member.files import stamps
+from drumline.training.member.files.native_reads import NativeReads
 from drumline.training.messages import Sender
 from drumline.training.written_files import Splice
 
@@ -28,9 +30,15 @@ MOST_REPEATED_BYTES = 64 << 20
 _BUFFERS = io.BufferedWriter, io.BufferedRandom
 
 
+class StaleReadError(Exception):
+    """Native code has read a log before it was put right. The next generation does that first."""
+
+
 class OwnLogs:
-    def __init__(self, folder: str, sender: Sender, saved_by: str) -> None:
-        """`saved_by` is the run whose checkpoint this generation goes on from."""
+    def __init__(self, folder: str, sender: Sender, saved_by: str, writer: str) -> None:
+        """`saved_by` is the run whose checkpoint this generation goes on from. Resumes keep `writer`."""
+        self.writer, self.native_reads = writer, NativeReads()
+        self.emptied: set[str] = set()  # By this process, so they have no earlier lines of others.
         self._folder, self._sender, self._saved_by = folder, sender, saved_by
         self.names: dict[str, None] = {}
         self._spliced: dict[str, Splice] = {}  # This rank's, until the program says that the file is right.
@@ -116,11 +124,25 @@ class OwnLogs:
         self._spliced |= {
             name: each for name, each in splices.items() if has_lost_steps or self._lacks_lines(name, each)
         }
+        for name, (before, offset) in list(self._spliced.items()):
+            if isinstance(before, bytes) and self._has_others_lines(name, before, offset):
+                # So that nothing is taken out of it.
+                self._spliced[name] = Splice(len(before) if len(before) < offset else None, offset)
         if self._sender.copy:
             self._apart |= self._spliced.keys()
         elif saved or self._spliced:
             self._ask(written_files.add_splices, self._sender.rank, self._spliced, [*saved], self._saved_by)
+            for name in self._ask(written_files.names_read_natively) & self._spliced.keys():
+                if not (stamp := stamps.stamp_of(self._path(name))) or stamp.writer == self.writer:
+                    self.before_read(name)
         self.look_again()
+
+    def _has_others_lines(self, name: str, saved: bytes, size: int) -> bool:
+        """Among those that putting it right would take out."""
+        if name in self.emptied or not (stamp := stamps.stamp_of(self._path(name))):
+            return False
+        own_from = stamp.start if stamp.writer == self.writer and stamp.reaches(size) else size
+        return own_from > len(saved) or not saved.startswith(self._read(name, 0, own_from))
 
     def _lacks_lines(self, name: str, splice: Splice) -> bool:
         """As on a copy's machine, or when a finished run goes on and its set-up has begun the log anew."""
@@ -131,6 +153,24 @@ class OwnLogs:
 
     def look_again(self) -> None:
         self._all_spliced = None
+        others = self._ask(written_files.names_to_splice) if self._may_follow_a_loss else ()
+        for name in {*self._spliced, *others}:
+            self.native_reads.watch(name, self._path(name))
+
+    @property
+    def _may_follow_a_loss(self) -> bool:
+        return not self._sender.copy and (self._sender.generation > 0 or self._saved_by != self._sender.run)
+
+    def after_native_read(self, name: str) -> None:
+        """Raises unless the log had the right lines."""
+        if not (splice := self._splice_of(name)) or splice.saved == splice.offset:
+            return
+        if not isinstance(splice.saved, bytes):
+            raise _refusal(name)
+        if len(splice.saved) != splice.offset or self._lacks_lines(name, splice):
+            if self._ask(written_files.note_native_read, name):
+                raise StaleReadError(f"native code read {name} before it was put right")
+            raise _refusal(name)
 
     def forget(self, name: str) -> None:
         """It is begun anew, or removed."""
@@ -151,21 +191,16 @@ class OwnLogs:
         self.held_open([name])
         saved, offset = splice
         if saved is None or (isinstance(saved, int) and saved != offset) or file is None:
-            raise GangFailedError(
-                f"the training function reads back {name}, to which its loop appends, but since a restart "
-                "that file has the lines of lost steps too, or lacks some. A log is put right only if it has "
-                f"under {MOST_SAVED_BYTES >> 20} MiB, one rank of one run writes it, and it is not held open "
-                "in a binary or compressed form. Keep what you read in a variable. To go on regardless, "
-                "resume with deterministic=False"
-            )
+            raise _refusal(name)
         if isinstance(saved, bytes) and (displaced := self._read(name, 0, offset)) != saved:
             with open(_lost_path(self._path(name)), "ab") as kept:  # Some may be another program's lines.
                 kept.write(displaced[len(saved) :] if displaced.startswith(saved) else displaced)
                 kept.write(b"\n")  # So that it always grows.
             added = self._read(name, offset, -1)
-            file.truncate(0)
-            file.write(saved + added)
-            file.flush()
+            with _keeping_stamp(file.fileno(), offset):
+                file.truncate(0)
+                file.write(saved + added)
+                file.flush()
             for fd, path in _written_descriptors():
                 if path == os.path.realpath(self._path(name)):
                     os.lseek(fd, 0, os.SEEK_END)
@@ -179,7 +214,7 @@ class OwnLogs:
         lost = splice.offset - start
         if not (0 < lost <= MOST_REPEATED_BYTES and self._size_of(name) == splice.offset + lost):
             return
-        with self.working(), contextlib.suppress(OSError), open(self._path(name), "r+b") as file:
+        with self.working(name), contextlib.suppress(OSError), open(self._path(name), "r+b") as file:
             # A lease is granted only if nothing else has the file open, and makes others wait to open it.
             fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # The usual signal would end this process.
             fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
@@ -187,7 +222,8 @@ class OwnLogs:
             file.seek(start)
             is_repeat = is_intact and file.read(lost) == file.read(lost + 1)
             if is_repeat and self._splice_of(name) in (splice, Splice(start, splice.offset)):
-                file.truncate(splice.offset)
+                with _keeping_stamp(file.fileno(), start):
+                    file.truncate(splice.offset)
                 self._settle(name)
 
     def _splice_of(self, name: str) -> Splice | None:
@@ -210,17 +246,20 @@ class OwnLogs:
         return call_in_session(None, function, self._sender.run, self._sender.generation, *arguments)
 
     @contextlib.contextmanager
-    def working(self) -> Iterator[None]:
+    def working(self, name: str) -> Iterator[None]:
+        """Meanwhile, reads of that file are not the loop's."""
+        self.native_reads.collect(name if self.is_at_work else None)
         self._own_work.depth = getattr(self._own_work, "depth", 0) + 1
         try:
             yield
         finally:
             self._own_work.depth -= 1
+            self.native_reads.collect(name)
 
     @contextlib.contextmanager
     def _locked(self, name: str, mode: str) -> Iterator[Any]:
         """Keeps other ranks from putting the file right meanwhile. Gives None if it cannot be opened."""
-        with self.working(), contextlib.ExitStack() as stack:
+        with self.working(name), contextlib.ExitStack() as stack:
             file = None
             with contextlib.suppress(OSError):
                 fcntl.flock(file := stack.enter_context(open(self._path(name), mode)), fcntl.LOCK_EX)
@@ -228,7 +267,7 @@ class OwnLogs:
 
     def _read(self, name: str, start: int, count: int) -> bytes:
         if count:  # Opening a pipe would wait.
-            with self.working(), contextlib.suppress(OSError), open(self._path(name), "rb") as file:
+            with self.working(name), contextlib.suppress(OSError), open(self._path(name), "rb") as file:
                 file.seek(start)
                 return file.read(count)
         return b""
@@ -238,6 +277,27 @@ class OwnLogs:
 
     def _path(self, name: str) -> str:
         return os.path.join(self._folder, name)
+
+
+def _refusal(name: str) -> GangFailedError:
+    return GangFailedError(
+        f"the training function reads back {name}, to which its loop appends, but since a restart "
+        "that file has the lines of lost steps too, or lacks some. A log is put right only if it has "
+        f"under {MOST_SAVED_BYTES >> 20} MiB, one rank of one run writes it, and it is not held open "
+        "in a binary or compressed form. Keep what you read in a variable. To go on regardless, "
+        "resume with deterministic=False"
+    )
+
+
+@contextlib.contextmanager
+def _keeping_stamp(fd: int, own_from: int) -> Iterator[None]:
+    """While lines are taken out. If one writer wrote all from `own_from` on, that is still known."""
+    stamp, size = stamps.stamp_of(fd), os.fstat(fd).st_size
+    yield
+    if stamp:
+        end = os.fstat(fd).st_size
+        start = 0 if stamp.reaches(size) and stamp.start <= own_from else end
+        stamps.put(fd, stamps.Stamp(stamp.writer, start, end, end))
 
 
 def _lost_path(path: str) -> str:

@@ -1,0 +1,56 @@
+"""Learns from the kernel, afterwards, which of some files this process has read, also in native code."""
+
+import contextlib
+import ctypes
+import os
+import struct
+import threading
+
+# From the kernel's fanotify.h and fcntl.h. Linux 5.13 gives anyone a watch that reports files by handle.
+_CLOEXEC, _NONBLOCK, _REPORT_HANDLES, _ADD_MARK, _AT_FDCWD, _FOLLOW = 1, 2, 0x200, 1, -100, 0x400
+_ACCESS, _CLOSE_UNWRITTEN = 1, 0x10  # A file that is mapped shows only the second.
+_EVENT, _HANDLE_AT, _MOST_HANDLE_BYTES = struct.Struct("I16xi"), 36, 128
+_libc = ctypes.CDLL(None)
+
+
+class NativeReads:
+    """It finds nothing where the kernel or the file system gives no watch."""
+
+    def __init__(self) -> None:
+        self._fd, self._pid = -1, os.getpid()
+        self._names: dict[bytes, str] = {}
+        self._lock = threading.RLock()
+        self._found: set[str] = set()
+
+    def watch(self, name: str, path: str) -> None:
+        if self._fd < 0:
+            self._fd = _libc.fanotify_init(_CLOEXEC | _NONBLOCK | _REPORT_HANDLES, os.O_RDONLY)
+        handle = ctypes.create_string_buffer(struct.pack("I", _MOST_HANDLE_BYTES), 8 + _MOST_HANDLE_BYTES)
+        place, events = (_AT_FDCWD, os.fsencode(path)), ctypes.c_uint64(_ACCESS | _CLOSE_UNWRITTEN)
+        if not (
+            _libc.name_to_handle_at(*place, handle, ctypes.byref(ctypes.c_int()), _FOLLOW)
+            or _libc.fanotify_mark(self._fd, _ADD_MARK, events, *place)
+        ):
+            self._names[_handle_in(handle.raw)] = name
+
+    def collect(self, passed_over: str | None = None) -> None:
+        """`passed_over` names a file that Drumline itself has read since the last call."""
+        if not self._names or os.getpid() != self._pid:  # A forked child would take its parent's events.
+            return
+        with self._lock, contextlib.suppress(BlockingIOError):
+            while events := os.read(self._fd, 2**16):
+                while events:
+                    size, pid = _EVENT.unpack_from(events)
+                    name = self._names.get(_handle_in(events[_HANDLE_AT:size])) if pid == self._pid else None
+                    if name and name != passed_over:
+                        self._found.add(name)
+                    events = events[size:]
+
+    def take(self) -> set[str]:
+        self.collect()
+        found, self._found = self._found, set()
+        return found
+
+
+def _handle_in(data: bytes) -> bytes:
+    return data[: 8 + struct.unpack_from("I", data)[0]]
