@@ -73,7 +73,6 @@ def test_nothing_waits_for_a_lease_that_ran_out_under_the_last_leader():
     assert wait_under_a_new_leader(bench, home, has_successor) < 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lease does not wait for its record")
 def test_it_waits_for_a_lease_that_the_last_leader_could_not_record():
     home, has_successor = start(bench := Bench(), "program")
     bench.disk_is_stuck = True

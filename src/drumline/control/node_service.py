@@ -79,7 +79,7 @@ class NodeService:
     def fell_silent(self, id: str) -> None:
         """It may only be paused, so what takes over from its processes waits until those have been ended."""
         quiet_at = self._membership.quiet_at(id)
-        self._membership.ward_leases.note_silent(quiet_at)
+        self._membership.ward_leases.note_silent(id, quiet_at)
         is_unknown = id not in self._membership.live  # It never told this leader what it runs.
         for gang in self._runs.all.values():
             if id in gang.nodes or (is_unknown and gang.record.live):

@@ -135,6 +135,8 @@ class ProgramService:
         table, node = self._allocator.table, self._membership.records.get(request.lease.node)
         if held := table.leases.get(request.lease.id):
             self._allocator.pools.end(held)
+        if not self._membership.ward_leases.is_quiet(request.lease.node) and self._membership.spans_hosts:
+            return False
         return request.lease.node in table.machines or not node or node.state != "alive"
 
     def _close_job(self, request: messages.CloseJob) -> None:

@@ -1,6 +1,7 @@
 """Keeps in the records how long a paused node's processes may live, so that the next leader waits too."""
 
 import math
+from collections import deque
 
 from drumline.control.outbox import Outbox
 from drumline.protocol.control_messages import MIN_WARD_LEASE_S
@@ -11,7 +12,7 @@ LAST_HEARTBEAT_S = 10.0  # More than a node runs on after the last that was hear
 
 
 class WardLeases:
-    """A lease is granted without waiting for its record, since a slow disk must not end healthy work."""
+    """No lease is longer than the records say, so a longer one waits for a write."""
 
     def __init__(self, outbox: Outbox) -> None:
         self._outbox, self._cluster = outbox, outbox.cluster
@@ -19,18 +20,27 @@ class WardLeases:
         self.inherited_until = self.longest_s + LEASE_MARGIN_S
         self.silent_until = self.inherited_until if self._cluster.has_silent_lease else 0.0
         self._longest_s, self._since = 0, 0.0  # Of those granted since that moment.
+        self._possible_s = deque([self.longest_s])  # What the disk has, and what it may have by now.
+        self._quiet_at: dict[str, float] = {}  # Of the nodes that fell silent under this leader.
+        self._others_quiet_at = self.silent_until
 
     @property
     def longest_s(self) -> float:
         return max(MIN_WARD_LEASE_S, self._cluster.longest_lease_s)
 
-    def grant(self, lease_s: float) -> None:
+    def grant(self, lease_s: float) -> float:
+        """Returns as much of it as the next leader would wait for."""
         if lease_s > MIN_WARD_LEASE_S + UNRECORDED_S:
             self._longest_s = max(self._longest_s, math.ceil(lease_s))
             if self._longest_s > self._cluster.longest_lease_s:
                 self._record(self._longest_s, self._cluster.has_silent_lease)
+        return min(lease_s, min(self._possible_s) + UNRECORDED_S)
 
-    def note_silent(self, until: float) -> None:
+    def is_quiet(self, node: str) -> bool:
+        return self._outbox.now >= self._quiet_at.get(node, self._others_quiet_at)
+
+    def note_silent(self, node: str, until: float) -> None:
+        self._quiet_at[node] = until
         self.silent_until = max(self.silent_until, until)
         self._record(self._cluster.longest_lease_s, True)
 
@@ -44,3 +54,5 @@ class WardLeases:
         if (longest_s, has_silent) != (self._cluster.longest_lease_s, self._cluster.has_silent_lease):
             self._cluster.longest_lease_s, self._cluster.has_silent_lease = longest_s, has_silent
             self._outbox.save(self._cluster)
+            self._possible_s.append(self.longest_s)
+            self._outbox.when_durable(self._possible_s.popleft)

@@ -201,7 +201,7 @@ class NodeDaemon:
             self._drop_ended_jobs()
 
     def on_pulse(self, alive_at: float) -> None:
-        """On another thread. A node that counts as alive must keep its workers too."""
+        """On any thread. A node that counts as alive must keep its workers too."""
         self._wards.renew(alive_at)
 
     async def _report_driver_end(self, end: DriverEnded) -> None:

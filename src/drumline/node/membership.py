@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Sequence
 from typing import Any, Protocol
 
+from drumline import linux
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.node.folder import NodeFolder
 from drumline.node.pulse import Pulse
@@ -158,6 +159,7 @@ class LeaderSession:
     async def _beat(self, connection: Connection) -> float:
         """The heartbeat doubles as the link's ping, which halves the idle load on the leader."""
         self._pulse.note_heartbeat()
+        asked_at = linux.boot_s()
         try:
             heard = await connection.call(self._node.heartbeat())
         except (ConnectionLostError, NotLeaderError):
@@ -166,6 +168,7 @@ class LeaderSession:
             log.warning("registering again: %s", error)
             raise ConnectionLostError(str(error)) from None
         self._node.on_heartbeat_answered(heard)
+        self._node.on_pulse(asked_at)
         self._pulse.rest(heard.rest_s)
         return heard.rest_s
 

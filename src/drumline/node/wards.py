@@ -14,11 +14,15 @@ from drumline.node.warden import MAX_MESSAGE_BYTES
 from drumline.protocol.control_messages import MIN_WARD_LEASE_S, WARD_RENEWAL_S
 
 IDLE_WARDEN_S = 10.0
+DOUBT_S = 2.5  # With less of its lease left, a node may have been silent for long enough to be declared dead.
 _WARDEN = "drumline.node.warden"
 
 
 class Wards:
-    """The lease is renewed while the node runs, leader or none, so only a node that stands still loses it."""
+    """The lease is renewed while the node runs, leader or none, so only a node that stands still loses it.
+
+    One that has nearly lost it may have been replaced, and then only a leader's answer renews it.
+    """
 
     def __init__(self, processes: Processes) -> None:
         self.lease_s = MIN_WARD_LEASE_S  # The leader makes it longer on a busy host.
@@ -26,6 +30,7 @@ class Wards:
         self._warden: tuple[Process, socket.socket] | None = None
         self._wards: set[Process] = set()
         self._needed_at, self._turn = 0.0, asyncio.Lock()
+        self._alive_at = 0.0  # From when the lease counts.
         self._closing = threading.Lock()  # So that `renew` never sends on a descriptor that has been reused.
 
     async def prepare(self) -> None:
@@ -42,6 +47,7 @@ class Wards:
             if not await self._loop.sock_recv(ours, MAX_MESSAGE_BYTES):
                 raise OSError("its warden did not start; see the node's log")
             self._warden, self._needed_at = (warden, ours), self._loop.time()
+            self._alive_at = linux.boot_s()
             self._keep(warden, ours)
 
     def guard(self, process: Process) -> None:
@@ -53,15 +59,16 @@ class Wards:
         try:
             with contextlib.suppress(ProcessLookupError):
                 linux.kill_when_closed(ours, process.pid)
-            self._renew(self._warden[1], linux.boot_s(), [theirs], process.pid)
+            self._renew(self._warden[1], [theirs], process.pid)
         finally:
             os.close(theirs)  # If it was not sent, this kills the process.
 
     def renew(self, as_of: float) -> None:
-        """From any thread, for a loop that is too busy to do it. Takes a moment of `boot_s`."""
+        """From any thread. Takes a moment of `boot_s` after which a leader counted the node as alive."""
+        self._alive_at = max(self._alive_at, as_of)
         with self._closing, contextlib.suppress(OSError):
             if warden := self._warden:
-                self._renew(warden[1], as_of)
+                self._renew(warden[1])
 
     def _release(self, process: Process, lifeline: int) -> None:
         os.close(lifeline)
@@ -75,8 +82,10 @@ class Wards:
             with self._closing:
                 return link.close()
         with contextlib.suppress(OSError):  # It has just ended.
-            self._renew(link, linux.boot_s())
+            self._renew(link)
         self._loop.call_later(WARD_RENEWAL_S, self._keep, warden, link)
 
-    def _renew(self, link: socket.socket, as_of: float, lifelines: Sequence[int] = (), pid: int = 0) -> None:
-        socket.send_fds(link, [f"{as_of + self.lease_s} {pid}".encode()], lifelines)
+    def _renew(self, link: socket.socket, lifelines: Sequence[int] = (), pid: int = 0) -> None:
+        if self._alive_at + self.lease_s - (now := linux.boot_s()) > DOUBT_S:
+            self._alive_at = now
+        socket.send_fds(link, [f"{self._alive_at + self.lease_s} {pid}".encode()], lifelines)

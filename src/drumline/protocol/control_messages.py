@@ -214,7 +214,10 @@ class Lend(Request[None], id=114):
 
 
 class GiveUpLease(Request[bool], id=141):
-    """End a pool's lease whose node the program cannot reach. False until that node has reported."""
+    """End a pool's lease whose node the program cannot reach.
+
+    False until that node has reported, or until its workers have ended if it is paused.
+    """
 
     caller: Caller
     lease: Lease

@@ -118,7 +118,7 @@ class WorkerLinks:
             self._cluster.spawn(self._stop(lease))
 
     async def give_up(self, lease: Lease) -> None:
-        """Returns once its worker can neither train nor commit a write, though it may still run."""
+        """Returns once its worker can neither train nor commit a write, nor wake from a pause."""
         async for _ in attempts_async(math.inf, RETRY_INTERVAL_S):
             with contextlib.suppress(Error):  # The job is over.
                 if not await self._cluster.leader.call(GiveUpLease(self._cluster.caller, lease)):

@@ -147,7 +147,6 @@ signal.signal(signal.SIGUSR2, lambda *_: asyncio.get_running_loop().call_later(0
 """
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a node that runs renews its own lease")
 def test_it_has_ended_although_its_node_wakes_for_a_moment_and_stalls_again(make_cluster):
     job, node = start(cluster := with_hook(make_cluster, SPINS_ON_A_SIGNAL + SPINS_AFTER_A_TURN), "member")
     cluster.pause(node)
@@ -231,7 +230,6 @@ def test_a_task_or_actor_of_a_paused_machine_is_ended_before_that_wakes(make_clu
     cluster.resume(node)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a task's next run does not wait for the lease's end")
 @pytest.mark.parametrize("who", ["task", "actor"])
 def test_a_task_or_actor_has_ended_before_its_successor_runs(make_cluster, tmp_path, who):
     job, node = start(cluster := on_own_machines(make_cluster, tmp_path), who)

@@ -102,8 +102,10 @@ async def _run_worker(
     del job.owners[lease.id]
     if on_end := job.joined.pop(lease.id, None):
         on_end(link.is_end_confirmed)
-        if not link.is_end_confirmed and lease.kind != "gang" and lease.node in job.pools.cluster.nodes:
-            await job.workers.give_up(lease)  # Before its calls run again.
+    is_users = isinstance(owner, WorkerPool) or owner.order.is_users  # So it may write the user's files.
+    may_commit = on_end and lease.node in job.pools.cluster.nodes
+    if not link.is_end_confirmed and lease.kind != "gang" and (is_users or may_commit):
+        await job.workers.give_up(lease)  # Before its calls run again.
     return ActorExit(end.cause, link.death(), end.detail, link.is_end_confirmed)
 
 

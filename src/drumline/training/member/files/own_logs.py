@@ -121,27 +121,29 @@ class OwnLogs:
         pipes = {name for name, path in paths.items() if os.path.exists(path) and not os.path.isfile(path)}
         splices = {name: Splice(saved[name], self._size_of(name)) for name in saved.keys() - pipes}
         self._repairs |= {name: self._repairs_of(name) for name in splices}
-        self._spliced |= {
+        new = {
             name: each for name, each in splices.items() if has_lost_steps or self._lacks_lines(name, each)
         }
-        for name, (before, offset) in list(self._spliced.items()):
+        for name, (before, offset) in new.items():
             if isinstance(before, bytes) and self._has_others_lines(name, before, offset):
                 # So that nothing is taken out of it.
-                self._spliced[name] = Splice(len(before) if len(before) < offset else None, offset)
+                new[name] = Splice(len(before) if len(before) < offset else None, offset)
+        self._spliced |= new
         if self._sender.copy:
             self._apart |= self._spliced.keys()
-        elif saved or self._spliced:
-            self._ask(written_files.add_splices, self._sender.rank, self._spliced, [*saved], self._saved_by)
-            for name in self._ask(written_files.names_read_natively) & self._spliced.keys():
-                if not (stamp := stamps.stamp_of(self._path(name))) or stamp.writer == self.writer:
+        elif saved:
+            self._ask(written_files.add_splices, self._sender.rank, new, [*saved], self._saved_by)
+            for name in self._ask(written_files.names_read_natively) & new.keys():
+                stamp = stamps.stamp_of(self._path(name), stamps.Lines)
+                if not stamp or stamps.is_by(stamp, self.writer):
                     self.before_read(name)
         self.look_again()
 
     def _has_others_lines(self, name: str, saved: bytes, size: int) -> bool:
         """Among those that putting it right would take out."""
-        if name in self.emptied or not (stamp := stamps.stamp_of(self._path(name))):
+        if name in self.emptied or not (stamp := stamps.stamp_of(self._path(name), stamps.Lines)):
             return False
-        own_from = stamp.start if stamp.writer == self.writer and stamp.reaches(size) else size
+        own_from = stamp.start if stamps.is_by(stamp, self.writer) and stamp.reaches(size) else size
         return own_from > len(saved) or not saved.startswith(self._read(name, 0, own_from))
 
     def _lacks_lines(self, name: str, splice: Splice) -> bool:
@@ -171,6 +173,12 @@ class OwnLogs:
             if self._ask(written_files.note_native_read, name):
                 raise StaleReadError(f"native code read {name} before it was put right")
             raise _refusal(name)
+
+    def before_append(self, name: str) -> None:
+        """A log that this machine lacks can be watched only once it is there."""
+        if name in self._spliced and not os.path.lexists(path := self._path(name)):
+            with self._locked(name, "ab"):
+                self.native_reads.watch(name, path)
 
     def forget(self, name: str) -> None:
         """It is begun anew, or removed."""
@@ -292,12 +300,12 @@ def _refusal(name: str) -> GangFailedError:
 @contextlib.contextmanager
 def _keeping_stamp(fd: int, own_from: int) -> Iterator[None]:
     """While lines are taken out. If one writer wrote all from `own_from` on, that is still known."""
-    stamp, size = stamps.stamp_of(fd), os.fstat(fd).st_size
+    stamp, size = stamps.stamp_of(fd, stamps.Lines), os.fstat(fd).st_size
     yield
     if stamp:
         end = os.fstat(fd).st_size
         start = 0 if stamp.reaches(size) and stamp.start <= own_from else end
-        stamps.put(fd, stamps.Stamp(stamp.writer, start, end, end))
+        stamps.put(fd, stamps.Lines(stamp.writer, start, end, end))
 
 
 def _lost_path(path: str) -> str:

@@ -1,17 +1,29 @@
-"""Says who appended the end of a log, in an extended attribute, which outlives the writer and its program."""
+"""Says who wrote a file, in its extended attributes, which outlive the writer and its program.
+
+A writer has several names, with "+" between them, any of which a successor may share.
+"""
 
 import contextlib
 import gc
 import io
+import operator
 import os
 import weakref
-from typing import Any, NamedTuple
+from collections.abc import Callable, Iterator
+from itertools import chain, groupby
+from typing import Any, NamedTuple, TypeVar
 
-_ATTRIBUTE = "user.drumline.lines"
+import msgspec
+
+from drumline.training.written_files import Note
+
+T = TypeVar("T")
+
+_NOTES_KEPT = 4
 
 
-class Stamp(NamedTuple):
-    """Only `writer` wrote from `start` to `end`. It may not have lived to make its last write."""
+class Lines(NamedTuple):
+    """Only `writer` wrote a log from `start` to `end`. It may not have lived to make its last write."""
 
     writer: str
     start: int
@@ -22,39 +34,62 @@ class Stamp(NamedTuple):
         return size in (self.last_write, self.end)
 
 
-def stamp_of(file: int | str) -> Stamp | None:
+class Notes(NamedTuple):
+    """What the program was told of this file."""
+
+    writer: str
+    notes: list[Note]
+
+
+def stamp_of(file: int | str, kind: type[T]) -> T | None:
     try:
-        writer, *offsets = os.getxattr(file, _ATTRIBUTE).decode().split()
-        start, last_write, end = map(int, offsets)
-    except (OSError, ValueError):
+        return msgspec.json.decode(os.getxattr(file, _attribute_of(kind)), type=kind)
+    except (OSError, ValueError, msgspec.DecodeError):
         return None
-    return Stamp(writer, start, last_write, end)
 
 
-def put(file: int, stamp: Stamp) -> None:
-    with contextlib.suppress(OSError):  # Some file systems have no such attributes.
-        os.setxattr(file, _ATTRIBUTE, " ".join(map(str, stamp)).encode())
+def put(file: Any, stamp: Lines | Notes) -> None:
+    with contextlib.suppress(OSError, ValueError):  # Some file systems have no such attributes.
+        os.setxattr(file, _attribute_of(type(stamp)), msgspec.json.encode(stamp))
 
 
-def stamp_writes(writer: str) -> None:
-    """Call it from the audit event of an `open`, for the file that is being opened."""
-    if not (opening := _file_being_opened()):
+def is_by(stamp: Lines | Notes, writer: str) -> bool:
+    return not set(stamp.writer.split("+")).isdisjoint(writer.split("+"))
+
+
+def notes_on(path: str, writer: str) -> list[Note]:
+    return stamp.notes[-_NOTES_KEPT:] if (stamp := stamp_of(path, Notes)) and is_by(stamp, writer) else []
+
+
+def stamp_append(writer: str, fd: int, count: int) -> None:
+    size, last = os.fstat(fd).st_size, stamp_of(fd, Lines)
+    start = last.start if last and is_by(last, writer) and last.reaches(size) else size
+    put(fd, Lines(writer, start, size, size + count))
+
+
+def before_writes(action: Callable[[int, int], object]) -> None:
+    """From the audit event of an `open`. The action gets that file's descriptor and each write's size."""
+    # The event does not give the file, but it is the newest that has no name yet.
+    files = (each for generation in range(3) for each in reversed(list(_files_in(generation))))
+    if not (opening := next((each for each in files if not hasattr(each, "name")), None)):
         return
     reference: Any = weakref.ref(opening)  # A cycle would put off the closing of a file that is dropped.
+    # The collector clears that before it flushes a file, which must then have its own method back.
+    weakref.finalize(opening, vars(opening).pop, "write", None)
 
     def write(data: Any) -> int:
-        size, last = os.fstat(fd := reference().fileno()).st_size, stamp_of(fd)
-        start = last.start if last and last.writer == writer and last.reaches(size) else size
-        put(fd, Stamp(writer, start, size, size + memoryview(data).nbytes))
+        action(reference().fileno(), memoryview(data).nbytes)
         return io.FileIO.write(reference(), data)
 
     vars(opening)["write"] = write
 
 
-def _file_being_opened() -> io.FileIO | None:
-    """The event does not give it, but it is the newest such object that has no name yet."""
-    for generation in range(3):
-        for each in reversed(gc.get_objects(generation)):
-            if type(each) is io.FileIO and not hasattr(each, "name"):
-                return each
-    return None
+def _files_in(generation: int) -> Iterator[io.FileIO]:
+    """No bytecode runs while all objects are held, since another thread's unfinished tuple would break."""
+    by_type = groupby(chain.from_iterable(map(gc.get_objects, [generation])), type)
+    of_files = filter(operator.methodcaller("count", io.FileIO), by_type)
+    return chain.from_iterable(map(operator.itemgetter(1), of_files))
+
+
+def _attribute_of(kind: type) -> str:
+    return f"user.drumline.{kind.__name__.lower()}"
