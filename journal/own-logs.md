@@ -29,7 +29,24 @@ Whatever is taken out of a file is kept beside it, because it may be another pro
 Joining two parts is right only for plain lines of one writer. An independent check (a model) found a gzip log damaged by it, and a sweep's other runs' lines moved out of
 their shared log. Both are now left as they are, and reading them stops the run. See [the bugs](bugs/spliced-logs.md).
 
+## Whose lines, and native reads
+
+| Option | Verdict |
+|---|---|
+| Put every log right at the restart, so that no reader need be seen | It would also take the lost steps out of logs that are never read, which are often the only record of why they were lost |
+| Move a wrong file aside at the restart | A test of whether it exists would then go wrong unnoticed |
+| A seccomp supervisor for each restarted member | A process can have only one, and submitted jobs and copies have theirs |
+| `inotify` | It does not say who read, so `tail -f` would stop a run |
+| **`fanotify`** | Without rights it names only the watcher's own reads, and only afterwards. That is soon enough, since members look before each snapshot. A log is then put right by one more restart, and any other file stops the run |
+| A file beside each log, which says whose bytes are whose | It would show in the user's listings, and in the watch of a submitted job's files |
+| **An extended attribute** | Before each append, the writer notes from where the file has been its alone. A restart takes out nothing beyond that. Another attribute repeats the notes that the program gets, so they outlive it |
+
+The audit event of an `open` does not give the file object, so it is taken from the collector's youngest objects. Replacing `open` would miss libraries that keep their own reference.
+Our first search used `itertools.tee`, which ended up holding itself. The loop was then thought to read through a hidden iterator, and was not saved.
+
+A file that a lost step made counts as a cache only if no later step changed it, and the repeated step does not write it after reading it.
+
 ## What stays open
 
-Reads by native code raise no audit event. The notes are in the program's memory, so they go if it is lost with the gang. A copy of a rank lags behind its twin's lines, and so saves only sizes.
+A child's reads, files that native code writes, and systems without `fanotify` or extended attributes. A copy of a rank lags behind its twin's lines, and so saves only sizes.
 The cost was not timed. It is one call to the program for each new file, and one read of the logs for each snapshot and epoch.

@@ -9,6 +9,6 @@
 **Fix.** The cluster's record has the longest lease that a node may hold, in whole seconds, and whether a silent node's lease is still running. A new leader waits that long before it replaces a node's members and programs, or starts any that were waiting.
 It costs a write when the length changes, and one when a silent node's lease ends. A change of leader within a minute or two of late heartbeats makes such a restart wait up to their lease.
 
-**Still open.** A longer lease is granted without waiting for its record, so a leader that is lost just between the two leaves the earlier length. Waiting was rejected: leases grow when a host is overloaded, which is when its disk is slow, and a short one would then end healthy work.
+At first a longer lease was granted without waiting for its record, since leases grow when a host is overloaded, which is when its disk is slow. But a leader that was lost between the two left the earlier length. Now no lease is longer than the disk says. A stuck disk may so cost a late node's work, but no file.
 
-**Test.** `tests/control/test_ward_leases.py`, with an expected failure for what is open.
+**Test.** `tests/control/test_ward_leases.py`.

@@ -7,6 +7,6 @@
 **Cause.** [Wardens](../wardens.md) guarded only members and submitted programs, so that a suspended host would keep its actors.
 
 **Fix.** In a cluster of several hosts they guard every worker, since a host that stands still there is declared dead anyway. The exception is the host of a sole controller, which now loses its tasks and actors if it stands still for 4 s.
-A node's first worker after 10 idle seconds waits for the warden to start. A task's next run does not wait for the lease's end, so a pause of 2 to 5 s still leaves the first a moment. [Child processes](woken-child-writes-late.md) end too.
+A node's first worker after 10 idle seconds waits for the warden to start. A task's next run, and an actor's successor, wait for the lease's end, which costs about 3 s after a silence. Executors do not, so that a query is not held up. [Child processes](woken-child-writes-late.md) end too.
 
-**Test.** `test_a_task_or_actor_of_a_paused_machine_is_ended_before_that_wakes` in `tests/faults/scenarios/test_woken_writers.py`. The short pause has an expected failure beside it.
+**Test.** `test_a_task_or_actor_of_a_paused_machine_is_ended_before_that_wakes` in `tests/faults/scenarios/test_woken_writers.py`. The short pause has a test beside it.
