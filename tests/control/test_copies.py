@@ -13,6 +13,7 @@ from drumline.protocol.control_messages import NotRecordedError
 from drumline.protocol.drain_messages import Drain
 from drumline.protocol.node_messages import DropCopies, UnnotedCopies
 from drumline.protocol.types import Artifact, NodeInfo
+from drumline.rpc.frames import FencedError
 from tests.control.harness import Bench
 from tests.control.test_runs import start
 
@@ -212,7 +213,6 @@ def test_a_node_that_takes_its_address_to_the_other_host_does_not_make_the_two_o
     assert not program.admit(program.open_run(1)).done
 
 
-@pytest.mark.xfail(strict=True, reason="the record moves on before the holders have noted the commit")
 def test_the_last_saved_checkpoint_counts_if_both_holders_of_an_unconfirmed_one_are_lost():
     bench = with_an_unconfirmed_commit()
     bench.kill("n0"), bench.kill("n1")
@@ -327,3 +327,65 @@ def test_a_folder_that_returns_under_a_new_id_retires_the_old_one_unless_that_is
         bench.register(node.info.id)
     assert bench.send(messages.FindCheckpoint("nightly")).result() is None
     assert ("n0" in [node.id for node in bench.status().nodes]) == is_clone
+
+
+@pytest.mark.parametrize("final", [False, True])
+@pytest.mark.parametrize("has_new_leader", [False, True])
+@pytest.mark.parametrize("before", [None, 1])
+def test_a_run_goes_on_from_before_a_commit_that_was_lost_unconfirmed(before, has_new_leader, final):
+    bench = Bench()
+    program, run = start(bench)
+    if before:
+        program.commit(run, before, holders=["n2", "n3"]).result()
+    bench.wait(0.2)
+    bench.nodes["n0"].is_slow = bench.nodes["n1"].is_slow = True
+    commit = program.commit(run, 5, final=final, holders=["n0", "n1"])
+    shown = bench.status().gangs[0]
+    assert (shown.state, shown.saved_step, shown.saving_step) == ("running", before, 5)
+    node = bench.nodes["n0"]
+    node.copies |= {order.artifact: order.revision for order in node.orders}
+    bench.kill("n0")
+    admitted = program.admit(run, after=0) if not has_new_leader else None
+    bench.kill("n1")
+    if has_new_leader:
+        bench.restart_controller(reporting=["n2", "n3"])
+        program.reconnect()
+        admitted = program.admit(run, after=0)
+        bench.wait(4)
+        assert not admitted.done  # These records may be old ones, which lack the confirmation.
+        bench.send(messages.RemoveNode("n1")).result()
+    bench.wait(1)
+    saved = admitted.result().saved
+    assert (saved and saved.artifact.step) == before and (not saved or saved.holders)
+    if not has_new_leader:
+        with pytest.raises(FencedError):
+            commit.result()
+    program.commit(run, 3, generation=1, holders=["n2", "n3"]).result()
+    node.is_slow = False
+    bench.register("n0").result()
+    bench.wait(1)
+    assert saved_step(bench) == 3 and steps_on(bench, "n0") == [3]
+
+
+@pytest.mark.parametrize("has_new_leader", [False, True])
+def test_a_confirmed_commit_stands_though_its_holders_are_lost(has_new_leader):
+    bench = with_an_unconfirmed_commit()
+    bench.catch_up("n0"), bench.catch_up("n1")
+    bench.kill("n0"), bench.kill("n1")
+    if has_new_leader:
+        bench.restart_controller(reporting=["n2", "n3"])
+        bench.wait(4)
+        bench.send(messages.RemoveNode("n1")).result()
+    assert saved_step(bench) == 2
+
+
+def test_old_records_that_lack_only_the_confirmation_do_not_go_back():
+    bench = with_an_unconfirmed_commit()
+    old = dict(bench.records)
+    bench.catch_up("n0"), bench.catch_up("n1")
+    bench.restart_controller(old, reporting=["n0", "n2", "n3"])
+    bench.kill("n0")
+    bench.nodes["n2"].copies.clear(), bench.nodes["n3"].copies.clear()
+    bench.register("n2"), bench.register("n3")
+    bench.wait(4)
+    assert saved_step(bench) == 2

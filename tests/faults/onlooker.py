@@ -51,7 +51,7 @@ class Onlooker:
             gang = max(gangs, key=lambda gang: int(gang["run"][1:]))
             generation, step = (int(gang["job"][1:]), gang["generation"]), gang["saved_step"]
             facts = generation, gang["state"], step, gang["slots_held"], gang["saved_on"], leader
-            self._recorder.add(Shown(asked_at, *facts, self._on_disk(step)))
+            self._recorder.add(Shown(asked_at, *facts, self._on_disk(step), gang["saving_step"]))
 
     def load(self, asked_at):
         if not self._runs:

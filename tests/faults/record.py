@@ -103,6 +103,7 @@ class Shown(Entry):
     saved_on: list[str]
     leader: str | None
     on_disk: dict[str, int]  # Just afterwards: the highest step that each node's disk held intact.
+    saving_step: int | None = None
 
 
 class Loaded(Entry):

@@ -151,6 +151,7 @@ class Controller:
             elif handler := self._program_handlers.get(type(request)):
                 self._check_ready(request)
                 check_size(request)
+                self._state.confirming.prepare_for(request, self._is_current)
                 self._backup_service.prepare_for(request)
                 handler(call, request)
             elif type(request) not in self._nodes.handlers and not isinstance(request, messages.Heartbeat):

@@ -1,7 +1,7 @@
 """Keeps each saved artifact on three machines, and has older ones pruned once it is acknowledged."""
 
 import itertools
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 
 from drumline.control.effects import Notify, Order, Refuse, Reply, RequestId
@@ -13,6 +13,7 @@ from drumline.errors import DataLostError
 from drumline.protocol.control_messages import Replica
 from drumline.protocol.node_messages import CopyArtifact, DropCopies, NoteCommit, PruneArtifacts
 from drumline.protocol.types import Artifact, NodeInfo
+from drumline.rpc.frames import FencedError
 
 COPIES_WANTED = 3
 MAX_REPAIRS_AT_ONCE = 32
@@ -30,7 +31,8 @@ class ReplicaSet:
     revision: int
     holders: dict[str, MemberNode] = field(default_factory=dict)  # Live ones.
     noted: dict[str, str] = field(default_factory=dict)  # The host of each holder that has noted the commit.
-    acknowledged: bool = False
+    is_confirmed: bool = False
+    acknowledged: bool = False  # The record of its confirmation is durable.
     waiters: list[tuple[Reply, float]] = field(default_factory=list)  # Each with the time to give up.
     unpruned: dict[str, None] = field(default_factory=dict)  # Nodes that may have older artifacts.
     # The last third holder keeps `base`, its newest, until it has this artifact, which may share its parts.
@@ -38,6 +40,8 @@ class ReplicaSet:
     base: Artifact | None = None
     ended: bool = False  # No newer artifact will come.
     retry_at: float = 0
+    kept_at: float = 0
+    earlier_holders: dict[str, None] = field(default_factory=dict)  # Of the last confirmed one before it.
     is_new: bool = False  # This leader has recorded it, so no lost history has one that supersedes it.
 
 
@@ -45,6 +49,8 @@ class Copies:
     """Owns each owner's newest artifact and its replicas. Older ones go only after it is acknowledged."""
 
     def __init__(self, outbox: Outbox, membership: Membership, table: SlotTable, term: int) -> None:
+        # Records that an artifact has been noted by enough holders. False means that it is too late.
+        self.confirm: Callable[[Artifact], bool] = lambda _: True
         self._machines = table.machines
         self._outbox, self._membership, self.term = outbox, membership, term
         self._replica_sets: dict[str, ReplicaSet] = {}
@@ -70,6 +76,15 @@ class Copies:
             else []
         )
 
+    def earlier_holders(self, owner: str) -> list[str]:
+        replicas = self._replica_sets.get(owner)
+        return (
+            [node for node in replicas.earlier_holders if node in self._membership.live] if replicas else []
+        )
+
+    def age_s(self, owner: str) -> float:
+        return self._outbox.now - self._replica_sets[owner].kept_at
+
     def are_enough(self, nodes: Collection[str], for_program: bool = False) -> bool:
         live = self._membership.live
         return self._will_do({node: live[node].info.host for node in nodes if node in live}, for_program)
@@ -90,11 +105,12 @@ class Copies:
 
     def keep(self, artifact: Artifact, holders: Collection[str] = ()) -> None:
         """The artifact's record is durable. It replaces the owner's last, whose waiters now wait for it."""
-        replicas = ReplicaSet(artifact, self._outbox.revision, is_new=bool(holders))
+        replicas = ReplicaSet(artifact, self._outbox.revision, is_new=bool(holders), kept_at=self._outbox.now)
         if old := self._replica_sets.get(artifact.owner):
             replicas.waiters, replicas.unpruned = old.waiters, old.unpruned | dict.fromkeys(old.holders)
             replicas.third = next((node for node in [*old.holders, old.third] if node not in holders), None)
             replicas.base = old.artifact if replicas.third in old.holders else old.base
+            replicas.earlier_holders = dict.fromkeys(old.holders) if old.is_confirmed else old.earlier_holders
             self._forget(old)
         self._replica_sets[artifact.owner] = replicas
         self._unfinished[artifact.owner] = None
@@ -102,6 +118,19 @@ class Copies:
             # Skip a node that has just returned (see `_target`). Its registration will list its copy.
             if (member := self._membership.live.get(node)) and member.is_ready:
                 self._add_holder(replicas, member, noted=False)
+
+    def go_back(self, lost: Artifact, before: Artifact | None, has_ended: bool, reason: str) -> None:
+        """The record has durably gone back to the artifact before, which may be another owner's."""
+        owner, holders = lost.owner, self.earlier_holders(lost.owner)
+        self._forget(old := self._replica_sets.pop(owner))
+        self._copying.pop(owner, None)
+        for reply, _ in old.waiters:
+            self._outbox.at_once(Refuse(reply.call, FencedError(reason)))
+        if before and before.owner == owner:
+            self.keep(before, dict.fromkeys(holders) | old.unpruned)  # A node that lacks it will say so.
+            self._replica_sets[owner].is_new = old.is_new
+        if has_ended:
+            self.end(owner)
 
     def reply_when_saved(self, owner: str, call: RequestId, value: object = None) -> None:
         replicas = self._replica_sets.get(owner)
@@ -182,7 +211,7 @@ class Copies:
                 self._unfinished[copy.artifact.owner] = None
                 self._add_holder(replicas, member, noted=copy.revision is not None)
             else:
-                replicas.unpruned[member.info.id] = None
+                replicas.unpruned[member.info.id] = replicas.earlier_holders[member.info.id] = None
                 self._prune(replicas)
         return [copy for copy in copies if copy.artifact.owner not in self._replica_sets]
 
@@ -251,7 +280,7 @@ class Copies:
                 self._prune(replicas)
                 del self._unfinished[owner]
                 is_safe = len(replicas.holders) >= COPIES_WANTED and len(self._hosts(replicas)) >= 2
-                if not (replicas.acknowledged and is_safe):
+                if not (replicas.is_confirmed and is_safe):
                     self._stranded[owner] = None
 
     def _target(self, replicas: ReplicaSet) -> MemberNode | None:
@@ -312,9 +341,17 @@ class Copies:
             )
 
     def _acknowledge(self, replicas: ReplicaSet) -> None:
-        if not replicas.acknowledged and self._will_do(
-            replicas.noted, not is_run_id(replicas.artifact.owner)
-        ):
+        artifact = replicas.artifact
+        if not replicas.is_confirmed and self._will_do(replicas.noted, not is_run_id(artifact.owner)):
+            replicas.is_confirmed = self.confirm(artifact)
+            if replicas.is_confirmed:
+                self._outbox.when_durable(lambda: self._answer_waiters(replicas))
+
+    def _answer_waiters(self, replicas: ReplicaSet) -> None:
+        owner = replicas.artifact.owner
+        if not self._will_do(replicas.noted, not is_run_id(owner)):  # A holder was lost meanwhile.
+            replicas.is_confirmed = False
+        elif self._replica_sets.get(owner) is replicas:
             replicas.acknowledged = True
             for reply, _ in replicas.waiters:
                 self._outbox.at_once(reply)

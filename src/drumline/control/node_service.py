@@ -59,6 +59,7 @@ class NodeService:
             where = f"at {holder.info.address}, which took it while this one was away"
             raise ClusterUnavailableError(f"another node has the id {id}, {where}. Stop one of the two")
         self._check_records(request)
+        self._state.confirming.node_reported(request.copies)
         is_continuing = membership.is_continuing(request.node)
         if previous := membership.live.get(id):
             self._outbox.at_once(HangUp(previous.peer))

@@ -11,7 +11,7 @@ from drumline.control.copies import Copies
 from drumline.control.effects import RequestId
 from drumline.control.gang_queue import misfit
 from drumline.control.generations import GangRun, Generations
-from drumline.control.history import CHECKPOINT_SAVED, EventLog, shortened, summary_of
+from drumline.control.history import EventLog, shortened, summary_of
 from drumline.control.jobs import Jobs
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
@@ -30,7 +30,7 @@ from drumline.rpc.frames import FencedError
 
 
 class Runs:
-    """Owns the runs' records. Only a run's live generation can commit, and its saved step never falls."""
+    """Owns the runs' records. Only a run's live generation can commit, and a confirmed step stands."""
 
     def __init__(
         self,
@@ -206,6 +206,16 @@ class Runs:
             record.state = "finished"
             self._close(gang, f"with nothing to add to {record.saved.owner}" if record.saved else "released")
 
+    def unfinish(self, gang: GangRun, reason: str) -> None:
+        """Its final commit has been withdrawn."""
+        record = gang.record
+        record.state, record.ended_at, gang.abort_reason = "open", None, reason
+        if record.job not in self._jobs.running:
+            return self.fail(gang, reason)
+        self._archive.store_run(record.id, has_ended=False)
+        if record.opener:
+            self._of_workers.append(gang)
+
     def delete_checkpoint(self, run: str, with_users: bool = False) -> None:
         gang = self.get(run)
         users = [other for other in self.all.values() if other.checkpoint_owner == run]
@@ -311,6 +321,7 @@ class Runs:
 
     def _lose_checkpoint(self, gang: GangRun) -> None:
         gang.record.saved, gang.record.deleted = None, True
+        gang.record.is_unconfirmed, gang.record.confirmed = False, None
         self._outbox.save(gang.record)
         if gang.record.job not in self._jobs.all:
             self._forget(gang)
@@ -330,6 +341,8 @@ class Runs:
             )
         self._archive.store_run(record.id, has_ended=False)
         self._archive.store_summaries(record.id, request.summaries)
+        if not record.is_unconfirmed:
+            record.is_unconfirmed, record.confirmed = True, record.saved
         record.saved = artifact
         self._rank(record)
         if artifact.final:  # One write both saves the result and ends the run.
@@ -341,7 +354,6 @@ class Runs:
             self._copies.keep(artifact, holders)
 
         self._outbox.when_durable(announce)
-        self._events.add(CHECKPOINT_SAVED, record.id, f"step {artifact.step}, on {', '.join(holders)}")
         self._jobs.note_checkpoint(self._jobs.running[record.job])
         if artifact.final:
             self._close(gang, f"at step {artifact.step}")

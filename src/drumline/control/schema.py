@@ -151,6 +151,9 @@ class RunRecord(Record):
     ended_by: Literal["loss", "yield", "retry"] = "loss"
     # Its checkpoint is deleted when its job is forgotten: it has no name, and no other job has asked for it.
     goes_with_job: bool = False
+    is_unconfirmed: bool = False  # Nobody has been given `saved`, or told that it is saved.
+    confirmed: Artifact | None = None  # While that is so, the checkpoint before it.
+    withdrawn: list[int] = []  # The generations whose last commits were lost before they were confirmed.
 
     @property
     def size(self) -> int:

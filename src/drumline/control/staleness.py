@@ -18,6 +18,8 @@ def newer_copy(report: Register, state: ClusterState) -> str | None:
     """A saved checkpoint on the node that the records lack."""
     for artifact in (copy.artifact for copy in report.copies if copy.revision is not None):
         gang = state.runs.all.get(artifact.owner)
+        if gang and artifact.generation in gang.record.withdrawn:
+            continue
         if gang and gang.record.saved and gang.owns_checkpoint:
             # A run that went on from these records has a later generation, but steps never go back.
             is_newer = artifact.order > gang.record.saved.order or artifact.step > gang.record.saved.step

@@ -6,6 +6,7 @@ from drumline.control import schema
 from drumline.control.allocator import Allocator
 from drumline.control.archive import Archive
 from drumline.control.calls import CallNotes
+from drumline.control.confirming import Confirming
 from drumline.control.copies import Copies
 from drumline.control.generations import Generations
 from drumline.control.history import EventLog
@@ -48,6 +49,8 @@ class ClusterState:
         runs = schema.load(stored, schema.RunRecord)
         forgotten = next(iter(schema.load(stored, schema.ForgottenRecord)), schema.ForgottenRecord("runs"))
         self.runs = Runs(outbox, events, nodes, self.generations, copies, jobs, self.archive, runs, forgotten)
+        self.confirming = Confirming(outbox, events, nodes, self.generations, copies, self.archive, self.runs)
+        copies.confirm = self.confirming.confirm
         self.calls = CallNotes(outbox, jobs, self.runs, schema.load(stored, schema.CallRecord))
         jobs.on_attempt_over, jobs.on_forgotten = self._attempt_over, self._forget_job
         self.allocator.pools.priority_of = jobs.priority_of

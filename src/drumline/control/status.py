@@ -161,6 +161,14 @@ class StatusBoard:
         else:
             state = "running" if record.live else "reserving" if ticket and ticket.machines else "queued"
         artifact = record.saved and (self._copies.recorded(record.id) or self._copies.recorded(gang.resumed))
+        saving = artifact if record.is_unconfirmed and artifact != record.confirmed else None
+        if saving or (artifact and artifact.generation in record.withdrawn):
+            artifact = record.confirmed if record.is_unconfirmed else record.saved
+        holders = [node.id for node in self._copies.holders(artifact)] if artifact else []
+        if saving and artifact and artifact.owner == record.id:
+            holders = self._copies.earlier_holders(record.id)
+        if record.is_unconfirmed and state == "finished":
+            state = "running"
         is_moving = state == "running" and is_fresh and not progress.stall
         is_moving = is_moving and not self._silence_s(self._jobs.all[record.job])
         return GangStatus(
@@ -172,7 +180,8 @@ class StatusBoard:
             epoch=progress.epoch,
             step=max(progress.step if is_fresh else 0, artifact.step if artifact else 0),
             saved_step=artifact.step if artifact else None,
-            saved_on=[node.id for node in self._copies.holders(artifact)] if artifact else [],
+            saved_on=holders,
+            saving_step=saving.step if saving else None,
             is_from_backup=self.is_in_backup(record),
             is_deleted=record.deleted,
             ranked_at=record.ranked_at,

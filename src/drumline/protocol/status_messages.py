@@ -161,6 +161,7 @@ class GangStatus(Struct):
     is_from_backup: bool = False  # The backup has it, so it needs no live node.
     is_deleted: bool = False
     ranked_at: float = 0  # Of a name's runs, the newest has the highest.
+    saving_step: int | None = None  # Of a checkpoint that is recorded, and not yet confirmed.
     # The rest are set only while it runs.
     stall: str | None = None  # The ranks that seem to hang.
     rows_per_s: float | None = None

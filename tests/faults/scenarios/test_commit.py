@@ -73,7 +73,8 @@ class Walk:
         return moves.disks_with(self.trial, self.step)
 
     def _is_recorded_or_given_up(self):
-        return self.trial.record.refresh()[Shown][-1].saved_step == self.step or self._is_given_up()
+        shown = self.trial.record.refresh()[Shown][-1]
+        return self.step in (shown.saving_step, shown.saved_step) or self._is_given_up()
 
     def _is_given_up(self):
         """On a slow host, the stopped holders may be declared dead first."""
