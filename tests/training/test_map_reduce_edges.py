@@ -1,11 +1,18 @@
 """Many small pieces, NumPy's kept draw, a renamed column, and a share with no rows."""
 
+import collections
+import os
+import time
+from types import SimpleNamespace
+
 import numpy as np
 import polars as pl
 import pytest
 
 import drumline as dl
 from drumline.training.collectives.pieces import cut
+from drumline.training.driver import generation
+from drumline.training.member.map_reduce.reach import UNKNOWN, Reach
 
 pytestmark = pytest.mark.usefixtures("connected")
 
@@ -85,18 +92,96 @@ def test_all_ranks_take_the_same_step_for_the_last(size):
         dl.train(reading_late(lambda *_: None, size), dl.range(rows), workers=3)
 
 
-def differ_in_large(gang, extra, large):
-    large[7] = 1 + gang.rank * (gang.step == 6)
+def differing_for_one_call(where, folder, late):
+    """In step 6, one rank waits until the other has computed its piece. `break` ends the run."""
+
+    def fit(gang):
+        extra, large, library, partly = {}, np.zeros(100_000), collections.UserList([0]), np.zeros(2)
+        series = pl.Series([0.0])
+        huge = np.zeros(2_000_000 if where in ("huge", "huge and equal") else 1)
+
+        def sums(rows):
+            partly[0] = rows["id"].sum() * (where == "scratch")
+            os.close(os.open(f"{folder}/{rows['id'][0]}", os.O_CREAT))
+            bias = extra.get("bias", 0) + large[7] + library[0] + partly[1] + series[0] + huge[-1]
+            return np.array([len(rows["id"]) * bias, rows["id"].sum()])
+
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(20):
+                own = float(gang.rank * (gang.step == 6))
+                large[7], library[0], partly[1], series[0], huge[-1] = (
+                    own * (where == each) for each in ("large", "library", "scratch", "series", "huge")
+                )
+                extra.update({where: own}) if gang.step == 6 else extra.clear()
+                gang.barrier()  # Every batch has been shelved.
+                is_shared = gang.step == 6 and not gang._steps.pieces._table.keeps_own
+                if all(gang.all_gather(is_shared)) and gang.rank == gang._group.team[late]:
+                    while not os.path.exists(f"{folder}/{batch['id'][0]}"):
+                        time.sleep(0.01)
+                bias, total = gang.map_reduce(sums, batch)
+                is_read = gang.step == 6 and where not in ("unread", "huge and equal")
+                assert (bias, total) == (300 * is_read, gang.all_reduce(batch["id"].sum(keepdims=True))[0])
+                if gang.step == 8:
+                    break
+
+    return fit
 
 
-def differ_in_new(gang, extra, large):
-    extra.update(bias=float(gang.rank)) if gang.step == 6 else extra.clear()
+@pytest.mark.parametrize("late", [0, 1])
+@pytest.mark.parametrize("where", ["large", "huge", "bias", "library", "series", "scratch"])
+def test_an_input_that_differs_for_one_call_gives_each_ranks_own_sum_or_stops_the_run(
+    where, late, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(generation, "spans_machines", lambda _: bool(late))
+    try:
+        dl.train(differing_for_one_call(where, str(tmp_path), late), dl.range(2400), workers=6)
+        print("RIGHT")
+    except dl.Error as error:
+        assert "map_reduce's function" in str(error)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a call digests only the small inputs that it knows"
-)
-@pytest.mark.parametrize("change", [differ_in_large, differ_in_new])
-def test_an_input_that_differs_for_one_call_is_noticed(change):
-    with pytest.raises(dl.GangFailedError):
-        dl.train(reading_late(change), dl.range(400), workers=2)
+@pytest.mark.parametrize("where", ["unread", "huge and equal"])
+def test_state_that_is_not_known_to_be_equal_does_not_stop_a_sound_run(where, tmp_path):
+    dl.train(differing_for_one_call(where, str(tmp_path), 1), dl.range(2400), workers=6)
+
+
+@pytest.mark.parametrize("library", ["numpy", "torch"])
+def test_an_ordinary_model_goes_on_sharing_its_pieces(library):
+    pytest.importorskip(library)
+
+    def fit(gang):
+        if library == "torch":
+            import torch
+
+            from drumline.torch import shared_backward
+
+            torch.manual_seed(0)
+            model = torch.nn.Sequential(torch.nn.Linear(1, 4), torch.nn.ReLU(), torch.nn.Linear(4, 1))
+        else:
+            model = SimpleNamespace(sums=np.zeros(2), weights=np.ones(2))
+
+        def sums(rows):
+            model.kept, model.loss = (rows["id"] * 2, rows["id"] + 1), float(rows["id"].sum())
+            return np.multiply(model.weights, model.loss, out=model.sums)
+
+        def loss(rows):
+            return model(torch.tensor(rows["id"][:, None] / 100).float()).mean()
+
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(20):
+                time.sleep(0.02 * (gang.rank == gang._group.team[gang.step % 2]))
+                shared_backward(gang, model, loss, batch, 5) if library == "torch" else gang.map_reduce(
+                    sums, batch, 5
+                )
+        return gang._steps.pieces._table.keeps_own
+
+    assert not any(dl.train(fit, dl.range(1200), workers=6).values)
+
+
+def test_the_digest_of_a_functions_reach_shows_which_object_each_name_means():
+    def digest(index):
+        layers = [np.zeros(2), np.ones(2), list(range(1000))]
+        layers.append(layers[index])
+        return Reach(()).digest(lambda rows: layers[-1], 0)
+
+    assert UNKNOWN != digest(0) == digest(0) != digest(1)

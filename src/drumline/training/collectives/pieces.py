@@ -4,7 +4,7 @@ import mmap
 import os
 import pickle
 import struct
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from functools import lru_cache
 from math import prod
 from typing import NamedTuple
@@ -27,6 +27,8 @@ SLOW = 1.5  # A member whose pieces take this many times the usual may leave the
 _LINE = 128
 _TAKERS, _PACES_AT = 0, _LINE
 _KEY, _TAKEN, _DONE, _ABOUT = 0, 8, 16, 24  # In a shelf's line.
+# Whether only its owner takes its pieces. And the key and state with which that member took another's.
+_IS_KEPT, _HELPED_IN, _HELPED_WITH = 48, 64, 72
 _ABOUT_ROWS = struct.Struct("<qQq")  # Their number, the digest of their form, and the owner's flags.
 
 Rows = Mapping[str, Array]
@@ -55,6 +57,7 @@ class PieceTable:
     def __init__(self, fd: int, members: int, member: int) -> None:
         self._member, self._own_first = member, [(member + turn) % members for turn in range(members)]
         self._cores = usable_cores()
+        self.keeps_own = False  # If so, it alone computes the batches that it puts, and helps with no other.
         self._lines_at = _PACES_AT + -(-8 * members // _LINE) * _LINE
         self._calls_at = self._lines_at + members * SHELVES * _LINE
         rows_at = self._calls_at + members * MOST_PIECES * _LINE
@@ -69,6 +72,14 @@ class PieceTable:
         self._digest_of_form = lru_cache(16)(lambda form: xxh3_64_intdigest(repr(form).encode()))
 
     def put(self, shelf: Shelf, rows: Rows, count: int, form: Form, flags: int) -> None:
+        self._put_rows(shelf, rows, count, form)
+        line = self._line(self._member, shelf)
+        struct.pack_into("<qq", self._memory, line + _TAKEN, 0, 0)
+        _ABOUT_ROWS.pack_into(self._memory, line + _ABOUT, count, self._digest_of_form(form), flags)
+        self._memory[line + _IS_KEPT] = self.keeps_own
+        _atomics.store(self._memory, line + _KEY, shelf.key)
+
+    def _put_rows(self, shelf: Shelf, rows: Rows, count: int, form: Form) -> None:
         columns, rest = self._columns(self._member, shelf.number, count, form)
         for name, column in columns.items():
             column[...] = rows[name]
@@ -76,30 +87,53 @@ class PieceTable:
             objects = pickle.dumps({name: rows[name] for name in rows if name not in columns}, 5)
             _check_size(MOST_BATCH_BYTES - len(rest) + len(objects))
             rest.data[: len(objects)] = objects
-        line = self._line(self._member, shelf)
-        struct.pack_into("<qq", self._memory, line + _TAKEN, 0, 0)
-        _ABOUT_ROWS.pack_into(self._memory, line + _ABOUT, count, self._digest_of_form(form), flags)
-        _atomics.store(self._memory, line + _KEY, shelf.key)
 
-    def take(self, shelf: Shelf, form: Form, piece_rows: int) -> Iterator[Piece]:
-        """Yield pieces until none is left on the shelves that are full, beginning with this member's own."""
+    def take(self, shelf: Shelf, form: Form, piece_rows: int, state: Callable[[], int]) -> Iterator[Piece]:
+        """Yield pieces until none is left on the shelves that are full, beginning with this member's own.
+
+        Before it takes another's, it shows the digest that `state` gives.
+        """
+        if self._memory[self._line(self._member, shelf) + _IS_KEPT]:
+            yield from self._pieces(shelf, form, piece_rows, None)
+            return
         # One more would take a core from another in mid-piece. Those at work will see this one's shelf.
         if _atomics.add(self._memory, _TAKERS, 0) >= self._cores:
             return
         pace_s, usual_s = self._paces[self._member], sorted(self._paces)[(len(self._paces) - 1) // 2]
         if pace_s > SLOW * usual_s > 0:
             self._paces[self._member] *= 0.98  # So that one which is left nothing is timed again.
-            pieces = self._pieces(shelf, form, piece_rows)
+            pieces = self._pieces(shelf, form, piece_rows, state)
             while not self._others_end_sooner(shelf, piece_rows, pace_s / usual_s) and (
                 piece := next(pieces, None)
             ):
                 yield piece
             return
         _atomics.add(self._memory, _TAKERS, 1)
-        yield from self._pieces(shelf, form, piece_rows)
+        yield from self._pieces(shelf, form, piece_rows, state)
         _atomics.add(self._memory, _TAKERS, -1)
         # A slow member may have filled its shelf since, and have counted on this one.
-        yield from self._pieces(shelf, form, piece_rows)
+        yield from self._pieces(shelf, form, piece_rows, state)
+
+    def helpers_states(self, shelf: Shelf, count: int, spin_s: float) -> set[int]:
+        """Those of all members that can have taken one of this member's pieces."""
+        if _atomics.add(self._memory, self._line(self._member, shelf) + _TAKEN, 0) < count:
+            self.await_own(shelf, count, spin_s)
+        lines = (self._line(member, shelf) for member in self._own_first[1:])
+        return {
+            struct.unpack_from("<Q", self._memory, line + _HELPED_WITH)[0]
+            for line in lines
+            if _atomics.add(self._memory, line + _HELPED_IN, 0) == shelf.key
+        }
+
+    def own_again(
+        self, shelf: Shelf, rows: Rows, form: Form, piece_rows: int
+    ) -> Iterator[tuple[Piece, Array]]:
+        """This member's pieces, which must all be done, each with the cell that its result begins."""
+        total = len(next(iter(rows.values())))
+        self._put_rows(shelf, rows, total, form)  # The function may have changed them.
+        columns, (count, length) = self._shelved(self._member, shelf, total, form), cut(total, piece_rows)
+        for number in range(count):
+            yield _piece_of(columns, self._member, number, count, length), self._cells[self._member][number]
 
     def finish(self, shelf: Shelf, piece: Piece, call: bytes, result: Array, seconds: float) -> bool:
         """Returns True if this was the last of its batch. `call` describes the result."""
@@ -140,9 +174,12 @@ class PieceTable:
             combine(combiner, total, other, out)
             total = out
 
-    def _pieces(self, shelf: Shelf, form: Form, piece_rows: int) -> Iterator[Piece]:
+    def _pieces(
+        self, shelf: Shelf, form: Form, piece_rows: int, state: Callable[[], int] | None
+    ) -> Iterator[Piece]:
+        """Without `state`, only its own."""
         memory, own_digest = self._memory, self._digest_of_form(form)
-        for member in self._own_first:
+        for member in self._own_first if state else [self._member]:
             line = self._line(member, shelf)
             if _atomics.add(memory, line + _KEY, 0) != shelf.key:
                 continue
@@ -150,11 +187,15 @@ class PieceTable:
             if digest != own_digest:
                 raise GangFailedError("the ranks gave map_reduce batches with other columns or types")
             count, length = cut(rows, piece_rows)
+            if state and member != self._member:
+                if memory[line + _IS_KEPT] or _atomics.add(memory, line + _TAKEN, 0) >= count:
+                    continue
+                struct.pack_into("<Q", memory, self._line(self._member, shelf) + _HELPED_WITH, state())
+                _atomics.store(memory, self._line(self._member, shelf) + _HELPED_IN, shelf.key)
             columns = None
             while (number := _atomics.add(memory, line + _TAKEN, 1) - 1) < count:
                 columns = columns or self._shelved(member, shelf, rows, form)
-                part = slice(number * length, (number + 1) * length)
-                yield Piece(member, number, count, {name: column[part] for name, column in columns.items()})
+                yield _piece_of(columns, member, number, count, length)
 
     def _shelved(self, member: int, shelf: Shelf, rows: int, form: Form) -> Rows:
         columns, rest = self._columns(member, shelf.number, rows, form)
@@ -194,6 +235,11 @@ def cut(rows: int, piece_rows: int) -> tuple[int, int]:
     count = min(-(-rows // piece_rows), MOST_PIECES) or 1
     length = -(-rows // count)
     return -(-rows // length) if rows else 1, length
+
+
+def _piece_of(columns: Rows, member: int, number: int, count: int, length: int) -> Piece:
+    part = slice(number * length, (number + 1) * length)
+    return Piece(member, number, count, {name: column[part] for name, column in columns.items()})
 
 
 def _check_size(size: int) -> None:

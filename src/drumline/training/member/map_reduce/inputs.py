@@ -47,10 +47,10 @@ class Inputs:
         own = {path: _digest(leaf.value, 0) for path, leaf in found.items() if path not in self.running}
         own |= dict.fromkeys(self.running, 0)
         first = group.broadcast(own)
-        unfit = [own.get(path) != digest or is_scratch(_dotted(path)) for path, digest in first.items()]
+        unfit = [own.get(path) != digest or is_scratch(dotted(path)) for path, digest in first.items()]
         fit = [path for path, is_unfit in zip(first, _any(group, unfit), strict=True) if not is_unfit]
         read = set(
-            _read_among([(path, found[path]) for path in fit if path not in self.running], has_usual_result)
+            read_among([(path, found[path]) for path in fit if path not in self.running], has_usual_result)
         )
         is_read = _any(group, [path in read or path in self.running for path in fit])
         self.running = {
@@ -100,7 +100,7 @@ def _is_numbers(value: Any) -> bool:
     return kind_of(value) == "array" and arrays.is_dense(value)
 
 
-def _read_among(numbers: Unit, has_usual_result: Callable[[], bool]) -> Iterator[Path]:
+def read_among(numbers: Unit, has_usual_result: Callable[[], bool]) -> Iterator[Path]:
     """Changes many at once, and halves those that matter. What cannot be changed counts as read."""
     changeable = {path for path, leaf in numbers if _can_change(leaf)}
     yield from (path for path, leaf in numbers if path not in changeable and _is_numbers(leaf.value))
@@ -184,12 +184,12 @@ def _at(obj: Any, path: Path) -> Any:
     return obj
 
 
-def _dotted(path: Path) -> str:
+def dotted(path: Path) -> str:
     """As `leaves_of` names it."""
     return ".".join(str(step[1] if type(step) is tuple else step) for step in path)
 
 
 def _shown(path: Path) -> str:
-    return _dotted(
+    return dotted(
         tuple(step for step in path if step not in ("cell_contents", "<globals>", "__wrapped__"))
     ).removeprefix("fn.")

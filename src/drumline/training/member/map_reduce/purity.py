@@ -15,7 +15,7 @@ from drumline.training.member.carried.kinds import contents, kind_of, put_back
 from drumline.training.member.carried.marks import Leaf, Marks, is_flat, leaves_of, marks_below, marks_of
 from drumline.training.member.map_reduce import memos
 from drumline.training.member.map_reduce.constants import constants_of
-from drumline.training.member.map_reduce.inputs import Inputs
+from drumline.training.member.map_reduce.inputs import Inputs, read_among
 from drumline.training.member.state.tracking import Tracker
 from drumline.training.repeats import some_of
 
@@ -38,6 +38,7 @@ class Findings:
     settled: list[str] = field(default_factory=list)
     inputs: Inputs = field(default_factory=Inputs)
     caches: set[str] = field(default_factory=set)  # Those that it has been seen to fill.
+    overwritten: set[str] = field(default_factory=set)  # Scratch space of which it reads no earlier value.
 
 
 class Purity:
@@ -73,6 +74,13 @@ class Purity:
                     name: _copy_of_floats(leaves[name].value)
                     for name in _differing(*marks[1:]) & leaves.keys()
                 }
+                if self._group.size > 1:
+                    unit = [((name,), leaves[name]) for name in sorted(older)]
+                    read = read_among(
+                        [each for each in unit if kind_of(each[1].value) == "array"],
+                        lambda: digest_for(one) == results[0],
+                    )
+                    found.overwritten = (found.overwritten | older.keys()) - {path[0] for path in read}
         now = memos.misses_in(leaves)
         found.caches |= _differing(misses, now)
         entries = {name: memos.digest_unless_pure(leaves[name].value) for name in found.caches & now.keys()}

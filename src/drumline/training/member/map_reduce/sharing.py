@@ -15,6 +15,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from xxhash import xxh3_64, xxh32_intdigest
 
+from drumline.errors import GangFailedError
 from drumline.training.collectives.exchange import COMBINERS, Array, Combiner
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.collectives.pieces import (
@@ -31,6 +32,7 @@ from drumline.training.collectives.stamp import DTYPES, SHOWN_DIMENSIONS, Call
 from drumline.training.member.carried.baseline import is_same
 from drumline.training.member.map_reduce.constants import code_of, constants_of
 from drumline.training.member.map_reduce.purity import Findings, Purity, Rows
+from drumline.training.member.map_reduce.reach import UNKNOWN, Reach
 from drumline.training.member.map_reduce.seeds import PieceSeeds
 
 Function = Callable[[Rows], Any]
@@ -38,6 +40,7 @@ Place = tuple[int, int, bool]  # The step, the epoch, and whether it is in a bat
 STEP_SHELVES = 4  # For the loader's batches, which are shelved a step early. The rest are for other rows.
 # A function is checked in its first calls, in its first of each epoch, and in one of this many.
 FIRST_CHECKS, CHECK_EVERY = 3, 1021
+UNSHARED_CALLS = 256  # After a call in which a helper's state was not known to be equal.
 _PIECE = struct.Struct("<qq")
 
 
@@ -45,6 +48,18 @@ class _Shelved(NamedTuple):
     digest: int | None  # If the rows were shelved before the call.
     form: Form
     rows: int
+
+
+class _Call:
+    """What this member has done in one call."""
+
+    def __init__(self, fn: Function, key: bytes, reach: Reach, result_bytes: int) -> None:
+        self.fn, self.key, self._reach, self._result_bytes = fn, key, reach, result_bytes
+        self.own_pieces: set[int] = set()
+
+    @cached_property
+    def state(self) -> int:
+        return self._reach.digest(self.fn, self._result_bytes)
 
 
 class MapReduce:
@@ -70,6 +85,8 @@ class MapReduce:
         self._other_calls = self._key = 0
         self._place: Place | None = None
         self._calls_in_place, self._is_last = 0, False
+        self._reaches: dict[str, Reach] = {}  # By function.
+        self._unshared_calls = 0  # For this many more, it computes just its own pieces.
         self._tensors: list[str] = []  # The columns that this call was given as tensors.
 
     def on_batch(self, epoch: int, index: int, batch: Rows, is_last: bool) -> None:
@@ -113,7 +130,8 @@ class MapReduce:
         self._batch, self._shelved = None, {}
 
     def __call__(self, fn: Function, batch: Rows, piece_rows: int, place: Place) -> Array:
-        group, found = self._group, self.findings[_name_of(code_of(fn)) + getattr(fn, "drumline_mode", "")]
+        name = _name_of(code_of(fn)) + getattr(fn, "drumline_mode", "")
+        group, found = self._group, self.findings[name]
         self._calls_in_place = self._calls_in_place + 1 if place == self._place else 0
         self._place = place
         self.purity.cure()
@@ -134,16 +152,24 @@ class MapReduce:
         found.calls += 1
         constants = _constants(fn, found, piece_rows)
         terms = xxh32_intdigest(repr((constants, shelf.number, self._tensors)).encode())
+        if is_due or name not in self._reaches:
+            self._reaches[name] = Reach(found.overwritten)
+        key = self._seed + repr((place, self._calls_in_place)).encode()
+        call = _Call(fn, key, self._reaches[name], found.result_bytes)
         if isinstance(relay := group.exchange, RelayExchange):
             position = group.begin_call()
-            self._offer_batches(relay, position, fn, shelf, form, piece_rows, terms)
+            self._offer_batches(relay, position, call, shelf, form, piece_rows, terms)
             _check_unchanged(batch, digest)  # Now that the node no longer waits for this member.
             found.inputs.note_call(self.purity.roots(fn), found.result_bytes)
+            self._check_help(call, batch, shelf, form, piece_rows)
             result = self._collect(relay, position, terms)
         else:
             _check_unchanged(batch, digest)
             found.inputs.note_call(self.purity.roots(fn), found.result_bytes)
-            result = self._share_directly(fn, shelf, form, piece_rows, terms, count)
+            for _ in self._complete_batches(call, shelf, form, piece_rows, terms):
+                pass
+            self._check_help(call, batch, shelf, form, piece_rows)
+            result = self._add_directly(shelf, terms, count)
         found.result_bytes = result.nbytes
         if self.is_compared:
             with self._seeds:
@@ -160,7 +186,7 @@ class MapReduce:
         self,
         relay: RelayExchange,
         position: bytes,
-        fn: Function,
+        own: _Call,
         shelf: Shelf,
         form: Form,
         piece_rows: int,
@@ -168,7 +194,7 @@ class MapReduce:
     ) -> None:
         """Whoever ends a batch's last piece offers its sum, so the node need not wait for that rank."""
         table = self._table
-        for piece, result in self._complete_batches(fn, shelf, form, piece_rows, terms):
+        for piece, result in self._complete_batches(own, shelf, form, piece_rows, terms):
             call, combiner = table.call_of(piece.member, piece.of), _combiner_of(result.dtype)
             table.add_up(piece.member, piece.of, combiner, relay.slot_of(piece.member, result.nbytes))
             relay.offer(
@@ -182,13 +208,29 @@ class MapReduce:
             raise relay.mismatch(own, stamp)
         return total.view(dtype).reshape(shape)
 
-    def _share_directly(
-        self, fn: Function, shelf: Shelf, form: Form, piece_rows: int, terms: int, count: int
-    ) -> Array:
+    def _check_help(self, call: _Call, batch: Rows, shelf: Shelf, form: Form, piece_rows: int) -> None:
+        """Another member's result stands if its state equals this one's, or else if this one gets it too."""
+        table, spin_s, count = self._table, self._group.spin_s, cut(_length_of(batch), piece_rows)[0]
+        self._unshared_calls -= 1
+        states = table.helpers_states(shelf, count, spin_s) if len(call.own_pieces) < count else None
+        if states and (UNKNOWN in states or states != {call.state}):
+            self._unshared_calls = UNSHARED_CALLS
+            table.await_own(shelf, count, spin_s)
+            with self._seeds:
+                for piece, cell in table.own_again(shelf, batch, form, piece_rows):
+                    result = (
+                        b"" if piece.number in call.own_pieces else self._result_of(call, piece).tobytes()
+                    )
+                    if result != cell[: len(result)].tobytes():
+                        raise GangFailedError(
+                            "map_reduce's function depends on state that differs between ranks: another "
+                            f"member got another result for a piece of rank {self._group.rank}. Any member "
+                            "may compute any piece, so put what is a rank's own into the batch as a column"
+                        )
+        table.keeps_own = self._unshared_calls > 0
+
+    def _add_directly(self, shelf: Shelf, terms: int, count: int) -> Array:
         table = self._table
-        for piece, _ in self._complete_batches(fn, shelf, form, piece_rows, terms):
-            if piece.member != self._member:
-                table.wake(shelf, piece)
         table.await_own(shelf, count, self._group.spin_s)
         _, dtype, shape, _ = Call.unpack(table.call_of(self._member, count))
         total = (result := np.empty(shape, dtype)).reshape(-1)
@@ -197,21 +239,25 @@ class MapReduce:
         return result
 
     def _complete_batches(
-        self, fn: Function, shelf: Shelf, form: Form, piece_rows: int, terms: int
+        self, own: _Call, shelf: Shelf, form: Form, piece_rows: int, terms: int
     ) -> Iterator[tuple[Piece, Array]]:
         """Compute pieces while there are any, and yield each that was the last of its batch."""
-        table, team, key = (
-            self._table,
-            self._group.team,
-            self._seed + repr((self._place, self._calls_in_place)).encode(),
-        )
+        table = self._table
         with self._seeds:
-            for piece in table.take(shelf, form, piece_rows):
+            for piece in table.take(shelf, form, piece_rows, lambda: own.state):
                 began = perf_counter()
-                result = self._compute(fn, piece.rows, key + _PIECE.pack(team[piece.member], piece.number))
+                result = self._result_of(own, piece)
+                if piece.member == self._member:
+                    own.own_pieces.add(piece.number)
                 call = _call_for(result.dtype, result.shape, terms)
                 if table.finish(shelf, piece, call, result, perf_counter() - began):
+                    if piece.member != self._member:
+                        table.wake(shelf, piece)
                     yield piece, result
+
+    def _result_of(self, call: _Call, piece: Piece) -> Array:
+        key = call.key + _PIECE.pack(self._group.team[piece.member], piece.number)
+        return self._compute(call.fn, piece.rows, key)
 
     def _try_out(self, fn: Function, rows: Rows) -> Array:
         result = self._compute(fn, rows, b"")
