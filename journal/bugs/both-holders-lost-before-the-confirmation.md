@@ -1,12 +1,21 @@
-# A run fails if both holders of an unconfirmed checkpoint are lost
+# A run failed if both holders of an unconfirmed checkpoint were lost
 
 **Found by** a reading of the commit's steps (a model), and reproduced in the controller's state machine.
 
 **How it showed.** Both holders were lost for good after the commit's record and before their notes. The run raised `DataLostError`, though the checkpoint before was intact.
 
-**Cause.** The record is the moment of the commit. From then on, readers and `drumline status` are given the new step, and a holder may have noted it.
+**Cause.** The record was the moment of the commit. From then on, readers and `drumline status` were given the new step, so no leader could know that going back was safe.
 
-**Fix.** None. In a trial the leader put the earlier checkpoint back once the wait for the notes had run out. That passed this case, and did two worse things: a reader that had been given step 2 got step 1, and a holder whose answer had been lost condemned the records when it returned.
-Hiding a commit until a second write confirms it would avoid those, but only moves the moment. The holders can as well be lost after that write and before the program hears of it, and a later leader cannot tell whether it heard. Either way two machines are lost within milliseconds of a point at which their loss ends the run anyway. The earlier checkpoint stays on its nodes, for `drumline checkpoints salvage`.
+**Fix.** The record keeps the last confirmed checkpoint beside the new one. A second write confirms the new one, before the program, a reader, the backup or `status` gets it as saved.
+A request that finds it unconfirmed and without a live holder withdraws it, and a final one opens its run again. A restart waits up to 10 s for the notes, since the second loss may not be known yet.
+The record names the withdrawn generations, so a holder that returns with its note condemns nothing. Each commit costs one more small write, for which no step waits.
 
-**Test.** `tests/control/test_copies.py` has the expected failure, and the two tests that the trial broke.
+**What failed.**
+
+- Going back after a timeout, with no second write. A reader that had been given step 2 got step 1, and a returning holder condemned the records.
+- Trusting "unconfirmed" in any records. The simulator (seed 657) put the controller's disk back to between the two writes, and the run went back on a confirmed step.
+  So a later leader confirms any commit that a node has noted, and withdraws nothing until its records are known to be current.
+
+Holders that are lost after the second write take a confirmed checkpoint with them, and the run then fails as promised.
+
+**Test.** `tests/control/test_copies.py`: `test_a_run_goes_on_from_before_a_commit_that_was_lost_unconfirmed` and the two after it.

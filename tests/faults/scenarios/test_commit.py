@@ -140,3 +140,18 @@ def test_a_fault_at_each_point_of_a_commit(make_cluster, short_job, fault):
                 print(f"A fault with step {step} {point} led back to step {began.state.step}.")
             trial.release(step + 10)
         trial.finish().check()
+
+
+def test_both_holders_are_lost_for_good_before_the_confirmation(make_cluster, short_job):
+    step = STEPS["recorded"]
+    with Trial(make_cluster(**SMALL), short_job, holds=[step - 1, step + 10], every=EVERY) as trial:
+        trial.start()
+        walk = Walk(trial, step)
+        walk.go_to("recorded")
+        for holder in walk.holders:
+            moves.wipe(trial, holder)
+        walk.stop_only()
+        trial.cluster.up()
+        assert moves.wait_for_restart(trial, walk.generation).state.step == step - EVERY
+        trial.release(step + 10)
+        trial.finish().check()
