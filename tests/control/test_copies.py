@@ -288,7 +288,10 @@ def with_an_unconfirmed_commit():
 
 def test_a_step_that_a_reader_was_given_before_its_confirmation_is_not_gone_back_on():
     bench = with_an_unconfirmed_commit()
-    given = saved_step(bench)
+    asked = bench.send(messages.FindCheckpoint("nightly"))
+    bench.wait(11)
+    given = asked.result().artifact.step
+    assert given == 2
     bench.kill("n0"), bench.kill("n1")
     bench.wait(130)
     assert saved_step(bench) >= given

@@ -70,19 +70,16 @@ class Confirming:
             return
         for gang in gangs:
             if gang.record.is_unconfirmed:
-                self._settle(gang, is_current, may_wait=not isinstance(request, messages.FindCheckpoint))
+                self._settle(gang, is_current)
 
-    def _settle(self, gang: GangRun, is_current: bool, may_wait: bool) -> None:
+    def _settle(self, gang: GangRun, is_current: bool) -> None:
         record, copies = gang.record, self._copies
         saved, before = record.saved, record.confirmed
         assert saved
         if copies.recorded(record.id) != saved:  # Its holders count once its record is durable.
-            if may_wait:
-                raise NotYet
-            self.confirm(saved)
-        elif copies.holders(saved):
-            can_be_noted = copies.are_enough(self._membership.live) and copies.age_s(record.id) < NOTES_WAIT_S
-            if may_wait and can_be_noted:
+            raise NotYet
+        if copies.holders(saved):
+            if copies.are_enough(self._membership.live) and copies.age_s(record.id) < NOTES_WAIT_S:
                 raise NotYet
             self.confirm(saved)
         elif before and before.owner != record.id and copies.recorded(before.owner) != before:
