@@ -7,15 +7,16 @@
 **Cause.** The record was the moment of the commit. From then on, readers and `drumline status` were given the new step, so no leader could know that going back was safe.
 
 **Fix.** The record keeps the last confirmed checkpoint beside the new one. A second write confirms the new one, before the program, a reader, the backup or `status` gets it as saved.
-A request that finds it unconfirmed and without a live holder withdraws it, and a final one opens its run again. A restart waits up to 10 s for the notes, since the second loss may not be known yet.
+A request that finds it unconfirmed and without a live holder withdraws it, and a final one opens its run again. A reader or a restart waits up to 10 s for the notes, since the second loss may not be known yet.
 The record names the withdrawn generations, so a holder that returns with its note condemns nothing. Each commit costs one more small write, for which no step waits.
 
 **What failed.**
 
 - Going back after a timeout, with no second write. A reader that had been given step 2 got step 1, and a returning holder condemned the records.
+- Letting a reader confirm it at once. On a running cluster, one that polled confirmed the very commit whose holders were then lost.
 - Trusting "unconfirmed" in any records. The simulator (seed 657) put the controller's disk back to between the two writes, and the run went back on a confirmed step.
   So a later leader confirms any commit that a node has noted, and withdraws nothing until its records are known to be current.
 
 Holders that are lost after the second write take a confirmed checkpoint with them, and the run then fails as promised.
 
-**Test.** `tests/control/test_copies.py`: `test_a_run_goes_on_from_before_a_commit_that_was_lost_unconfirmed` and the two after it.
+**Test.** `tests/control/test_copies.py`: `test_a_run_goes_on_from_before_a_commit_that_was_lost_unconfirmed` and the two after it. `tests/faults/scenarios/test_commit.py` loses both on a running cluster.

@@ -8,6 +8,9 @@
 
 **Fix.** None is possible without computing the step again, from a checkpoint before the loss. That is the restart which replicas are promised to avoid. Until its next copy is ready, a rank is as exposed to a faulty machine as in a run without replicas.
 
+A restart alone would not close it either. Each generation takes its first steps with one copy, and so does a gang whose spare slots another gang has taken.
+The gang would have to stand still whenever a rank has one copy, or keep every sum since the last comparison for a new copy to replay, and wait for that at the end.
+
 It takes a machine that computes wrongly, which the promises leave out, and a run without replicas misses the same fault. But computing those steps again would notice it, so an independent check (a model) kept it among the known issues.
 
 **Test.** `tests/training/test_lone_replica.py`, which is expected to fail.
