@@ -129,8 +129,9 @@ READERS = {
     "a child's script": ("rate.py", "int(os.popen(f'{sys.executable} {top}/rate.py').read())"),
     "a child's module": ("rate.py", "int(os.popen(f'{sys.executable} -c \"import rate\"').read())"),
     "a wide space": ("a\u3000b", "(top / 'a\\u3000b').read_text()[6]"),
-    "opened to append": unseen("rate", "((file := open(top / 'rate', 'a+')).seek(0), file.read())[1][6]"),
-    "only its size": unseen("rate", "(top / 'rate').stat().st_size"),
+    "opened to append": ("rate", "((file := open(top / 'rate', 'a+')).seek(0), file.read())[1][6]"),
+    "only its size": ("rate", "(top / 'rate').stat().st_size"),
+    "its size, by a child": unseen("rate", "os.popen(f'stat -c %s {top}/rate').read()"),
 }
 
 
@@ -180,7 +181,7 @@ answer(*dl.train(fit, workers=1).values)
 
 def open_as_ranks(path, content, aside):
     """Returns the error that each got."""
-    leftovers, errors = {str(path): (file_watcher.stamp_of(str(path)), content, str(aside))}, []
+    leftovers, errors = {str(path): (file_watcher.stamp_of(str(path)), content, str(aside), None)}, []
     watchers = [file_watcher.Files("(?!)", leftovers, False) for _ in range(8)]
     opening = lambda each: errors.append(each.on_open(str(path), os.O_RDONLY))  # noqa: E731
     ranks = [threading.Thread(target=opening, args=[each]) for each in watchers]
@@ -208,7 +209,6 @@ def test_a_file_that_cannot_be_put_back_is_not_read(tmp_path):
     assert open_as_ranks(tmp_path / "w", b"first", tmp_path / "no folder" / ".aside") == {errno.EACCES}
 
 
-@open_bug("the edit may explain the other value")
 def test_an_edited_retry_does_not_take_the_next_round_for_the_last(submit):  # noqa: F811
     assert [submit(f"EDIT = {edit}\n{ONE_ROUND}") for edit in (1, 2)] in ([[102], [True]], [[102], [106]])
 

@@ -21,16 +21,12 @@ from drumline.errors import Error
 from drumline.protocol.types import NONCE_VARIABLE
 from drumline.runtime.context import current_worker
 from drumline.runtime.ownership import PYTHONS_FOLDERS, is_users
-from drumline.runtime.reruns import file_watcher, uses
+from drumline.runtime.reruns import file_watcher, glances, uses
 from drumline.runtime.reruns.file_watcher import Event, Leftover
 from drumline.runtime.session_calls import call_in_session
 from drumline.runtime.tasks import runner
 from drumline.runtime.variables.api import capture
 
-# What a tracker keeps in local files is its server's, which no watch sees either.
-_TRACKERS = frozenset(
-    {"aim", "clearml", "comet_ml", "mlflow", "neptune", "tensorboard", "tensorboardX", "wandb"}
-)
 _SYSTEM = "/proc /sys /dev /etc /run /var/cache ~/.cache"
 # A container often has the user's files in /usr/src or /usr/local.
 _INSTALLED = r"(/usr(/local)?)?/(s?bin|lib(32|64|exec)?|share|include|etc|cuda[^/]*)/"
@@ -52,7 +48,8 @@ class FileWatch:
         self.set_aside = ""  # A replaced run's file, which this process has tried to read.
         self._lock, self._pid = threading.RLock(), os.getpid()
         self._variables: list[str] = []
-        self._settings: list[Event] = []  # Reads in /etc, where only those of the user's own code count.
+        self._own: list[Event] = []  # Tests, and reads in /etc, where only those of the user's code count.
+        self._tested: set[str] = set()
         self._socket: socket.socket | None = None
         settings = _outside(), leftovers, call is None
         self._files = file_watcher.Files(*settings)  # Without a filter, Python's own opens feed it.
@@ -65,6 +62,7 @@ class FileWatch:
             self._files.events.append((file_watcher.PARTIAL, "", None))
         sys.addaudithook(self._on_event)
         self._watch_variables()
+        glances.watch_tests(partial(self._on_test, re.compile(settings[0])))
         threading.Thread(target=self._report_news, args=[bell], name="drumline", daemon=True).start()
 
     def ignore(self, path: str) -> None:
@@ -77,6 +75,7 @@ class FileWatch:
     def begin_again(self, leftovers: dict[str, Leftover]) -> None:
         """For another run, which has yet to hear of any file."""
         self._seen.clear()
+        self._tested.clear()
         if self._socket:
             self._socket.send(b"+" + marshal.dumps(leftovers))
         else:
@@ -93,8 +92,8 @@ class FileWatch:
             return ""
 
     def _events(self) -> Iterator[Event]:
-        while self._settings:
-            yield self._settings.pop()
+        while self._own:
+            yield self._own.pop()
         if not self._socket:
             self._files.look()
             while self._files.events:
@@ -135,12 +134,12 @@ class FileWatch:
                 self._on_variable(uses.ALL_VARIABLES)
         elif event in ("open", "os.rename", "sqlite3.connect") and not isinstance(arguments[0], int):
             path = os.fsdecode(arguments[event == "os.rename"])
-            if not _TRACKERS.isdisjoint(sys.modules) and _is_in_tracker(sys._getframe()):
+            if not glances.TRACKERS.isdisjoint(sys.modules) and _is_in_tracker(sys._getframe()):
                 self.ignore(path.removeprefix("file:").partition("?")[0])
             elif path.startswith("/etc/") and _is_asked_by_user(sys._getframe().f_back, _OPENING_MODULES):
                 if path not in self._seen and os.getpid() == self._pid:
                     self._seen.add(path)
-                    self._settings.append((file_watcher.READ, path, None))
+                    self._own.append((file_watcher.READ, path, file_watcher.version_of(path)))
                     os.write(self._rope, b".")
             elif not (self._socket or self._is_judging):
                 self._judge(path, {"open": arguments[-1], "os.rename": os.O_WRONLY}.get(event, os.O_RDWR))
@@ -153,6 +152,14 @@ class FileWatch:
         finally:
             self._is_judging = False
         if self._files.events or self._files.unchanged:
+            os.write(self._rope, b".")
+
+    def _on_test(self, outside: re.Pattern[str], path: str) -> None:
+        if path in self._tested or len(self._tested) > file_watcher.MOST_FILES or outside.match(path + "/"):
+            return
+        if os.getpid() == self._pid:
+            self._tested.add(path)
+            self._own.append((file_watcher.TESTED, path, None))
             os.write(self._rope, b".")
 
     def _on_variable(self, name: str) -> None:
@@ -234,7 +241,7 @@ def _outside() -> str:
 def _is_in_tracker(frame: FrameType | None) -> bool:
     """And not in the user's code that a tracker has called, as its patches of `fit` do."""
     while frame and not is_users(module := frame.f_globals.get("__name__") or "drumline"):
-        if module.partition(".")[0] in _TRACKERS or module.startswith("torch.utils.tensorboard"):
+        if module.partition(".")[0] in glances.TRACKERS or module.startswith("torch.utils.tensorboard"):
             return True
         frame = frame.f_back
     return False

@@ -22,14 +22,16 @@ CALLS = "open openat openat2 creat truncate rename renameat renameat2 unlink unl
 MOST_FILES = 1024  # Any more are data.
 MOST_KEPT_BYTES = 64 << 10  # Of a file's content before its first write.
 MESSAGE_BYTES, _ORDER_BYTES = 1 << 17, 1 << 18
-READ, LISTED, WRITTEN, CREATED, REMOVED, APPENDED, PARTIAL, SET_ASIDE, BARRED = range(9)
+READ, LISTED, WRITTEN, CREATED, REMOVED, APPENDED, PARTIAL, SET_ASIDE, BARRED, TESTED = range(10)
 _COMPILED = re.compile(r"/__pycache__/([^/.]+)\.[^/]+\.pyc$")
 _NO_TEXT = re.compile("[\ud800-\udfff]")  # What bytes become that are not UTF-8.
 
 Stamp = tuple[int, int] | None  # Size and time of change, or None if there is no such file.
-Event = tuple[int, str, bytes | None]  # A written file comes with its earlier content, if that is small.
+# A written file comes with its earlier content, if that is small, and one that is read with its `version_of`.
+Event = tuple[int, str, bytes | None]
 # A file that a replaced run has left: its stamp, what it held before, and else where to move it, if anywhere.
-Leftover = tuple[Stamp, bytes | None, str]
+# Last come the stamp that the program sees, and the times between which a file with another is that run's.
+Leftover = tuple[Stamp, bytes | None, str, tuple[Stamp, float, float] | None]
 
 
 def stamp_of(path: str) -> Stamp:
@@ -38,6 +40,14 @@ def stamp_of(path: str) -> Stamp:
     except OSError:
         return None
     return (found.st_size, found.st_mtime_ns) if stat.S_ISREG(found.st_mode) else None
+
+
+def version_of(path: str) -> bytes | None:
+    """Equal on two hosts only if they share the file, since no copy keeps this time."""
+    with contextlib.suppress(OSError):
+        if stat.S_ISREG((found := os.stat(path)).st_mode):
+            return b"%d" % found.st_ctime_ns
+    return None
 
 
 class Files:
@@ -74,6 +84,8 @@ class Files:
         if not (path := self._path_of(name)) or flags & os.O_PATH:
             return 0
         if flags & os.O_APPEND:
+            if flags & os.O_ACCMODE != os.O_WRONLY and path not in self._written:
+                self._add(self._read, READ, path)
             self._add(self._written, APPENDED, path)
             return 0
         if path in self.unchanged:  # It may be reading what it has just written.
@@ -82,7 +94,7 @@ class Files:
         if mode != os.O_WRONLY and not flags & os.O_TRUNC and path not in self._written:
             if self._is_barred(path):
                 return errno.EACCES
-            self._add(self._read, LISTED if os.path.isdir(path) else READ, path)
+            self._add(self._read, LISTED if os.path.isdir(path) else READ, path, version_of(path))
         if mode != os.O_RDONLY and path not in self._written and path not in self.unchanged:
             if self._only_reads and mode == os.O_WRONLY:
                 self._add(self._written, APPENDED, path) if path in self._read else self.ignore(path)
@@ -112,7 +124,9 @@ class Files:
         """Gives the run the file that its forerunner had found, if it can."""
         if path not in self._leftovers:
             return False
-        stamp, content, aside = self._leftovers[path]
+        stamp, content, aside, elsewhere = self._leftovers[path]
+        if elsewhere and (own := stamp_of(path)) != elsewhere[0]:  # This host has a file of its own.
+            stamp = own if elsewhere[1] <= int(version_of(path) or 0) / 1e9 < elsewhere[2] else None
         if stamp and stamp_of(path) == stamp and not (aside and _undo(path, stamp, content, aside)):
             self.events.append((BARRED, path, None))
             return True

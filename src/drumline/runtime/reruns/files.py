@@ -6,7 +6,8 @@ import hashlib
 import os
 import stat
 import sys
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
+from pathlib import PurePath
 
 LARGEST_DIGESTED_BYTES = 16 << 20  # A larger file counts by its size and time.
 CLOCK_LAG_S = 1.0  # Files get their times from a coarse clock, so a change may seem to be this much earlier.
@@ -67,6 +68,31 @@ def changed_at(name: str) -> float:
         path = os.path.dirname(path) if os.path.basename(path).startswith("*") else path
         return max(os.stat(path).st_ctime, os.lstat(path).st_ctime)
     return 0
+
+
+def entries_of(folder: str) -> list[str]:
+    """Without the hidden ones, among which are Drumline's."""
+    with contextlib.suppress(OSError):
+        return sorted(each for each in os.listdir(folder) if each[0] != "." and each != "__pycache__")
+    return []
+
+
+def glance(name: str, own: Container[str]) -> str:
+    """What a test shows of it, or if it ends with a slash, a listing without the `own` names."""
+    path = path_of(name)
+    if name.endswith("/"):
+        others = [each for each in entries_of(path) if name_of(os.path.join(path, each)) not in own]
+        return digest_of(ascii(others).encode())
+    with contextlib.suppress(OSError):
+        status = os.stat(path)
+        return f"{status.st_size} {status.st_mtime_ns}" if stat.S_ISREG(status.st_mode) else "there"
+    return MISSING
+
+
+def changed_or_gone_at(name: str) -> float:
+    """For one that is gone, the latest time at which it can have gone."""
+    path = PurePath(path_of(name))
+    return next(filter(None, (changed_at(str(each)) for each in (path, *path.parents))), 0)
 
 
 def changed(digests: Mapping[str, str]) -> list[str]:

@@ -14,8 +14,10 @@ from drumline.protocol.types import NONCE_VARIABLE
 from drumline.runtime.context import become_program, is_submitted
 from drumline.runtime.on_import import on_import
 from drumline.runtime.reruns.draws import record_draws
+from drumline.runtime.reruns.glances import watch_program
 from drumline.runtime.reruns.opened_folders import watch_written_folders
 from drumline.runtime.reruns.retries import checks_at_end, digest_included_files
+from drumline.runtime.reruns.tries import note_last_end
 
 
 def seed_generators() -> None:
@@ -55,6 +57,8 @@ if __name__ == "__main__":
     watch_written_folders()
     seed_generators()
     record_draws()
+    note_last_end()
+    watch_program()
     try:
         run_as_main(sys.argv[0])
     except SystemExit as ending:

@@ -3,13 +3,15 @@
 import contextlib
 import functools
 import os
+import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
+from pathlib import PurePath
 
 from msgspec import Struct
 
-from drumline.runtime.reruns import file_watcher, files
-from drumline.runtime.reruns.file_watcher import MOST_FILES, Event
+from drumline.runtime.reruns import file_watcher, files, fresh
+from drumline.runtime.reruns.file_watcher import MOST_FILES, Event, version_of
 from drumline.runtime.reruns.job_log import JobLog, job_log_of
 from drumline.runtime.reruns.retries import changed_variables, included_digest, last_end, variable_digests
 from drumline.runtime.session_calls import answering_session
@@ -31,6 +33,14 @@ class Uses(Struct, frozen=True):
     variables: set[str] = set()  # Those that were read or named.
     loads: dict[str, str] = {}  # By name, the run that it gave, or "".
     is_partial: bool = False  # It may have read other files too.
+    reads_other_disks: bool = False  # It read a file that the program's host does not share.
+    unseen: set[str] = set()  # The files that it wrote, and that this host lacks.
+    logs: set[str] = set()  # Those that it appended to, or removed.
+    glances: dict[str, str] = {}  # At its end, of what it tested for, listed, or read and then appended to.
+
+    def changed_glances(self) -> list[str]:
+        own = {*self.outputs, *self.logs}
+        return [name for name, old in self.glances.items() if files.glance(name, own) != old]
 
 
 class Watch:
@@ -48,7 +58,10 @@ class Watch:
         self._variables = earlier.variables | (variable_digests().keys() & set(texts))
         self._has_run = False
         self._listed: set[str] = set()
-        self._logs: set[str] = set()
+        self._logs = set(earlier.logs)
+        self._written |= earlier.unseen
+        self._glanced = set(earlier.glances)
+        self._foreign: set[str] = set()  # Files of which a worker has read its own host's.
 
     def add(self, events: Iterable[Event], variables: Iterable[str]) -> None:
         with self.lock:
@@ -59,12 +72,19 @@ class Watch:
             self.on_change()
 
     def _add(self, kind: int, name: str, content: bytes | None) -> None:
+        is_foreign = kind == file_watcher.READ and content not in (None, version_of(files.path_of(name)))
+        if is_foreign and len(self._foreign) < MOST_FILES and not _is_a_librarys(name):
+            self._foreign.update([name] * (not _is_sent(name)))
         if kind == file_watcher.BARRED:
             self.barred = name
         elif kind == file_watcher.PARTIAL or len(self._read) + len(self._written) > MOST_FILES:
             self._is_partial = True
+        elif kind == file_watcher.TESTED:
+            self._add_glance(name)
         elif kind == file_watcher.LISTED:
-            self._listed.add(os.path.normpath(files.path_of(name)))
+            self._listed.add(folder := os.path.normpath(files.path_of(name)))
+            if folder not in sys.path:
+                self._add_glance(os.path.join(folder, ""))
         elif kind == file_watcher.READ and name in self._written:
             self._updated.add(name)  # The report of another rank may have come first.
         elif kind == file_watcher.READ and name not in self._read and files.path_of(name) != files.script():
@@ -84,6 +104,12 @@ class Watch:
                 self._created.add(name)
             self._updated.update([name] * (name in self._read))
 
+    def _add_glance(self, name: str) -> None:
+        if len(self._glanced) >= MOST_FILES:
+            self._is_partial = True
+        elif not _is_sent(name) and fresh.without(name) == name:
+            self._glanced.add(name)
+
     def uses(self, has_ended: bool = True) -> Uses:
         modules = self._log.session.modules
         assert modules
@@ -93,27 +119,41 @@ class Watch:
             inputs = {name: digest for name, digest in self._read.items() if name not in own}
             # One that others changed while it was in use can be the same for no later call.
             inputs |= dict.fromkeys(files.changed(inputs) if has_ended and self._has_run else (), "")
-            # Another host's files are out of sight, and a hidden folder at home is a library's.
-            there = (name for name in self._written if os.path.isfile(files.path_of(name)))
-            kept = (name for name in there if not files.path_of(name).startswith(os.path.expanduser("~/.")))
-            outputs = {name: files.digest(name) if has_ended else "" for name in kept}
-            if is_too_long := sum(map(len, [*inputs, *outputs, *outputs])) > _MOST_NAME_BYTES:
+            written = {name for name in self._written if not _is_a_librarys(name)}
+            unseen = {name for name in written if not os.path.isfile(files.path_of(name))}
+            outputs = {name: files.digest(name) if has_ended else "" for name in written - unseen}
+            logs = set(sorted(self._logs)[:MOST_FILES])
+            glances = self._glances({*outputs, *logs}, has_ended)
+            names = [*inputs, *written, *written, *logs, *glances]
+            if is_too_long := sum(map(len, names)) > _MOST_NAME_BYTES:
                 inputs, outputs = dict([*inputs.items()][:32]), dict([*outputs.items()][:16])
+                unseen, logs, glances = set(), set(), {}
             sent, served = variable_digests(), self._earlier.modules | modules.served
             sources = [module.source for module in map(modules.find, served) if module]
             named = {name for name in sent if any(name.encode() in source for source in sources)}
             return Uses(
                 inputs,
                 outputs,
-                self._created & outputs.keys(),
-                self._updated & outputs.keys(),
+                self._created & {*outputs, *unseen},
+                self._updated & {*outputs, *unseen},
                 served,
                 included_digest(),
                 sent,
                 self._variables | named,
                 dict(self.loads),
                 self._is_partial or is_too_long,
+                self._earlier.reads_other_disks or bool(has_ended and self._foreign - own),
+                unseen,
+                logs,
+                glances,
             )
+
+    def _glances(self, own: set[str], has_ended: bool) -> dict[str, str]:
+        """Not of the files that count by their content, nor of the folders that hold its own."""
+        folders = {files.name_of(str(each)) for name in own for each in PurePath(files.path_of(name)).parents}
+        names = self._glanced - self._read.keys() - self._written - own - folders
+        names |= {name for name in self._logs & self._read.keys() if os.path.isfile(files.path_of(name))}
+        return {name: files.glance(name, own) if has_ended else "" for name in names - self._written}
 
     def lost(self, earlier: Uses) -> list[str]:
         """The files that the run had written before a restart, and that others have removed."""
@@ -129,6 +169,14 @@ class Watch:
                 if (room := room - len(self.contents[name])) >= 0:
                     kept[name] = self.contents[name]
         return kept
+
+
+def _is_a_librarys(name: str) -> bool:
+    return files.path_of(name).startswith(os.path.expanduser("~/."))
+
+
+def _is_sent(name: str) -> bool:
+    return f"{files.path_of(name)}/".startswith(os.path.join(os.path.dirname(files.script()), ""))
 
 
 class Watches:

@@ -35,6 +35,7 @@ from drumline.training.driver.inputs import Inputs
 from drumline.training.driver.run_state import TrainCall, TrainSpec
 from drumline.training.repeats import SUMMARISED_STEPS, Differs, Same, StepRecord
 from drumline.training.reruns import values
+from drumline.training.reruns.leftovers import leftovers_of
 from drumline.training.reruns.matching import Match, Matcher
 from drumline.training.reruns.notes import Call, CallNote, UsesNote
 from drumline.training.reruns.running import coordinate
@@ -42,8 +43,6 @@ from drumline.training.reruns.stored import Stored, stored_runs_of
 from drumline.training.reruns.task_runs import train_in_worker
 from drumline.training.reruns.trials import FirstStepsNote, repeat_end, repeat_first_steps
 from drumline.training.reruns.values import Difference
-
-_MOST_LEFTOVERS = 200  # They must fit in one message to a member's watcher.
 
 
 def run_call(session: Session, fn: Callable[..., object], spec: TrainSpec) -> FinishedRun:
@@ -216,7 +215,10 @@ class _Call:
         stored, log = match.stored, self._log
         pairs = self._call.pairs_with(stored.note) if isinstance(stored.note, CallNote) else []
         small = {name for name in intact if _is_small(files.path_of(name))}
-        leftovers = {path: each for path, each in self._leftovers(stored).items() if each[1] is not None}
+        # Not those of other hosts, which could not be put back from here.
+        leftovers: dict[str, Leftover] = {
+            path: (*each[:3], None) for path, each in self._leftovers(stored).items() if each[1] is not None
+        }
         with shelf_of(log).copying(small | (stored.uses.updated & set(intact))) as copies:
             with watching(log, Watch(log, stored.uses), False, stored.call.index) as used:
                 watched = TrainCall(0, watched_as=stored.call.index, leftovers=leftovers)
@@ -319,22 +321,13 @@ class _Call:
         for each in self._runs.earlier:
             is_undone = each.call.state == "finished" or not self._call.present.spec.resume
             if each.call.run in earlier and each is not stored and is_undone:
-                found |= self._leftovers(each)
+                for path, left in self._leftovers(each).items():
+                    if left[0] or path not in found or not found[path][0]:
+                        found[path] = left
         return {path: each for path, each in found.items() if files.name_of(path) not in stored.uses.outputs}
 
     def _leftovers(self, old: Stored) -> dict[str, Leftover]:
-        """The files that a run wrote, and that are as it or a later one left them."""
-        later = [old, *(each for each in self._runs.earlier if self._log.is_unclaimed(each.call.index))]
-        contents, found = old.contents(self._log), {}
-        for name in sorted(old.uses.outputs, key=lambda name: name not in old.uses.updated)[:_MOST_LEFTOVERS]:
-            # One that was lost with its program has no digests, but nobody has had a chance to edit since.
-            is_cut_off = old.is_open and not old.precedes_retry and not old.uses.outputs[name]
-            is_unknown_own = is_cut_off and 0 < files.changed_at(name) < self._call.interval.start
-            if is_unknown_own or files.digest(name) in (each.uses.outputs.get(name) for each in later):
-                can_go = name in contents or name in old.uses.created
-                aside = files.beside(name, f"before-{old.call.run}-was-replaced") if can_go else ""
-                found[files.path_of(name)] = stamp_of(files.path_of(name)), contents.get(name), aside
-        return found
+        return leftovers_of(self._log, old, self._call.interval.start)
 
     # Either.
 

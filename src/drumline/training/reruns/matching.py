@@ -5,13 +5,15 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from drumline.data.reruns.description import digest_of
 from drumline.errors import ResumeError
-from drumline.runtime.reruns import files
+from drumline.runtime.reruns import files, glances, sealing
 from drumline.runtime.reruns.job_log import JobLog, is_main_thread
 from drumline.runtime.reruns.names import names_of
 from drumline.runtime.reruns.retries import last_end
 from drumline.runtime.reruns.shelf import shelf_of
 from drumline.runtime.reruns.timeline import Entry
+from drumline.runtime.reruns.tries import end_after
 from drumline.runtime.reruns.uses import change_in
 from drumline.training.reruns.notes import Call, CallNote, Form
 from drumline.training.reruns.stored import Stored, stored_runs_of
@@ -86,6 +88,16 @@ class Matcher:
             return entry, old
         if self._builds_on_itself(old) if old else self.line.is_read:
             raise may_follow_error(entry)
+        if (
+            old
+            and self._is_sealed_off(old)
+            and (old.uses.created or old.uses.changed_glances() or files.changed(old.uses.inputs))
+        ):
+            raise ResumeError(
+                "the cluster's token has changed, so this call cannot be compared with that of run "
+                f"{entry.run}, and might start from a file with that run's result. Retry the job with its "
+                "key, which trains that run again in its place, or remove those files and submit it anew"
+            )
         if old and isinstance(old.note, OldNote) and old.precedes_retry and not old.note.steady:
             raise ResumeError(
                 "release 0.4.0 or earlier began this job, and noted too little to show that a new run "
@@ -93,6 +105,14 @@ class Matcher:
                 "and use a new key"
             )
         return None, None
+
+    def _is_sealed_off(self, stored: Stored) -> bool:
+        note = stored.note
+        return (
+            isinstance(note, CallNote)
+            and bool(note.seal)
+            and sealing.unseal(self._log, note.seal, "") is None
+        )
 
     def _is_named_alike(self, stored: Stored) -> bool:
         return (stored.call.name, stored.note.keys) == (self._call.name, self._here.keys)
@@ -172,13 +192,30 @@ class Matcher:
         if has_ended or stored.precedes_retry:  # The present call would read its own files.
             inputs = {renamed(name, pairs): digest for name, digest in uses.inputs.items()}
             uses = replace(uses, inputs=inputs if has_ended else uses.inputs | inputs)
-        if change := change_in(self._log, uses, load) or self._changed_start(stored):
+        if (
+            change := change_in(self._log, uses, load)
+            or self._changed_start(stored)
+            or self._changed_glance(stored)
+        ):
             self.reason = f"{change} has changed"
             return False
-        if has_ended and stored.precedes_retry and (uses.is_partial or not uses.included):
+        if (
+            has_ended
+            and stored.precedes_retry
+            and (uses.is_partial or uses.reads_other_disks or not uses.included)
+        ):
             self.reason = "it may have read something that has changed"
             return False
         return True
+
+    def _changed_glance(self, stored: Stored) -> str:
+        """Not by its own try, which may have saved the result there. To an unfinished run it is a signal."""
+        if stored.is_open or not stored.precedes_retry:
+            return ""
+        ended = end_after(self._log, stored.note.taken_at)
+        return next(
+            (name for name in stored.uses.changed_glances() if files.changed_or_gone_at(name) >= ended), ""
+        )
 
     def _changed_start(self, stored: Stored) -> str:
         """A file that the run read and then wrote, which a newer run or a retry has since written."""
@@ -228,17 +265,31 @@ class Matcher:
         if entry.keys or entry.round.values:
             return True
         if old.precedes_retry:
-            return note.rows.paths == call.rows.paths and not self._may_follow_unedited(entry, old, note)
+            return note.rows.paths == call.rows.paths and not self._may_follow(entry, old, note)
         is_alike = call.rows.is_alike(note.rows) and call.rows.has_files_of(note.rows)
         return is_alike and call.difference_from(note, False) <= Difference.TIMING
 
-    def _may_follow_unedited(self, entry: Entry, old: Stored, note: CallNote) -> bool:
-        """If no edit explains another value or query, it may stem from a mark that the first try has made."""
+    def _may_follow(self, entry: Entry, old: Stored, note: CallNote) -> bool:
+        """Unless only an edit explains what differs, that may stem from a mark that the first try has made."""
         call = self._call
-        if not self._builds_on_itself(old) or not entry.place or entry.place.is_edited:
+        if not self._builds_on_itself(old) or not entry.place:
             return False
-        is_alike = call.rows.is_alike(note.rows) and call.difference_from(note, True) <= Difference.TIMING
-        return note.code == call.parts.code and not is_alike
+        is_explained = entry.place.is_edited or note.code != call.parts.code
+        is_explained = is_explained and not glances.has_other_mark(note.marks)
+        read = (
+            name for name in files.changed(old.uses.inputs) if renamed(name, call.pairs_with(note)) == name
+        )
+        if any(files.digest(name) == files.MISSING for name in read):
+            return True
+        if note.rows.paths != digest_of([]) and not call.rows.has_files_of(note.rows):
+            return not (is_explained and call.reads_staged_files())
+        if note.code == call.parts.code:
+            has_values = call.difference_from(note, True) <= Difference.TIMING
+        else:
+            has_values = all(
+                note.names.get(name, now[:4]) == now[:4] for name, now in call.parts.values.items()
+            )
+        return not (is_explained or (has_values and call.rows.is_alike(note.rows)))
 
     def _builds_on_itself(self, stored: Stored) -> bool:
         return bool(self.line.is_read or stored.uses.updated or self.line.name in stored.uses.loads)

@@ -24,7 +24,7 @@ from drumline.data.reruns.description import (
     times_follow,
 )
 from drumline.data.reruns.queries import queries_of, with_fixed_files
-from drumline.runtime.reruns import files, fresh, sealing
+from drumline.runtime.reruns import files, fresh, glances, sealing
 from drumline.runtime.reruns.job_log import JobLog
 from drumline.runtime.reruns.places import Round
 from drumline.runtime.reruns.uses import Uses
@@ -76,6 +76,8 @@ class CallNote(Struct, frozen=True, tag="call 1"):
     resume: bool
     taken_at: float  # When it was made, or a retry last took it for its own.
     ended_at: float = 0
+    marks: dict[str, str] = {}  # What the program had looked at, if no key or loop names the call's round.
+    seal: bytes = b""  # Of nothing. It shows whether the token is still the same.
 
 
 class UsesNote(Struct, frozen=True, tag="uses 2"):
@@ -118,7 +120,19 @@ class Call:
         names = {name: digest[:4] for name, digest in self.parts.values.items()}
         attempt, resume = self._log.session.caller.attempt, self.present.spec.resume
         function = self.parts.code, self.parted.exact, self.sealed(), names
-        return CallNote(keys, attempt, round, *function, self.rows, self.start, resume, time.time())
+        marks, seal = {} if keys or round.values else glances.marks(), sealing.seal(self._log, b"", "")
+        return CallNote(
+            keys, attempt, round, *function, self.rows, self.start, resume, time.time(), 0, marks, seal
+        )
+
+    def reads_staged_files(self) -> bool:
+        """Whether this attempt has written any of its datasets' files."""
+        sources = fixed_sources(nodes_of(self.present.spec.plans.values()))
+        local = (file.path for source in sources if source.storage.is_local for file in source.files())
+        named = (path for source in sources for path in source.named_paths)
+        return any(map(self._log.has_written_in, named)) or any(
+            files.changed_at(path) >= self.interval.start for path in local
+        )
 
     def sealed(self) -> bytes:
         return sealing.seal(self._log, pickle.dumps(self.parted.values), self.parted.skeleton)

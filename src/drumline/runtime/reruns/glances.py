@@ -1,0 +1,114 @@
+"""Paths that the user's code only tests for or lists, by which it may choose what to do.
+
+The kernel is not asked about `stat`: a signal can fail a call that waits, and `exists` would then say no.
+"""
+
+import contextlib
+import functools
+import hashlib
+import os
+import sys
+from collections.abc import Callable
+from types import FrameType
+from typing import Any
+
+from drumline.runtime.ownership import PYTHONS_FOLDERS, is_users
+from drumline.runtime.reruns import files
+from drumline.runtime.reruns.file_watcher import MOST_FILES, Stamp, stamp_of
+from drumline.runtime.reruns.retries import last_end
+
+# What a tracker keeps in local files is its server's, which no watch sees either.
+TRACKERS = frozenset(
+    {"aim", "clearml", "comet_ml", "mlflow", "neptune", "tensorboard", "tensorboardX", "wandb"}
+)
+_NOT_FOR_THE_USER = TRACKERS | {"drumline", "importlib", "_frozen_importlib_external", "inspect", "linecache"}
+_NO_DATA = *PYTHONS_FOLDERS, "/proc/", "/sys/", "/dev/", os.path.expanduser("~/.cache/")
+
+# What the program itself has looked at so far.
+_read: dict[str, Stamp] = {}
+_tested: set[str] = set()
+_listed: set[str] = set()
+
+
+def watch_tests(tell: Callable[[str], None]) -> None:
+    """From now on, `tell` hears of each path whose status is asked for the user's code."""
+
+    def wrap(name: str) -> None:
+        test = getattr(os, name)
+
+        @functools.wraps(test)
+        def watched(path: Any, *arguments: Any, **options: Any) -> Any:
+            if options.get("dir_fd") is None and (found := _users_path(path, sys._getframe().f_back)):
+                tell(found)
+            return test(path, *arguments, **options)
+
+        watched.__module__ = "os"  # So that it is pickled by its name.
+        for able in (
+            os.supports_fd,
+            os.supports_dir_fd,
+            os.supports_follow_symlinks,
+            os.supports_effective_ids,
+        ):
+            able.update([watched] * (test in able))
+        setattr(os, name, watched)
+
+    for name in "stat", "lstat", "access":
+        wrap(name)
+
+
+def watch_program() -> None:
+    """Call it before the program runs. One of the paths that it looks at may be its mark of work done."""
+
+    def on_event(event: str, arguments: tuple[Any, ...]) -> None:
+        if event in ("open", "sqlite3.connect", "os.listdir", "os.scandir"):
+            is_write = event == "open" and arguments[2] & (os.O_WRONLY | os.O_TRUNC)
+            if is_write or not (path := _users_path(arguments[0] or ".", sys._getframe().f_back)):
+                return
+            if event.startswith("os."):
+                _add(_listed, path)
+            elif path not in _read and len(_read) < MOST_FILES:
+                _read[path] = stamp_of(path)
+
+    sys.addaudithook(on_event)
+    watch_tests(functools.partial(_add, _tested))
+
+
+def marks() -> dict[str, str]:
+    """Short digests of each path that the program has looked at, and of what is there."""
+    found: dict[str, object] = {f"read {path}": stamp for path, stamp in _read.copy().items()}
+    found |= {f"test {path}": os.path.lexists(path) for path in _tested.copy()}
+    found |= {f"list {path}": files.entries_of(path) for path in _listed.copy()}
+    return {_short(key): _short(value) for key, value in found.items()}
+
+
+def has_other_mark(old: dict[str, str]) -> bool:
+    """In a retry. A file that was written since the last try is no mark of that try's."""
+    newer = (path for path, stamp in _read.copy().items() if stamp and stamp[1] > last_end() * 1e9)
+    edited = {_short(f"read {path}") for path in newer}
+    return any(old.get(key, value) != value for key, value in marks().items() if key not in edited)
+
+
+def _add(paths: set[str], path: str) -> None:
+    if len(paths) < MOST_FILES:
+        paths.add(path)
+
+
+def _short(value: object) -> str:
+    return hashlib.sha1(ascii(value).encode()).hexdigest()[:10]
+
+
+def _users_path(name: object, frame: FrameType | None) -> str:
+    """Empty unless it may be data, and that frame works for the user's code."""
+    if not isinstance(name, str | bytes | os.PathLike):
+        return ""
+    while frame:
+        module = frame.f_globals.get("__name__") or "__main__"
+        if module.partition(".")[0] in _NOT_FOR_THE_USER:
+            return ""
+        if module.partition(".")[0] not in sys.stdlib_module_names and is_users(module):
+            break
+        frame = frame.f_back
+    with contextlib.suppress(OSError, UnicodeError):  # The working folder is gone, or the name is no text.
+        path = os.path.abspath(os.fsdecode(name))
+        return "" if path.startswith(_NO_DATA) or b"\0" in path.encode() or len(path) > 4096 else path
+    return ""

@@ -1,0 +1,26 @@
+"""When each try of a job ended. A file that changed before then was changed by the job, not by an edit."""
+
+from msgspec import Struct
+
+from drumline.runtime.connecting import connect
+from drumline.runtime.reruns.job_log import JobLog, job_log_of
+from drumline.runtime.reruns.retries import last_end
+
+
+class EndNote(Struct, frozen=True, tag="end 1"):
+    at: float
+
+
+def note_last_end() -> None:
+    """Call it before the program runs. The controller tells a retry only of the newest end."""
+    if last_end():
+        with connect() as session:
+            log = job_log_of(session)
+            ends = [note.at for call, note in log.notes(EndNote) if log.claim(call.index)]
+            if last_end() not in ends:
+                log.note(log.new_index(), EndNote(last_end()))
+
+
+def end_after(log: JobLog, time: float) -> float:
+    """That of the try which was running then. It must be an earlier one than this."""
+    return min([last_end(), *(note.at for _, note in log.notes(EndNote) if note.at > time)])

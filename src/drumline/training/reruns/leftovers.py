@@ -1,0 +1,50 @@
+"""Files that may hold the result of a run whose place another takes. That one must not start from them."""
+
+import os
+
+from drumline.runtime.reruns import files
+from drumline.runtime.reruns.file_watcher import Leftover, stamp_of
+from drumline.runtime.reruns.job_log import JobLog
+from drumline.runtime.reruns.tries import end_after
+from drumline.training.reruns.notes import CallNote
+from drumline.training.reruns.stored import Stored, stored_runs_of
+
+_MOST_LEFTOVERS = 200  # They must fit in one message to a member's watcher.
+_LAST_WRITE_S = 30.0  # For so long after its job's end, a member that has not heard of that may go on.
+_TICK_S = 0.01  # By which the times of files lag on the program's own host.
+
+
+def leftovers_of(log: JobLog, old: Stored, attempt_began: float) -> dict[str, Leftover]:
+    """The files that a run wrote, and that are as it or a later one left them, on whichever host."""
+    later = [old, *(each for each in stored_runs_of(log).earlier if log.is_unclaimed(each.call.index))]
+    uses, contents, found = old.uses, old.contents(log), dict[str, Leftover]()
+    ended = end_after(log, old.note.taken_at) if old.precedes_retry else attempt_began
+    until = min(ended + files.CLOCK_LAG_S, attempt_began)
+    began = (old.note.rows if isinstance(old.note, CallNote) else old.note).interval.end
+    for name in sorted([*uses.outputs, *uses.unseen], key=lambda name: name not in uses.updated):
+        if len(found) == _MOST_LEFTOVERS:
+            break
+        stamp, digest, at = stamp_of(path := files.path_of(name)), files.digest(name), files.changed_at(name)
+        is_own = digest in (each.uses.outputs.get(name) for each in later)
+        can_go = name in contents or name in uses.created
+        if stamp and not is_own and old.call.state != "finished" and uses.outputs.get(name) == "":
+            # It was cut off before it could note digests, so the time decides. In doubt the file is barred.
+            is_put_back = name in contents and digest == files.digest_of(contents[name])
+            is_put_back |= stamp[1] < (began - files.CLOCK_LAG_S) * 1e9 and at >= until
+            is_own = at < min(ended + _LAST_WRITE_S, attempt_began) and not is_put_back
+            can_go &= at < until
+        aside = files.beside(name, f"before-{old.call.run}-was-replaced") if can_go else ""
+        found[path] = stamp if is_own else None, contents.get(name), aside, (stamp, began, until)
+    for path in _saved_below(old, min(ended, attempt_began))[: _MOST_LEFTOVERS - len(found)]:
+        found.setdefault(path, (stamp_of(path), None, "", None))
+    return found
+
+
+def _saved_below(old: Stored, until: float) -> list[str]:
+    """The files that came after the run's end where it had looked, as when the program saves its model."""
+    paths = []
+    for name in old.uses.changed_glances():
+        path = files.path_of(name)
+        paths += [os.path.join(path, each) for each in files.entries_of(path)] if name[-1] == "/" else [path]
+    unread = (path for path in paths if files.name_of(path) not in {*old.uses.inputs, *old.uses.logs})
+    return [path for path in unread if old.note.ended_at - _TICK_S <= files.changed_at(path) < until]

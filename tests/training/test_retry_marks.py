@@ -1,0 +1,117 @@
+"""A retry goes by what the run and its program only looked at, and by files that have no digest."""
+
+import os
+import time
+
+import polars as pl
+import pytest
+
+from drumline.runtime.reruns import file_watcher
+from tests.support.waiting import wait_for
+from tests.training.restarting import PRELUDE
+from tests.training.test_rerun_files import FILES
+from tests.training.test_rerun_gaps import open_bug
+from tests.training.test_retry_edits import submit  # noqa: F401
+
+
+@pytest.fixture
+def night(submit):  # noqa: F811
+    refusing = "sys.excepthook = lambda _, error, __: (answer(str(error)), os._exit(3))\n"
+    return lambda program: submit(FILES + refusing + program)
+
+
+@pytest.mark.parametrize("look", ["len(os.listdir(top / 'in'))", "(top / 'in/a').exists()"])
+def test_a_run_is_kept_until_what_it_looked_at_has_changed(cluster, night, look):
+    (cluster.work / "in").mkdir()
+    program = f"stage('m', 0, lambda: {look}), answer(weight('m'), dl.load_checkpoint('m').run)"
+    assert [night(program), night(program)] == [[0, "r1"]] * 2
+    (cluster.work / "in/a").touch()
+    night("answer()")  # A try that does not get as far.
+    assert night(program) == [1, "r2"]
+
+
+def test_a_model_that_the_program_saved_where_the_run_had_looked_is_no_start(night):
+    program = "stage('m', RATE, lambda: read('w', 0)), save(weight('m')), answer(load())"
+    found = [night(program.replace("RATE", rate))[0] for rate in "112"]
+    assert found[:2] == [2, 2] and "may build on that result" in found[2]
+
+
+MARKS = {
+    "tested": ("1 + (top / 'done').exists()", "(top / 'done').mkdir()"),
+    "listed": ("1 + len([*top.glob('done*')])", "(top / 'done').touch()"),
+    "by a child": pytest.param(
+        "1 + (not os.system(f'test -e {top}/done'))",
+        "(top / 'done').touch()",
+        marks=open_bug("only the program's Python code is watched"),
+    ),
+}
+
+
+@pytest.mark.parametrize(("day", "mark"), MARKS.values(), ids=MARKS)
+def test_an_edit_does_not_explain_the_next_round(night, day, mark):
+    program = f"dl.once('base', lambda: stage('m', 50))\nstage('m', {day}, init_from='m'), {mark}, answer('')"
+    assert "may follow that run" in [night(f"EDIT = {edit}\n{program}") for edit in (1, 2)][1][0]
+
+
+def test_a_warm_start_is_replaced_only_while_its_input_is_all_there(cluster, night):
+    (inbox := cluster.work / "in").mkdir()
+    program = """dl.once('base', lambda: stage('m', 50))
+stage('m', 1, init_from='m', data=dl.read_parquet(top / 'in')), answer(weight('m'))"""
+    for day in 1, 2:
+        pl.DataFrame({"id": [day]}).write_parquet(inbox / f"{day}.parquet")
+        assert night(program) == [102]
+    (inbox / "1.parquet").unlink()
+    assert "may follow that run" in str(night(program))
+
+
+def begin(cluster, program):
+    """Returns once the program has called `wait`."""
+    (folder := cluster.work / "job").mkdir()
+    wait = "wait = lambda: again or ((top / 'waits').touch(), time.sleep(600))\n"
+    (folder / "night.py").write_text(PRELUDE + FILES + wait + program)
+    cluster.cli("submit", "--detach", "--key=night", folder / "night.py", "--", cluster.work)
+    wait_for((cluster.work / "waits").exists)
+
+
+def test_a_new_run_does_not_start_from_a_cancelled_ones_file(cluster, night):
+    (cluster.work / "w").write_text("100")
+    program = """from drumline.runtime.reruns import file_watch
+stage('m', 1, load, lambda w: (save(w), file_watch.current.report(), wait()))"""
+    begin(cluster, program)
+    cluster.cli("cancel", "j1")
+    assert night("stage('m', 2, load, save), answer(load())") == [104]
+
+
+def test_a_new_token_does_not_start_a_run_from_its_own_file(make_cluster):
+    program = """answer_refusals()
+stage('m', 1, lambda: read('w', 0), end=save, label=uuid.uuid4().hex), wait(), answer(load())"""
+    begin(cluster := make_cluster(nodes=2), program)
+    cluster.down(), (cluster.dir / "token").write_text(os.urandom(32).hex()), cluster.up()
+    wait_for(lambda: (cluster.work / "answer").exists() and (cluster.work / "answer").read_text())
+    assert "token has changed" in (cluster.work / "answer").read_text()
+
+
+# The program's process finds no `w`, as if only the workers' hosts had it.
+ELSEWHERE = """
+real = os.stat
+os.stat = lambda path, **options: real("/nowhere" if str(path) == str(top / "w") else path, **options)
+"""
+
+
+def test_an_edit_to_a_file_of_the_workers_hosts_is_not_missed(cluster, night):
+    for start in 1, 2:
+        (cluster.work / "w").write_text(str(start))
+        assert night(f"{ELSEWHERE}stage('m', 0, load), answer(weight('m'))") == [start]
+
+
+def test_a_new_run_does_not_start_from_a_result_on_the_workers_disk(cluster, night):
+    (cluster.work / "w").write_text("100")
+    program = f"{ELSEWHERE}stage('m', RATE, load, end=save), answer(weight('m'))"
+    assert [night(program.replace("RATE", rate)) for rate in "1123"] == [[102], [102], [104], [106]]
+
+
+def test_a_workers_file_that_changed_after_the_try_is_left_alone(tmp_path):
+    (path := tmp_path / "w").write_text("edited")
+    leftover = None, b"first", str(tmp_path / ".aside"), (None, 0, time.time() - 60)
+    assert not file_watcher.Files("(?!)", {str(path): leftover}, False).on_open(str(path), os.O_RDONLY)
+    assert path.read_text() == "edited"
