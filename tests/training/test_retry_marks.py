@@ -39,8 +39,9 @@ def test_a_model_that_the_program_saved_where_the_run_had_looked_is_no_start(nig
 MARKS = {
     "tested": ("1 + (top / 'done').exists()", "(top / 'done').mkdir()"),
     "listed": ("1 + len([*top.glob('done*')])", "(top / 'done').touch()"),
-    "by a child": pytest.param(
-        "1 + (not os.system(f'test -e {top}/done'))",
+    "by a child": ("1 + (not os.system(f'test -e {top}/done'))", "(top / 'done').touch()"),
+    "natively": pytest.param(
+        "2 + __import__('ctypes').CDLL(None).access(bytes(top / 'done'), 0)",
         "(top / 'done').touch()",
         marks=open_bug("only the program's Python code is watched"),
     ),
@@ -64,6 +65,27 @@ stage('m', 1, init_from='m', data=dl.read_parquet(top / 'in')), answer(weight('m
     assert "may follow that run" in str(night(program))
 
 
+def test_a_constants_edit_is_no_mark(night):
+    program = """dl.once('base', lambda: stage('m', 50)), os.system('true')
+def fit(gang):
+    gang.track(w=(w := np.zeros(1)))
+    w += RATE
+
+dl.train(fit, workers=1, name='m', init_from='m'), answer(weight('m'))"""
+    assert [night(f"RATE = {rate}\n{program}") for rate in (1, 2)] == [[101], [102]]
+
+
+def test_a_warm_start_on_prepared_rows_is_replaced_only_while_their_source_is_there(cluster, night):
+    (inbox := cluster.work / "in").mkdir()
+    pl.DataFrame({"id": [1]}).write_parquet(inbox / "1.parquet")
+    program = """dl.once('base', lambda: stage('m', 50))
+dl.read_parquet(top / 'in').with_columns(c('id') + EDIT).write_parquet(top / 'rows', overwrite=True)
+stage('m', 1, init_from='m', data=dl.read_parquet(top / 'rows')), answer(weight('m'))"""
+    assert [night(program.replace("EDIT", edit)) for edit in "12"] == [[102], [102]]
+    (inbox / "1.parquet").rename(inbox / "2.parquet")
+    assert "may follow that run" in str(night(program.replace("EDIT", "3")))
+
+
 def begin(cluster, program):
     """Returns once the program has called `wait`."""
     (folder := cluster.work / "job").mkdir()
@@ -80,6 +102,17 @@ stage('m', 1, load, lambda w: (save(w), file_watch.current.report(), wait()))"""
     begin(cluster, program)
     cluster.cli("cancel", "j1")
     assert night("stage('m', 2, load, save), answer(load())") == [104]
+
+
+@open_bug("a write is reported only after it has happened")
+def test_nor_from_one_that_it_first_wrote_as_it_was_cancelled(cluster, night):
+    (cluster.work / "w").write_text("100")
+    program = """from drumline.runtime.reruns import file_watch
+last_report = lambda: (file_watch.current.report(), file_watch.current._lock.acquire())
+stage('m', 1, load, lambda w: (last_report(), save(w), wait()))"""
+    begin(cluster, program)
+    cluster.cli("cancel", "j1")
+    assert night("stage('m', 2, load, save), answer(load())") != [105]
 
 
 def test_a_new_token_does_not_start_a_run_from_its_own_file(make_cluster):

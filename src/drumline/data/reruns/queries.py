@@ -33,6 +33,7 @@ from drumline.data.reruns.description import (
 )
 from drumline.data.reruns.listings import FixedFiles
 from drumline.runtime.reruns.draws import drawn_in, inherit
+from drumline.runtime.reruns.glances import note_source
 from drumline.runtime.reruns.job_log import MAX_CONTENT_BYTES, JobLog, is_main_thread, job_log_of
 from drumline.runtime.serialization import dumps
 from drumline.runtime.session import Session
@@ -90,6 +91,8 @@ class Queries:
         now, sources = describe(query_form(plan)), fixed_sources(walk(plan))
         if not sources and not now.readings:
             return
+        for file in (file for each in sources if each.storage.is_local for file in each.files()[:1]):
+            note_source(file.path)
         listings = [(each.digest, _timed_paths(each)) for each in sources]
         query = KeptQuery(now.digest + now.unstable, now.readings, now.interval, {}, listings)
         if now.readings:

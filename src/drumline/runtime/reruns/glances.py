@@ -13,7 +13,7 @@ from types import FrameType
 from typing import Any
 
 from drumline.runtime.ownership import PYTHONS_FOLDERS, is_users
-from drumline.runtime.reruns import files
+from drumline.runtime.reruns import files, fresh
 from drumline.runtime.reruns.file_watcher import MOST_FILES, Stamp, stamp_of
 from drumline.runtime.reruns.retries import last_end
 
@@ -22,12 +22,16 @@ TRACKERS = frozenset(
     {"aim", "clearml", "comet_ml", "mlflow", "neptune", "tensorboard", "tensorboardX", "wandb"}
 )
 _NOT_FOR_THE_USER = TRACKERS | {"drumline", "importlib", "_frozen_importlib_external", "inspect", "linecache"}
+_ASKING_OTHERS = frozenset({"os.system", "os.posix_spawn", "subprocess.Popen", "socket.connect"})
 _NO_DATA = *PYTHONS_FOLDERS, "/proc/", "/sys/", "/dev/", os.path.expanduser("~/.cache/")
+_MOST_SOURCES = 32
 
 # What the program itself has looked at so far.
 _read: dict[str, Stamp] = {}
 _tested: set[str] = set()
 _listed: set[str] = set()
+_others: set[str] = set()  # The ways in which it has asked a child or a server.
+_queried: set[str] = set()  # A file of each source that it has found in place.
 
 
 def watch_tests(tell: Callable[[str], None]) -> None:
@@ -60,7 +64,9 @@ def watch_program() -> None:
     """Call it before the program runs. One of the paths that it looks at may be its mark of work done."""
 
     def on_event(event: str, arguments: tuple[Any, ...]) -> None:
-        if event in ("open", "sqlite3.connect", "os.listdir", "os.scandir"):
+        if event in _ASKING_OTHERS and _is_for_user(sys._getframe().f_back):
+            _others.add(event)
+        elif event in ("open", "sqlite3.connect", "os.listdir", "os.scandir"):
             is_write = event == "open" and arguments[2] & (os.O_WRONLY | os.O_TRUNC)
             if is_write or not (path := _users_path(arguments[0] or ".", sys._getframe().f_back)):
                 return
@@ -81,11 +87,22 @@ def marks() -> dict[str, str]:
     return {_short(key): _short(value) for key, value in found.items()}
 
 
-def has_other_mark(old: dict[str, str]) -> bool:
+def may_have_other_mark(old: dict[str, str]) -> bool:
     """In a retry. A file that was written since the last try is no mark of that try's."""
     newer = (path for path, stamp in _read.copy().items() if stamp and stamp[1] > last_end() * 1e9)
     edited = {_short(f"read {path}") for path in newer}
-    return any(old.get(key, value) != value for key, value in marks().items() if key not in edited)
+    now = {key: value for key, value in marks().items() if key not in edited}
+    return bool(_others) or any(old.get(key, value) != value for key, value in now.items())
+
+
+def note_source(first_file: str) -> None:
+    if files.changed_at(first_file) < fresh.began_at():
+        _add(_queried, files.name_of(first_file))
+
+
+def sources() -> list[str]:
+    """A program may mark its input as done by moving it away."""
+    return sorted(_queried.copy())[:_MOST_SOURCES]
 
 
 def _add(paths: set[str], path: str) -> None:
@@ -97,17 +114,21 @@ def _short(value: object) -> str:
     return hashlib.sha1(ascii(value).encode()).hexdigest()[:10]
 
 
-def _users_path(name: object, frame: FrameType | None) -> str:
-    """Empty unless it may be data, and that frame works for the user's code."""
-    if not isinstance(name, str | bytes | os.PathLike):
-        return ""
+def _is_for_user(frame: FrameType | None) -> bool:
     while frame:
         module = frame.f_globals.get("__name__") or "__main__"
-        if module.partition(".")[0] in _NOT_FOR_THE_USER:
-            return ""
-        if module.partition(".")[0] not in sys.stdlib_module_names and is_users(module):
+        if (package := module.partition(".")[0]) in _NOT_FOR_THE_USER:
+            return False
+        if package not in sys.stdlib_module_names and is_users(module):
             break
         frame = frame.f_back
+    return True
+
+
+def _users_path(name: object, frame: FrameType | None) -> str:
+    """Empty unless it may be data, and that frame works for the user's code."""
+    if not (isinstance(name, str | bytes | os.PathLike) and _is_for_user(frame)):
+        return ""
     with contextlib.suppress(OSError, UnicodeError):  # The working folder is gone, or the name is no text.
         path = os.path.abspath(os.fsdecode(name))
         return "" if path.startswith(_NO_DATA) or b"\0" in path.encode() or len(path) > 4096 else path

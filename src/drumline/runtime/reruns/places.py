@@ -10,6 +10,7 @@ import numbers
 import os
 import sys
 import threading
+from collections import Counter
 from collections.abc import Iterator
 from types import FrameType
 from typing import Any, NamedTuple
@@ -72,6 +73,19 @@ def waiting_place() -> Place:
 
 def expressions_in(source: str) -> set[str]:
     return set(_calls_in(source).values())
+
+
+def constants() -> set[str]:
+    """The variables that the script binds only once, to a value that is written out."""
+    tree = _tree_of("".join(linecache.getlines(script())))
+    bound, found = Counter[str](), set()
+    for node in ast.walk(tree):
+        match node:
+            case ast.Name(id=name, ctx=ast.Store()) | ast.arg(arg=name):
+                bound[name] += 1
+            case ast.Assign(targets=[ast.Name(id=name)], value=ast.Constant()):
+                found.add(name)
+    return {name for name in found if bound[name] == 1}
 
 
 def _place_at(frame: FrameType | None, is_ordered: bool, keys: tuple[str, ...] = ()) -> Place:

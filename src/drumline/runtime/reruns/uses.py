@@ -33,7 +33,7 @@ class Uses(Struct, frozen=True):
     variables: set[str] = set()  # Those that were read or named.
     loads: dict[str, str] = {}  # By name, the run that it gave, or "".
     is_partial: bool = False  # It may have read other files too.
-    reads_other_disks: bool = False  # It read a file that the program's host does not share.
+    is_out_of_sight: bool = False  # It read a file that this host does not share, or tested too many.
     unseen: set[str] = set()  # The files that it wrote, and that this host lacks.
     logs: set[str] = set()  # Those that it appended to, or removed.
     glances: dict[str, str] = {}  # At its end, of what it tested for, listed, or read and then appended to.
@@ -105,9 +105,7 @@ class Watch:
             self._updated.update([name] * (name in self._read))
 
     def _add_glance(self, name: str) -> None:
-        if len(self._glanced) >= MOST_FILES:
-            self._is_partial = True
-        elif not _is_sent(name) and fresh.without(name) == name:
+        if len(self._glanced) < MOST_FILES and not _is_sent(name) and fresh.without(name) == name:
             self._glanced.add(name)
 
     def uses(self, has_ended: bool = True) -> Uses:
@@ -142,7 +140,9 @@ class Watch:
                 self._variables | named,
                 dict(self.loads),
                 self._is_partial or is_too_long,
-                self._earlier.reads_other_disks or bool(has_ended and self._foreign - own),
+                self._earlier.is_out_of_sight
+                or bool(has_ended and self._foreign - own)
+                or len(self._glanced) >= MOST_FILES,
                 unseen,
                 logs,
                 glances,

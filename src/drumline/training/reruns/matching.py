@@ -1,5 +1,6 @@
 """Which earlier run a `train` call gets, which it may replace, and when it is refused."""
 
+import os
 import time
 from dataclasses import dataclass
 
@@ -10,6 +11,7 @@ from drumline.errors import ResumeError
 from drumline.runtime.reruns import files, glances, sealing
 from drumline.runtime.reruns.job_log import JobLog, is_main_thread
 from drumline.runtime.reruns.names import names_of
+from drumline.runtime.reruns.places import constants
 from drumline.runtime.reruns.retries import last_end
 from drumline.runtime.reruns.shelf import shelf_of
 from drumline.runtime.reruns.timeline import Entry
@@ -202,7 +204,7 @@ class Matcher:
         if (
             has_ended
             and stored.precedes_retry
-            and (uses.is_partial or uses.reads_other_disks or not uses.included)
+            and (uses.is_partial or uses.is_out_of_sight or not uses.included)
         ):
             self.reason = "it may have read something that has changed"
             return False
@@ -274,22 +276,27 @@ class Matcher:
         call = self._call
         if not self._builds_on_itself(old) or not entry.place:
             return False
-        is_explained = entry.place.is_edited or note.code != call.parts.code
-        is_explained = is_explained and not glances.has_other_mark(note.marks)
-        read = (
-            name for name in files.changed(old.uses.inputs) if renamed(name, call.pairs_with(note)) == name
-        )
-        if any(files.digest(name) == files.MISSING for name in read):
+        if self._has_lost_input(old, note):
             return True
+        is_edited = entry.place.is_edited or note.code != call.parts.code
+        is_explained = is_edited and not glances.may_have_other_mark(note.marks)
         if note.rows.paths != digest_of([]) and not call.rows.has_files_of(note.rows):
             return not (is_explained and call.reads_staged_files())
-        if note.code == call.parts.code:
-            has_values = call.difference_from(note, True) <= Difference.TIMING
+        changed = {
+            name for name, now in call.parts.values.items() if note.names.get(name, now[:4]) != now[:4]
+        }
+        if note.code != call.parts.code or (changed and changed <= constants()):
+            has_values = changed <= constants()
         else:
-            has_values = all(
-                note.names.get(name, now[:4]) == now[:4] for name, now in call.parts.values.items()
-            )
+            has_values = call.difference_from(note, True) <= Difference.TIMING
         return not (is_explained or (has_values and call.rows.is_alike(note.rows)))
+
+    def _has_lost_input(self, old: Stored, note: CallNote) -> bool:
+        """A file that the run or a query above it read is gone, other than by this attempt's write."""
+        pairs = self._call.pairs_with(note)
+        read = [name for name, digest in old.uses.inputs.items() if digest not in (files.MISSING, "")]
+        paths = (files.path_of(name) for name in [*read, *note.sources] if renamed(name, pairs) == name)
+        return any(not (os.path.exists(path) or self._log.has_written_in(path)) for path in paths)
 
     def _builds_on_itself(self, stored: Stored) -> bool:
         return bool(self.line.is_read or stored.uses.updated or self.line.name in stored.uses.loads)

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from functools import cached_property
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from drumline.data.block_stream import Plan
 from drumline.data.reruns.clock_readings import Interval, Reading
@@ -77,6 +77,7 @@ class CallNote(Struct, frozen=True, tag="call 1"):
     taken_at: float  # When it was made, or a retry last took it for its own.
     ended_at: float = 0
     marks: dict[str, str] = {}  # What the program had looked at, if no key or loop names the call's round.
+    sources: list[str] = []  # And a file of each source that its queries had read.
     seal: bytes = b""  # Of nothing. It shows whether the token is still the same.
 
 
@@ -120,10 +121,9 @@ class Call:
         names = {name: digest[:4] for name, digest in self.parts.values.items()}
         attempt, resume = self._log.session.caller.attempt, self.present.spec.resume
         function = self.parts.code, self.parted.exact, self.sealed(), names
-        marks, seal = {} if keys or round.values else glances.marks(), sealing.seal(self._log, b"", "")
-        return CallNote(
-            keys, attempt, round, *function, self.rows, self.start, resume, time.time(), 0, marks, seal
-        )
+        marks, sources = ({}, []) if keys or round.values else (glances.marks(), glances.sources())
+        note = CallNote(keys, attempt, round, *function, self.rows, self.start, resume, time.time())
+        return structs.replace(note, marks=marks, sources=sources, seal=sealing.seal(self._log, b"", ""))
 
     def reads_staged_files(self) -> bool:
         """Whether this attempt has written any of its datasets' files."""

@@ -1,0 +1,35 @@
+# What a retry looks at beside the files that a run read
+
+## The problem
+
+Tests that were expected to fail showed a retry keeping a run after its input had changed, and dropping a finished round. Reading the code showed new runs that could start from their forerunner's file.
+In each case the evidence was a digest that the program took, and there was none: for a path that was only tested, for a cancelled run, for another host's disk, and for the program's own reads.
+
+"Train again when in doubt" looks safe, and is not. A run that starts from `model.pt` if it exists, in a program that then saves `model.pt`, would be trained on its own result. So each new sign of a change also has to say who made it.
+
+## Options
+
+| Case | Option | Verdict |
+|---|---|---|
+| Tests for a path | Ask the kernel about `stat` | Not built. Each import makes several, at 0.1 to 0.2 ms each. A signal can fail a waiting call, and `os.path.exists` would then return False |
+| | **Wrap `os.stat`, `lstat` and `access`** | Chosen. It misses native code and children. A change counts only after the run's try ended, so each retry notes that time |
+| | Count them for unfinished runs too | Removing a file that pauses the loop would send the run to step 0 |
+| A server | Train again after any connection | Wrong for a warm start from a model that the job then publishes there |
+| | Refuse | Hits each run that downloads weights or posts a metric |
+| | Repeat the first steps | Repeats the uploads of those steps, and misses later reads |
+| | **Keep the run** | A limit |
+| A round's mark | Refuse every edited warm start | Mending a rate is the usual retry |
+| | Look for the new value in the source | `EDIT = 2` explains `day == 2` |
+| | **Compare what the program looked at above the call** | Chosen. A child or a server may hold a mark, and input that is gone is one. A constant of the script never is. Native reads are missed |
+| A cancelled run's file | **Its time of change** | Up to 1 s after the job's end it is the run's, and is put back. Up to 30 s it may be either's, so reading it is refused |
+| A worker's own disk | Compare contents with the program's copy | Misses a later edit on the worker |
+| | **Compare the time of change, which no copy keeps** | A finished run that read such a file is trained again in a retry, even for equal copies on all hosts. The worker puts back a file that changed between the old run's start and its try's end, by its own clock |
+| A new token | Seal calls without the token | The other parts of the key lie in the same records |
+| | **Refuse if the finished run left files that a new one might read** | Chosen |
+
+## Cost
+
+In three alternate turns on a busy host, `os.path.exists` in a member took 6.9, 5.7 and 5.6 µs, against 2.1, 2.3 and 1.8 µs.
+With the program's audit hook, 20,000 tasks took 0.93, 1.05 and 1.13 s of its CPU time, against 1.05, 1.06 and 0.90 s.
+
+The tests are in `tests/training/test_retry_marks.py`.
