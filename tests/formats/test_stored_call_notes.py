@@ -8,6 +8,7 @@ from drumline.data.reruns.clock_readings import Interval, Reading
 from drumline.runtime.reruns.once import OnceNote
 from drumline.runtime.reruns.places import Place, Round
 from drumline.runtime.reruns.timeline import Entry
+from drumline.runtime.reruns.tries import EndNote
 from drumline.runtime.reruns.uses import Uses
 from drumline.training.reruns.notes import CallNote, Rows, UsesNote
 
@@ -31,3 +32,16 @@ NOTES = [
 def test_they_open_whole():
     found = msgspec.msgpack.decode(FIXTURE.read_bytes(), type=list[CallNote | UsesNote | Entry | OnceNote])
     assert list(map(msgspec.structs.astuple, found)) == list(map(msgspec.structs.astuple, NOTES))
+
+
+LOOKS = {"is_out_of_sight": True, "unseen": {"w"}, "logs": {"log"}, "glances": {"/in/": "digest"}}
+MORE_NOTES = [
+    msgspec.structs.replace(NOTES[0], marks={"path": "digest"}, sources=["in/1.parquet"], seal=b"sealed"),
+    UsesNote(5, msgspec.structs.replace(USES, **LOOKS)),
+    EndNote(6.0),
+]
+
+
+def test_so_do_those_of_what_was_only_looked_at():
+    stored = FIXTURE.with_name("stored-calls-1-marks.bin").read_bytes()
+    assert msgspec.msgpack.decode(stored, type=list[CallNote | UsesNote | EndNote]) == MORE_NOTES

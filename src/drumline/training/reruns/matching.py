@@ -272,7 +272,7 @@ class Matcher:
         return is_alike and call.difference_from(note, False) <= Difference.TIMING
 
     def _may_follow(self, entry: Entry, old: Stored, note: CallNote) -> bool:
-        """Unless only an edit explains what differs, that may stem from a mark that the first try has made."""
+        """Unless only an edit explains what differs, that may stem from a mark of the first try's."""
         call = self._call
         if not self._builds_on_itself(old) or not entry.place:
             return False
