@@ -116,11 +116,14 @@ def test_a_view_joins_an_array_that_a_module_gets_later(shared_cluster):
     assert run(shared_cluster, program, m="") == ["0 1"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a whole variable or an array is lent")
-def test_the_scripts_name_for_a_list_inside_a_modules_variable_stays_that_list(shared_cluster):
-    program = """
+@pytest.mark.parametrize("name", ["rates", open_bug("held[0]")])
+def test_the_scripts_name_for_a_list_inside_a_modules_variable_stays_that_list(shared_cluster, name):
+    program = f"""
     import drumline as dl, m
-    rates = m.CONFIG["rates"]
-    print(dl.get(dl.remote(lambda: rates.append(1) or m.CONFIG["rates"]).remote()))
+    held = [rates := m.CONFIG["rates"]]
+    task = dl.remote(lambda: {name}.append(1) or len(m.CONFIG["rates"]))
+    print({{*dl.get([task.remote() for _ in range(50)])}})
+    m.CONFIG["rates"] = []
+    print(dl.get(task.remote()))
     """
-    assert run(shared_cluster, program, m="CONFIG = {'rates': []}") == ["[1]"]
+    assert run(shared_cluster, program, m="CONFIG = {'rates': []}") == ["{1}", "0"]

@@ -46,6 +46,8 @@ class _FunctionPickler(NotingPickler):
                     used[name] = _Call(_own_value, ((module, name), _first_pickle((module, name), value)))
                 elif place := capturer.roots.get(id(value)):
                     self.shared[id(value)], used[name] = place, _Call(_modules_value, place)
+                elif loan := self._lent.loan_of(value):
+                    used[name] = loan
             used |= {PER_PROCESS: own} if own else {}
             if self._is_sent:
                 return *reduced[:-1], with_set_ups(obj, reduced[-1])

@@ -1,4 +1,4 @@
-"""A function's array or tensor that lies in a module's stays a part of that on workers."""
+"""A function's array, tensor or global that lies inside a module's variable stays there on workers."""
 
 import functools
 import sys
@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 from drumline.errors import PicklingError
-from drumline.runtime.variables.capturing import Place, capturer
+from drumline.runtime.variables.capturing import Place, capturer, has_identity
 from drumline.runtime.variables.own import parts_of
 from drumline.runtime.variables.pickling import SCALARS
 from drumline.runtime.variables.places import ABSENT, Path, attributes_of, namespace_of
@@ -26,8 +26,7 @@ class _Lender(NamedTuple):
     end: int
 
     def mark(self) -> object:
-        is_there = _follow(vars(sys.modules[self.module]), self.steps) is self.value
-        return is_there and bounds_of(holder_of(self.value))
+        return _is_at(self.module, self.steps, self.value) and bounds_of(holder_of(self.value))
 
 
 class _PlacesAround:
@@ -58,8 +57,8 @@ class _Loan(NamedTuple):
 def _borrow(value_of: Callable[[str, Path], Any], module: str, steps: Steps) -> Any:
     if (value := _follow(value_of(module, steps[:1]), steps[1:])) is ABSENT:
         raise PicklingError(
-            f"an array of the script is a part of {module}.{steps[0]}, which cannot be made on this worker. "
-            "Use a copy of the array"
+            f"a value of the script is a part of {module}.{steps[0]}, which cannot be made on this worker. "
+            "Use a copy of the value"
         )
     return value
 
@@ -70,6 +69,15 @@ class LentMemory:
     def __init__(self, value_of: Callable[[str, Path], Any], marks: list[Mark]) -> None:
         self._value_of, self._marks = value_of, marks
         self._lenders = functools.cache(lambda module, path: list(_lenders_in(module, path)))
+
+    def loan_of(self, value: Any) -> _Loan | None:
+        """What stands for a global that is an object inside a module's variable."""
+        for name, module in capturer.modules.copy().items() if has_identity(value) else ():
+            paths = (path for path, item in module.items.items() if item.travels and id(value) in item.ids)
+            for steps in (at for path in paths for at, each in _objects_in(name, path) if each is value):
+                self._marks.append(functools.partial(_is_at, name, steps, value))
+                return _Loan(self._value_of, name, steps)
+        return None
 
     def reduced(self, value: Any) -> tuple[Any, ...] | None:
         if not is_holder(holder := holder_of(value)):
@@ -92,16 +100,25 @@ def _can_lend(value: Any) -> bool:
     return bool(flags.forc and flags.writeable)
 
 
+def _is_at(module: str, steps: Steps, value: Any) -> bool:
+    return _follow(vars(sys.modules[module]), steps) is value
+
+
 def _lenders_in(module: str, path: Path) -> Iterator[_Lender]:
+    for steps, value in _objects_in(module, path):
+        if is_holder(holder := holder_of(value)):
+            yield _Lender(module, steps, value, *bounds_of(holder))
+
+
+def _objects_in(module: str, path: Path) -> Iterator[tuple[Steps, Any]]:
     pending: list[tuple[Steps, Any]] = [(path, _follow(vars(sys.modules[module]), path))]
     seen = set()
     for steps, value in pending:
         if id(value) in seen:
             continue
         seen.add(id(value))
-        if is_holder(holder := holder_of(value)):
-            yield _Lender(module, steps, value, *bounds_of(holder))
-        elif issubclass(type(value), tuple) or not is_fixed(type(value)):
+        yield steps, value
+        if issubclass(type(value), tuple) or not is_fixed(type(value)):
             parts = _parts(value).items()
             pending += (
                 ((*steps, k), each) for k, each in parts if type(k) in SCALARS and type(each) not in SCALARS
