@@ -81,25 +81,76 @@ append(dl.read_parquet(new), "out")
     assert "Nothing was written" in run_on_inbox(shared_cluster, tmp_path, steps, "taken").output
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the write looks like a repeat")
+ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the write looks like a repeat")
+
+
 @pytest.mark.parametrize(
     "steps",
     [
         "append(read('in'), 'out')",
+        "write(read('in'), stage := f'stage {os.urandom(8).hex()}'); append(read(stage), 'out')",
+        "append(dl.from_polars(pl.read_parquet(new).sum()), 'out')",
         "write(dl.from_polars(pl.read_parquet([*HERE.glob('out/*.parquet'), *new])), 'out')",
+        pytest.param(
+            "append(dl.from_polars(pl.read_parquet(new).sum() / 1).select(c('v').cast(int)), 'out')",
+            marks=ALIKE,
+        ),
+        pytest.param("write(dl.from_polars(pl.read_parquet(new).sum()), 'out')", marks=ALIKE),
     ],
-    ids=["whole folder", "table in memory"],
+    ids=[
+        "whole folder",
+        "staged folder",
+        "as many rows",
+        "table in memory",
+        "other floats",
+        "as many in all",
+    ],
 )
 def test_a_file_that_the_program_marks_itself_is_not_lost(shared_cluster, tmp_path, steps):
-    run_on_inbox(shared_cluster, tmp_path, steps, "written")
-    assert 3 in rows_in(tmp_path) or (tmp_path / "in/b.parquet").exists()
-
-
-@pytest.mark.parametrize("stage", ["'stage'", "f'stage {os.urandom(8).hex()}'"])
-def test_an_append_stands_though_its_folder_of_input_has_grown(shared_cluster, tmp_path, stage):
-    steps = f"write(read('in'), stage := {stage}); append(read(stage), 'out'); new = []"
     job = run_on_inbox(shared_cluster, tmp_path, steps, "written")
-    assert not job.returncode and rows_in(tmp_path) == [0, 1, 2], job.output
+    if not job.returncode and "may differ" not in job.output:
+        pytest.fail("the write was passed over in silence")
+    assert "brings other files or rows" in job.output and (tmp_path / "in/b.parquet").exists()
+
+
+@pytest.mark.parametrize("is_marked", [True, False])
+def test_a_file_that_an_unfinished_run_leaves_out_is_not_deleted(shared_cluster, tmp_path, is_marked):
+    steps = f"""
+def lose(gang):
+    if is_first("lost"):
+        os.kill(PROGRAM, signal.SIGKILL)
+        wait("never")
+
+PROGRAM = os.getpid()
+append(read("in"), "out")
+dl.train(lose, workers=1)
+new = new * {is_marked}
+"""
+    job = run_on_inbox(shared_cluster, tmp_path, steps, "")
+    assert (bool(job.returncode), "was left in place" in job.output) == (is_marked, is_marked), job.output
+    assert "leaves out 1 file" in job.output and (tmp_path / "in/b.parquet").exists()
+    assert rows_in(tmp_path) == [0, 1, 2]
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "append(read('in'), 'out')",
+        "write(read('in'), 'stage'); append(read('stage'), 'out')",
+        "write(read('in'), stage := f'stage {os.urandom(8).hex()}'); append(read(stage), 'out')",
+        "append(dl.from_polars(timed), 'out')",
+        "write(dl.from_polars(pl.concat([*map(pl.read_parquet, HERE.glob('out/part*')), timed])), 'out')",
+    ],
+)
+def test_an_append_stands_if_its_input_is_only_fetched_or_timed_again(shared_cluster, tmp_path, steps):
+    program = f"""
+(rows := pl.DataFrame(dict(v=[1, 2]))).write_parquet(HERE / "in/a.parquet", mkdir=True)
+timed = rows.with_columns(at=dt.datetime.now(), seconds=c("v") * time.process_time())
+{steps}
+point("written")
+"""
+    job = run(shared_cluster, tmp_path, program, "loss", "written")
+    assert not job.returncode and rows_in(tmp_path) == [1, 2], job.output
 
 
 @pytest.mark.parametrize(

@@ -1,5 +1,7 @@
 """A write over its own input deletes no file that it did not read, and is not applied twice."""
 
+import os
+
 import polars as pl
 import pytest
 
@@ -60,6 +62,7 @@ dl.train(fit, workers=1)
 def table(tmp_path):
     (tmp_path / "fares").mkdir()
     pl.select(fare=1).write_parquet(tmp_path / "fares/first.parquet")
+    os.utime(tmp_path / "fares/first.parquet", (0, 0))
     return tmp_path / "fares"
 
 
@@ -95,13 +98,12 @@ def test_a_restarted_programs_compaction_takes_in_the_files_that_have_come(share
     [
         ("double(); another_program_compacts(); die_once()", True, 2),
         ("dl.once('a', lambda: (double(), another_program_compacts(), die_once()))", True, 2),
+        ("is_first('began') or another_program_compacts(); double(); die_once()", True, 2),
         pytest.param(
-            "is_first('began') or another_program_compacts(); double(); die_once()",
+            "produce('first') if is_first('began') else another_program_compacts(); double(); die_once()",
             True,
             2,
-            marks=pytest.mark.xfail(
-                strict=True, reason="it has deleted the receipt, as the program itself may"
-            ),
+            marks=pytest.mark.xfail(strict=True, reason="the program seems to fill it in every attempt"),
         ),
         ("is_first('began') or a_drumline_program_compacts(); double(); die_once()", False, 2),
         ("compact(); another_program_compacts(); die_once()", False, 1),

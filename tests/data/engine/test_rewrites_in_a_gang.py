@@ -119,8 +119,23 @@ def test_lost_appends_to_files_that_were_changed_by_hand_are_refused(shared_clus
     assert "changed by other means" in shared_cluster.run(HEAD + program, tmp_path, check=False).output
 
 
-def test_a_steps_first_write_stands_though_its_repeat_has_other_rows(shared_cluster, tmp_path):
-    assert run(shared_cluster, tmp_path, "add(rows(at + 10 * has_died()))") == [0, 1, 2, 13]
+def test_a_steps_first_write_stands_though_its_repeat_measures_other_floats(shared_cluster, tmp_path):
+    assert run(shared_cluster, tmp_path, "add(rows(at + 10.0 * has_died()))") == [0, 1, 2, 13]
+
+
+@pytest.mark.parametrize(
+    "each_epoch, values",
+    [
+        ("add(rows(at + 10 * has_died()))", [-1, 0, 1, 2]),
+        ("at == 2 and scale(2 + has_died())", [-2]),
+        ("at == 2 and scale(0, by)", [-2]),
+    ],
+)
+def test_a_repeated_step_that_brings_other_input_is_refused(shared_cluster, tmp_path, each_epoch, values):
+    set_up = f"{FIRST}; rows(2 + has_died()).write_parquet(by := HERE / f'by{{has_died()}}')"
+    program = HEAD + PROGRAM.format(set_up=set_up, each_epoch=each_epoch, workers=1)
+    assert "brings other files or rows" in shared_cluster.run(program, tmp_path, check=False).output
+    assert column(tmp_path / "table", "value") == values
 
 
 @pytest.mark.parametrize(
@@ -143,12 +158,6 @@ BEGIN = "has_died() or rows(1).write_parquet(TABLE)"
         (BEGIN, "at == 2 and (scale(2), scale(2))", 4),
         (BEGIN, "at == 2 and (scale(2), die_once(), scale(2))", 4),
         ("rows(1).write_parquet(TABLE, overwrite=True)", "scale(2)", 16),
-        (BEGIN, "at == 2 and scale(2 + has_died())", 2),
-        (
-            f"{BEGIN}; rows(2 + has_died()).write_parquet(by := HERE / f'by{{has_died()}}')",
-            "at == 2 and scale(0, by)",
-            2,
-        ),
         (BEGIN, "scale(2)", 16),
     ],
 )
@@ -165,7 +174,9 @@ def test_a_restarted_programs_gang_appends_once(shared_cluster, tmp_path):
     assert column(tmp_path / "table", "value") == ALL
 
 
-UNKNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be an edit's new result")
+UNKNOWN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing shows that its rows are there"
+)
 
 
 @pytest.mark.parametrize(
@@ -175,17 +186,47 @@ UNKNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may b
         ("pass", "[add(rows(gang.step)) for _ in 'ab']", sorted(ALL * 2)),
         ("pass", "add(rows(gang.step)); gang.step == 3 and has_died() and is_first('lost') and die()", ALL),
         ("rewrite(keep(pl.col('value') < gang.step))", "add(rows(gang.step))", ALL),
+        ("pass", "add(rows(gang.step), lambda old: dl.from_polars(old.collect()))", ALL),
+        ("pass", "add(rows(gang.step), then=staged)", ALL),
+        ("rewrite(lambda old: old.repartition(1))", "add(rows(gang.step))", ALL),
+        ("add(rows(-1))", "add(rows(gang.step), then=lambda both: both.sort('value'))", [-1, -1, *ALL]),
         pytest.param(
             "pass",
-            "add(rows(gang.step), lambda old: dl.from_polars(old.collect()))",
+            "add(rows(gang.step), lambda _: dl.from_polars(pl.read_parquet(TABLE)))",
             ALL,
             marks=UNKNOWN,
         ),
+        pytest.param("rewrite(keep(pl.col('value') >= 0))", "add(rows(gang.step))", ALL, marks=UNKNOWN),
     ],
-    ids=["append", "equal appends", "and a restart", "set-up drops them", "through memory"],
 )
 def test_a_run_that_is_resumed_in_a_new_job_appends_once(shared_cluster, tmp_path, set_up, each_step, values):
+    for has_died in False, True:
+        shared_cluster.run(resuming(set_up, each_step), tmp_path, check=has_died)
+    assert column(tmp_path / "table", "value") == values
+
+
+@pytest.mark.parametrize("doubt", ["by another call", "others have changed"])
+def test_a_resume_that_cannot_know_its_lost_appends_is_refused(shared_cluster, tmp_path, doubt):
+    shared_cluster.run(resuming("pass", each_step := "add(rows(gang.step))"), tmp_path, check=False)
+    if "call" in doubt:
+        each_step = "add(rows(gang.step + 0))"
+    else:
+        shared_cluster.run(HELPERS + "rewrite(lambda old: old)", tmp_path)
+    assert doubt in shared_cluster.run(resuming("pass", each_step), tmp_path, check=False).output
+    assert column(tmp_path / "table", "value") == ALL
+    shared_cluster.run(resuming("rewrite(keep(pl.col('value') < gang.step))", each_step), tmp_path)
+    assert column(tmp_path / "table", "value") == ALL
+
+
+HELPERS = HEAD + PROGRAM[: PROGRAM.index("def fit")].format()
+
+
+def resuming(set_up, each_step):
     loop = f"""
+def staged(both):
+    both.write_parquet(HERE / "stage", overwrite=True)
+    return dl.read_parquet(HERE / "stage")
+
 def die():
     os.kill(os.getpid(), signal.SIGKILL)
 
@@ -206,10 +247,7 @@ def is_saved():
 
 dl.train(fit, dl.range(4), workers=1, checkpoint_every=2, name="night", resume=has_died())
 """
-    program = HEAD + PROGRAM[: PROGRAM.index("def fit")].format() + loop
-    for has_died in False, True:
-        shared_cluster.run(program, tmp_path, check=has_died)
-    assert column(tmp_path / "table", "value") == values
+    return HELPERS + loop
 
 
 def test_a_new_run_of_a_name_appends_where_the_last_one_did(shared_cluster, tmp_path):

@@ -152,6 +152,23 @@ def test_a_retry_does_not_apply_a_change_twice_that_goes_through_polars(shared_c
     assert pl.read_parquet(tmp_path / "out")["v"].to_list() == [2]
 
 
+@pytest.mark.parametrize("source, is_refused, value", [("out", True, 2), ("in", False, 14)])
+def test_a_retry_hears_what_a_task_on_another_host_reads(shared_cluster, tmp_path, source, is_refused, value):
+    begin(tmp_path)
+    program = f"""
+from drumline.runtime.reruns import opened_folders
+opened_folders.machine_name = lambda: "another host"
+opened_folders.OpenedFolders._take = lambda *_: None
+
+pl.select(v=6 if is_first("began") else 7).write_parquet(HERE / "in/a.parquet", mkdir=True)
+write(dl.from_polars(dl.get(dl.remote(lambda: pl.read_parquet(HERE / "{source}") * 2).remote())), "out")
+point("1a")
+"""
+    job = run(shared_cluster, tmp_path, program, "retry", "1a")
+    assert pl.read_parquet(tmp_path / "out")["v"].to_list() == [value], job.output
+    assert ("Nothing was written" in job.output) == is_refused
+
+
 @pytest.mark.parametrize(
     "steps",
     [

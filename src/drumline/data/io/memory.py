@@ -50,6 +50,14 @@ class FrameSource:
         rest = self._frame.with_columns(pl.lit(0).alias(name) for name in names)
         return sum(int(hashes.to_numpy().sum()) for hashes in FrameSource(rest, "")._row_hashes()) % 2**64
 
+    def distinct_digest(self, is_fresh: Callable[[object], bool]) -> int:
+        """Of its distinct rows, without the columns that code which runs again may measure anew."""
+        rest = self._frame.with_columns(
+            pl.lit(0).alias(each.name) for each in self._frame if _is_measured(each, is_fresh)
+        )
+        hashes = [each.unique() for each in FrameSource(rest, "")._row_hashes()]
+        return int(pl.concat(hashes).unique().to_numpy().sum()) if hashes else 0
+
     def _row_hashes(self) -> Iterator[pl.Series]:
         for part in self._frame.iter_slices(1 << 22):
             yield part.select(map(_by_value, self.schema.items())).hash_rows()
@@ -115,6 +123,13 @@ class RangeSource:
             for first in range(start, max(stop, start + 1), step):
                 end = min(first + step, stop)  # The numbers have no name, which would keep them in memory.
                 yield narrow(pl.int_range(first, end, eager=True).to_frame("id"), columns, predicate)
+
+
+def _is_measured(column: pl.Series, is_fresh: Callable[[object], bool]) -> bool:
+    """Rows that are added to a table come at one of its ends."""
+    if column.dtype.is_float() or column.dtype == pl.Duration:
+        return True
+    return _has_only(column.head(1), is_fresh) or _has_only(column.tail(1), is_fresh)
 
 
 def _has_only(column: pl.Series, test: Callable[[object], bool]) -> bool:

@@ -24,8 +24,12 @@ _NAME = re.compile(rf"(.*)/{re.escape(RECEIPT)}(\d+)-(\d+)-(\d+)-(\w+)(?:-(\d+)-
 class GangMark(NamedTuple):
     """Which call of a gang's loop made a write, for a job that resumes the run."""
 
-    call: str = ""
+    call: str = ""  # A digest of its run, rank and step, and after "_" one of its expressions.
     step: int = 0  # From 1, if the write has built on the folder's rows.
+
+    @property
+    def moment(self) -> str:
+        return self.call.partition("_")[0]
 
 
 class Spread(NamedTuple):

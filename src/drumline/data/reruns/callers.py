@@ -47,7 +47,8 @@ class Caller(NamedTuple):
         step = self.step
         if not step or step.step < 0:
             return ""
-        return _quick_digest([self.series, step.rank, step.step, step.epoch, step.is_in_batch, self.lines])
+        moment = quick_digest([self.series, step.rank, step.step, step.epoch, step.is_in_batch])
+        return f"{moment}_{self.lines[:8]}"
 
     @property
     def place(self) -> Place:
@@ -138,12 +139,12 @@ def inputs_of(sources: Iterable[list[File]]) -> list[InputFiles]:
     return [
         InputFiles(
             tag,
-            _quick_digest([(os.path.dirname(file.path), file.size) for file in own]) if tag else "",
-            _quick_digest([file[:3] for file in own]),
+            quick_digest([(os.path.dirname(file.path), file.size) for file in own]) if tag else "",
+            quick_digest([file[:3] for file in own]),
         )
         for (_, tag), own in groups.items()
     ]
 
 
-def _quick_digest(value: object) -> str:
+def quick_digest(value: object) -> str:
     return xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(value))

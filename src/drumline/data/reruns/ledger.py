@@ -7,11 +7,12 @@ from typing import Any, Concatenate, NamedTuple, ParamSpec, TypeVar
 
 from msgspec.structs import replace
 
-from drumline.data.io.receipts import GangMark, Receipt
+from drumline.data.io.receipts import GangMark, Receipt, is_within
 from drumline.data.reruns import write_inputs
 from drumline.data.reruns.callers import Caller, InputFiles, Reads
 from drumline.data.reruns.description import digest_of, is_same_version
 from drumline.data.reruns.early_reads import AnswersNote, EarlyReads
+from drumline.data.reruns.resumed_writes import lost_steps_write
 from drumline.data.reruns.write_history import WriteHistory
 from drumline.data.reruns.write_rules import (
     MOST_INPUTS,
@@ -19,6 +20,7 @@ from drumline.data.reruns.write_rules import (
     Situation,
     WriteNote,
     content_of,
+    is_equal_write,
     is_same_run,
     same_write,
 )
@@ -40,19 +42,16 @@ class WriteCall(NamedTuple):
     other_files: list[InputFiles]  # Those that it does not replace.
     receipts: list[Receipt]
     whole: set[str]  # The tags of those whose files are all there.
-    is_input_old: bool  # It reads files in its folder that are older than its process.
     may_be_fed_back: bool  # Its rows from memory may have been read from the folder.
-
-    @property
-    def mark(self) -> GangMark:
-        step = self.caller.step
-        return GangMark(self.caller.mark, step.step + 1 if step and self.note.kind != "plain" else 0)
+    file_forms: dict[str, set[str]]  # Of `other_files`.
 
 
 class Verdict(NamedTuple):
     is_made: bool
     lost_tags: list[str] = []
     own_tags: list[str] = []
+    mark: GangMark = GangMark()
+    may_differ: bool = False  # From the write that was made in its place.
 
 
 class Ledger:
@@ -62,6 +61,7 @@ class Ledger:
         self._reads = EarlyReads(self._history)
         self._verdicts: dict[str, Verdict] = {}  # By tag, since a worker may ask twice.
         self._taken_over: dict[str, object] = {}  # By the tag of another job's write, who last came to it.
+        self._step_reads: dict[tuple[int, int], tuple[object, set[str]]] = {}  # By run and rank.
         if log.is_kept:
             checks_at_end.add(self._reads.check_end)
 
@@ -89,6 +89,7 @@ class Ledger:
 
     def recorded_answer(self, caller: Caller, question: str, reads: Reads, has_code: bool) -> bytes | None:
         with self._lock:
+            self._read_in_step(caller).update(reads.folders)
             return self._reads.recorded(caller, question, reads, has_code)
 
     def record_answer(self, caller: Caller, question: str, reads: Reads, pickled: bytes | None) -> None:
@@ -102,6 +103,7 @@ class Ledger:
     def _decide(self, call: WriteCall) -> Verdict:
         history, caller, place = self._history, call.caller, call.caller.place
         forms = history.forms_of(call.other_files)
+        outside = (each for tag, own in call.file_forms.items() if tag not in history.notes for each in own)
         note = replace(
             call.note,
             place=place,
@@ -109,18 +111,19 @@ class Ledger:
             other_files=digest_of(forms) if forms else "",
             input_forms=set(forms[:MOST_INPUTS]),
             sources=sorted(self.own_tags(call.reads.tags))[:MOST_INPUTS],
+            outside=_few(set(outside)),
         )
-        now = self._situation(call)
-        if note.kind != "plain" and now.is_intact and self._takes_over(call, now):
-            return Verdict(True)
+        now, mark = self._situation(call), self._mark_of(call)
+        if mark.step and self._takes_over(call, mark, now):
+            return Verdict(True, may_differ=True)
         if found := same_write(self._as_copy(note, now), now):
             history.come_to(found, caller)
             self._reads.take_answers(note.folder)
         self._reads.check_not_misread(note)
         lost = [each for each in history.writes_to(note.folder, caller) if each.is_ahead]
         if found or (lost and self._is_only_for_its_result(caller, now)):
-            return Verdict(True)
-        if note.kind == "rewrite" and call.is_input_old:
+            return Verdict(True, may_differ=bool(found and not is_equal_write(found.note, note)))
+        if note.kind == "rewrite":
             _check_receipts_not_lost(note, lost, call.receipts)
         if note.kind != "compaction" and not caller.step:
             self._reads.note_read(now.inputs_ahead)
@@ -129,22 +132,27 @@ class Ledger:
         history.begin(replace(note, starts_over=starts_over, content=content_of(note, now)), caller)
         self._reads.answers[note.tag] = self._reads.take_answers(note.folder)
         own = [*(each.note.tag for each in now.history), *self._taken_over]
-        return Verdict(False, [each.note.tag for each in lost], own)
+        return Verdict(False, [each.note.tag for each in lost], own, mark)
 
-    def _takes_over(self, call: WriteCall, now: Situation) -> bool:
-        """Whether a lost step of the run that this job resumes made the write, and its rows have stayed."""
-        mark, lineage, found = call.mark, call.caller.lineage, None
-        passed = {each.note.tag for each in now.history if each.is_passed}
-        for each in reversed(call.receipts if mark.call else ()):
-            is_new = (tag := each.write.tag) not in self._history.notes and self._taken_over.get(
-                tag
-            ) != lineage
-            if each.mark.call == mark.call and is_new:
-                found = tag
-            if each.mark.step < mark.step or tag in passed:  # It may have dropped the earlier ones' rows.
-                break
-        if found:
-            self._taken_over[found] = lineage
+    def _read_in_step(self, caller: Caller) -> set[str]:
+        """The folders that a gang's loop has read at this point of its run."""
+        if not (step := caller.step):
+            return set()
+        if self._step_reads.get(rank := (step.run, step.rank), (None,))[0] != step:
+            self._step_reads[rank] = step, set()
+        return self._step_reads[rank][1]
+
+    def _mark_of(self, call: WriteCall) -> GangMark:
+        """A step may take the folder's rows through memory or a second folder."""
+        (read := self._read_in_step(caller := call.caller)).update(call.reads.folders)
+        builds_on_it = any(is_within(each, call.note.folder) for each in read)
+        return GangMark(caller.mark, caller.step.step + 1 if caller.step and builds_on_it else 0)
+
+    def _takes_over(self, call: WriteCall, mark: GangMark, now: Situation) -> bool:
+        lineage = call.caller.lineage
+        taken = {tag for tag, taker in self._taken_over.items() if taker == lineage}
+        if found := lost_steps_write(call.note, mark, call.receipts, taken, now):
+            self._taken_over[found.write.tag] = lineage
         return bool(found)
 
     def _situation(self, call: WriteCall) -> Situation:
@@ -166,6 +174,7 @@ class Ledger:
             other_inputs=history.forms_not_ahead(call.reads, caller),
             may_be_fed_back=call.may_be_fed_back and call.note.replaces_rows and not caller.had_raised,
             is_on_course=functools.partial(history.is_on_course, caller=caller),
+            is_needed=history.is_needed,
             are_functions_same=are_functions_same,
             origins=history.origins,
             replaced_tags={each.tag for each in set(call.reads.inputs) - set(call.other_files)},
@@ -186,11 +195,16 @@ class Ledger:
         return new
 
 
+def _few(forms: set[str]) -> set[str]:
+    return forms if len(forms) <= MOST_INPUTS else {digest_of(sorted(forms))}
+
+
 def _check_receipts_not_lost(new: WriteNote, lost: list[Earlier], receipts: list[Receipt]) -> None:
+    """Only a program that fills the folder in every attempt is taken to have deleted them itself."""
     present = {each.write.tag for each in receipts}
     for old in (each.note for each in lost):
         is_same = (old.query, old.keys, old.place.step) == (new.query, new.keys, new.place.step)
-        if is_same and old.finished and old.tag not in present:
+        if is_same and old.finished and old.tag not in present and (old.is_input_old or new.is_input_old):
             raise ResumeError(
                 f"write_parquet: this job has already changed the rows of {new.folder} in place, and others "
                 "have replaced those files since, with their receipts. They may hold its result, or new "

@@ -62,8 +62,11 @@ class WriteNote(Struct, frozen=True, tag="write 2"):
     finished: bool = False
     uses: bytes = b""  # What its functions used, once it has finished.
     height: int = 0  # Of its rows from memory.
-    paths: str = ""  # A digest of those that it names, with any times in them.
     above: str = ""  # A digest of the script above it, and of all else that `submit` sent.
+    distinct: str = ""  # A digest of its distinct rows from memory, apart from floats and fresh values.
+    outside: set[str] = set()  # The `file_forms` of its input that the job has not written.
+    is_input_old: bool = False  # It reads files in its folder that are older than its process.
+    keeps_rows: bool = False  # It reads its own folder, and no step of it can drop a row but a duplicate.
 
 
 class Earlier(NamedTuple):
@@ -88,6 +91,7 @@ class Situation(NamedTuple):
     other_inputs: set[str]  # The `input_forms` of the rest of its input.
     may_be_fed_back: bool  # Its rows from memory may have been read from the folder.
     is_on_course: Callable[[Earlier], bool]  # Since that write there has been no retry, and no new run.
+    is_needed: Callable[[Earlier], bool]  # The program is on its way to an unfinished run below it.
     are_functions_same: Callable[[Earlier], bool]  # Nothing that they used has changed.
     origins: Callable[[WriteNote], list[WriteNote]]  # It, and the writes that its rows come from by any way.
     replaced_tags: set[str]  # Of the files that it reads in its own folder.
@@ -163,7 +167,7 @@ def _same_rewrite(new: WriteNote, now: Situation, alike: list[Earlier]) -> Earli
 
     equal = (each for each in alike if is_repeat(each.note))
     found = next((each for each in equal if now.is_on_course(each) or now.are_functions_same(each)), None)
-    return found or next((each for each in alike if _stands(each, new, now)), None)
+    return found or _standing(new, now, alike)
 
 
 def _same_plain_write(
@@ -194,7 +198,7 @@ def _same_plain_write(
         return None
     if not now.may_be_fed_back:
         return None
-    if now.is_intact and (found := next((each for each in alike if _stands(each, new, now)), None)):
+    if now.is_intact and (found := _standing(new, now, alike)):
         return found
     # Tasks with other functions or arguments make other writes.
     is_same_task = any(e.is_of_caller or e.note.place.round == new.place.round for e in from_memory)
@@ -246,26 +250,46 @@ def _apart_from_times(note: WriteNote) -> tuple[str, ...]:
     return note.query, note.rows, note.other_files
 
 
-def _stands(earlier: Earlier, new: WriteNote, now: Situation) -> bool:
-    """Whether unchanged code has come to the same place, so that other rows can only be a repeat's."""
+def _standing(new: WriteNote, now: Situation, alike: list[Earlier]) -> Earlier | None:
+    """The first write at this place, though the new one differs from it."""
+    here = [each for each in alike if _is_at_same_place(each, new, now)]
+    found = next((each for each in here if not _brings_other_input(each, new, now)), None)
+    if here and not found:
+        raise ResumeError(
+            f"write_parquet: this code is running again, and has already made this write to {new.folder}. "
+            "It now brings other files or rows, which it might go on to mark as done. Nothing was written, "
+            "and the folder has the first write's rows. Choose the input in dl.once, or in a gang by the "
+            "step. To go on now, retry with the input as it was, or submit what is left as a new job"
+        )
+    return found
+
+
+def _is_at_same_place(earlier: Earlier, new: WriteNote, now: Situation) -> bool:
+    """Whether unchanged code has come there again."""
     if new.place.step:  # A retry may resume the run with other values, but cannot undo a rewrite.
         return new.kind == "rewrite" or now.is_on_course(earlier)
-    is_here = earlier.note.place == new.place and new.place.round.is_named and now.is_on_course(earlier)
-    return is_here and not (new.kind == "rewrite" and _has_picked_others(earlier.note, new, now))
+    return earlier.note.place == new.place and new.place.round.is_named and now.is_on_course(earlier)
 
 
-def _has_picked_others(old: WriteNote, new: WriteNote, now: Situation) -> bool:
-    """A program that asks for other files or brings more rows may go on to mark those as written."""
+def _brings_other_input(earlier: Earlier, new: WriteNote, now: Situation) -> bool:
+    """Nothing shows whether the program goes on to mark that input as written."""
+    if new.kind == "plain":  # Its rows may be the table's, changed once more or with the same ones added.
+        has_no_new_row = any(each.note.distinct == new.distinct for each in now.history if each.is_ahead)
+        return not (has_no_new_row or new.height == earlier.note.height or now.is_needed(earlier))
 
-    def is_like(first: WriteNote, second: WriteNote) -> bool:
-        is_same_query = (first.query, first.paths) == (second.query, second.paths)
-        is_same_query = is_same_query and times_follow(first, second, may_be_rounded=False)
-        has_same_files = is_same_query or second.other_files in ("", first.other_files)
-        return has_same_files and second.height in (0, first.height)
+    def has_same_rows(first: WriteNote, second: WriteNote) -> bool:
+        is_alike = first.rows == second.rows or first.distinct == second.distinct
+        return not second.height or (is_alike and first.height == second.height)
 
-    firsts = now.origins(old)
+    firsts = now.origins(earlier.note)
     staged = now.origins(replace(new, sources=[tag for tag in new.sources if tag not in now.replaced_tags]))
-    return not all(any(is_like(first, each) for first in firsts) for each in staged)
+    files = {form for first in firsts for form in first.outside}
+    return not all(e.outside <= files and any(has_same_rows(first, e) for first in firsts) for e in staged)
+
+
+def is_equal_write(old: WriteNote, new: WriteNote) -> bool:
+    """Whether it is known to give the same rows, apart from fresh values."""
+    return _is_equal(old, new) or (old.kind != new.kind and _has_same_new_rows(old, new))
 
 
 def _overtakers(earlier: Earlier, now: Situation) -> list[Earlier]:

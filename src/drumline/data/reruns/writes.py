@@ -3,22 +3,25 @@
 import contextlib
 import secrets
 from collections.abc import Iterator, Mapping
+from itertools import chain
 from typing import Any
+
+from msgspec.structs import replace
 
 from drumline.data import publish
 from drumline.data.io.files import FileSource
 from drumline.data.io.memory import FrameSource
+from drumline.data.io.storage import File
 from drumline.data.io.written_names import tag_in
 from drumline.data.logical.fingerprint import plan_form, settings_of, source_form
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.pinning import Pinned, pin
-from drumline.data.logical.plan import Plan, Repartition, Scan, Sort, Unique
+from drumline.data.logical.plan import ComputedColumns, Concat, Plan, Repartition, Scan, Sort, Unique
 from drumline.data.operators.partitions import check_keys
 from drumline.data.output_folder import Folder
 from drumline.data.planner.query import run_query
-from drumline.data.reruns import old_writes, write_inputs
+from drumline.data.reruns import arrivals, old_writes, write_inputs
 from drumline.data.reruns.callers import Caller, Listings, current_caller, inputs_of, listings_of, reads_of
-from drumline.data.reruns.clock_readings import FreshPath
 from drumline.data.reruns.description import (
     describe,
     digest_of,
@@ -39,6 +42,8 @@ from drumline.runtime.reruns.job_log import JobLog, job_log_of
 from drumline.runtime.reruns.opened_folders import is_unopened
 from drumline.runtime.reruns.places import current_place
 from drumline.runtime.session import Session
+
+_MOST_MEASURED_ROWS = 100_000  # Any more are data, and their floats count.
 
 
 def write_once(
@@ -64,16 +69,19 @@ def write_once(
         return None
     if note.kind == "rewrite":
         old_writes.check_tasks_rewrite(caller.scope, folder)
-    is_input_old = min(own_ns, default=0) < note.interval.start * 1e9
+    note = replace(note, is_input_old=min(own_ns, default=0) < note.interval.start * 1e9)
     # Without `overwrite` the folder had no rows to read.
     may_be_fed_back = overwrite and not is_unopened(note.folder)
-    others = inputs_of([file for file in own if not folder.replaces(file.path)] for own in sources)
-    reads, whole = reads_of(sources), folder.whole_writes()
-    call = WriteCall(caller, note, reads, others, folder.receipts, whole, is_input_old, may_be_fed_back)
+    others = [[file for file in own if not folder.replaces(file.path)] for own in sources]
+    reads, whole, forms = reads_of(sources), folder.whole_writes(), arrivals.file_forms(chain(*others))
+    call = WriteCall(caller, note, reads, inputs_of(others), folder.receipts, whole, may_be_fed_back, forms)
     verdict = ask(session, Ledger.begin, call)
+    if verdict.may_differ:
+        session.print("stderr", f"write_parquet: {name} keeps what this call first wrote, which may differ")
     if verdict.is_made:
         return None
-    own_tags = publish.OwnTags([*verdict.lost_tags, *old_writes.tags_of(log)], verdict.own_tags, call.mark)
+    lost_tags = [*verdict.lost_tags, *old_writes.tags_of(log)]
+    own_tags = publish.OwnTags(lost_tags, verdict.own_tags, verdict.mark)
     with contextlib.ExitStack() as stack:
         uses = bytearray()
         if log.is_kept and note.has_functions:
@@ -84,23 +92,38 @@ def write_once(
 
 def _pinned(log: JobLog, plan: Plan, folder: Folder) -> Pinned:
     """With an earlier attempt's listing, if an unfinished run needs that and no file would be lost by it."""
-    if log.is_kept:
-        settled = pin(queries_of(log).settle(plan))
-        if not log.earlier or not any(_unread(listings_of(settled), folder)):
-            return settled
-    return pin(with_fixed_files(plan))
+    if not log.is_kept:
+        return pin(with_fixed_files(plan))
+    settled = pin(queries_of(log).settle(plan))
+    if not log.earlier:
+        return settled
+    present = settled
+    if log.unfinished:
+        with contextlib.suppress(InputError):  # A path with today's date may have no files yet.
+            present = pin(with_fixed_files(plan))
+    if any(_unread(listings_of(settled), folder)):
+        settled = present = pin(with_fixed_files(plan))
+    if unread := arrivals.keep_unread(_files_of(present), _files_of(settled)):
+        text = f"{len(unread):,} file(s) that came after its first attempt, such as {unread[0]}"
+        log.session.print("stderr", f"write_parquet: the write to {folder.name} leaves out {text}")
+    return settled
+
+
+def _files_of(pinned: Pinned) -> Iterator[File]:
+    return (file for _, files in listings_of(pinned) for file in files)
 
 
 def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller, reads_folder: bool) -> WriteNote:
     plan, nodes = pinned.plan, nodes_of([pinned.plan])
     kind: Kind = "plain"
+    changes = [n for n in nodes if not isinstance(n, Scan | Repartition | Sort | Unique | Materialized)]
     if reads_folder:
-        only_moves_rows = all(isinstance(n, Scan | Repartition | Sort | Unique | Materialized) for n in nodes)
-        kind = "compaction" if only_moves_rows else "rewrite"
+        kind = "rewrite" if changes else "compaction"
     origins = [node.result.query.pinned.plan for node in nodes if isinstance(node, Materialized)]
     described = describe([[plan_form(each, _settings) for each in (plan, *origins)], folder.partition_by])
     frames = frame_sources(plan)
-    paths = [path for source, _ in listings_of(pinned) for path in paths_form(source)]
+    rows = digest_of([(each.schema, each.unordered_digest(_is_fresh)) for each in frames]) if frames else ""
+    are_few = (height := sum(each.height for each in frames)) <= _MOST_MEASURED_ROWS
     return WriteNote(
         folder.real_url,
         tag,
@@ -109,18 +132,17 @@ def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller, reads_fol
         described.digest + described.unstable,
         described.readings,
         described.interval,
-        rows=digest_of([(each.schema, each.unordered_digest(_is_fresh)) for each in frames])
-        if frames
-        else "",
+        rows=rows,
         other_files="",  # The ledger knows which writes left them.
         inputs=input_digests([plan]),
         order=digest_of([each.pin() for each in frames]),
         has_functions=have_functions([plan, *origins] if kind == "rewrite" else [plan]),
         replaces_rows=folder.has_rows(),
         is_programs=not caller.lineage,
-        height=sum(each.height for each in frames),
-        paths=digest_of([each.rest if isinstance(each, FreshPath) else each for each in paths]),
+        height=height,
+        distinct=digest_of([each.distinct_digest(_is_fresh) for each in frames]) if are_few else rows,
         above=current_place().above,
+        keeps_rows=reads_folder and all(isinstance(each, Concat | ComputedColumns) for each in changes),
     )
 
 

@@ -5,17 +5,29 @@ If it has not, its rows from memory cannot stem from them.
 
 import contextlib
 import ctypes
+import functools
 import os
+import pickle
 import struct
 import threading
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
+from msgspec import Struct
+
+from drumline.linux import machine_name
 from drumline.runtime.connecting import connect
-from drumline.runtime.reruns.job_log import AnyNote, job_log_of
+from drumline.runtime.reruns.job_log import job_log_of
 from drumline.runtime.reruns.retries import last_end
+from drumline.runtime.session_calls import call_in_session
+from drumline.runtime.tasks.manager import watch_adders
 
 _IN_OPEN, _IN_Q_OVERFLOW = 0x20, 0x4000
 _EVENT = struct.Struct("iIII")  # The watch, the mask, a cookie, and the length of the name that follows.
+
+
+class _Write(Struct, frozen=True):
+    folder: str = ""
+    rows: str | None = None  # It is "" if none came from memory. Older releases did not say.
 
 
 class OpenedFolders:
@@ -50,6 +62,7 @@ class OpenedFolders:
 
 
 _watch: OpenedFolders | None = None
+_opened_elsewhere: set[str] = set()  # By workers on other hosts. Each of those has its own here.
 
 
 def watch_written_folders() -> None:
@@ -57,8 +70,36 @@ def watch_written_folders() -> None:
     global _watch
     if last_end():
         with connect() as session:
-            _watch = OpenedFolders({note.folder for _, note in job_log_of(session).notes(AnyNote)})
+            folders = {note.folder for _, note in job_log_of(session).notes(_Write) if note.rows != ""}
+        _watch = OpenedFolders(folders)
+        if watched := list(filter(is_unopened, folders)):
+            watch_adders.append(functools.partial(_with_watch, watched))
+
+
+def _with_watch(folders: list[str], other: bytes) -> bytes:
+    return pickle.dumps(functools.partial(_watch_call, machine_name(), folders, other))
+
+
+def _watch_call(programs_host: str, folders: list[str], other: bytes) -> Callable[[], None]:
+    """In a worker. The program hears of its opens before it gets the call's result."""
+    global _watch
+    if not _watch and machine_name() != programs_host:
+        _watch = OpenedFolders(folders)
+    end_other = pickle.loads(other)() if other else lambda: None
+
+    def end() -> None:
+        left = set(folders) - _opened_elsewhere if _watch else ()
+        if opened := [each for each in left if not is_unopened(each) and os.path.isdir(each)]:
+            call_in_session(None, _note_opened, opened)
+            _note_opened(opened)
+        end_other()
+
+    return end
+
+
+def _note_opened(folders: list[str]) -> None:
+    _opened_elsewhere.update(folders)
 
 
 def is_unopened(folder: str) -> bool:
-    return bool(_watch and _watch.is_unopened(folder))
+    return bool(_watch and _watch.is_unopened(folder)) and folder not in _opened_elsewhere

@@ -1,0 +1,79 @@
+"""What a write brings into its folder, so that a repeat that brings more is not passed over."""
+
+import contextlib
+import functools
+import os
+import sys
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Any
+
+import xxhash
+
+from drumline.data.io.receipts import is_within
+from drumline.data.io.storage import File
+from drumline.data.io.written_names import is_part, tag_in
+from drumline.data.reruns.callers import quick_digest
+from drumline.errors import ResumeError
+from drumline.runtime.reruns import fresh
+
+_MOST_FILES, _MOST_BYTES = 64, 16 << 20  # That are known by their bytes.
+
+_left_out: set[str] = set()  # Without links.
+
+
+def file_forms(files: Iterable[File]) -> dict[str, set[str]]:
+    """By the tag of the write that left them. Times do not count, since each attempt may fetch them anew."""
+    groups = defaultdict[str, list[File]](list)
+    for file in files:
+        groups[tag_in(file.path) if is_part(file.path) else ""].append(file)
+    return {tag: _forms(own) for tag, own in groups.items()}
+
+
+def _forms(files: Sequence[File]) -> set[str]:
+    if len(files) > _MOST_FILES:
+        folder_of = functools.cache(fresh.without)
+        places = ((*os.path.split(file.path), file.size) for file in files)
+        return {quick_digest([(folder_of(folder), name, size) for folder, name, size in places])}
+    are_small = sum(file.size for file in files) <= _MOST_BYTES
+    return {quick_digest([fresh.without(e.path), e.size, are_small and _content(e.path)]) for e in files}
+
+
+def _content(path: str) -> str:
+    with contextlib.suppress(OSError):  # The query says what is wrong with it.
+        if os.path.isabs(path):
+            return xxhash.xxh3_64_hexdigest(Path(path).read_bytes())
+    return ""
+
+
+def keep_unread(listed: Iterable[File], read: Iterable[File]) -> list[str]:
+    """The program can no longer delete or move those that a write leaves out, until another reads them."""
+    paths = {file.path for file in read}
+    if _left_out:
+        _left_out.difference_update(map(_real, paths))
+    if unread := [file.path for file in listed if file.path not in paths]:
+        _left_out.update(map(_real, unread))
+        _watch_removals()
+    return unread
+
+
+def _real(path: str) -> str:
+    folder, name = os.path.split(os.path.abspath(path))
+    return os.path.join(os.path.realpath(folder), name)
+
+
+@functools.cache
+def _watch_removals() -> None:
+    sys.addaudithook(_on_event)
+
+
+def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
+    if event in ("os.remove", "os.rename", "shutil.rmtree") and _left_out:
+        gone = _real(os.fsdecode(arguments[0]))
+        if path := next((each for each in tuple(_left_out) if is_within(each, gone)), None):
+            raise ResumeError(
+                f"the program was started again, and is about to delete or move {path}. That file came "
+                "after its write_parquet was first made, so its rows were not written. It was left in "
+                "place. Choose the input in dl.once, and mark only those files as done"
+            )
