@@ -128,7 +128,7 @@ new = new * {is_marked}
 """
     job = run_on_inbox(shared_cluster, tmp_path, steps, "")
     assert (bool(job.returncode), "was left in place" in job.output) == (is_marked, is_marked), job.output
-    assert "leaves out 1 file" in job.output and (tmp_path / "in/b.parquet").exists()
+    assert "leaves out files" in job.output and (tmp_path / "in/b.parquet").exists()
     assert rows_in(tmp_path) == [0, 1, 2]
 
 

@@ -208,20 +208,22 @@ def test_a_run_that_is_resumed_in_a_new_job_appends_once(shared_cluster, tmp_pat
 @pytest.mark.parametrize("doubt", ["by another call", "others have changed"])
 def test_a_resume_that_cannot_know_its_lost_appends_is_refused(shared_cluster, tmp_path, doubt):
     shared_cluster.run(resuming("pass", each_step := "add(rows(gang.step))"), tmp_path, check=False)
-    if "call" in doubt:
+    if changed := ["fit()"] * ("call" in doubt):
         each_step = "add(rows(gang.step + 0))"
     else:
         shared_cluster.run(HELPERS + "rewrite(lambda old: old)", tmp_path)
-    assert doubt in shared_cluster.run(resuming("pass", each_step), tmp_path, check=False).output
+    assert doubt in shared_cluster.run(resuming("pass", each_step, changed), tmp_path, check=False).output
     assert column(tmp_path / "table", "value") == ALL
-    shared_cluster.run(resuming("rewrite(keep(pl.col('value') < gang.step))", each_step), tmp_path)
+    shared_cluster.run(
+        resuming("rewrite(keep(pl.col('value') < gang.step))", each_step, [*changed, "pl"]), tmp_path
+    )
     assert column(tmp_path / "table", "value") == ALL
 
 
 HELPERS = HEAD + PROGRAM[: PROGRAM.index("def fit")].format()
 
 
-def resuming(set_up, each_step):
+def resuming(set_up, each_step, changed=()):
     loop = f"""
 def staged(both):
     both.write_parquet(HERE / "stage", overwrite=True)
@@ -245,7 +247,7 @@ def is_saved():
     except dl.ResumeError:
         return False
 
-dl.train(fit, dl.range(4), workers=1, checkpoint_every=2, name="night", resume=has_died())
+dl.train(fit, dl.range(4), workers=1, checkpoint_every=2, name="night", resume=has_died(), changed={changed})
 """
     return HELPERS + loop
 

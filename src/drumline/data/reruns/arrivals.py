@@ -5,7 +5,7 @@ import functools
 import os
 import sys
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -18,32 +18,41 @@ from drumline.data.reruns.callers import quick_digest
 from drumline.errors import ResumeError
 from drumline.runtime.reruns import fresh
 
-_MOST_FILES, _MOST_BYTES = 64, 16 << 20  # That are known by their bytes.
+_MOST_FILES, _MOST_BYTES = 64, 1 << 20  # So many, of that size each, are known by their bytes.
 
 _left_out: set[str] = set()  # Without links.
 
 
 def file_forms(files: Iterable[File]) -> dict[str, set[str]]:
     """By the tag of the write that left them. Times do not count, since each attempt may fetch them anew."""
+    return {tag: set(_forms(own)) for tag, own in _by_tag(files).items()}
+
+
+def among(files: Iterable[File], forms: set[str]) -> Iterator[File]:
+    for own in _by_tag(files).values():
+        yield from (file for file, form in zip(own, _forms(own), strict=True) if form in forms)
+
+
+def _by_tag(files: Iterable[File]) -> dict[str, list[File]]:
     groups = defaultdict[str, list[File]](list)
     for file in files:
         groups[tag_in(file.path) if is_part(file.path) else ""].append(file)
-    return {tag: _forms(own) for tag, own in groups.items()}
+    return groups
 
 
-def _forms(files: Sequence[File]) -> set[str]:
+def _forms(files: Sequence[File]) -> list[str]:
+    """Many files share one, so that a note has room."""
     if len(files) > _MOST_FILES:
         folder_of = functools.cache(fresh.without)
         places = ((*os.path.split(file.path), file.size) for file in files)
-        return {quick_digest([(folder_of(folder), name, size) for folder, name, size in places])}
-    are_small = sum(file.size for file in files) <= _MOST_BYTES
-    return {quick_digest([fresh.without(e.path), e.size, are_small and _content(e.path)]) for e in files}
+        return [quick_digest([(folder_of(folder), name, size) for folder, name, size in places])] * len(files)
+    return [quick_digest([fresh.without(each.path), each.size, _content(each)]) for each in files]
 
 
-def _content(path: str) -> str:
+def _content(file: File) -> str:
     with contextlib.suppress(OSError):  # The query says what is wrong with it.
-        if os.path.isabs(path):
-            return xxhash.xxh3_64_hexdigest(Path(path).read_bytes())
+        if os.path.isabs(file.path) and file.size <= _MOST_BYTES:
+            return xxhash.xxh3_64_hexdigest(Path(file.path).read_bytes())
     return ""
 
 
@@ -73,7 +82,7 @@ def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
         gone = _real(os.fsdecode(arguments[0]))
         if path := next((each for each in tuple(_left_out) if is_within(each, gone)), None):
             raise ResumeError(
-                f"the program was started again, and is about to delete or move {path}. That file came "
-                "after its write_parquet was first made, so its rows were not written. It was left in "
+                f"the program was started again, and is about to delete or move {path}. Its write_parquet "
+                "had been made with other files, so these rows may not be written. It was left in "
                 "place. Choose the input in dl.once, and mark only those files as done"
             )

@@ -52,6 +52,7 @@ class Verdict(NamedTuple):
     own_tags: list[str] = []
     mark: GangMark = GangMark()
     may_differ: bool = False  # From the write that was made in its place.
+    first_files: set[str] | None = None  # The `outside` of that write, if this one has others.
 
 
 class Ledger:
@@ -121,8 +122,11 @@ class Ledger:
             self._reads.take_answers(note.folder)
         self._reads.check_not_misread(note)
         lost = [each for each in history.writes_to(note.folder, caller) if each.is_ahead]
+        if found and not is_equal_write(first := found.note, note):
+            files = None if note.outside <= first.outside else first.outside
+            return Verdict(True, may_differ=True, first_files=files)
         if found or (lost and self._is_only_for_its_result(caller, now)):
-            return Verdict(True, may_differ=bool(found and not is_equal_write(found.note, note)))
+            return Verdict(True)
         if note.kind == "rewrite":
             _check_receipts_not_lost(note, lost, call.receipts)
         if note.kind != "compaction" and not caller.step:

@@ -62,6 +62,7 @@ class WriteNote(Struct, frozen=True, tag="write 2"):
     finished: bool = False
     uses: bytes = b""  # What its functions used, once it has finished.
     height: int = 0  # Of its rows from memory.
+    paths: str = ""  # A digest of those that it names, with any times in them.
     above: str = ""  # A digest of the script above it, and of all else that `submit` sent.
     distinct: str = ""  # A digest of its distinct rows from memory, apart from floats and fresh values.
     outside: set[str] = set()  # The `file_forms` of its input that the job has not written.
@@ -281,7 +282,12 @@ def _brings_other_input(earlier: Earlier, new: WriteNote, now: Situation) -> boo
         is_alike = first.rows == second.rows or first.distinct == second.distinct
         return not second.height or (is_alike and first.height == second.height)
 
-    firsts = now.origins(earlier.note)
+    firsts = now.origins(old := earlier.note)
+    is_same_query = (old.query, old.paths) == (new.query, new.paths) and times_follow(old, new, False)
+    if is_same_query and now.is_needed(
+        earlier
+    ):  # The run keeps its listings, and the caller guards the rest.
+        new = replace(new, outside=set())
     staged = now.origins(replace(new, sources=[tag for tag in new.sources if tag not in now.replaced_tags]))
     files = {form for first in firsts for form in first.outside}
     return not all(e.outside <= files and any(has_same_rows(first, e) for first in firsts) for e in staged)

@@ -2,7 +2,7 @@
 
 import contextlib
 import secrets
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from itertools import chain
 from typing import Any
 
@@ -22,6 +22,7 @@ from drumline.data.output_folder import Folder
 from drumline.data.planner.query import run_query
 from drumline.data.reruns import arrivals, old_writes, write_inputs
 from drumline.data.reruns.callers import Caller, Listings, current_caller, inputs_of, listings_of, reads_of
+from drumline.data.reruns.clock_readings import FreshPath
 from drumline.data.reruns.description import (
     describe,
     digest_of,
@@ -76,7 +77,9 @@ def write_once(
     reads, whole, forms = reads_of(sources), folder.whole_writes(), arrivals.file_forms(chain(*others))
     call = WriteCall(caller, note, reads, inputs_of(others), folder.receipts, whole, may_be_fed_back, forms)
     verdict = ask(session, Ledger.begin, call)
-    if verdict.may_differ:
+    if verdict.first_files is not None:
+        _leave_out(session, folder, chain(*others), arrivals.among(chain(*others), verdict.first_files))
+    elif verdict.may_differ:
         session.print("stderr", f"write_parquet: {name} keeps what this call first wrote, which may differ")
     if verdict.is_made:
         return None
@@ -103,10 +106,15 @@ def _pinned(log: JobLog, plan: Plan, folder: Folder) -> Pinned:
             present = pin(with_fixed_files(plan))
     if any(_unread(listings_of(settled), folder)):
         settled = present = pin(with_fixed_files(plan))
-    if unread := arrivals.keep_unread(_files_of(present), _files_of(settled)):
-        text = f"{len(unread):,} file(s) that came after its first attempt, such as {unread[0]}"
-        log.session.print("stderr", f"write_parquet: the write to {folder.name} leaves out {text}")
+    _leave_out(log.session, folder, _files_of(present), _files_of(settled))
     return settled
+
+
+def _leave_out(session: Session, folder: Folder, listed: Iterable[File], read: Iterable[File]) -> None:
+    if arrivals.keep_unread(listed, read):
+        session.print(
+            "stderr", f"write_parquet: {folder.name} leaves out files that came after its first write"
+        )
 
 
 def _files_of(pinned: Pinned) -> Iterator[File]:
@@ -124,6 +132,7 @@ def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller, reads_fol
     frames = frame_sources(plan)
     rows = digest_of([(each.schema, each.unordered_digest(_is_fresh)) for each in frames]) if frames else ""
     are_few = (height := sum(each.height for each in frames)) <= _MOST_MEASURED_ROWS
+    paths = [path for source, _ in listings_of(pinned) for path in paths_form(source)]
     return WriteNote(
         folder.real_url,
         tag,
@@ -141,6 +150,7 @@ def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller, reads_fol
         is_programs=not caller.lineage,
         height=height,
         distinct=digest_of([each.distinct_digest(_is_fresh) for each in frames]) if are_few else rows,
+        paths=digest_of([each.rest if isinstance(each, FreshPath) else each for each in paths]),
         above=current_place().above,
         keeps_rows=reads_folder and all(isinstance(each, Concat | ComputedColumns) for each in changes),
     )
