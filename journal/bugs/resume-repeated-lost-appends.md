@@ -3,3 +3,5 @@
 What a write is lay in its job's log, which a new job does not have. A gang's receipt now names the call and its step, with a number that the run's checkpoints hand on to every run that resumes it.
 
 The run's name would not do, since last night's run of that name has the same steps. Nor would its id, which changes with each resume and repeats between clusters. Only writes over their own input are passed over, and only if all later receipts are such writes of later steps. A set-up that drops the lost rows, as 0.5.0 advised, so gets them again. `tests/data/engine/test_rewrites_in_a_gang.py` has the tests.
+
+A write now also counts as over its own input if its step has read the folder, which covers memory and a second folder. A set-up whose write can drop no row no longer hides the receipts. The receipt names the step apart from the call, so an edited call is refused, as is one behind another program's write.
