@@ -10,7 +10,7 @@ from drumline.control.records.digests import Digests
 from drumline.control.records.etcd.rejoin import History
 from drumline.control.records.etcd.term import Head
 from drumline.protocol.backup_messages import RunVersion
-from drumline.training.member.state import variables
+from drumline.training.member.state import sealing, variables
 
 FIXTURE = Path(__file__).with_name("checked-records-1.bin")
 RECORDS = [
@@ -34,6 +34,6 @@ def test_stored_records_open_and_match_the_digest_in_their_head():
 
 
 def test_a_stored_variable_opens(monkeypatch):
-    monkeypatch.setattr(variables, "_CIPHER", AESSIV(bytes(64)))
+    monkeypatch.setattr(sealing, "_CIPHER", AESSIV(bytes(64)))
     sealed = msgspec.msgpack.decode(FIXTURE.read_bytes())["variable"]
     assert variables.value_to_restore("PHASE", sealed, None, is_new_run=True) == "late"

@@ -289,11 +289,6 @@ def test_a_secret_is_not_stored(monkeypatch):
     assert [each.encode() in stored for each in made.values()] == [False, False, True, False]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that this text is a secret")
-def test_a_secret_under_a_plain_name_is_not_stored():
-    assert b"open sesame" not in zlib.decompress(record_of({"login": "open sesame"}, room=2**18).encode())
-
-
 def test_a_secret_stays_new():
     def make(gang):
         return {"api_token": f"a secret of generation {gang.generation}"}

@@ -1,5 +1,6 @@
 """Warm starts, edited resumes and evaluation give what Lightning gives alone."""
 
+import argparse
 import importlib.util
 import sys
 from functools import partial
@@ -15,6 +16,7 @@ pytestmark = [
     pytest.mark.skipif(not importlib.util.find_spec("lightning"), reason="needs Lightning"),
     pytest.mark.usefixtures("connected"),
 ]
+ARGS = argparse.Namespace(epochs=1)
 
 
 def train(fit, **options):
@@ -216,3 +218,12 @@ def test_a_release_of_lightning_that_the_extra_excludes_is_refused(monkeypatch):
     monkeypatch.setattr(lightning, "__version__", "2.5.6")
     with pytest.raises(ImportError, match=r"2\.5\.6 is installed"):
         importlib.reload(releases)
+
+
+def test_more_epochs_from_a_global_need_no_name(monkeypatch):
+    def fit(gang):
+        trainer(gang, ARGS.epochs).fit(line())
+
+    steps = train(fit, name="global").steps
+    monkeypatch.setattr(ARGS, "epochs", 2)
+    assert train(fit, name="global", resume=True).steps == 2 * steps

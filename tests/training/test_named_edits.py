@@ -234,22 +234,3 @@ def test_another_size_does_not_explain_what_set_up_made_of_a_marker(tmp_path):
     with pytest.raises(dl.ResumeError, match=r"changed=\['workers', 'fit.baseline'\]"):
         train(2, 1, "workers")
     assert train(2, 1, "workers", "not baseline") == [9]
-
-
-@pytest.mark.xfail(strict=True, reason="no code of the loop has the attribute's name")
-def test_an_edit_that_only_a_library_reads_is_refused():
-    above = "import operator; read = operator.methodcaller('__getattribute__', 'resume')"
-    train("library", above=above, step="weights += read(ARGS)")
-    with pytest.raises(dl.ResumeError):
-        train("library", True, above=above, step="weights += read(ARGS)")
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="set-up has not imported that module")
-def test_an_edit_in_a_module_that_the_loop_imports_is_refused(tmp_path, monkeypatch):
-    step = "import late; weights += late.shift()"
-    monkeypatch.syspath_prepend(tmp_path)
-    (tmp_path / "late.py").write_text("def shift(): return 1")
-    train("late import", step=step)
-    (tmp_path / "late.py").write_text("def shift(): return 100")
-    with pytest.raises(dl.ResumeError, match="shift"):
-        train("late import", True, step=step)

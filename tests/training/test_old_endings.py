@@ -1,18 +1,23 @@
 """A run that 0.5.0 finished holds what the code below its loop left, so it goes on only by consent."""
 
-import contextlib
-
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 import drumline as dl
+from tests.training import test_lightning_going_on as lightning
 
 
-def save_as_released(gang):
-    """That release saved neither the loop's end nor a record of set-up."""
+def save_as_released(gang, is_lightning=False):
+    """That release saved no record of set-up, and the loop's end only for Lightning."""
     snapshots = gang._steps._snapshots
-    snapshots.complete_final = lambda final, pieces: (replace(final, carried=None), pieces)
+    complete = snapshots.complete_final
+
+    def complete_final(final, pieces):
+        whole, pieces = complete(final, pieces)
+        return replace(final, carried=whole.left_epoch.state.carried if is_lightning else None), pieces
+
+    snapshots.complete_final = complete_final
     snapshots.keep_made = lambda *_: None
 
 
@@ -38,11 +43,10 @@ def test_it_keeps_its_result_and_goes_on_only_if_its_exit_is_named(connected):
     assert train(3, resume=True) == [40800]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trainer's own state is all that it keeps")
-def test_an_object_that_is_tracked_beside_a_trainer_goes_on_from_the_loops_end(connected):
+def test_an_object_that_is_tracked_beside_a_trainer_goes_on_only_by_consent(connected):
     xgb, ours = pytest.importorskip("xgboost"), pytest.importorskip("drumline.xgboost")
 
-    def boost(rounds, resume):
+    def boost(rounds, resume, **options):
         def fit(gang):
             if not resume:
                 save_as_released(gang)
@@ -52,8 +56,33 @@ def test_an_object_that_is_tracked_beside_a_trainer_goes_on_from_the_loops_end(c
             scale *= 100
             return scale.item()
 
-        return dl.train(fit, dl.range(40), workers=1, name="old booster", resume=resume).values
+        return dl.train(fit, dl.range(40), workers=1, name="old booster", resume=resume, **options).values
 
     boost(2, resume=False)
-    with contextlib.suppress(dl.ResumeError):
-        assert boost(4, resume=True) == [100]
+    assert boost(2, resume=True) == [100]
+    with pytest.raises(dl.ResumeError, match=r"changed=\['exit'\]"):
+        boost(4, resume=True, checkpoint_every=1)
+    assert dl.load_checkpoint("old booster").step == 2
+    assert boost(4, resume=True, changed=["exit"]) == [10000]
+
+
+@pytest.mark.parametrize("tracks_more", [False, True])
+def test_so_does_one_beside_lightning_and_its_model_needs_none(connected, tracks_more):
+    pytest.importorskip("lightning")
+
+    def run(epochs, **options):
+        def fit(gang):
+            if epochs == 1:
+                save_as_released(gang, is_lightning=True)
+            model = lightning.line()
+            gang.track(other=np.ones(1) if tracks_more else model)
+            lightning.trainer(gang, epochs).fit(model)
+
+        return lightning.train(fit, name=f"old lightning {tracks_more}", **options).steps
+
+    steps = run(1)
+    if tracks_more:
+        assert run(1, resume=True) == steps
+        with pytest.raises(dl.ResumeError, match=r"changed=\['exit'\]"):
+            run(2, resume=True)
+    assert run(2, resume=True, changed=["exit"] * tracks_more) == 2 * steps

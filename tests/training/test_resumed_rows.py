@@ -24,6 +24,9 @@ def fit(gang):
             total += batch["x"].sum()
 
 resume = sys.argv[1] == "again"
+if sys.argv[1] == "0.4.0":  # It noted no origin.
+    import drumline.data.origins
+    drumline.data.origins.origin_of = lambda _: None
 days = dl.concat([dl.read_parquet(f"days/{day}.parquet") for day in range(25)])
 rows = days.map_batches(lambda frame: frame.select(x=units.convert(pl.col("x"))))
 options = dict(name="model", resume=resume, changed=["resume"])
@@ -32,7 +35,8 @@ dl.train(fit, rows, workers=1, **options, checkpoint_every=22, shuffle=False)
 
 
 @pytest.mark.parametrize("change", ["file", "package", "equal file"])
-def test_a_change_to_rows_that_were_consumed_is_refused(cluster, change):
+@pytest.mark.parametrize("release", ["this", "0.4.0"])
+def test_a_change_to_rows_that_were_consumed_is_refused(cluster, release, change):
     def write(day, value):
         path = cluster.work / f"days/{day}.parquet"
         pl.DataFrame({"x": [value] * 100_000}).write_parquet(path, compression="uncompressed", mkdir=True)
@@ -48,7 +52,7 @@ def test_a_change_to_rows_that_were_consumed_is_refused(cluster, change):
     install(1, "x")
     cluster.down()
     cluster.env["PYTHONPATH"] = os.pathsep.join([str(site), *filter(None, [os.getenv("PYTHONPATH")])])
-    assert "interrupted" in cluster.up().run(PROGRAM, "first", check=False).stderr
+    assert "interrupted" in cluster.up().run(PROGRAM, release, check=False).stderr
     cluster.down()
     install(2, "x.replace(0.0, 7.0)") if change == "package" else write(0, 7.0 * (change == "file"))
     resumed = cluster.up().run(PROGRAM, "again", check=change == "equal file")

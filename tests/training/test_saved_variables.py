@@ -8,7 +8,7 @@ import sys
 import pytest
 
 from drumline.errors import ResumeError
-from drumline.training.member.state import variables
+from drumline.training.member.state import sealing, variables
 from drumline.training.member.state.settings import Settings
 
 
@@ -45,12 +45,12 @@ def under_another_token(monkeypatch, name, first, saved, again):
     def set_to(value):
         monkeypatch.delenv(name, raising=False) if value is None else monkeypatch.setenv(name, value)
 
-    monkeypatch.setattr(variables, "_CIPHER", variables._cipher_of(b"the old token"))
+    monkeypatch.setattr(sealing, "_CIPHER", sealing._cipher_of(b"the old token"))
     set_to(first)
     settings = Settings()
     set_to(saved)
     changes = settings.changes()
-    monkeypatch.setattr(variables, "_CIPHER", variables._cipher_of(b"the new token"))
+    monkeypatch.setattr(sealing, "_CIPHER", sealing._cipher_of(b"the new token"))
     set_to(again)
     Settings().restore(changes, True)
     return os.environ.get(name)
@@ -105,7 +105,7 @@ def test_one_that_0_5_sealed_under_set_ups_value_still_opens(again, expected):
 @pytest.mark.parametrize("case", ["a library", "the loop changes it", "the user's module"])
 def test_only_what_a_librarys_import_set_needs_no_token(monkeypatch, tmp_path, case):
     def start_under(token):
-        monkeypatch.setattr(variables, "_CIPHER", variables._cipher_of(token))
+        monkeypatch.setattr(sealing, "_CIPHER", sealing._cipher_of(token))
         monkeypatch.setattr(variables, "set_by_imports", {})
         os.environ.pop("CACHE_DIR", None), sys.modules.pop("sets_one", None)
         return Settings()

@@ -3,6 +3,10 @@
 Restarts compare the ranks' summaries, and moves also all of their state. Both go by `Judge`.
 """
 
+import ast
+import contextlib
+import functools
+import warnings
 import zlib
 from collections.abc import Collection, Mapping, Sequence
 
@@ -218,3 +222,14 @@ def _differences(one: Digests, other: Digests) -> set[str]:
 
 def _joined(digests: list[str]) -> str:
     return digest_of(",".join(digests).encode()) if any(digests) else ""
+
+
+@functools.lru_cache(maxsize=1024)
+def digest_of_code(source: bytes) -> str:
+    """Comments and layout do not count."""
+    with (
+        contextlib.suppress(SyntaxError, ValueError, RecursionError),
+        warnings.catch_warnings(action="ignore"),
+    ):
+        source = ast.dump(ast.parse(source)).encode()
+    return digest_of(source)

@@ -1,10 +1,6 @@
 """The driver's side of the check of repeated steps, which outlasts the driver."""
 
-import ast
 import asyncio
-import contextlib
-import functools
-import warnings
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -14,7 +10,6 @@ from drumline.protocol.control_messages import GetSummaries, Run, StoreSummaries
 from drumline.protocol.types import Artifact
 from drumline.runtime.messages import Module
 from drumline.runtime.session import Session
-from drumline.storage.artifact_client import digest_of
 from drumline.training import old_samples, repeats
 from drumline.training.messages import StepSummary
 from drumline.training.old_samples import OldSummary
@@ -239,18 +234,7 @@ class RepeatCheck:
 
 
 def _code_of(module: Module | None) -> str:
-    return _digest_of_code(module.source) if module else ""
-
-
-@functools.lru_cache(maxsize=1024)
-def _digest_of_code(source: bytes) -> str:
-    """Comments and layout do not count."""
-    with (
-        contextlib.suppress(SyntaxError, ValueError, RecursionError),
-        warnings.catch_warnings(action="ignore"),
-    ):
-        source = ast.dump(ast.parse(source)).encode()
-    return digest_of(source)
+    return repeats.digest_of_code(module.source) if module else ""
 
 
 def _stop_message(first: StepRecord, names: list[str]) -> str:

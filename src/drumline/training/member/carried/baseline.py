@@ -34,11 +34,14 @@ from drumline.training.member.carried.kinds import (
     kind_of,
     native_base,
 )
+from drumline.training.member.carried.late_modules import LateModules
+from drumline.training.member.carried.texts import Texts
 from drumline.training.member.carried.walk import Path, is_unordered, walk
 
 # Arrays are copied so that single elements can be told apart. Past these sizes there is only a digest.
 COPIED_ARRAY_BYTES, COPIED_BYTES = 8 * 2**20, 64 * 2**20
 MOST_ENTRIES = 20_000  # A larger container, such as a vocabulary, is compared by its pickle.
+MOST_NAMED_ENTRIES = 256  # A larger container of plain values is one value.
 MISSING: Any = type("Missing", (), {"__repr__": lambda _: "<a value that could not be saved>"})()
 
 
@@ -72,6 +75,7 @@ class Baseline:
         self.roots: dict[str, Any] = {}
         self.self_saving: set[Hashable] = set()  # Tracked names with a `state_dict` that the user wrote.
         self._imported: dict[str, None] = {}  # The modules that functions import in their bodies.
+        self.texts, self.late = Texts(), LateModules(pickle_digest)
         self.hook_id = 0
         self.may_be_edited = False  # Whether the checkpoint is of another run, or another size.
         self.is_made_alike = True  # False if `track` restores at once, so that set-up sees saved state.
@@ -81,6 +85,7 @@ class Baseline:
     def add(self, roots: Mapping[str, Any], saved_anyway: Collection[Hashable] = ()) -> None:
         """Note what the roots lead to. Arrays whose memory is `saved_anyway` need no digest."""
         self.roots.update(roots)
+        self.texts.note(roots.values())
         self.hook_id = arrays.next_hook_id()
         self.self_saving |= {name for name, obj in roots.items() if "." not in name and saves_itself(obj)}
         for path, obj, kind, held, edges, _ in walk(roots, self._classify):
@@ -110,6 +115,8 @@ class Baseline:
                 edges |= {("<cached>", at): one for at, one in enumerate(entries) if type(one) not in PLAIN}
             elif kind not in CONTAINERS:
                 node.digest = progress_of(obj)
+            if len(held) <= MOST_NAMED_ENTRIES:  # The rest is data, such as a vocabulary.
+                self.texts.note((node.attributes or held).values())
 
     def _classify(self, path: Path, obj: Any) -> Kind:
         """Pickle what is large, and look into what cannot be pickled, if all of it lies in attributes."""
@@ -142,7 +149,9 @@ class Baseline:
 
     def late_modules(self) -> list[Any]:
         """The user's modules that were first imported inside the loop."""
-        return [module for module in _own(self._imported) if id(module) not in self.nodes]
+        return [
+            module for module in _own({**self._imported, **self.late.made}) if id(module) not in self.nodes
+        ]
 
     def is_view(self, array: Any) -> bool:
         """Say whether restoring another of the baseline's arrays restores this one."""

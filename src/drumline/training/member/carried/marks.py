@@ -9,11 +9,10 @@ from typing import Any, NamedTuple
 import xxhash
 
 from drumline.training.member.carried import arrays
-from drumline.training.member.carried.baseline import MOST_ENTRIES, pickle_digest
+from drumline.training.member.carried.baseline import MOST_ENTRIES, MOST_NAMED_ENTRIES, pickle_digest
 from drumline.training.member.carried.kinds import CONTAINERS, PLAIN, are_plain, contents, kind_of, put_back
 from drumline.training.member.carried.walk import Slot, walk
 
-MOST_NAMED_ENTRIES = 256  # A larger container of plain values is one value.
 Marks = dict[str, int]
 
 

@@ -3,7 +3,7 @@
 import contextlib
 import io
 import pickle
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from types import FrameType, FunctionType
 from typing import Any
 
@@ -74,8 +74,7 @@ class ChangeReader(StoredUnpickler):
             if kind == SETS:
                 set_layouts.arrange(*change)
             elif kind == EXTRAS and not path:
-                obj, saved = change
-                put_back(obj, "attributes", contents(obj, "attributes") | _without_gaps(saved))
+                self._restore_attributes(*change)
             elif kind == HOOKS:
                 arrays.next_hook_id(at_least=change[0])
             elif kind == EXTRAS:
@@ -113,6 +112,8 @@ class ChangeReader(StoredUnpickler):
                 return by_value.FUNCTIONS[name]
             case "global", name:
                 return global_generators(imports_torch=name == "torch.random")[name]
+            case "text", digest, sealed if text := self._baseline.texts.unseal(digest, sealed):
+                return text
             case "epoch", index:
                 return self._epoch_at(index)
             case "log", name, *how if log := logs.reopen(name, *how):
@@ -128,6 +129,14 @@ class ChangeReader(StoredUnpickler):
                 return MISSING
         self._arrays[number] = arrays.with_autograd(array, autograd)
         return self._arrays[number]
+
+    def _restore_attributes(self, obj: Any, saved: dict[str, Any], left_alone: Iterable[str] = ()) -> None:
+        """Of an object that the baseline lacks. Only a module says which the loop has left alone."""
+        now, saved = contents(obj, "attributes"), _without_gaps(saved)
+        for name in sorted(now.keys() & saved.keys() & set(left_alone)):
+            if self._baseline.late.takes_new(f"{obj.__name__}.{name}", saved[name], now[name]):
+                del saved[name]
+        put_back(obj, "attributes", now | saved)
 
     def _restore(self, node: SeenObject, change: list[Any] | None, natively: bool) -> None:
         if node.kind == "array":

@@ -87,7 +87,7 @@ class ChangeWriter(ModulePickler):
         self.obstacle: str | None = None
         self._baseline, self._nodes, self._tracked_memory = baseline, baseline.nodes, tracked_memory
         self._epoch_index, self._is_the_loops = epoch_index, is_the_loops
-        self._name, self._frames = "", frames
+        self._name, self._frames, self._texts = "", frames, baseline.texts
         self._namespaces: dict[int, Globals] = {}
         self._replaced: set[int] = set()  # Objects of the baseline that cannot be restored in place.
         self._refilled: set[int] = set()  # Whole ones that have changed, and can be.
@@ -136,7 +136,8 @@ class ChangeWriter(ModulePickler):
         for name, changes in entries.items():
             self._add_stream(name, changes)
         for module in self._baseline.late_modules():
-            self._add_stream(f"<{module.__name__}>", [((), EXTRAS, module, contents(module, "attributes"))])
+            saved = module, contents(module, "attributes"), self._baseline.late.left_alone(module)
+            self._add_stream(f"<{module.__name__}>", [((), EXTRAS, *saved)])
         for number in itertools.count():  # Extras can lead to more objects that have some.
             if not (found := list(self._extras.values())):
                 break
@@ -196,7 +197,7 @@ class ChangeWriter(ModulePickler):
 
     def persistent_id(self, obj: Any) -> Any:
         if type(obj) in PLAIN:
-            return None
+            return self._texts.seal(obj) if type(obj) in (str, bytes) and self._texts.has(obj) else None
         if type(obj) in buffers.BYTES:
             self._bytes.append((self._name, obj))
         if (node := self._nodes.get(id(obj))) and node.kind != "link" and id(obj) not in self._replaced:
@@ -320,7 +321,7 @@ class ChangeWriter(ModulePickler):
         if node.kind != "sequence" and (node.kind == "attributes" or has_keys_of(now, then)):
             return self._difference(now, then)
         # Plain values need no call of `persistent_id` each.
-        is_plain = are_plain(now.values()) and are_plain(now)
+        is_plain = are_plain(now.values()) and are_plain(now) and not self._texts.has_any(now.values())
         kept = None if node.layout else self._left_alone(node, now)
         return pickle.dumps(now) if is_plain else now, None, *([layout or kept] if layout or kept else [])
 

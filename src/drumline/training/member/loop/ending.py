@@ -59,6 +59,19 @@ def is_higher(first: Limits, now: Limits) -> bool:
     return any(old is not None and (new is None or new > old) for old, new in pairs)
 
 
+def refuse_old_end() -> None:
+    raise ResumeError(HOLDS_OLD_END)
+
+
+def beside_trainer(tracked: Mapping[str, object], own: str) -> list[str]:
+    """The tracked names that an earlier release did not keep as a trainer's loop left them."""
+    return [
+        name
+        for name, each in tracked.items()
+        if each is not tracked[own] and not type(each).__module__.startswith("drumline.")
+    ]
+
+
 def was_left_early(saved: RankState, start: Position) -> bool:
     """For a finished run of 0.5.0 or earlier, which does not say how it ended."""
     return bool(saved.limits) or start.batch is not None or start.epoch < (start.epochs or 0)

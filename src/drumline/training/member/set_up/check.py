@@ -3,6 +3,7 @@
 import ctypes
 import sys
 from collections.abc import Hashable, Mapping
+from functools import partial
 from typing import Any
 
 from xxhash import xxh3_64_hexdigest
@@ -12,14 +13,16 @@ from drumline.training.checkpoints.format import Packed
 from drumline.training.checkpoints.packing import pack, unpack
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.carried import arrays
+from drumline.training.member.carried.marks import marks_below
 from drumline.training.member.carried.walk import Path
 from drumline.training.member.driver_link import DriverLink
-from drumline.training.member.set_up import edits, own_values, record
+from drumline.training.member.set_up import edits, late_imports, own_values, record, sealed_record
 from drumline.training.member.set_up.edits import Limits, Terms
 from drumline.training.member.set_up.first_values import FirstValues, value_of
 from drumline.training.member.set_up.inputs import looks_for_files, variables_named_by
 from drumline.training.member.set_up.loop_code import LoopCode
 from drumline.training.member.set_up.record import Pair, Record, compare, record_of
+from drumline.training.member.state import sealing
 from drumline.training.member.state.tracking import Tracker
 from drumline.training.messages import Launch, SetUpDiffers
 from drumline.training.repeats import some_of
@@ -85,14 +88,20 @@ class SetUpCheck:
         process = own_values.this_process(self._began, self.told)
         self._settings = terms.settings | code.digests()
         self._now = self._record(keeps_values=True)
+        late = self._tracker.carrier.baseline.late
+        late.expect(late_imports.unimported_behind(step for node in self._now.nodes for step in node.edges))
+        if self._is_resumed:
+            late.takes_new = partial(self._takes_late_value, process)
         inputs = repr((variables_named_by(self._now.objects), self._tracker.files.of_set_up))
         program = self._spec.code and (self._spec.code, xxh3_64_hexdigest(inputs.encode(errors="replace")))
         if self._first:
             self._settle(
                 code, terms, process, is_same_program=bool(program) and program == self._first["program"]
             )
+        readable, sealed = sealed_record.seal(self._now)
         made = {
-            "record": self._now.encode(),
+            "record": readable,
+            "sealed": sealed,
             "process": tuple(process),
             "workers": self._group.size,
             "program": program,
@@ -144,7 +153,7 @@ class SetUpCheck:
     def _settle(
         self, code: LoopCode, terms: Terms, process: own_values.Process, is_same_program: bool
     ) -> None:
-        first = Record.decode(self._first["record"])
+        first = sealed_record.unseal(self._first["record"], self._first.get("sealed"), self._now)
 
         def differences() -> tuple[list[Pair], dict[int, int]]:
             pairs, partners = compare(first, self._now)
@@ -162,6 +171,9 @@ class SetUpCheck:
             back = self._judge_edits(first, pairs, code, terms, is_same_program)
         elif self._is_resized:  # An earlier release began the run, and then chose another size.
             back = []
+        if masked := [pair for pair in back if sealed_record.is_masked(first, pair.first, partners)]:
+            sealing.require_old_token(f"the run needs its first {some_of({pair.name for pair in masked})}")
+            back = [pair for pair in back if pair not in masked]
         if not back:
             return
         FirstValues(first, self._now, partners).put_back(back)
@@ -187,7 +199,8 @@ class SetUpCheck:
     ) -> bool:
         if edits.is_code(pair, first, self._now):
             if not self._is_resumed:  # Whether a program that starts again is the same is judged elsewhere.
-                return not is_same_program or pair.path[0] in self._settings
+                is_module = bool(late_imports.module_in(pair.path[-1]))
+                return not is_same_program or is_module or pair.path[0] in self._settings
             return is_same_program and self._first["python"] != sys.version_info[:2]
         if pair.first is None or pair.now is None or first.nodes[pair.first].kind != "value":
             return False
@@ -233,6 +246,18 @@ class SetUpCheck:
             self.notices.append(f"keeps its first {some_of({pair.name for pair in found.back})}")
         return found.back + [pair for pair in pairs if pair.path in not_edited]
 
+    def _takes_late_value(self, process: own_values.Process, name: str, first: Any, now: Any) -> bool:
+        """For a variable of a module that the loop imports, which no record holds."""
+        if first is now or not self._first or marks_below({name: first}) == marks_below({name: now}):
+            return False
+        is_own = own_values.is_own((first, now), (own_values.Process(*self._first["process"]), process))
+        if is_own or edits.is_among(name, edits.kept_by(self._spec.changed)):
+            return False
+        if not edits.is_among(name, self._spec.changed):
+            raise edits.refusal({name: "has another value"}, self._spec.changed)
+        self.is_edited = True
+        return True
+
     def _by_chance(self, first: Record, pairs: list[Pair], code: LoopCode) -> set[Path]:
         """What all ranks share and each start makes anew, so not by the size. A collective call."""
         reach = code.reach_in(self._now)
@@ -269,6 +294,8 @@ class SetUpCheck:
 
     def _applies(self, pair: Pair, changed: Mapping[Path, Pair], restored: Record) -> bool:
         """False if the loop had changed that value since. A tracked constant is given its new one again."""
+        if late_imports.module_in(pair.path[-1]):  # The restore has imported it.
+            return True
         if not (undone := next((changed[each] for each in _holders(pair) if each in changed), None)):
             self._has_edited_value |= pair.now is not None and self._now.nodes[pair.now].kind == "value"
             return True

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from drumline.errors import ResumeError
+from drumline.training.member.set_up.late_imports import module_in
 from drumline.training.member.set_up.loop_code import Reach
 from drumline.training.member.set_up.record import Pair, Record, shown
 
@@ -51,7 +52,7 @@ class Edits:
 
 def judge(pairs: list[Pair], first: Record, now: Record, reach: Reach, resume: Resume) -> Edits:
     edits, terms, is_resized = Edits(), resume.terms, resume.workers[0] != resume.workers[1]
-    kept = [each.removeprefix(NOT) for each in resume.changed if each.startswith(NOT)]
+    kept = kept_by(resume.changed)
     for pair in pairs:
         of_code = is_code(pair, first, now)
         name = pair.name.removesuffix("()") + "()" * of_code
@@ -63,7 +64,7 @@ def judge(pairs: list[Pair], first: Record, now: Record, reach: Reach, resume: R
             edits.back.append(pair)
         elif is_among(name, terms.own_limits):
             continue
-        elif not is_named and resume.is_no_edit(pair):
+        elif not (is_named or module_in(pair.path[-1])) and resume.is_no_edit(pair):
             edits.back += [] if is_resized else [pair]  # Its first value may be of the old size.
         elif not reach.has(pair):
             continue
@@ -77,8 +78,14 @@ def judge(pairs: list[Pair], first: Record, now: Record, reach: Reach, resume: R
     return edits
 
 
+def kept_by(changed: Collection[str]) -> list[str]:
+    return [each.removeprefix(NOT) for each in changed if each.startswith(NOT)]
+
+
 def is_code(pair: Pair, first: Record, now: Record) -> bool:
     if len(pair.path) == 1 and str(pair.path[0]).endswith("()"):
+        return True
+    if module_in(pair.path[-1]):
         return True
     if pair.first is None or pair.now is None:
         return False

@@ -16,11 +16,17 @@ from drumline.training.member.carried import bytecode
 from drumline.training.member.carried.frames import ActiveCall
 from drumline.training.member.carried.kinds import Globals
 from drumline.training.member.carried.marks import summary_of
+from drumline.training.member.set_up.handed_over import HandedOver
+from drumline.training.member.set_up.late_imports import module_in
 from drumline.training.member.set_up.record import Pair, Record
 
 # Code that uses one of these can read a value without naming it.
 _BUILT_IN = frozenset({"getattr", "vars", "globals", "locals", "eval", "exec"})
 _READ_ANY = frozenset({"__dict__", "asdict", "astuple", "attrgetter", *(f"{each}()" for each in _BUILT_IN)})
+# It reads globals so only with one of these.
+_FIND_GLOBALS = frozenset(
+    {"globals()", "eval()", "exec()", "__globals__", "f_globals", "__name__", "__main__"}
+)
 _UNCOUNTED = ("NOP", "EXTENDED_ARG", "NOT_TAKEN")  # They come and go with the layout of the lines.
 
 
@@ -30,6 +36,7 @@ class LoopCode:
     def __init__(self, calls: Mapping[str, ActiveCall]) -> None:
         self._parts: dict[str, list[dis.Instruction]] = {}  # Of the user's functions.
         self._running: dict[CodeType, list[dis.Instruction]] = {}
+        self._frames: dict[str, CodeType] = {}
         is_inside = False  # Whether the loop has been found in a function that this one called.
         for label, (frame, site) in reversed(list(calls.items())):
             part = bytecode.loop_at(frame.f_code, site.offset)
@@ -39,6 +46,7 @@ class LoopCode:
                 is_inside = True
             if is_users(frame.f_globals.get("__name__")):
                 self._parts[label] = self._running[frame.f_code] = part
+                self._frames[label] = frame.f_code
 
     def digests(self) -> dict[str, str]:
         """By function. Lines do not count, and neither does the code above and below the loop."""
@@ -50,19 +58,32 @@ class LoopCode:
         return set(_words(each for each in dis.get_instructions(code) if each.offset not in inside))
 
     def reach_in(self, record: Record) -> "Reach":
-        return Reach(record, {label: set(_words(part)) for label, part in self._parts.items()}, self._running)
+        return Reach(record, self._parts, self._frames)
 
 
 class Reach:
-    """A variable, a global or an attribute of a plain record is read only by code that has its name."""
+    """A variable, a global or an attribute of a plain record is read only by code that has its name.
+
+    A library that gets hold of such a record may read all of it.
+    """
 
     def __init__(
-        self, record: Record, words: dict[str, set[str]], running: Mapping[CodeType, list[dis.Instruction]]
+        self, record: Record, parts: Mapping[str, list[dis.Instruction]], frames: Mapping[str, CodeType]
     ) -> None:
+        words = {label: set(_words(part)) for label, part in parts.items()}
+        self._code = {frames[label]: part for label, part in parts.items()}  # All that the loop may run.
         self._record, self._by_frame = record, words
         self.words: set[str] = set().union(*words.values())
         self._called: set[int] = set()  # The classes that the loop reaches other than through an instance.
-        self._reached, known = {0}, -1
+        self._handed_over: set[int] = set()
+        self._reached, known = {0}, 0
+        self._spread()
+        while known != (known := len(self._reached)):
+            self._handed_over |= HandedOver(record, frames, self._code).among(self._reached)
+            self._spread()
+
+    def _spread(self) -> None:
+        record, known = self._record, -1
         while known != (known := len(self.words) + len(self._called)):  # A function brings its own words.
             waiting = list(self._reached)
             while waiting:
@@ -76,8 +97,7 @@ class Reach:
                         self._reached.add(child)
                         waiting.append(child)
                         if type(obj) is FunctionType and not _is_of_a_dataclass(obj):
-                            code = obj.__code__
-                            self.words.update(_words(running.get(code) or dis.get_instructions(code)))
+                            self._add_code(obj)
 
     def has(self, pair: Pair) -> bool:
         assert pair.above and pair.above.now is not None
@@ -95,11 +115,23 @@ class Reach:
         obj = self._record.objects[index]
         if type(obj) is Globals and not self._is_of_a_frame(obj):
             return True
+        if module := module_in(step):
+            return module.rpartition(".")[2] in self.words
         if step in ("__init__", "__post_init__") and issubclass(type(obj), type):
             return index in self._called or not self.words.isdisjoint(("type", "__class__"))
-        if step.startswith(("<", "__")) or not _is_read_by_name(obj):
+        if step.startswith(("<", "__")) or index in self._handed_over or not _is_read_by_name(obj):
             return True
+        if type(obj) is Globals and self.words.isdisjoint(_FIND_GLOBALS):
+            return step in self.words
         return step in self.words or not self.words.isdisjoint(_READ_ANY)
+
+    def _add_code(self, function: FunctionType) -> None:
+        if not self._code.get(code := function.__code__):
+            self._code[code] = bytecode.instructions_of(code)
+        words = set(_words(self._code[code]))
+        # A library's closure reads by `getattr` only what is handed over to it.
+        is_own = is_users(function.__globals__.get("__name__"))
+        self.words |= words if is_own else words - _READ_ANY - _FIND_GLOBALS
 
     def _is_of_a_frame(self, found: Globals) -> bool:
         return any(self._record.objects[at] is found for at in self._record.nodes[0].edges.values())
@@ -124,6 +156,8 @@ def _words(instructions: Iterable[dis.Instruction]) -> Iterator[str]:
     for each in instructions:
         if type(each.argval) is CodeType:
             yield from _words(dis.get_instructions(each.argval))
+        elif each.opname == "IMPORT_NAME":
+            yield from each.argval.split(".")
         elif each.opname.startswith(("LOAD_", "STORE_FAST_LOAD", "IMPORT_FROM")):
             found = each.argval if isinstance(each.argval, tuple | frozenset) else (each.argval,)
             yield from (part for word in found if type(word) is str for part in _parts_of(word))

@@ -15,13 +15,14 @@ from typing import Any, NamedTuple
 import numpy as np
 from xxhash import xxh3_64_hexdigest
 
+from drumline.runtime.ownership import is_users
 from drumline.runtime.serialization import ModulePickler
 from drumline.training.member.carried import arrays, instances
 from drumline.training.member.carried.exempt import is_exempt
 from drumline.training.member.carried.kinds import PLAIN, Globals, Kind, are_plain, kind_of
 from drumline.training.member.carried.marks import is_flat, summary_of
 from drumline.training.member.carried.walk import Found, Path, walk
-from drumline.training.member.set_up import own_values
+from drumline.training.member.set_up import late_imports, own_values
 
 # Past these sizes there is only a digest, so that checkpoints stay small.
 KEPT_BYTES, ALL_KEPT_BYTES = 2**16, 2**18
@@ -30,6 +31,7 @@ MOST_SHOWN = 60
 # There is only a digest of a longer text that is named like a key, or is an environment variable's value.
 SHORTEST_HIDDEN, HIDDEN = 16, "a text that may be a secret"
 KEY, ENTRY, REQUIRES_GRAD = "<key>", "<entry>", "requires_grad"
+_UNWRITTEN = ("cell_contents", "<class>", "<globals>", "<import>")
 _IMMUTABLE = ("value", "link", "fixed")
 
 
@@ -75,7 +77,7 @@ class Pair(NamedTuple):
         words = ".".join(str(step[1] if type(step) is tuple else step) for step in self.path).split(".")
         if "<globals>" in words[:-1]:
             words = words[len(words) - words[::-1].index("<globals>") :] or words
-        return ".".join(word for word in words if word not in ("cell_contents", "<class>", "<globals>"))
+        return ".".join(word for word in words if word not in _UNWRITTEN)
 
 
 def record_of(roots: dict[str, Any], saved_anyway: Collection[Hashable] = (), room: int = 0) -> Record:
@@ -182,6 +184,8 @@ class _Recorder:
             for own in held.keys() & _per_process(obj):
                 del edges[own]
                 count -= 1
+        if cls is Globals and obj.namespace.get("__name__") and is_users(obj.namespace["__name__"]):
+            edges |= late_imports.modules_of(obj).items()
         if kind == "array":
             summary, kept = self._array(obj)
             if not isinstance(obj, np.ndarray):

@@ -9,8 +9,8 @@ from typing import Any
 
 import numpy as np
 
+from drumline.training.member.carried.baseline import MOST_NAMED_ENTRIES
 from drumline.training.member.carried.kinds import PLAIN
-from drumline.training.member.carried.marks import MOST_NAMED_ENTRIES
 from drumline.training.member.state.in_place import children
 
 MOST_DEPTH = 6

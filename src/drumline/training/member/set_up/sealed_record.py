@@ -1,0 +1,57 @@
+"""The record of set-up as it is stored. Any text may be a secret, so only its digest can be read."""
+
+import pickle
+import zlib
+
+from xxhash import xxh3_128_hexdigest
+
+from drumline.training.member.set_up.record import HIDDEN, Node, Record
+from drumline.training.member.state import sealing
+
+_LABEL = "the record of set-up"
+_NUMBERS = frozenset(f"builtins:{each}" for each in ("bool", "int", "float", "NoneType"))
+
+
+def seal(record: Record) -> tuple[bytes, bytes]:
+    """Returns the record without the values that may hold a text, and those values, encrypted."""
+    nodes, values = list(record.nodes), {}
+    for index, node in enumerate(nodes):
+        if _may_hold_text(node, record.objects[index]):
+            nodes[index], values[index] = _masked(node), (node.summary, node.kept)
+    return Record(nodes).encode(), sealing.seal(zlib.compress(pickle.dumps(values, 5), 1), _LABEL)
+
+
+def unseal(readable: bytes, sealed: bytes | None, now: Record) -> Record:
+    """Under another token, the values that set-up has made again come from `now`. The rest stay masked."""
+    first = Record.decode(readable)
+    if opened := sealed and sealing.unseal(sealed, _LABEL):
+        values = pickle.loads(zlib.decompress(opened))
+    else:
+        made = {_masked(node)[:3]: (node.summary, node.kept) for node in now.nodes}
+        masked = ((at, node[:3]) for at, node in enumerate(first.nodes) if node.kept is False)
+        values = {at: made[key] for at, key in masked if key in made}
+    for index, (summary, kept) in values.items():
+        first.nodes[index] = first.nodes[index]._replace(summary=summary, kept=kept)
+    return first
+
+
+def is_masked(first: Record, index: int | None, partners: dict[int, int]) -> bool:
+    """Say whether putting that node back needs a value that could not be opened."""
+    needed = [] if index is None else [index]
+    for each in needed:
+        if each not in partners:
+            needed += set(first.nodes[each].edges.values()).difference(needed)
+    return any(first.nodes[each].kept is False for each in needed)
+
+
+def _may_hold_text(node: Node, obj: object) -> bool:
+    if node.kind == "array":
+        return getattr(getattr(obj, "dtype", None), "kind", None) in ("S", "U", "V")
+    if node.kind == "value":
+        return node.cls not in _NUMBERS and not node.summary.startswith(HIDDEN)
+    return node.kind == "whole" and node.kept is not None
+
+
+def _masked(node: Node) -> Node:
+    digest = xxh3_128_hexdigest(ascii(node.summary).encode())
+    return node._replace(summary=f"a value that another token has sealed #{digest}", kept=False)

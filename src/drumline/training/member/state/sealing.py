@@ -1,0 +1,47 @@
+"""Encrypts what may be a secret in a checkpoint, under the cluster's token, which no backup holds."""
+
+import contextlib
+import hmac
+import os
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESSIV
+
+from drumline.errors import ResumeError
+from drumline.protocol.sealed_variables import OLD_TOKEN_VARIABLE
+
+_GIVEN_UP = "lost"
+
+
+def _cipher_of(key: bytes) -> AESSIV:
+    """Equal values give equal bytes, as copies of a rank need."""
+    return AESSIV(hmac.digest(key, b"variables in checkpoints", "sha512"))
+
+
+_CIPHER = _cipher_of(os.environb.get(b"DRUMLINE_TOKEN", b""))  # Taken before any of the user's code runs.
+
+
+def seal(data: bytes, label: str) -> bytes:
+    return _CIPHER.encrypt(data, [os.fsencode(label)])
+
+
+def unseal(sealed: bytes, label: str, key: str | None = None) -> bytes | None:
+    """Tries this cluster's token, and then `key` or else the old token. None if neither opens it."""
+    for cipher in _CIPHER, _cipher_of(os.fsencode(_old_token() if key is None else key)):
+        with contextlib.suppress(InvalidTag):
+            return cipher.decrypt(sealed, [os.fsencode(label)])
+    return None
+
+
+def require_old_token(why: str) -> None:
+    """Returns only if the user has given that token up."""
+    if _old_token() != _GIVEN_UP:
+        raise ResumeError(
+            f"{why}, and its checkpoint was saved under another token, which alone opens that value. Put "
+            f"that cluster's token in ${OLD_TOKEN_VARIABLE}, as with `submit --env`. If you no longer have "
+            f"it, {OLD_TOKEN_VARIABLE}={_GIVEN_UP} goes on with the value that set-up gives"
+        )
+
+
+def _old_token() -> str:
+    return os.environ.get(OLD_TOKEN_VARIABLE, "").strip()

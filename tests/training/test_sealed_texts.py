@@ -1,0 +1,62 @@
+"""No text of set-up can be read in a checkpoint, and a run still resumes under another token."""
+
+import contextlib
+import os
+import uuid
+import zlib
+
+import pytest
+
+import drumline as dl
+from drumline.training.checkpoints.packing import unpack
+from drumline.training.member.state import sealing
+from drumline.training.names import read_named
+
+pytestmark = pytest.mark.usefixtures("connected")
+
+
+def train(name, epochs, make=lambda: "open sesame", token="first", old_token="", **options):
+    def fit(gang):
+        sealing._CIPHER = sealing._cipher_of(token.encode())
+        os.environ["DRUMLINE_OLD_TOKEN"] = old_token
+        login = make()
+        config, raw, seen = {"login": login}, login.encode(), []
+        for epoch in gang.epochs(epochs):
+            for _ in epoch.batches(10):
+                config[gang.step] = len(raw)
+                seen.append({"who": login})
+        return [each["who"] == login == config["login"] for each in seen]
+
+    return dl.train(fit, dl.range(10), workers=1, name=name, resume=epochs > 1, **options).values[0]
+
+
+def test_a_secret_under_a_plain_name_is_not_stored():
+    async def read(reader):
+        state = reader.manifest.ranks[0]
+        return state, {digest: await reader.piece(digest) for digest in state.digests()}
+
+    train("plain", 1)
+    state, pieces = read_named("plain", read)[0]
+    stored = [*map(bytes, pieces.values())]
+    for each in unpack(state.made, pieces).values():
+        with contextlib.suppress(TypeError, zlib.error):
+            stored.append(zlib.decompress(each))
+    assert b"fit.login" in b"".join(stored) and b"sesame" not in b"".join(stored)
+
+
+def test_another_token_resumes_the_run_and_still_notices_an_edit():
+    train("rebuilt", 1)
+    with pytest.raises(dl.ResumeError, match=r"fit\.login was a value that another token has sealed"):
+        train("rebuilt", 2, lambda: "another text", token="second")
+    assert train("rebuilt", 2, token="second") == [True, True]
+
+
+def test_a_text_that_set_up_does_not_make_again_needs_the_old_token():
+    def make():
+        return uuid.uuid4().hex
+
+    train("fresh", 1, make)
+    with pytest.raises(dl.ResumeError, match=r"needs its first .*fit\.login.*DRUMLINE_OLD_TOKEN"):
+        train("fresh", 2, make, token="second")
+    assert train("fresh", 2, make, token="second", old_token="first") == [True, True]
+    assert len(train("fresh", 3, make, token="third", old_token="lost")) == 3
