@@ -9,6 +9,8 @@ import pytest
 
 import drumline as dl
 from drumline.training.checkpoints.packing import unpack
+from drumline.training.member.set_up import sealed_record
+from drumline.training.member.set_up.record import record_of
 from drumline.training.member.state import sealing
 from drumline.training.names import read_named
 
@@ -42,6 +44,11 @@ def test_a_secret_under_a_plain_name_is_not_stored():
         with contextlib.suppress(TypeError, zlib.error):
             stored.append(zlib.decompress(each))
     assert b"fit.login" in b"".join(stored) and b"sesame" not in b"".join(stored)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a key is part of its entry's name")
+def test_nor_is_one_that_is_a_dicts_key():
+    assert b"sesame" not in zlib.decompress(sealed_record.seal(record_of({"users": {"open sesame": 1}}))[0])
 
 
 def test_another_token_resumes_the_run_and_still_notices_an_edit():

@@ -95,3 +95,16 @@ def test_an_edit_in_a_module_that_the_loop_imports_is_refused(cluster, is_early)
     assigning = "import drumline, parts.inner; parts.inner.SETTINGS['shift'] = 1000" + PROGRAM
     assert "SETTINGS" in cluster.run(assigning, "4", is_early, check=False).stderr
     assert "[4303]" in cluster.run(assigning, "4", is_early, "SETTINGS").stdout
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a library is taken only to call a model"
+)
+def test_an_edit_that_a_library_reads_through_a_model_is_refused(connected):
+    above = """import operator, string
+    class Model(string.Formatter): pass
+    model, read = Model(), operator.attrgetter("options.resume")
+    model.options = ARGS"""
+    train("through a model", above=above, step="read(model)")
+    with pytest.raises(dl.ResumeError):
+        train("through a model", True, above=above, step="read(model)")
