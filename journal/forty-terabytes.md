@@ -7,3 +7,23 @@ The logs are hard-linked copies of four files, so they come from the page cache.
 
 **Question.** What do a machine's link and disk carry, and what do they cost in cores? Which stage of today's job is furthest from those floors when most intermediates are on disk?
 One host cannot say: its links are loopback, and its 125 GB of page cache hide the disk. Eight machines of four cores and a head are the smallest cluster with that load.
+
+`floors.py` gave, for each machine: 266 to 283 MB/s each way on the link, for 3.6 to 5.8 core-seconds a GB, since the tunnels use the machines' own cores.
+Writing to the disk gave 354 to 428 MB/s, for 2.4 to 2.8 core-seconds a GB. Reading it back gave over 2.6 GB/s, evidently from the host's cache.
+
+Half of `share`, 526 GB, then ran once on e497fa07, with `materialize()`. The whole would not fit on the disks. It was exact.
+
+| Stage | Seconds | Idle | The kernel's share | The node process, of a core | Stores and disks at its end, GB |
+|---|---|---|---|---|---|
+| Scan | 46 | 11% | 18% | 2% | 33 |
+| Second pass | 22 | 18% | 36% | 42% | 65 |
+| Pairing stops | 24 | 28% | 20% | 65% | 84 |
+| The history, in two passes | 13 | 25% | 14% | 24% | 89 |
+| Joins and features | 29 | 10% | 28% | 25% | 150, and 157 with the blocks |
+
+That is 8.1 core-seconds for a GB of logs, and a peak of 1.9 times the plain rows. On these machines a byte that is sent or spilled costs more CPU than one that is parsed.
+
+## `fleet` before any speed work
+
+**Question.** Does [the work on load](load-is-not-failure.md) end the collapse on 300 machines, and which stages and processes set the pace there? The answer decides what is redesigned.
+200 logical nodes with 32 MB stores ran 21 GB exactly on one overloaded host, with no death and nothing redone. But one host can show neither 11 TB's task counts nor 90,000 links.
