@@ -27,3 +27,16 @@ That is 8.1 core-seconds for a GB of logs, and a peak of 1.9 times the plain row
 
 **Question.** Does [the work on load](load-is-not-failure.md) end the collapse on 300 machines, and which stages and processes set the pace there? The answer decides what is redesigned.
 200 logical nodes with 32 MB stores ran 21 GB exactly on one overloaded host, with no death and nothing redone. But one host can show neither 11 TB's task counts nor 90,000 links.
+
+It ran once, on e497fa07, with 12 GB stores on the large machines and 3 GB on the small ones. We stopped it after 777 steps, so its rows were not checked.
+**No node was declared dead and nothing was made twice, so the collapse is gone. But the first step came after 399 s,** where the target is 150.
+
+| Seconds | Stage | What we saw |
+|---|---|---|
+| 0 to 54 | Listing and the scan | 11% idle. The driver used 0.45 of a core |
+| 54 to 127 | The second pass | 47 MB/s on the mean link, with 37% of the cores in the kernel. For 17 s before and after it, the driver planned and the machines stood idle |
+| 127 to 350 | Pairing stops | Nearly every byte crossed the network a second time, although reducers were meant to stay by their bucket. Some node processes used a whole core, and the machines were half idle |
+| 350 to 399 | The history | Its maps read most segments from other nodes, and shuffled 65 GB of partial sums for a result of 12 MB |
+| From 399 | The first epoch | 400,384 tasks for the rows, at 700 a second, with the driver at 0.8 of a core. A step took 100 ms, of which a member's own work was 34 |
+
+We had expected `share`'s 8 core-seconds a GB to hold, which would have met the target. It was 28. The scan's cost held, and every stage that reads from other nodes did not.
