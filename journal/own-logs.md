@@ -48,5 +48,5 @@ A file that a lost step made counts as a cache only if no later step changed it,
 
 ## What stays open
 
-A child's reads, files that native code writes, and systems without `fanotify` or extended attributes. A copy of a rank lags behind its twin's lines, and so saves only sizes.
+[Some of a child's reads](bugs/unseen-readers-of-own-files.md), files that native code writes, and systems without `fanotify` or extended attributes. A copy of a rank lags behind its twin's lines, and so saves only sizes.
 The cost was not timed. It is one call to the program for each new file, and one read of the logs for each snapshot and epoch.

@@ -22,7 +22,7 @@ and nothing waits. A destroyed machine looks like a paused one, so it costs the 
 
 A node that wakes between its death and its lease's end lets its old processes run until it has rejoined, which normally takes milliseconds. Their successors have not started by then.
 It used to renew its lease in that moment, and if it then stalled again, they outlived the wait. So with under 2.5 s of the lease left, only a leader's answer renews it, from the moment of asking.
-The price is that a node which stands still for 1.5 s while no controller leads loses its workers, where that took 4 s.
+That [cost a node its workers](bugs/short-stall-without-a-leader.md) for a stall of 1.5 s while no controller led, so half a second of prompt turns now renews it too.
 
 The tests in which a zombie must wake and be refused by number now hold the pipes open (`Cluster.freeze`), as on a virtual machine whose clock stops. Otherwise they would pass without a zombie.
 The simulator's programs did not tell `OpenRun` of their `min_workers`, as real ones do. With the wait, one seed opened its run after a node had been removed, and was rightly refused. They now tell it.

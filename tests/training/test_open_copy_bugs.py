@@ -107,7 +107,9 @@ def test_a_log_has_each_line_once_with_replicas(make_cluster):
                     time.sleep(0.01)
         dl.train(fit, dl.range(50), workers=1, replicas=2)
     """)
-    wait_for(lambda: "replica ready" in events(c) or "replica missing" in events(c))
+    wait_for(lambda: "replica ready" in events(c) or "its code would append to" in events(c))
+    size = (c.work / "log").stat().st_size
+    wait_for(lambda: (c.work / "log").stat().st_size > size + 400, "a hundred more lines")
     run.kill()
     lines = (c.work / "log").read_text().split()
     assert len(lines) == len(set(lines))

@@ -80,7 +80,7 @@ class NodeDaemon:
         self._last_assignment = (-1, -1)
         self._membership = membership = LeaderSession(self, folder, config.controllers, key)
         self._processes = Processes()
-        self._wards = Wards(self._processes)
+        self._wards = Wards(self._processes, lambda: membership.is_on_probation)
         self._sampler = Sampler(self._tasks)
         self._forkers = Forkers(self._processes, stay_warm=config.store_capacity >= STAY_WARM_STORE_BYTES)
         self._forkers.plain.expect_work(False)

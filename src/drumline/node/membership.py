@@ -65,6 +65,12 @@ class LeaderSession:
         self._last_refusal = ""
         self._joins, self._tasks = Joins(), BackgroundTasks()
         self._pulse = Pulse(key, node.on_pulse)
+        self._probation_until = 0.0
+
+    @property
+    def is_on_probation(self) -> bool:
+        """It has found a leader, and puts off asking whether it has been declared dead."""
+        return time.monotonic() < self._probation_until
 
     def obey(self, order_type: type[Request[Any]], handler: Callable[[Any], object]) -> None:
         """Handle an order if it comes from the leader that the node follows, in its highest term."""
@@ -124,7 +130,9 @@ class LeaderSession:
                 link.close()
 
     async def _register(self, connection: Connection, leader: Leader) -> None:
-        await asyncio.sleep(self._joins.probation_s(leader.term, time.monotonic()))
+        probation_s = self._joins.probation_s(leader.term, now := time.monotonic())
+        self._probation_until = now + probation_s
+        await asyncio.sleep(probation_s)
         known = self._folder.allegiance
         objection = None
         if known.cluster not in (None, leader.cluster):

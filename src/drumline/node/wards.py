@@ -6,7 +6,7 @@ import os
 import socket
 import sys
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from drumline import linux
 from drumline.node.processes import Process, Processes
@@ -15,22 +15,25 @@ from drumline.protocol.control_messages import MIN_WARD_LEASE_S, WARD_RENEWAL_S
 
 IDLE_WARDEN_S = 10.0
 DOUBT_S = 2.5  # With less of its lease left, a node may have been silent for long enough to be declared dead.
+REJOIN_S = 0.5  # A node that runs promptly for this long learns of its death, if it can reach a leader.
 _WARDEN = "drumline.node.warden"
 
 
 class Wards:
     """The lease is renewed while the node runs, leader or none, so only a node that stands still loses it.
 
-    One that has nearly lost it may have been replaced, and then only a leader's answer renews it.
+    One that has nearly lost it may have been replaced, so it first gives a leader time to say so.
     """
 
-    def __init__(self, processes: Processes) -> None:
+    def __init__(self, processes: Processes, is_on_probation: Callable[[], bool]) -> None:
+        self._is_on_probation = is_on_probation
         self.lease_s = MIN_WARD_LEASE_S  # The leader makes it longer on a busy host.
         self._processes, self._loop = processes, asyncio.get_running_loop()
         self._warden: tuple[Process, socket.socket] | None = None
         self._wards: set[Process] = set()
         self._needed_at, self._turn = 0.0, asyncio.Lock()
         self._alive_at = 0.0  # From when the lease counts.
+        self._kept_at = self._prompt_since = 0.0
         self._closing = threading.Lock()  # So that `renew` never sends on a descriptor that has been reused.
 
     async def prepare(self) -> None:
@@ -81,6 +84,11 @@ class Wards:
                 self._warden = None
             with self._closing:
                 return link.close()
+        if (now := linux.boot_s()) - self._kept_at > 2 * WARD_RENEWAL_S or self._is_on_probation():
+            self._prompt_since = now
+        elif now - self._prompt_since >= REJOIN_S:
+            self._alive_at = now
+        self._kept_at = now
         with contextlib.suppress(OSError):  # It has just ended.
             self._renew(link)
         self._loop.call_later(WARD_RENEWAL_S, self._keep, warden, link)

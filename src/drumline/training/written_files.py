@@ -83,6 +83,12 @@ def names_to_splice(run: str, generation: int) -> set[str]:
         return set(_splices(run, generation))
 
 
+def names_to_watch(run: str, generation: int) -> set[str]:
+    """With the logs of ranks that have yet to restore."""
+    with _lock:
+        return {*_splices(run, generation), *_runs[run].logs}
+
+
 def note_native_read(run: str, generation: int, name: str) -> bool:
     """Say whether a restart may help, which it has not if an earlier generation did the same."""
     with _lock:

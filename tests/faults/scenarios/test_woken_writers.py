@@ -269,6 +269,20 @@ def test_it_lives_while_no_controller_leads(cluster, who):
     assert (cluster.work / "saved").exists() and not (cluster.work / "seen").exists()
 
 
+def test_it_outlives_short_stalls_while_no_controller_leads(cluster):
+    job, node = start(cluster, "member")
+    cluster.pause("c0")
+    for _ in range(2):
+        cluster.pause(node)
+        time.sleep(MIN_WARD_LEASE_S / 2)
+        cluster.resume(node)
+        time.sleep(MIN_WARD_LEASE_S / 2)
+    cluster.resume("c0")
+    (cluster.work / "go").touch()
+    job.wait()
+    assert (cluster.work / "saved").exists() and not (cluster.work / "seen").exists()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no lease runs out while a clock stands still")
 def test_a_program_on_a_frozen_machine_does_not_write_after_its_successor(cluster):
     job, node = start(cluster, "program")

@@ -21,17 +21,17 @@ class NativeReads:
         self._names: dict[bytes, str] = {}
         self._lock = threading.RLock()
         self._found: set[str] = set()
+        self.read_by_others: set[str] = set()  # The kernel does not say by whom.
 
-    def watch(self, name: str, path: str) -> None:
+    def watch(self, name: str, path: str) -> bool:
         if self._fd < 0:
             self._fd = _libc.fanotify_init(_CLOEXEC | _NONBLOCK | _REPORT_HANDLES, os.O_RDONLY)
         handle = ctypes.create_string_buffer(struct.pack("I", _MOST_HANDLE_BYTES), 8 + _MOST_HANDLE_BYTES)
         place, events = (_AT_FDCWD, os.fsencode(path)), ctypes.c_uint64(_ACCESS | _CLOSE_UNWRITTEN)
-        if not (
-            _libc.name_to_handle_at(*place, handle, ctypes.byref(ctypes.c_int()), _FOLLOW)
-            or _libc.fanotify_mark(self._fd, _ADD_MARK, events, *place)
-        ):
+        has_handle = not _libc.name_to_handle_at(*place, handle, ctypes.byref(ctypes.c_int()), _FOLLOW)
+        if is_watched := has_handle and not _libc.fanotify_mark(self._fd, _ADD_MARK, events, *place):
             self._names[_handle_in(handle.raw)] = name
+        return is_watched
 
     def collect(self, passed_over: str | None = None) -> None:
         """`passed_over` names a file that Drumline itself has read since the last call."""
@@ -41,9 +41,9 @@ class NativeReads:
             while events := os.read(self._fd, 2**16):
                 while events:
                     size, pid = _EVENT.unpack_from(events)
-                    name = self._names.get(_handle_in(events[_HANDLE_AT:size])) if pid == self._pid else None
+                    name = self._names.get(_handle_in(events[_HANDLE_AT:size]))
                     if name and name != passed_over:
-                        self._found.add(name)
+                        (self._found if pid == self._pid else self.read_by_others).add(name)
                     events = events[size:]
 
     def take(self) -> set[str]:

@@ -141,7 +141,7 @@ class OwnLogs:
 
     def _has_others_lines(self, name: str, saved: bytes, size: int) -> bool:
         """Among those that putting it right would take out."""
-        if name in self.emptied or not (stamp := stamps.stamp_of(self._path(name), stamps.Lines)):
+        if name in self.emptied or not (stamp := stamps.lines_of(self._path(name))):
             return False
         own_from = stamp.start if stamps.is_by(stamp, self.writer) and stamp.reaches(size) else size
         return own_from > len(saved) or not saved.startswith(self._read(name, 0, own_from))
@@ -155,9 +155,19 @@ class OwnLogs:
 
     def look_again(self) -> None:
         self._all_spliced = None
-        others = self._ask(written_files.names_to_splice) if self._may_follow_a_loss else ()
+        others = self._ask(written_files.names_to_watch) if self._may_follow_a_loss else ()
         for name in {*self._spliced, *others}:
-            self.native_reads.watch(name, self._path(name))
+            if not self.native_reads.watch(name, self._path(name)):
+                self.before_unseen_reads([name])
+
+    def before_unseen_reads(self, names: Iterable[str]) -> None:
+        """Puts right those that are sure to be this rank's alone. It refuses none, as none may be read."""
+        for name in self._spliced.keys() & names if not self._sender.copy else ():
+            stamp = stamps.stamp_of(self._path(name), stamps.Lines)
+            if stamp and stamps.is_by(stamp, self.writer) and stamp.reaches(self._size_of(name)):
+                with self._locked(name, "a+b") as file, contextlib.suppress(GangFailedError):
+                    if (splice := self._splice_of(name)) and stamp.start <= splice.offset:
+                        self._put_right(name, file, splice)
 
     @property
     def _may_follow_a_loss(self) -> bool:
@@ -291,9 +301,9 @@ def _refusal(name: str) -> GangFailedError:
     return GangFailedError(
         f"the training function reads back {name}, to which its loop appends, but since a restart "
         "that file has the lines of lost steps too, or lacks some. A log is put right only if it has "
-        f"under {MOST_SAVED_BYTES >> 20} MiB, one rank of one run writes it, and it is not held open "
-        "in a binary or compressed form. Keep what you read in a variable. To go on regardless, "
-        "resume with deterministic=False"
+        f"under {MOST_SAVED_BYTES >> 20} MiB, one rank of one run writes it through Python's files, and it "
+        "is not held open in a binary or compressed form. Keep what you read in a variable. To go on "
+        "regardless, resume with deterministic=False"
     )
 
 

@@ -4,6 +4,7 @@ A writer has several names, with "+" between them, any of which a successor may 
 """
 
 import contextlib
+import errno
 import gc
 import io
 import operator
@@ -18,6 +19,7 @@ import msgspec
 from drumline.training.written_files import Note
 
 T = TypeVar("T")
+_Action = Callable[[int, int], object]
 
 _NOTES_KEPT = 4
 
@@ -48,6 +50,15 @@ def stamp_of(file: int | str, kind: type[T]) -> T | None:
         return None
 
 
+def lines_of(path: str) -> Lines | None:
+    """None if the file cannot have a stamp. One that could, and has none, has nobody's lines."""
+    try:
+        os.getxattr(path, _attribute_of(Lines))
+    except OSError as error:
+        return Lines("", 0, 0, 0) if error.errno == errno.ENODATA else None
+    return stamp_of(path, Lines)
+
+
 def put(file: Any, stamp: Lines | Notes) -> None:
     with contextlib.suppress(OSError, ValueError):  # Some file systems have no such attributes.
         os.setxattr(file, _attribute_of(type(stamp)), msgspec.json.encode(stamp))
@@ -67,21 +78,31 @@ def stamp_append(writer: str, fd: int, count: int) -> None:
     put(fd, Lines(writer, start, size, size + count))
 
 
-def before_writes(action: Callable[[int, int], object]) -> None:
+def before_writes(path: Any, action: _Action) -> None:
     """From the audit event of an `open`. The action gets that file's descriptor and each write's size."""
-    # The event does not give the file, but it is the newest that has no name yet.
-    files = (each for generation in range(3) for each in reversed(list(_files_in(generation))))
-    if not (opening := next((each for each in files if not hasattr(each, "name")), None)):
-        return
-    reference: Any = weakref.ref(opening)  # A cycle would put off the closing of a file that is dropped.
-    # The collector clears that before it flushes a file, which must then have its own method back.
-    weakref.finalize(opening, vars(opening).pop, "write", None)
+    # The event does not give the file. It is new and has no name yet, like those that other threads open.
+    for generations in (0, 1), (2,):
+        files = [each for generation in generations for each in list(_files_in(generation))]
+        if openings := [each for each in files if not hasattr(each, "name")]:
+            break
+    for each in openings:
+        vars(each).setdefault("write", _Write(each)).actions[os.fspath(path)] = action
 
-    def write(data: Any) -> int:
-        action(reference().fileno(), memoryview(data).nbytes)
-        return io.FileIO.write(reference(), data)
 
-    vars(opening)["write"] = write
+class _Write:
+    """Stands in for a file's own method."""
+
+    def __init__(self, file: io.FileIO) -> None:
+        self.actions: dict[object, _Action] = {}  # For each name that the file may turn out to have.
+        self._file: Any = weakref.ref(file)  # A cycle would put off the closing of a file that is dropped.
+        # The collector clears that before it flushes a file, which must then have its own method back.
+        weakref.finalize(file, vars(file).pop, "write", None)
+
+    def __call__(self, data: Any) -> int:
+        name = (file := self._file()).name
+        if action := self.actions.get(os.fspath(name) if isinstance(name, os.PathLike) else name):
+            action(file.fileno(), memoryview(data).nbytes)
+        return io.FileIO.write(file, data)
 
 
 def _files_in(generation: int) -> Iterator[io.FileIO]:
