@@ -67,7 +67,9 @@ class TrialMember(Member):
         return super().run(launch)
 
     def _load_state(self, launch: Launch, link: DriverLink) -> Tracker:
-        return super()._load_state(self._launch, link)
+        tracker = super()._load_state(self._launch, link)
+        tracker.files.is_trial = True
+        return tracker
 
 
 class _DecidedError(Error):
