@@ -187,6 +187,8 @@ class BlockStream(Query):
     async def _plan(self) -> Stage:
         try:
             flow = await plan_last_stage(self)
+            for lazy in {stage: None for branch in flow.branches for stage in branch.whole if stage.is_lazy}:
+                await self.measure(lazy)  # A gang's first rows come from all buckets.
             partitions = sum(len(branch.inputs) for branch in flow.branches)
             sink = self._make_sink(flow.keep_frames, self._raw_bytes() // max(1, partitions))
             self._stage = await self.add_stage(LAST, flow, sink, "rows", pack=False)

@@ -92,5 +92,10 @@ class Version(IntEnum):
         """Whether arithmetic that cannot be checked is refused. Version 5 left some unchecked."""
         return self >= Version.V0_6
 
+    @property
+    def splits_lazily(self) -> bool:
+        """Whether a shuffle by key plans its reducers from the first pass alone."""
+        return self >= Version.V0_6
+
 
 CURRENT = max(Version)

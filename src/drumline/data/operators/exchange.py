@@ -186,6 +186,7 @@ class ReducerInput:
     size: int
     is_partial: bool = False  # It has only some of the maps that make up `size`.
     one_key: bool = False
+    bucket_sizes: Sequence[int] = ()  # If given, a large range is read by runs of its buckets.
 
     @property
     def fits(self) -> bool:
@@ -198,7 +199,17 @@ class ReducerInput:
 
     def by_keys(self, keys: Keys) -> "Iterator[ReducerInput]":
         """Parts that each fit in a frame, or have a single hash of the keys."""
-        return (part for [part] in subdivide([self], [keys], lambda sides: sides[0].fits))
+        for run in self._by_buckets() if self.bucket_sizes and not self.fits else [self]:
+            yield from (part for [part] in subdivide([run], [keys], lambda sides: sides[0].fits))
+
+    def _by_buckets(self) -> "Iterator[ReducerInput]":
+        for run in sizes.runs(self.bucket_sizes, sizes.BLOCK_BYTES):
+            start, stop, size = (
+                self.start + run.start,
+                self.start + run.stop,
+                sum(self.bucket_sizes[run.start : run.stop]),
+            )
+            yield replace(self, start=start, stop=stop, size=size, bucket_sizes=())
 
     def whole(self) -> pl.DataFrame:
         return codec.merge(list(self.frames()))
@@ -228,12 +239,23 @@ class Shuffled:
     keys: Keys
 
     def share(self, context: Context, wanted: BucketRange) -> ReducerInput:
-        locations = context.shared(self.group, partial(Locations.load, self.group))
-        outputs, is_partial = locations.cut(*wanted.own_maps), wanted.shares > 1
+        outputs, is_partial = self._locations(context).cut(*wanted.own_maps), wanted.shares > 1
         return ReducerInput(context, self.schema, outputs, wanted.start, wanted.stop, wanted.size, is_partial)
 
     def read(self, context: Context, wanted: BucketRange) -> Frames:
         return self.share(context, wanted).frames()
+
+    def _locations(self, context: Context) -> Locations:
+        return context.shared(self.group, partial(Locations.load, self.group))
+
+
+class Unmeasured(Shuffled):
+    """The same for a lazy stage. A range's size is a guess, and its maps are all that the task is told of."""
+
+    def share(self, context: Context, wanted: BucketRange) -> ReducerInput:
+        locations, start, stop = self._locations(context), wanted.start, wanted.stop
+        found = locations.measure(context.store, start, stop)
+        return ReducerInput(context, self.schema, locations, start, stop, sum(found), bucket_sizes=found)
 
 
 def subdivide(

@@ -8,6 +8,7 @@ from operator import itemgetter
 from typing import NamedTuple, Self
 
 import msgspec
+import numpy as np
 
 from drumline.data.operators.work import Table
 from drumline.data.planner import sizes
@@ -32,14 +33,23 @@ class Locations:
 
     group: str
     outputs: Sequence[MapOutput]
+    first: int = 0  # The position of the first among all of the stage's.
 
     @classmethod
     def load(cls, group: str, data: memoryview) -> Self:
         table = msgspec.msgpack.decode(data, type=Table)
-        return cls(group, [MapOutput(key, table.sources[s], table.schemas[t]) for key, s, t in table.objects])
+        outputs = [MapOutput(key, table.sources[s], table.schemas[t]) for key, s, t in table.objects]
+        return cls(group, outputs, table.first)
 
     def cut(self, start: int, stop: int) -> Self:
-        return replace(self, outputs=self.outputs[start:stop])
+        assert start == stop or self.first <= start < stop <= self.first + len(self.outputs)
+        return replace(self, outputs=self.outputs[start - self.first : stop - self.first], first=start)
+
+    def measure(self, store: Store, start: int, stop: int) -> list[int]:
+        """The bytes in each of these buckets."""
+        index = store.find_buckets(self.group, self._keys_by_source(), start, stop)
+        numbers, piece_bytes, _, _ = np.frombuffer(b"".join(index.values()), np.uint32).reshape(-1, 4).T
+        return list(map(int, np.bincount(numbers - start, piece_bytes, stop - start)))
 
     def read(self, store: Store, start: int, stop: int, size: int | None) -> Pieces:
         """These buckets, with one request to each node. They hold `size` bytes, if that is known."""

@@ -64,8 +64,9 @@ class SharedObject(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Table(Struct, frozen=True, array_like=True):
-    """Where a shuffle's map outputs are."""
+    """Where a run of a shuffle's map outputs is."""
 
+    first: int  # The position of the run's first among all of them.
     sources: list[str]
     schemas: list[bytes]
     # In map order: a key, a position in `sources`, and a position in `schemas`.

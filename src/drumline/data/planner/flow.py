@@ -2,7 +2,7 @@
 
 import bisect
 import itertools
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any, NamedTuple, Self
@@ -55,6 +55,15 @@ class Branch:
         if not any(isinstance(step, Expand) for step in self.steps):
             return None
         return max(sizes.KEY_BYTES, WIDENING * max(each.size for each in self.inputs))
+
+    def tasks(self, length: int) -> Iterator[range]:
+        """Runs of its partitions. Each reads only one bucket of a lazy stage, since that lies on one node."""
+        places = range(len(self.inputs))
+        if not any(stage.is_lazy for stage in self.whole):
+            return (places[start : start + length] for start in places[::length])
+        counts = (len(list(same)) for _, same in itertools.groupby(each.spans for each in self.inputs))
+        bounds = itertools.pairwise(itertools.accumulate(counts, initial=0))
+        return (run for start, stop in bounds for run in sizes.even_runs(places[start:stop], length))
 
     def then(self, step: Step, needs: Stage | None = None, unchanged: Collection[str] = ()) -> Self:
         chain = (*self.steps, step)

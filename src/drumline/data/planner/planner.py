@@ -325,11 +325,8 @@ class _Operators(NodePlanner):
     async def _by_key(
         self, flow: Flow, keys: exchange.Keys, reader_of: Callable[..., Reader], combine: Step | None = None
     ) -> Flow:
-        [shuffle] = await replace(self.shuffles, combine=combine).by_hash(
-            {"shuffle": (flow, exchange.ByHash(self.node.operator, keys))}
-        )
-        runs = sizes.runs(shuffle.bucket_sizes, self.partition_bytes("shuffle", shuffle.size))
-        return shuffle.reduce(runs, keys, reader_of)
+        route = exchange.ByHash(self.node.operator, keys)
+        return await replace(self.shuffles, combine=combine).by_key(flow, route, reader_of)
 
     async def _repartition(self, node: nodes.Repartition, flow: Flow) -> Flow:
         read_keys = partial(exchange.ReadKeys, key_limit_bytes=sizes.KEY_BYTES)

@@ -2,6 +2,10 @@
 
 One pass makes a piece for each map and reducer. With two, maps write at most `MAX_FAN_OUT` buckets, and then
 each task of the second pass splits one bucket of a run of maps. Rows keep their order in both.
+
+One node splits a bucket and reduces it, so the rows cross the network once. Where the reducers can be planned
+from the first pass alone, the second is lazy: a bucket is split when its reducers are due, and deleted after
+them. See journal/shuffle-by-bucket.md.
 """
 
 import bisect
@@ -22,6 +26,10 @@ from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks, schema
 from drumline.data.planner.query import Query, together
 from drumline.data.scheduler.stage import Site, Span, Stage
 
+# Neighbouring maps that one node takes. A reader goes in map order, and so gets a megabyte for each request.
+MAPS_IN_A_RUN = 64
+HOT_BUCKET = 4  # Times the mean size. A larger one is too much for one node.
+
 
 @dataclass(frozen=True)
 class Shuffle:
@@ -33,8 +41,7 @@ class Shuffle:
     # Each run of `span` buckets lies only in the map outputs between two of these positions.
     map_bounds: list[int]
     span: int
-    task_bounds: list[int]  # The position of each task's first map output, and then their count.
-    sites: Sequence[Site] = ()  # After a second pass: where each such run was written.
+    sites: Sequence[Site | None] = ()  # After a second pass: where each such run was written.
 
     @property
     def size(self) -> int:
@@ -51,9 +58,10 @@ class Shuffle:
 
     def span_of(self, wanted: BucketRange) -> Span:
         """The tasks whose outputs a reader of the range asks for."""
-        first, last = wanted.own_maps
-        start = bisect.bisect_right(self.task_bounds, first) - 1
-        return Span(self.stage, range(start, bisect.bisect_left(self.task_bounds, last)))
+        (first, last), bounds = wanted.own_maps, self.stage.object_bounds
+        return Span(
+            self.stage, range(bisect.bisect_right(bounds, first) - 1, bisect.bisect_left(bounds, last))
+        )
 
     def reduce(self, runs: Iterable[range], keys: exchange.Keys, reader_of: Any) -> Flow:
         """A partition for each run of buckets."""
@@ -79,20 +87,23 @@ class ShufflePlanner:
     is_coarse: bool = False
     combine: Step | None = None  # For the maps of both passes.
 
-    async def by_hash(self, sides: dict[str, tuple[Flow, exchange.ByHash]]) -> list[Shuffle]:
-        """Shuffles the sides, which are given by role, into the same buckets.
+    async def by_key(self, flow: Flow, route: exchange.ByHash, reader_of: Any) -> Flow:
+        """Shuffles the rows, and gives partitions that each have all rows of their keys."""
+        # How far a second pass combines the rows is known only once it has run.
+        is_lazy = self.query.version.splits_lazily and self.combine is None
+        [shuffle], factor = await self._first_passes({"shuffle": (flow, route)}, is_lazy)
+        if factor > 1 and is_lazy and shuffle.size:
+            return await self._split_lazily(shuffle, route, factor, reader_of)
+        if factor > 1:
+            shuffle = await self._second_pass("shuffle", shuffle, route, factor)
+        return shuffle.reduce(
+            sizes.runs(shuffle.bucket_sizes, self._partition_bytes(shuffle)), route.keys, reader_of
+        )
 
-        Their number is first guessed. If the buckets turn out too large, a second pass splits them all.
-        """
-        flows = [flow for flow, _ in sides.values()]
-        estimate, maps = sum(flow.estimated_bytes for flow in flows), sum(flow.partitions for flow in flows)
-        guess = sizes.bucket_count(estimate, maps, any(flow.may_grow for flow in flows), self.is_coarse)
-        count = self._choose("buckets", self._first_pass_buckets(guess, maps, estimate))
-        firsts = await together([self._first_pass(role, *side, count) for role, side in sides.items()])
-        totals = total_sizes(firsts)
-        usual_bytes = statistics.median_low(totals)  # Not the mean, since no pass splits a hot key.
-        factor = 1 if self.query.version.is_old else sizes.split_factor(usual_bytes, sum(totals))
-        if (factor := self._choose("split factor", factor)) == 1:
+    async def by_hash(self, sides: dict[str, tuple[Flow, exchange.ByHash]]) -> list[Shuffle]:
+        """Shuffles the sides, which are given by role, into the same buckets, and measures those."""
+        firsts, factor = await self._first_passes(sides, is_lazy=False)
+        if factor == 1:
             return firsts
         passes = zip(sides.items(), firsts, strict=True)
         return await together(
@@ -105,7 +116,7 @@ class ShufflePlanner:
         if (factor := self._choose("split factor", sizes.ceil_div(count, first_count))) == 1:
             return await self._first_pass("shuffle", flow, route, count)
         coarsely = partial(exchange.coarsely, route, count, factor)
-        first = await self._first_pass("shuffle", flow, coarsely, sizes.ceil_div(count, factor))
+        first = await self._first_pass("shuffle", flow, coarsely, sizes.ceil_div(count, factor), in_runs=True)
         second = await self._second_pass("shuffle", first, exchange.by_fine_bucket, factor)
         return replace(second, bucket_sizes=second.bucket_sizes[:count])
 
@@ -119,22 +130,81 @@ class ShufflePlanner:
     def _first_pass_buckets(self, count: int, maps: int, estimated_bytes: int) -> int:
         return count if self.query.version.is_old else sizes.first_pass_buckets(count, maps, estimated_bytes)
 
+    def _partition_bytes(self, shuffle: Shuffle) -> int:
+        return self._choose("shuffle.partition bytes", sizes.partition_bytes(shuffle.size, self.is_coarse))
+
+    async def _first_passes(
+        self, sides: dict[str, tuple[Flow, exchange.ByHash]], is_lazy: bool
+    ) -> tuple[list[Shuffle], int]:
+        """The number of buckets is guessed. Also gives how many a second pass must make of each."""
+        flows = [flow for flow, _ in sides.values()]
+        estimate, maps = sum(flow.estimated_bytes for flow in flows), sum(flow.partitions for flow in flows)
+        guess = sizes.bucket_count(estimate, maps, any(flow.may_grow for flow in flows), self.is_coarse)
+        count = self._first_pass_buckets(guess, maps, estimate)
+        count = self._choose("buckets", max(count, sizes.node_buckets(estimate)) if is_lazy else count)
+        firsts = await together(
+            [self._first_pass(role, *side, count, in_runs=count < guess) for role, side in sides.items()]
+        )
+        totals = total_sizes(firsts)
+        usual_bytes = statistics.median_low(totals)  # Not the mean, since no pass splits a hot key.
+        factor = 1 if self.query.version.is_old else sizes.split_factor(usual_bytes, sum(totals))
+        if is_lazy and factor > 1:  # A large partition has several buckets, so that no third pass splits it.
+            factor = max(factor, sizes.ceil_div(usual_bytes, sizes.BLOCK_BYTES))
+        return firsts, self._choose("split factor", factor)
+
     async def _first_pass(
-        self, role: str, flow: Flow, route: Route, count: int, is_last_read: bool = True
+        self,
+        role: str,
+        flow: Flow,
+        route: Route,
+        count: int,
+        is_last_read: bool = True,
+        in_runs: bool = False,
     ) -> Shuffle:
         key, sink = f"{self.key}.{role}", exchange.WriteBuckets(count, route, self.combine)
         stage = await self.query.add_stage(key, flow, sink, "shuffle")
+        if in_runs:
+            stage.keep_in_runs(maps_in_a_run(len(stage.needs), self.query.engine.scheduler.slots))
         return await self._run(key, stage, [len(stage.needs)], count, is_last_read)
 
     async def _second_pass(self, role: str, first: Shuffle, route: Route, factor: int) -> Shuffle:
-        """The route's buckets must nest in the first pass's, `factor` in each."""
-        key, count = f"{self.key}.{role}.split", len(first.bucket_sizes) * factor
         if first.schema is None or not first.size:
+            count = len(first.bucket_sizes) * factor
             return replace(first, bucket_sizes=[0] * count, span=count)
-        task_bytes = self._choose(f"{role}.split bytes", sizes.second_pass_bytes(first.size))
+        task_bytes = sizes.second_pass_bytes(first.size)
+        stage, tasks, sites = await self._add_split(role, first, route, factor, task_bytes)
+        return replace(await self._run(f"{self.key}.{role}.split", stage, tasks, factor), sites=sites)
+
+    async def _split_lazily(
+        self, first: Shuffle, route: exchange.ByHash, factor: int, reader_of: Any
+    ) -> Flow:
+        """Takes the parts of a bucket to be of one size. A reducer learns their real sizes."""
+        assert first.schema is not None
+        task_bytes, partition_bytes = sizes.lazy_pass_bytes(first.size), self._partition_bytes(first)
+        stage, tasks, sites = await self._add_split("shuffle", first, route, factor, task_bytes)
+        stage.is_lazy = True
+        inputs: list[Input] = []
+        for bucket, bounds in enumerate(itertools.pairwise(itertools.accumulate(tasks, initial=0))):
+            if size := sizes.ceil_div(first.bucket_sizes[bucket], factor):
+                parts, spans = range(bucket * factor, (bucket + 1) * factor), [Span(stage, range(*bounds))]
+                runs = sizes.even_runs(parts, max(round(partition_bytes / size), 1))
+                ranges = (BucketRange(run.start, run.stop, size * len(run), (0, 0)) for run in runs)
+                inputs += (Input(each, each.size, (), sites[bucket], spans) for each in ranges)
+        reader = reader_of(exchange.Unmeasured(stage.group, first.schema, route.keys))
+        return Flow((Branch(reader, inputs, whole=(stage,)),), (), first.size)
+
+    async def _add_split(
+        self, role: str, first: Shuffle, route: Route, factor: int, task_bytes: int
+    ) -> tuple[Stage, list[int], list[Site | None]]:
+        """The route's buckets must nest in the first pass's, `factor` in each.
+
+        For each of the first pass's, this also gives how many tasks split it, and their site.
+        """
+        assert first.schema is not None
+        task_bytes = self._choose(f"{role}.split bytes", task_bytes)
         tasks = [sizes.ceil_div(size, task_bytes) for size in first.bucket_sizes]
-        # One node splits a bucket and then reduces it, so that the rows cross the network only once.
-        sites = [Site() for _ in tasks]
+        most = HOT_BUCKET * sizes.ceil_div(sum(tasks), len(tasks))
+        sites = [Site() if shares <= most else None for shares in tasks]
         inputs = [
             Input(part, part.size // shares, site=sites[bucket], spans=[first.span_of(part)])
             for bucket, shares in enumerate(tasks)
@@ -142,10 +212,9 @@ class ShufflePlanner:
         ]
         reader = Shuffled(first.stage.group, first.schema, None).read
         flow = Flow((Branch(reader, inputs, whole=(first.stage,)),), ("split buckets",), first.size)
-        stage = await self.query.add_stage(
-            key, flow, exchange.WriteBuckets(count, route, self.combine), "shuffle", pack=False
-        )
-        return replace(await self._run(key, stage, tasks, factor), sites=sites)
+        sink = exchange.WriteBuckets(len(tasks) * factor, route, self.combine)
+        stage = await self.query.add_stage(f"{self.key}.{role}.split", flow, sink, "shuffle", pack=False)
+        return stage, tasks, sites
 
     async def _run(
         self, key: str, stage: Stage, tasks: Sequence[int], span: int, is_last_read: bool = True
@@ -160,7 +229,13 @@ class ShufflePlanner:
         self.query.release_inputs(stage)
         objects = [0, *itertools.accumulate(sum(part.size > 0 for part in each.parts) for each in outputs)]
         bounds = [objects[task] for task in itertools.accumulate(tasks, initial=0)]
-        return Shuffle(stage, schema_of(stage), bucket_sizes, bounds, span, objects)
+        stage.object_bounds = objects
+        return Shuffle(stage, schema_of(stage), bucket_sizes, bounds, span)
+
+
+def maps_in_a_run(maps: int, slots: int) -> int:
+    """It may depend on the cluster, since it decides only where outputs lie."""
+    return min(max(maps // slots, 1), MAPS_IN_A_RUN)
 
 
 def total_sizes(shuffles: Sequence[Shuffle]) -> list[int]:

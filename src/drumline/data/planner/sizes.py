@@ -24,6 +24,9 @@ COARSE_PARTS = 30  # A little under 32, so that buckets of nearly one size still
 MAX_BUCKETS = 8192
 # The most buckets in the first of a shuffle's two passes, or when a reducer splits its range.
 MAX_FAN_OUT = 256
+# A node that splits and reduces a bucket should hold it in memory, and hundreds of nodes each need a few.
+# So buckets past this size make the first pass wider, as far as pieces of `PIECE_BYTES` allow.
+NODE_BUCKET_BYTES, WIDEST_FAN_OUT = 2048 * MIB, 1000
 # Up to this many pairs of map and bucket, a second pass would cost more than it saves.
 FEW_PAIRS = 2**13
 MAX_PARTITIONS = 100_000
@@ -80,6 +83,11 @@ def first_pass_buckets(count: int, maps: int, estimated_bytes: int) -> int:
     return min(max(object_bytes // (4 * PIECE_BYTES), math.isqrt(count), 32), MAX_FAN_OUT)
 
 
+def node_buckets(estimated_bytes: int) -> int:
+    """The fewest for a first pass whose buckets are each split and reduced by one node."""
+    return min(estimated_bytes // NODE_BUCKET_BYTES, WIDEST_FAN_OUT)
+
+
 def split_factor(bucket_bytes: int, total_bytes: int) -> int:
     """How many buckets a second pass makes of each. 1 if a reducer can hold a bucket as it is."""
     return ceil_div(bucket_bytes, partition_bytes(total_bytes)) if bucket_bytes > FRAME_BYTES * 7 // 8 else 1
@@ -88,6 +96,11 @@ def split_factor(bucket_bytes: int, total_bytes: int) -> int:
 def second_pass_bytes(total_bytes: int) -> int:
     """The input of one task. The larger it is, the fewer nodes a reducer asks."""
     return min(max(total_bytes // (8 * PARTS), 2 * FRAME_BYTES), 8 * FRAME_BYTES)
+
+
+def lazy_pass_bytes(total_bytes: int) -> int:
+    """The same where the driver starts these tasks and the reducers at once."""
+    return REDONE_BYTES if total_bytes > MAX_TASKS * REDONE_BYTES else second_pass_bytes(total_bytes)
 
 
 def partitions_per_task(partitions: int, total_bytes: int) -> int:
@@ -103,6 +116,12 @@ def partitions_per_large_task(partitions: int, total_bytes: int) -> int:
 def most_partitions_redone(partitions: int, total_bytes: int) -> int:
     """For one task, so that a lost machine's work is many short tasks, which the whole cluster shares."""
     return max(REDONE_BYTES * partitions // max(total_bytes, 1), 1) if total_bytes else max(partitions, 1)
+
+
+def even_runs(items: range, longest: int) -> Iterator[range]:
+    """As few as can be, with lengths that differ by one at most."""
+    count = ceil_div(len(items), longest)
+    return (items[len(items) * at // count : len(items) * (at + 1) // count] for at in range(count))
 
 
 def runs(sizes: Sequence[int], limit: int) -> Iterator[range]:

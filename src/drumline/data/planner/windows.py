@@ -253,11 +253,10 @@ class WindowPlanner:
         operands = _with_columns(rows.numbered, node.named_keys)
         operands = _select(operands, [PLACE, *keys, *_read_by(node.expressions, operands)])
         planner = self.planner.part("keys", node)
-        [shuffle] = await planner.shuffles.by_hash({"shuffle": (operands, ByHash(node.operator, keys))})
-        runs = sizes.runs(shuffle.bucket_sizes, planner.partition_bytes("shuffle", shuffle.size))
         expressions = self._checked(node.expressions, _schema(operands))
         reader = partial(windows.ReadOverKeys, expressions=expressions, outputs=node.outputs)
-        return await self._with_results(rows, shuffle.reduce(runs, keys, reader))
+        results = await planner.shuffles.by_key(operands, ByHash(node.operator, keys), reader)
+        return await self._with_results(rows, results)
 
     # Functions that go along a key's rows.
 

@@ -16,7 +16,7 @@ from drumline.data.scheduler import scheduler as decisions
 from drumline.data.scheduler.capacity import room_for_plain_rows, useful_slots
 from drumline.data.scheduler.evacuation import Evacuation
 from drumline.data.scheduler.locations import ShuffleLocations
-from drumline.data.scheduler.stage import Stage
+from drumline.data.scheduler.stage import Span, Stage
 from drumline.data.scheduler.stores import Stores, object_names
 from drumline.errors import ActorDiedError, ClusterUnavailableError, Error
 from drumline.protocol.status_messages import StageProgress
@@ -33,7 +33,7 @@ RETRY_S = 0.05
 MAX_FAILED_STARTS = 8  # In a row, for each slot of the cluster.
 STAGES_SHOWN = 64
 
-_Tables = dict[Stage, asyncio.Task[SharedObject | None]]
+_Tables = dict[Span, asyncio.Task[SharedObject | None]]
 _Executor = remote(Executor).options(label="executor", inline=True, preload=[Executor.__module__])
 
 
@@ -236,7 +236,7 @@ class Engine:
             if side.is_broadcast
         }
         tables = {
-            span.stage: self._locations.of_table(span, worker.actor, worker.node.store_address)
+            span: self._locations.of_table(span, worker.actor, worker.node.store_address)
             for span in needs.all_spans()
             if not span.stage.is_broadcast
         }
@@ -248,10 +248,10 @@ class Engine:
         node, own, tasks = worker.node.id, work.stage.group, [task for task, _ in located]
         try:
             for task, tables in located:
-                for side, table in tables.items():
+                for span, table in tables.items():
                     if (location := await asyncio.shield(table)) is None:
                         raise ConnectionLostError("a location table was lost before it was stored")
-                    task.shared[side.group] = self._locations.for_reader(side, location, node)
+                    task.shared[span.stage.group] = self._locations.for_reader(span, location, node)
             forget = [group for group in worker.programs if group not in self._work]
             program = None if worker.programs.get(own) is work.program else work.program
             # A call with only plain arguments skips cloudpickle, which took a fifth of the driver's time.

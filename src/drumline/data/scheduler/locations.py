@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-from typing import NamedTuple
+from dataclasses import dataclass, field
 
 import msgspec
 
@@ -19,44 +19,47 @@ FAN_OUT = 3
 TABLE_FAN_OUT = 8  # A table is small, so a level costs more than a transfer.
 
 
-class _Published(NamedTuple):
-    version: int  # Of the stage.
+@dataclass
+class _Published:
+    version: int  # The stage's latest at which the table was known to be right.
     name: str
     source: str
     location: asyncio.Task[SharedObject | None]
+    told: list[str] = field(default_factory=list)  # The nodes that were sent for it, in order.
 
 
 class ShuffleLocations:
-    """Tells each task where to fetch these objects, and stores a new table when its inputs have moved."""
+    """Tells each task where to fetch these objects, and stores a new table when its inputs have moved.
+
+    A table has only the span that its tasks read.
+    """
 
     def __init__(self, stores: Stores, attempt: int) -> None:
         self._stores, self._attempt, self._tasks = stores, attempt, BackgroundTasks()
-        self._tables: dict[Stage, _Published] = {}
-        # The nodes that were sent for a broadcast side, or for a shuffle's newest table, in order.
-        self._told: dict[Stage, list[str]] = {}
+        self._tables: dict[Stage, dict[range, _Published]] = {}
+        self._told: dict[Stage, list[str]] = {}  # The nodes that were sent for a broadcast side, in order.
         self._serials = itertools.count()
 
     def of_broadcast(self, side: Stage, reader: str) -> SharedObject:
         [(_, key, _)], [holder] = side.objects(), side.holders
         assert holder
         at_holder = SharedObject(f"{side.group}/{key}", (self._stores.address(holder),))
-        return self._through_tree(side, at_holder, reader, FAN_OUT)
+        return self._through_tree(self._told.setdefault(side, []), at_holder, reader, FAN_OUT)
 
-    def for_reader(self, stage: Stage, table: SharedObject, reader: str) -> SharedObject:
+    def for_reader(self, span: Span, table: SharedObject, reader: str) -> SharedObject:
         """Where this node should fetch a table that `of_table` has stored."""
-        newest = self._tables.get(stage)
+        newest = self._tables.get(span.stage, {}).get(span.tasks)
         if newest is None or newest.name != table.name:
             return table
-        return self._through_tree(stage, table, reader, TABLE_FAN_OUT)
+        return self._through_tree(newest.told, table, reader, TABLE_FAN_OUT)
 
-    def _through_tree(self, stage: Stage, shared: SharedObject, reader: str, fan_out: int) -> SharedObject:
+    def _through_tree(self, told: list[str], shared: SharedObject, reader: str, fan_out: int) -> SharedObject:
         """Readers form a tree below the holder, so that it does not serve the whole cluster.
 
         A node's parent was told before it, and the order never changes, so no waits form a cycle.
         """
         if self._stores.address(reader) in shared.sources:
             return shared
-        told = self._told.setdefault(stage, [])
         if reader not in told:
             told.append(reader)
         at = told.index(reader) // fan_out - 1
@@ -68,19 +71,21 @@ class ShuffleLocations:
 
     def of_table(self, span: Span, reader: ActorHandle, source: str) -> asyncio.Task[SharedObject | None]:
         """The first executor to need a version stores it on its own node. None means to ask again."""
-        table = self._tables.get(stage := span.stage)
+        tables = self._tables.setdefault(stage := span.stage, {})
+        table = tables.get(span.tasks)
         if table is None or _has_moved(span, table.version) or _has_failed(table.location):
             name = f"{stage.group}/table.{self._attempt}.{next(self._serials)}"
             location = SharedObject(name, (source,))
             storing = self._tasks.spawn(
-                self._publish(stage, self._encode(stage), reader, location), is_awaited=True
+                self._publish(stage, self._encode(span), reader, location), is_awaited=True
             )
-            table = self._tables[stage] = _Published(stage.version, name, source, storing)
-            self._told.pop(stage, None)
+            table = tables[span.tasks] = _Published(stage.version, name, source, storing)
+        table.version = stage.version
         return table.location
 
     def forget_source(self, source: str) -> None:
-        self._tables = {stage: table for stage, table in self._tables.items() if table.source != source}
+        for stage, tables in self._tables.items():
+            self._tables[stage] = {tasks: table for tasks, table in tables.items() if table.source != source}
 
     def forget_stage(self, stage: Stage) -> None:
         self._tables.pop(stage, None)
@@ -97,8 +102,8 @@ class ShuffleLocations:
             return None
         return location
 
-    def _encode(self, stage: Stage) -> bytes:
-        """A lost output keeps its place, since tasks find theirs by position. None that runs reads it."""
+    def _encode(self, span: Span) -> bytes:
+        stage, tasks = span
         sources: dict[str | None, int] = {}
         schemas: dict[bytes, int] = {}
         objects = [
@@ -107,10 +112,11 @@ class ShuffleLocations:
                 sources.setdefault(stage.holders[task], len(sources)),
                 schemas.setdefault(part.schema, len(schemas)),
             )
-            for task, key, part in stage.objects()
+            for task, key, part in stage.objects(tasks)
         ]
         addresses = [self._stores.address(holder) if holder else "" for holder in sources]
-        return msgspec.msgpack.encode(Table(addresses, list(schemas), objects))
+        first = stage.object_bounds[tasks.start] if stage.object_bounds else 0
+        return msgspec.msgpack.encode(Table(first, addresses, list(schemas), objects))
 
 
 def _has_moved(span: Span, version: int) -> bool:

@@ -2,11 +2,14 @@
 
 import heapq
 import itertools
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Container, Hashable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from drumline.data.scheduler.stage import Site, Span, Stage, TaskId
+
+# Neighbouring tasks often suit one node, so a node may have to look this many windows ahead to find its own.
+FARTHEST_WINDOWS = 32
 
 
 @dataclass(order=True, slots=True)
@@ -16,12 +19,14 @@ class _Entry:
     blockers: int = field(compare=False)
     taken: bool = field(default=False, compare=False)
     site: Site | None = field(default=None, compare=False)
+    near: str | None = field(default=None, compare=False)
 
 
 class ReadyQueue:
     """Valid until a demand changes, or an output or an attempt is lost. Then the scheduler makes another.
 
-    It looks only `window` ready tasks ahead, so making one is cheap however much is demanded.
+    It looks only `window` ready tasks ahead, so making one is cheap however much is demanded. It looks
+    further only for a node that would otherwise take another's task.
     """
 
     def __init__(
@@ -30,8 +35,13 @@ class ReadyQueue:
         running: Container[TaskId],
         window: int,
         awaited: Container[TaskId] = (),
+        staffed: Container[str] | None = None,
     ) -> None:
-        """The `awaited` outputs may yet come back, so neither they nor their inputs are made."""
+        """The `awaited` outputs may yet come back, so neither they nor their inputs are made.
+
+        Tasks are left to the `staffed` nodes that they suit. Without those, their order matters more.
+        """
+        self._staffed = staffed
         self.failed: dict[Hashable, BaseException] = {}  # Demands that need a stage which has failed.
         self.waiting = 0  # Tasks that have not started, ready or not.
         self._running, self._awaited, self._window = running, awaited, window
@@ -43,6 +53,8 @@ class ReadyQueue:
         self._ready_count = 0
         self._ready: list[_Entry] = []
         self._ready_near: dict[str | None, list[_Entry]] = defaultdict(list)
+        self._backlogs: Counter[str | None] = Counter()  # How many of those have not been taken.
+        self._lazy_reads: Counter[Span] = Counter()  # By the tasks that have not started.
 
     @property
     def has_ready(self) -> bool:
@@ -53,36 +65,40 @@ class ReadyQueue:
         return self._ready_count >= self._window
 
     def fill(self) -> None:
-        """Demands take turns, so that no query starves another."""
         while self._cursors and self._ready_count < self._window:
-            owner, stage, tasks = self._cursors[0]
-            task = next((task for task in tasks if task in stage.missing), None)
-            if task is not None and (failure := self._visit((stage, task))):
-                self.failed[owner] = failure
-            if task is None or owner in self.failed:
-                self._cursors.popleft()
-            else:
-                self._cursors.rotate(-1)
+            self._advance()
 
     def take(self, node: str, may_steal: bool, only: Stage | None = None) -> TaskId | None:
         """A task whose input is on that node or nowhere in particular, unless another has waited long."""
-        first, anywhere = self._first(self._ready), self._ready_near[None]
-        while (entry := self._first(anywhere)) and entry.site and entry.site.node:
-            heapq.heappush(self._ready_near[entry.site.node], heapq.heappop(anywhere))
-        suited = [entry for near in (node, None) if (entry := self._first(self._ready_near[near]))]
-        entry = min(suited, default=first if may_steal else None)
-        if entry is None or first is None:
+        reach = 0 if self._staffed is None else FARTHEST_WINDOWS * self._window
+        while not (entry := self._suited(node)) and self._cursors and self._ready_count < reach:
+            self._advance()
+        if (first := self._first(self._ready)) is None:
             return None
-        if entry.rank > first.rank + 2 * self._window:
+        if entry is None:
+            entry = self._to_steal(first) if may_steal else None
+        elif entry.rank > first.rank + 2 * self._window and first.near not in (self._staffed or ()):
             entry = first
-        if only not in (None, entry.task[0]):
+        if entry is None or only not in (None, entry.task[0]):
             return None
         entry.taken = True
         if entry.site:
             entry.site.node = entry.site.node or node
         self._ready_count -= 1
+        self._backlogs[entry.near] -= 1
         self.waiting -= 1
+        stage, index = entry.task
+        for span in stage.needs[index].lazy_spans():
+            self._lazy_reads[span] -= 1
         return entry.task
+
+    def forget(self, span: Span) -> bool:
+        """Whether no waiting task reads these lazy outputs. If so, they may go, and the queue stays valid."""
+        self._lazy_reads = +self._lazy_reads
+        if any(map(span.overlaps, self._lazy_reads)):
+            return False
+        self._seen.difference_update((span.stage, task) for task in span.tasks)
+        return True
 
     def made(self, stage: Stage, task: int) -> None:
         unblocked = self._blocked.pop((stage, task), [])
@@ -91,11 +107,37 @@ class ReadyQueue:
             gaps[span] -= 1
             if not gaps[span]:
                 del gaps[span]
+                self._seen.discard(span)
                 unblocked += self._blocked.pop(span)
         for entry in unblocked:
             entry.blockers -= 1
             if not entry.blockers:
                 self._queue(entry)
+
+    def _advance(self) -> None:
+        """Demands take turns, so that no query starves another."""
+        owner, stage, tasks = self._cursors[0]
+        task = next((task for task in tasks if task in stage.missing), None)
+        if task is not None and (failure := self._visit((stage, task))):
+            self.failed[owner] = failure
+        if task is None or owner in self.failed:
+            self._cursors.popleft()
+        else:
+            self._cursors.rotate(-1)
+
+    def _suited(self, node: str) -> _Entry | None:
+        anywhere = self._ready_near[None]
+        while (entry := self._first(anywhere)) and entry.site and entry.site.node:
+            self._backlogs[None] -= 1
+            self._place(heapq.heappop(anywhere), entry.site.node)
+        suited = (entry for near in (node, None) if (entry := self._first(self._ready_near[near])))
+        return min(suited, default=None)
+
+    def _to_steal(self, first: _Entry) -> _Entry | None:
+        """From the node that is furthest behind. If all took the first, one store would serve them all."""
+        if first.near not in (self._staffed or ()):
+            return first
+        return self._first(self._ready_near[max(self._backlogs, key=self._backlogs.__getitem__)])
 
     @staticmethod
     def _first(heap: list[_Entry]) -> _Entry | None:
@@ -125,12 +167,17 @@ class ReadyQueue:
                 yield blocker
             elif blocker not in self._seen:
                 self._seen.add(blocker)
-                yield from ((blocker.stage, index) for index in blocker.missing())
+                missing = deque(blocker.missing())
+                if blocker.stage.is_lazy:  # Otherwise every node would read the same maps at the same time.
+                    missing.rotate(blocker.tasks.start // len(blocker.tasks))
+                yield from ((blocker.stage, index) for index in missing)
 
     def _add(self, task: TaskId) -> None:
         blockers = blockers_of(task)
         entry = _Entry(next(self._ranks), task, len(blockers))
         self.waiting += 1
+        for span in task[0].needs[task[1]].lazy_spans():
+            self._lazy_reads[span] += 1
         for blocker in blockers:
             if isinstance(blocker, Span) and blocker not in self._blocked:
                 self._gaps[blocker.stage][blocker] = len(list(blocker.missing()))
@@ -143,9 +190,13 @@ class ReadyQueue:
         near = next((source.holders[task] for source, task in stage.needs[index].tasks), None)
         if stage.outputs[index] is None:  # Lost outputs are made again wherever is soonest.
             entry.site = stage.needs[index].site
-        near = entry.site.node if entry.site else near
         self._ready_count += 1
         heapq.heappush(self._ready, entry)
+        self._place(entry, entry.site.node if entry.site else near)
+
+    def _place(self, entry: _Entry, near: str | None) -> None:
+        entry.near = near
+        self._backlogs[near] += 1
         heapq.heappush(self._ready_near[near], entry)
 
 

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from drumline.data.operators.work import Output
 from drumline.data.scheduler.placement import PlacementPolicy
 from drumline.data.scheduler.ready_queue import ReadyQueue, blockers_of
-from drumline.data.scheduler.stage import NOWHERE, Stage, TaskId
+from drumline.data.scheduler.stage import NOWHERE, Span, Stage, TaskId
 from drumline.data.scheduler.stragglers import Stragglers, patience_s
 from drumline.errors import DataLostError, WorkerCrashedError
 
@@ -88,6 +88,7 @@ class Scheduler:
         self._stragglers = Stragglers()
         self._policies: dict[Stage, PlacementPolicy] = {}
         self._running: Counter[str] = Counter()  # Attempts, by node.
+        self._staffed: Counter[str] = Counter()  # Executors, by each node that has any.
         self._held_back = 0  # Idle executors whose nodes have no room.
         self._overdue: list[TaskId] = []
         self._awaited: dict[str, set[TaskId]] = {}  # By lost node: the outputs that it may bring back.
@@ -126,12 +127,8 @@ class Scheduler:
 
     def release(self, stage: Stage, task: int) -> None:
         """Delete an output that no task needs. Its record stays, and a demand makes it again."""
-        holder, output = stage.holders[task], stage.outputs[task]
-        if holder and output:
-            self._move(stage, task, None)
-            self._effects.append(Discard(holder, stage, task, output))
-            if second := stage.seconds.pop(task, None):
-                self._effects.append(Discard(second, stage, task, output))
+        if stage.holders[task]:
+            self._delete(stage, task)
             self._queue = None
 
     def drop_outputs(self, stage: Stage) -> None:
@@ -155,6 +152,7 @@ class Scheduler:
 
     def executor_started(self, executor: str, node: str, now: float) -> None:
         self._executors[executor] = _Executor(node, now)
+        self._staffed[node] += 1
         self._idle[executor] = None
 
     def executor_revoked(self, executor: str) -> None:
@@ -188,12 +186,17 @@ class Scheduler:
         for side in stage.needs[task].whole:
             if side.is_broadcast and len(side.copies) < MAX_COPIES and state.node not in side.copies:
                 side.copies.append(state.node)
+        is_first = stage.outputs[task] is None
         if task not in stage.missing:
             self._effects.append(Discard(state.node, stage, task, output))
         elif stage.record(task, output):
             self._move(stage, task, state.node if output.size else NOWHERE)
             if self._queue:
                 self._queue.made(stage, task)
+            for span in stage.needs[task].lazy_spans():
+                if self._is_spent(span, is_first) and (not self._queue or self._queue.forget(span)):
+                    for each in span.tasks:
+                        self._delete(span.stage, each)
         else:
             self.fail(stage, _came_back_different(stage, task, output))
 
@@ -381,7 +384,9 @@ class Scheduler:
     def _new_queue(self) -> ReadyQueue:
         is_urgent = any(stage.is_urgent for stage, _ in self._demands.values())
         awaited = () if is_urgent else set().union(*self._awaited.values())
-        return ReadyQueue(self._demands, self._attempts, 2 * self.slots, awaited)
+        return ReadyQueue(
+            self._demands, self._attempts, 2 * self.slots, awaited, None if is_urgent else self._staffed
+        )
 
     def _policy_in_force(self) -> PlacementPolicy | None:
         """A policy leaves executors idle, so it applies only while no other demand has work for them."""
@@ -460,8 +465,29 @@ class Scheduler:
         while self._executors[executor].tasks:
             self._drop_attempt(executor)
             self._queue = None
-        del self._executors[executor]
+        self._staffed[node := self._executors.pop(executor).node] -= 1
+        if not self._staffed[node]:
+            del self._staffed[node]
         self._idle.pop(executor, None)
+
+    def _is_spent(self, span: Span, is_first: bool) -> bool:
+        """Whether the readers of these lazy outputs are done, given if the latest ran for the first time."""
+        for stage in self._stages:
+            readers = stage.lazy_readers.get(span, ())
+            if readers and stage.is_urgent:  # A gang's lost rows would need some of every bucket.
+                return False
+            for task in stage.missing.intersection(readers):
+                if not (is_first and stage.outputs[task]) or (stage, task) in self._attempts:
+                    return False
+        return any(span in stage.lazy_readers for stage in self._stages)
+
+    def _delete(self, stage: Stage, task: int) -> None:
+        holder, output = stage.holders[task], stage.outputs[task]
+        if holder and output:
+            self._move(stage, task, None)
+            self._effects.append(Discard(holder, stage, task, output))
+            if second := stage.seconds.pop(task, None):
+                self._effects.append(Discard(second, stage, task, output))
 
     def _move(self, stage: Stage, task: int, holder: str | None) -> None:
         stage.move(task, holder)

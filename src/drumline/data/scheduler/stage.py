@@ -1,9 +1,10 @@
 """What the driver knows of a stage: what each task needs, what it made, and where that is now."""
 
 from array import array
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -16,7 +17,7 @@ NOWHERE = ""
 
 @dataclass(eq=False, slots=True)
 class Site:
-    """Tasks that share one read each other's outputs, so they suit the node that took the first of them."""
+    """Tasks whose outputs are read together, or by each other. They suit the node that took the first."""
 
     node: str | None = None
 
@@ -33,6 +34,10 @@ class Span(NamedTuple):
         while (task := self.stage.is_missing.find(True, task + 1, self.tasks.stop)) >= 0:
             yield task
 
+    def overlaps(self, other: "Span") -> bool:
+        own, theirs = self.tasks, other.tasks
+        return self.stage is other.stage and own.start < theirs.stop and theirs.start < own.stop
+
 
 class Needs(NamedTuple):
     whole: Sequence["Stage"] = ()  # Shuffles and broadcast sides.
@@ -44,6 +49,10 @@ class Needs(NamedTuple):
         """One for each of `whole`."""
         known = {span.stage: span for span in self.spans}
         return [known.get(stage) or Span(stage, range(len(stage.needs))) for stage in self.whole]
+
+    def lazy_spans(self) -> list[Span]:
+        has_any = any(stage.is_lazy for stage in self.whole)
+        return [span for span in self.all_spans() if span.stage.is_lazy] if has_any else []
 
 
 class Stage:
@@ -68,6 +77,9 @@ class Stage:
         self.version = 0  # Rises whenever a holder changes.
         self.moved_at = array("q", [0]) * len(needs)  # By task: the version since which it has its holder.
         self.is_urgent = False  # A gang reads it, and cannot wait to see whether a lost node returns.
+        self.is_lazy = False  # Its outputs are made when their readers are due, and deleted after those.
+        # Of a measured map stage: the position of each task's first object, and then their count.
+        self.object_bounds: Sequence[int] = ()
         self.failure: BaseException | None = None
         self.durations: deque[float] = deque(maxlen=31)
         self.crashes: dict[int, int] = {}
@@ -86,10 +98,31 @@ class Stage:
     def rows(self) -> int:
         return sum(part.rows for part in self.parts)
 
-    def objects(self) -> Iterator[tuple[int, str, Part]]:
+    @cached_property
+    def lazy_readers(self) -> dict[Span, list[int]]:
+        """Its tasks, by what they read of lazy stages. A stage that reads only a sample of one has none."""
+        readers: dict[Span, list[int]] = defaultdict(list)
+        read: Counter[Stage] = Counter()
+        for task, needs in enumerate(self.needs):
+            for span in needs.lazy_spans():
+                read[span.stage] += 0 if span in readers else len(span.tasks)
+                readers[span].append(task)
+        return {span: tasks for span, tasks in readers.items() if read[span.stage] >= len(span.stage.needs)}
+
+    def keep_in_runs(self, length: int) -> None:
+        """Gives each run of tasks a site, unless their inputs have a place. Call it before any demand."""
+        sites = [Site() for _ in range(0, len(self.needs), length)]
+        self.needs = [
+            Needs(whole, tasks, site if site or tasks else sites[at // length], spans)
+            for at, (whole, tasks, site, spans) in enumerate(self.needs)
+        ]
+
+    def objects(self, tasks: range | None = None) -> Iterator[tuple[int, str, Part]]:
         """The task, key and part of each object that was made, whether or not it is stored now."""
-        for task, output in enumerate(self.outputs):
-            yield from ((task, *each) for each in output.objects(task)) if output else ()
+        for task in range(len(self.needs)) if tasks is None else tasks:
+            if output := self.outputs[task]:
+                for key, part in output.objects(task):
+                    yield task, key, part
 
     def record(self, task: int, output: Output) -> bool:
         """Whether the output is the task's first, or equal to its first."""
