@@ -28,9 +28,10 @@ class Keep(IntEnum):
     CACHED = 0  # A copy of another node's object: dropped, not spilled.
     RECOVERY = 1  # Read again only if something is lost.
     INTERMEDIATE = 2
-    REPLICA = 3  # Ranges of other nodes' rows that each epoch reads here: dropped, not spilled.
-    VALUE = 4
-    ROWS = 5
+    PASSING = 3  # Read and deleted within seconds, so writing it to disk would be a waste.
+    REPLICA = 4  # Ranges of other nodes' rows that each epoch reads here: dropped, not spilled.
+    VALUE = 5
+    ROWS = 6
 
 
 class UnreadableError(Error):

@@ -37,7 +37,7 @@ def test_a_shuffles_table_goes_down_a_tree_too():
     async def tell_all():
         executor = SimpleNamespace(store_table=SimpleNamespace(remote=store_table))
         table = await places.of_table(Span(stage, range(0)), executor, NODES[0])
-        return [places.for_reader(stage, table, node).sources for node in NODES[1:]]
+        return [places.for_reader(Span(stage, range(0)), table, node).sources for node in NODES[1:]]
 
     stage = Stage("g", "shuffle", [])
     places = ShuffleLocations(SimpleNamespace(address=str, is_in_use=lambda node: True), 0)
@@ -46,7 +46,7 @@ def test_a_shuffles_table_goes_down_a_tree_too():
     assert max(Counter(each[0] for each in sources).values()) == TABLE_FAN_OUT < len(sources)
 
 
-def test_a_table_serves_until_an_output_that_the_task_reads_has_moved():
+def test_a_table_has_only_the_outputs_that_a_task_reads_and_serves_until_one_has_moved():
     async def store_table(name, table):
         stored.append(msgspec.msgpack.decode(table, type=Table))
 
@@ -56,10 +56,11 @@ def test_a_table_serves_until_an_output_that_the_task_reads_has_moved():
         return [stored[-1].sources[source] for _, source, _ in stored[-1].objects]
 
     async def lose_and_make_again():
-        assert await ask(1, 3) == ["", "a", "a"]
+        assert await ask(1, 3) == ["a", "a"]
         stage.move(0, "b")
-        assert await ask(1, 3) == ["", "a", "a"]
-        assert await ask(0, 2) == ["b", "a", "a"]
+        assert await ask(1, 3) == ["a", "a"]
+        stage.move(1, "b")
+        assert await ask(1, 3) == ["b", "a"]
 
     stage, stored = Stage("g", "shuffle", [Needs()] * 3), []
     for task in range(3):

@@ -87,13 +87,14 @@ class WriteBuckets:
     count: int
     route: Route
     combine: Step | None = None  # Over all frames of the task.
+    keep: Keep = Keep.INTERMEDIATE
 
     def __call__(self, context: Context, frames: Frames) -> None:
         frames = frames if self.combine is None else self.combine(context, frames)
         for frame in rebatched(frames, sizes.FRAME_BYTES):
             held = [frame]
             del frame
-            context.emit_buckets(*_scatter(context, held.pop(), self.route, self.count), Keep.INTERMEDIATE)
+            context.emit_buckets(*_scatter(context, held.pop(), self.route, self.count), self.keep)
 
 
 @dataclass(frozen=True)

@@ -25,6 +25,7 @@ from drumline.data.planner import sizes
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks, schema_of
 from drumline.data.planner.query import Query, together
 from drumline.data.scheduler.stage import Site, Span, Stage
+from drumline.protocol.store_messages import Keep
 
 # Neighbouring maps that one node takes. A reader goes in map order, and so gets a megabyte for each request.
 MAPS_IN_A_RUN = 64
@@ -171,8 +172,7 @@ class ShufflePlanner:
         if first.schema is None or not first.size:
             count = len(first.bucket_sizes) * factor
             return replace(first, bucket_sizes=[0] * count, span=count)
-        task_bytes = sizes.second_pass_bytes(first.size)
-        stage, tasks, sites = await self._add_split(role, first, route, factor, task_bytes)
+        stage, tasks, sites = await self._add_split(role, first, route, factor, is_lazy=False)
         return replace(await self._run(f"{self.key}.{role}.split", stage, tasks, factor), sites=sites)
 
     async def _split_lazily(
@@ -180,9 +180,8 @@ class ShufflePlanner:
     ) -> Flow:
         """Takes the parts of a bucket to be of one size. A reducer learns their real sizes."""
         assert first.schema is not None
-        task_bytes, partition_bytes = sizes.lazy_pass_bytes(first.size), self._partition_bytes(first)
-        stage, tasks, sites = await self._add_split("shuffle", first, route, factor, task_bytes)
-        stage.is_lazy = True
+        partition_bytes = self._partition_bytes(first)
+        stage, tasks, sites = await self._add_split("shuffle", first, route, factor, is_lazy=True)
         inputs: list[Input] = []
         for bucket, bounds in enumerate(itertools.pairwise(itertools.accumulate(tasks, initial=0))):
             if size := sizes.ceil_div(first.bucket_sizes[bucket], factor):
@@ -194,13 +193,14 @@ class ShufflePlanner:
         return Flow((Branch(reader, inputs, whole=(stage,)),), (), first.size)
 
     async def _add_split(
-        self, role: str, first: Shuffle, route: Route, factor: int, task_bytes: int
+        self, role: str, first: Shuffle, route: Route, factor: int, is_lazy: bool
     ) -> tuple[Stage, list[int], list[Site | None]]:
         """The route's buckets must nest in the first pass's, `factor` in each.
 
         For each of the first pass's, this also gives how many tasks split it, and their site.
         """
         assert first.schema is not None
+        task_bytes = (sizes.lazy_pass_bytes if is_lazy else sizes.second_pass_bytes)(first.size)
         task_bytes = self._choose(f"{role}.split bytes", task_bytes)
         tasks = [sizes.ceil_div(size, task_bytes) for size in first.bucket_sizes]
         most = HOT_BUCKET * sizes.ceil_div(sum(tasks), len(tasks))
@@ -212,8 +212,10 @@ class ShufflePlanner:
         ]
         reader = Shuffled(first.stage.group, first.schema, None).read
         flow = Flow((Branch(reader, inputs, whole=(first.stage,)),), ("split buckets",), first.size)
-        sink = exchange.WriteBuckets(len(tasks) * factor, route, self.combine)
+        keep = Keep.PASSING if is_lazy else Keep.INTERMEDIATE
+        sink = exchange.WriteBuckets(len(tasks) * factor, route, self.combine, keep)
         stage = await self.query.add_stage(f"{self.key}.{role}.split", flow, sink, "shuffle", pack=False)
+        stage.is_lazy = is_lazy
         return stage, tasks, sites
 
     async def _run(
