@@ -62,7 +62,9 @@ class Fleet:
     def maps_for_a_request(self, at_once):
         """For a reader that fetches the pieces of so many neighbouring maps at once."""
         holders = self.scan.holders
-        return len(holders) / sum(len(set(holders[at : at + at_once])) for at in range(0, len(holders), at_once))
+        return len(holders) / sum(
+            len(set(holders[at : at + at_once])) for at in range(0, len(holders), at_once)
+        )
 
     def _stage(self, name, needs):
         self.scheduler.open(stage := Stage(name, name, needs))
@@ -83,7 +85,9 @@ class Fleet:
         for source in sources:
             self.remote[stage] += (source != node) / len(sources)
             self.served[source] += (source != node and stage is self.reduce) / len(sources)
-        seconds = WORK[stage.name] * self._gb / len(stage.needs) * self._pace[node] * self._draw.uniform(1, 1.2)
+        seconds = (
+            WORK[stage.name] * self._gb / len(stage.needs) * self._pace[node] * self._draw.uniform(1, 1.2)
+        )
         self.runs[stage] += 1
         self.busy_s[stage] += seconds
         return seconds

@@ -1,0 +1,154 @@
+"""A shuffle by key splits each bucket when its reducers are due, on their node, and then deletes it."""
+
+import json
+
+import pytest
+
+from tests.data.engine.fleet import Fleet
+from tests.data.engine.test_recovery import COLLECTED, PRELUDE, TRAINED, go, scans
+from tests.data.engine.test_shuffles import scans_when_held
+from tests.support.waiting import wait_for
+
+
+def quarter_of_full():
+    """A quarter of the machines of the 40 TB night, each with as many tasks and buckets as there."""
+    fleet = Fleet([8] * 8 + [4] * 67, maps=38_048, buckets=250, shares=27, reducers=33)
+    assert fleet.run(fleet.scan) < 0.02
+    return fleet
+
+
+def test_a_fleet_sends_its_rows_once_in_large_requests_and_holds_one_copy():
+    fleet = quarter_of_full()
+    assert fleet.maps_for_a_request(at_once=490) > 30
+    assert fleet.run(fleet.reduce) < 0.03
+    assert fleet.remote_share(fleet.reduce) < 0.12
+    assert max(fleet.served.values()) < 1.5 * 33, "one node served more than a bucket and a half to others"
+    assert fleet.runs[fleet.split] == len(fleet.split.needs) == len(fleet.split.missing)
+    assert fleet.most_split < 1.2 * 27 * len(fleet.slots), "the nodes held more than about a bucket each"
+    assert fleet.run(fleet.after) < 0.05 and fleet.remote_share(fleet.after) < 0.05
+    for node, slots in fleet.slots.items():
+        share = len(fleet.reduce.needs) * slots / fleet.scheduler.slots
+        assert 0.6 * share < fleet.reduce.holders.count(node) < 1.4 * share
+
+
+def test_a_loss_after_the_second_pass_has_gone_splits_only_a_few_buckets_again():
+    fleet = quarter_of_full()
+    fleet.run(fleet.reduce)
+    lost, began = fleet.scan.holders.count("n20"), fleet.now
+    fleet.runs.clear()
+    fleet.scheduler.node_lost("n20")
+    fleet.run(fleet.reduce)
+    assert fleet.runs[fleet.scan] == lost and fleet.runs[fleet.split] < len(fleet.split.needs) / 15
+    assert len(fleet.split.missing) == len(fleet.split.needs) and fleet.now - began < 12
+
+
+MAPS = 48
+SHUFFLE = f"""
+from drumline.data.planner import sizes
+
+# Only the driver's sizes shrink, so that small data is planned as large data is.
+sizes.FRAME_BYTES, sizes.BLOCK_BYTES = 2**15, 2**14
+sizes.bucket_count, sizes.partition_bytes = lambda *_: 12, lambda *_: 2**16
+sizes.second_pass_bytes = lambda size: size // 40
+
+def reducer(frame):
+    with open(HERE / "reduced", "a") as log:
+        log.write("x")
+    if sys.argv[2] == "hold" and (HERE / "reduced").stat().st_size > 30:
+        (HERE / "held").touch()
+        while not (HERE / "go").exists():
+            time.sleep(0.02)
+    assert frame.select((c("id").diff() > 0).over("k").all()).item(), "a key is not in map order"
+    return frame.group_by("k", maintain_order=True).agg(c("id").sum())
+
+count = {MAPS} * 5000
+sums = dl.range(count, {MAPS}).map_batches(scanned).repartition(by="k").map_batches(reducer)
+expected = pl.select(id=pl.int_range(count)).group_by(k=c("id") % 5000).agg(c("id").sum())
+"""
+CHECK = """
+assert_frame_equal(collect(sums), expected, check_row_order=False)
+assert any("split buckets" in stage.name for stage in session.progress.stages)
+"""
+STORED = "sums = sums.repartition(3)\n"  # The reducers' stage is then not the gang's own.
+
+
+@pytest.mark.parametrize("fault", ["wipe", "pause"])
+def test_a_node_lost_between_buckets_costs_only_its_own_maps(make_cluster, fault):
+    cluster = make_cluster(nodes=4, slots=1)
+    program = cluster.start(PRELUDE + COLLECTED + SHUFFLE + STORED + CHECK, cluster.work, "hold")
+    before = scans_when_held(cluster)
+    getattr(cluster, fault)("n3")
+    go(cluster)
+    program.wait()
+    assert 0 < scans(cluster) - before <= 1.5 * MAPS / 4
+
+
+@pytest.mark.parametrize("after", ["", STORED], ids=["for the gang", "stored"])
+def test_a_successor_goes_on_with_the_buckets_that_are_left(make_cluster, after):
+    cluster = make_cluster(nodes=4, slots=1)
+    path = cluster.write(PRELUDE + TRAINED + SHUFFLE + after + CHECK)
+    submit = cluster.start_cli("submit", path, "--", cluster.work, "hold")
+    before = scans_when_held(cluster)
+    [job] = cluster.status()["jobs"]
+    cluster.wipe(job["node"])
+    go(cluster)
+    submit.wait()
+    assert scans(cluster) - before <= MAPS * 2 / 4
+
+
+KEPT = """
+stored = sums.materialize()
+before = signature(stored.collect())
+wait_for_fault()
+assert signature(stored.collect()) == before
+"""
+
+
+def test_only_the_first_pass_stays_and_lost_blocks_come_back_the_same(make_cluster):
+    cluster = make_cluster(nodes=4, slots=1)
+    program = cluster.start(PRELUDE + SHUFFLE + KEPT, cluster.work, "")
+    program.wait_for_output("ready")
+    size, before = 24 * MAPS * 5000, scans(cluster)
+
+    def is_kept_once():
+        return size < sum(node["store_bytes"] for node in cluster.status()["nodes"]) < 1.3 * size
+
+    wait_for(is_kept_once, "the second pass to be deleted")
+    cluster.wipe("n3")
+    go(cluster)
+    program.wait()
+    assert 0 < scans(cluster) - before <= 1.5 * MAPS / 4
+
+
+LARGE = """
+import json
+from drumline.data.planner import sizes
+
+sizes.bucket_count, sizes.partition_bytes = lambda *_: 2, lambda *_: 40 * 2**20
+
+def describe(frame):
+    from drumline.runtime.context import current_worker
+    from drumline.protocol.store_messages import ListObjects
+    is_rewritten = any("/scratch." in info.name for info in current_worker().store._call(ListObjects("")))
+    return frame.select(pl.len(), keys=c("k").n_unique(), first=c("id").first(), is_rewritten=is_rewritten)
+
+rows = dl.range(8_000_000, 16).with_columns(k=c("id") % 100_000).repartition(by="k")
+print(json.dumps(rows.map_batches(describe).collect().to_dict(as_series=False)), file=open(HERE / "out", "w"))
+"""
+
+
+def frames_of_large_partitions(cluster, version=""):
+    cluster.start(
+        f"import os; os.environ['DRUMLINE_DATASET_VERSION'] = '{version}'" + PRELUDE + LARGE, cluster.work
+    ).wait()
+    frames = json.loads((cluster.work / "out").read_text())
+    assert (sum(frames["len"]), sum(frames["keys"])) == (8_000_000, 100_000)
+    return frames
+
+
+def test_a_large_partition_needs_no_third_pass_and_an_old_run_keeps_its_frames(make_cluster):
+    cluster = make_cluster(nodes=1, slots=1)
+    frames = frames_of_large_partitions(cluster)
+    assert not any(frames["is_rewritten"]) and 16 * max(frames["len"]) < 9 * 2**20
+    old = frames_of_large_partitions(cluster, 5)
+    assert all(old["is_rewritten"]) and old["len"][::4] == [499280, 80, 498480, 493920, 501440]  # From 0.5.0.
