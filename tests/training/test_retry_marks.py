@@ -1,6 +1,7 @@
 """A retry goes by what the run and its program only looked at, and by files that have no digest."""
 
 import os
+import sqlite3
 import time
 
 import polars as pl
@@ -40,6 +41,10 @@ MARKS = {
     "tested": ("1 + (top / 'done').exists()", "(top / 'done').mkdir()"),
     "listed": ("1 + len([*top.glob('done*')])", "(top / 'done').touch()"),
     "by a child": ("1 + (not os.system(f'test -e {top}/done'))", "(top / 'done').touch()"),
+    "in SQLite's log": (
+        "1 + (db := __import__('sqlite3').connect(top / 'db')).execute('pragma user_version').fetchone()[0]",
+        "db.executescript('pragma user_version=1'), answer(''), os._exit(3)",
+    ),
     "natively": pytest.param(
         "2 + __import__('ctypes').CDLL(None).access(bytes(top / 'done'), 0)",
         "(top / 'done').touch()",
@@ -49,9 +54,29 @@ MARKS = {
 
 
 @pytest.mark.parametrize(("day", "mark"), MARKS.values(), ids=MARKS)
-def test_an_edit_does_not_explain_the_next_round(night, day, mark):
+def test_an_edit_does_not_explain_the_next_round(cluster, night, day, mark):
+    sqlite3.connect(cluster.work / "db").executescript("pragma journal_mode=wal").connection.close()
     program = f"dl.once('base', lambda: stage('m', 50))\nstage('m', {day}, init_from='m'), {mark}, answer('')"
     assert "may follow that run" in [night(f"EDIT = {edit}\n{program}") for edit in (1, 2)][1][0]
+
+
+def test_nor_one_whose_mark_a_query_reads(cluster, night):
+    (done := cluster.work / "done").mkdir()
+    pl.DataFrame({"day": [0]}).write_parquet(done / "0.parquet")
+    program = """dl.once('base', lambda: stage('m', 50))
+stage('m', day := dl.read_parquet(top / 'done').collect().height, init_from='m')
+pl.DataFrame({'day': [day]}).write_parquet(top / f'done/{day}.parquet'), answer('')"""
+    assert "may follow that run" in [night(f"EDIT = {edit}\n{program}") for edit in (1, 2)][1][0]
+
+
+def test_input_that_came_after_a_try_is_no_mark(cluster, night):
+    (inbox := cluster.work / "in").mkdir()
+    program = """dl.once('base', lambda: stage('m', 50))
+dl.read_parquet(top / 'in').write_parquet(top / 'rows', overwrite=True)
+stage('m', RATE, init_from='m', data=dl.read_parquet(top / 'rows')), answer(weight('m'))"""
+    for rate in 1, 2:
+        pl.DataFrame({"id": [rate]}).write_parquet(inbox / f"{rate}.parquet")
+        assert night(program.replace("RATE", str(rate))) == [100 + 2 * rate]
 
 
 def test_a_warm_start_is_replaced_only_while_its_input_is_all_there(cluster, night):
@@ -104,15 +129,59 @@ stage('m', 1, load, lambda w: (save(w), file_watch.current.report(), wait()))"""
     assert night("stage('m', 2, load, save), answer(load())") == [104]
 
 
-@open_bug("a write is reported only after it has happened")
-def test_nor_from_one_that_it_first_wrote_as_it_was_cancelled(cluster, night):
-    (cluster.work / "w").write_text("100")
-    program = """from drumline.runtime.reruns import file_watch
+NO_ATTRIBUTES = "[os.removexattr(at, each) for at in (top, top / 'w') for each in os.listxattr(at)]"
+LAST_WRITES = {
+    "in place": ("100", "save(w)", ""),
+    "new": ("", "save(w)", ""),
+    "by a child's rename": ("100", "os.system(f'cd {top}; echo {w} > v; mv v w')", ""),
+    "no attributes": pytest.param(
+        "100", "save(w)", NO_ATTRIBUTES, marks=open_bug("nothing else shows who wrote the file")
+    ),
+}
+
+
+@pytest.mark.parametrize(("first", "write", "above"), LAST_WRITES.values(), ids=LAST_WRITES)
+def test_nor_from_one_that_it_first_wrote_as_it_was_cancelled(cluster, night, first, write, above):
+    if first:
+        (cluster.work / "w").write_text(first)
+    program = f"""from drumline.runtime.reruns import file_watch
 last_report = lambda: (file_watch.current.report(), file_watch.current._lock.acquire())
-stage('m', 1, load, lambda w: (last_report(), save(w), wait()))"""
+stage('m', 1, lambda: read('w', 100), lambda w: (last_report(), {write}, wait()))"""
     begin(cluster, program)
     cluster.cli("cancel", "j1")
-    assert night("stage('m', 2, load, save), answer(load())") != [105]
+    found = night(f"{above}\nstage('m', 2, lambda: read('w', 100), save), answer(load())")
+    assert "may build on that result" in str(found)
+
+
+def test_an_edit_just_before_a_cancel_is_not_taken_for_the_runs(cluster, night):
+    (cluster.work / "w").write_text("100")
+    (cluster.work / "rate").write_text("2")
+    begin(cluster, "stage('m', 1, lambda: (os.listdir(top), load())[1], lambda w: wait())")
+    (cluster.work / "w").write_text("200")
+    cluster.cli("cancel", "j1")
+    assert night("stage('m', 2, lambda: load() + read('rate')), answer(weight('m'))") == [206]
+
+
+WRITES = """def score(rows):
+    return rows + LOOK
+
+for each in 'xy':
+    dl.range(1).map_batches(score).write_parquet(top / each, overwrite=True)
+answer(*(dl.read_parquet(top / each).collect().item() for each in 'xy'), os.listdir(top / 'y'))"""
+LOOKS = {
+    "listed": "len(os.listdir(top / 'in'))",
+    "tested": "int((top / 'in/a').exists())",
+    "opened to append": "open(top / 'in/a', 'a+').tell()",
+}
+
+
+@pytest.mark.parametrize("look", LOOKS.values(), ids=LOOKS)
+def test_a_write_is_kept_until_what_it_looked_at_has_changed(cluster, night, look):
+    (cluster.work / "in").mkdir()
+    first = night(program := WRITES.replace("LOOK", look))
+    assert first[:2] == [0, 0] and night(program) == first
+    (cluster.work / "in/a").write_text("1")
+    assert night(program)[:2] == [1, 1]
 
 
 def test_a_new_token_does_not_start_a_run_from_its_own_file(make_cluster):
@@ -135,6 +204,20 @@ def test_an_edit_to_a_file_of_the_workers_hosts_is_not_missed(cluster, night):
     for start in 1, 2:
         (cluster.work / "w").write_text(str(start))
         assert night(f"{ELSEWHERE}stage('m', 0, load), answer(weight('m'))") == [start]
+
+
+def test_nor_one_to_such_a_file_that_was_only_tested(cluster, night):
+    for size in 1, 2:
+        (cluster.work / "w").write_text("x" * size)
+        assert night(f"{ELSEWHERE}stage('m', 0, lambda: os.lstat(top / 'w')[6]), answer(weight('m'))") == [
+            size
+        ]
+
+
+def test_nor_one_to_such_a_file_that_a_write_read(cluster, night):
+    for start in 1, 2:
+        (cluster.work / "w").write_text(str(start))
+        assert night(ELSEWHERE + WRITES.replace("LOOK", "load()"))[:2] == [start] * 2
 
 
 def test_a_new_run_does_not_start_from_a_result_on_the_workers_disk(cluster, night):

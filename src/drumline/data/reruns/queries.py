@@ -91,8 +91,8 @@ class Queries:
         now, sources = describe(query_form(plan)), fixed_sources(walk(plan))
         if not sources and not now.readings:
             return
-        for file in (file for each in sources if each.storage.is_local for file in each.files()[:1]):
-            note_source(file.path)
+        for source in (each for each in sources if each.storage.is_local and each.files()):
+            note_source(source.files()[0].path, (file.modified_ns for file in source.files()))
         listings = [(each.digest, _timed_paths(each)) for each in sources]
         query = KeptQuery(now.digest + now.unstable, now.readings, now.interval, {}, listings)
         if now.readings:

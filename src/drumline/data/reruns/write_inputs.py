@@ -14,6 +14,7 @@ from drumline.runtime.reruns import uses
 from drumline.runtime.reruns.job_log import JobLog
 from drumline.runtime.reruns.names import names_of
 from drumline.runtime.reruns.retries import last_end
+from drumline.runtime.reruns.tries import end_after
 
 
 class _Used(Struct, frozen=True):
@@ -36,5 +37,9 @@ def have_changed(log: JobLog, encoded: bytes, is_needed: bool) -> bool:
     old = msgspec.msgpack.decode(encoded, type=_Used)
     if uses.change_in(log, old.uses, lambda name: names_of(log).present_answer(name, old.uses.loads[name])):
         return True
+    precedes_retry = old.began < last_end()
+    if precedes_retry and old.uses.glance_changed_after(end_after(log, old.began)):
+        return True
+    is_unsure = old.uses.is_partial or old.uses.is_out_of_sight
     # A function may have got a new model from a server.
-    return not is_needed and (log.has_begun_run or (old.uses.is_partial and old.began < last_end()))
+    return not is_needed and (log.has_begun_run or (is_unsure and precedes_retry))

@@ -49,9 +49,9 @@ class FileWatch:
         self._lock, self._pid = threading.RLock(), os.getpid()
         self._variables: list[str] = []
         self._own: list[Event] = []  # Tests, and reads in /etc, where only those of the user's code count.
-        self._tested: set[str] = set()
         self._socket: socket.socket | None = None
-        settings = _outside(), leftovers, call is None
+        job = file_watcher.short_id(current_worker().environment.variables.get(NONCE_VARIABLE, ""))
+        settings = _outside(), leftovers, call is None, 0 if call is None else job
         self._files = file_watcher.Files(*settings)  # Without a filter, Python's own opens feed it.
         self._is_judging = False
         bell, self._rope = os.pipe()
@@ -62,24 +62,21 @@ class FileWatch:
             self._files.events.append((file_watcher.PARTIAL, "", None))
         sys.addaudithook(self._on_event)
         self._watch_variables()
-        glances.watch_tests(partial(self._on_test, re.compile(settings[0])))
+        glances.watch_tests(self._on_test)
         threading.Thread(target=self._report_news, args=[bell], name="drumline", daemon=True).start()
 
     def ignore(self, path: str) -> None:
         """It is no file of the user's code, nor is any below it."""
         if self._socket:
             self._socket.send(os.fsencode(os.path.abspath(path)))
-        else:
-            self._files.ignore(os.path.abspath(path))
+        self._files.ignore(os.path.abspath(path))
 
     def begin_again(self, leftovers: dict[str, Leftover]) -> None:
         """For another run, which has yet to hear of any file."""
         self._seen.clear()
-        self._tested.clear()
         if self._socket:
             self._socket.send(b"+" + marshal.dumps(leftovers))
-        else:
-            self._files.begin_again(leftovers)
+        self._files.begin_again(leftovers)
 
     def report(self, is_last: bool = False) -> str:
         """Returns once the program knows of all that was used so far, with any file that was barred."""
@@ -154,12 +151,15 @@ class FileWatch:
         if self._files.events or self._files.unchanged:
             os.write(self._rope, b".")
 
-    def _on_test(self, outside: re.Pattern[str], path: str) -> None:
-        if path in self._tested or len(self._tested) > file_watcher.MOST_FILES or outside.match(path + "/"):
+    def _on_test(self, path: str) -> None:
+        tested = self._files.tested
+        if path in tested or len(tested) > file_watcher.MOST_FILES or not self._files.path_of(path):
             return
         if os.getpid() == self._pid:
-            self._tested.add(path)
-            self._own.append((file_watcher.TESTED, path, None))
+            tested.add(path)
+            if self._socket:
+                self._socket.send(b"?" + os.fsencode(path))
+            self._own.append((file_watcher.TESTED, path, file_watcher.version_of(path)))
             os.write(self._rope, b".")
 
     def _on_variable(self, name: str) -> None:

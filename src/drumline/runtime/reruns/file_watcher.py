@@ -15,6 +15,7 @@ import socket
 import stat
 import struct
 import time
+import zlib
 
 from drumline import seccomp
 
@@ -23,6 +24,8 @@ MOST_FILES = 1024  # Any more are data.
 MOST_KEPT_BYTES = 64 << 10  # Of a file's content before its first write.
 MESSAGE_BYTES, _ORDER_BYTES = 1 << 17, 1 << 18
 READ, LISTED, WRITTEN, CREATED, REMOVED, APPENDED, PARTIAL, SET_ASIDE, BARRED, TESTED = range(10)
+_NOTICE = struct.Struct("<IId")  # Of a write: the ids of its job and path, and its time.
+_NOTICE_LISTS, _MOST_NOTICES = 8, 4  # A folder has little room for attributes.
 _COMPILED = re.compile(r"/__pycache__/([^/.]+)\.[^/]+\.pyc$")
 _NO_TEXT = re.compile("[\ud800-\udfff]")  # What bytes become that are not UTF-8.
 
@@ -50,18 +53,46 @@ def version_of(path: str) -> bytes | None:
     return None
 
 
+def short_id(text: str) -> int:
+    return zlib.crc32(os.fsencode(text))
+
+
+def announced_at(path: str, job: int) -> float:
+    """When a run of that job last began to write the file, or 0. This shows even if no report got out."""
+    return max((at for *writer, at in _notices_for(path) if writer == [job, short_id(path)]), default=0)
+
+
+def _announce(path: str, job: int) -> None:
+    notices = [(job, short_id(path), time.time())]
+    notices += [each for each in _notices_for(path) if each[:2] != notices[0][:2]]
+    with contextlib.suppress(OSError):
+        os.setxattr(*_list_for(path), b"".join(_NOTICE.pack(*each) for each in notices[:_MOST_NOTICES]))
+
+
+def _notices_for(path: str) -> list[tuple[int, int, float]]:
+    with contextlib.suppress(OSError, struct.error):
+        return list(_NOTICE.iter_unpack(os.getxattr(*_list_for(path))))
+    return []
+
+
+def _list_for(path: str) -> tuple[str, str]:
+    """An attribute of the folder, since the file may be new or be replaced."""
+    return os.path.dirname(path), f"user.drumline.writes.{short_id(path) % _NOTICE_LISTS}"
+
+
 class Files:
     """Turns opens into events, each path once. A file counts as written only once it has changed."""
 
-    def __init__(self, outside: str, leftovers: dict[str, Leftover], only_reads: bool) -> None:
+    def __init__(self, outside: str, leftovers: dict[str, Leftover], only_reads: bool, job: int = 0) -> None:
         self.events: list[Event] = []
         self.unchanged: dict[str, tuple[Stamp, bytes | None]] = {}  # Opened for writing.
-        self._outside, self._only_reads = re.compile(outside), only_reads
+        self._outside, self._only_reads, self._job = re.compile(outside), only_reads, job
         self._ignored: set[str] = set()
         self.begin_again(leftovers)
 
     def begin_again(self, leftovers: dict[str, Leftover]) -> None:
         self._leftovers, self._read, self._written = dict(leftovers), set[str](), set[str]()
+        self.tested: set[str] = set()
 
     def ignore(self, path: str) -> None:
         """With all that is below it."""
@@ -81,7 +112,7 @@ class Files:
     def on_open(self, name: str, flags: int) -> int:
         if flags & os.O_ACCMODE == os.O_RDONLY:  # An import reads that in its source's place.
             name = _COMPILED.sub(r"/\1.py", name)
-        if not (path := self._path_of(name)) or flags & os.O_PATH:
+        if not (path := self.path_of(name)) or flags & os.O_PATH:
             return 0
         if flags & os.O_APPEND:
             if flags & os.O_ACCMODE != os.O_WRONLY and path not in self._written:
@@ -100,6 +131,8 @@ class Files:
                 self._add(self._written, APPENDED, path) if path in self._read else self.ignore(path)
             elif len(self.unchanged) < MOST_FILES:
                 self.unchanged[path] = (stamp := stamp_of(path)), _content_of(path, stamp)
+                if self._job and (path in self.tested or self._read & {path, os.path.dirname(path)}):
+                    _announce(path, self._job)
         return 0
 
     def look(self) -> None:
@@ -113,7 +146,7 @@ class Files:
             self._add(self._written, WRITTEN if stamp else CREATED, path, content)
 
     def _on_removal(self, name: str) -> int:
-        if path := self._path_of(name):
+        if path := self.path_of(name):
             self.unchanged.pop(path, None)
             if stamp_of(path) and not self._only_reads:
                 self._written.discard(path)
@@ -140,7 +173,7 @@ class Files:
             paths.add(path)
             self.events.append((kind if len(paths) <= MOST_FILES else PARTIAL, path, content))
 
-    def _path_of(self, name: str) -> str:
+    def path_of(self, name: str) -> str:
         """Empty unless it may be the user's data."""
         above = path = os.path.normpath(name)
         if self._outside.match(path + "/") or "__pycache__" in path:
@@ -222,6 +255,8 @@ def main() -> None:
                 files.ignore(os.fsdecode(message))
             elif 0 in ready and message.startswith(b"+"):
                 files.begin_again(marshal.loads(message[1:]))
+            elif 0 in ready and message.startswith(b"?"):
+                files.tested.add(os.fsdecode(message[1:]))
             elif 0 in ready:
                 files.look()
                 worker.send(marshal.dumps(files.events.pop(0) if files.events else None))

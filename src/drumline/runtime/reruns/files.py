@@ -11,6 +11,7 @@ from pathlib import PurePath
 
 LARGEST_DIGESTED_BYTES = 16 << 20  # A larger file counts by its size and time.
 CLOCK_LAG_S = 1.0  # Files get their times from a coarse clock, so a change may seem to be this much earlier.
+TICK_S = 0.01  # By which the times of files lag on the program's own host.
 MISSING = "no file"
 _PROGRAM = "<program>/"  # Stands for its folder, which is another in each attempt.
 

@@ -8,7 +8,7 @@ import functools
 import hashlib
 import os
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from types import FrameType
 from typing import Any
 
@@ -22,7 +22,8 @@ TRACKERS = frozenset(
     {"aim", "clearml", "comet_ml", "mlflow", "neptune", "tensorboard", "tensorboardX", "wandb"}
 )
 _NOT_FOR_THE_USER = TRACKERS | {"drumline", "importlib", "_frozen_importlib_external", "inspect", "linecache"}
-_ASKING_OTHERS = frozenset({"os.system", "os.posix_spawn", "subprocess.Popen", "socket.connect"})
+# SQLite may keep a commit in another file than the one that is named.
+_ASKING_OTHERS = "os.system", "os.posix_spawn", "subprocess.Popen", "socket.connect", "sqlite3.connect"
 _NO_DATA = *PYTHONS_FOLDERS, "/proc/", "/sys/", "/dev/", os.path.expanduser("~/.cache/")
 _MOST_SOURCES = 32
 
@@ -32,6 +33,7 @@ _tested: set[str] = set()
 _listed: set[str] = set()
 _others: set[str] = set()  # The ways in which it has asked a child or a server.
 _queried: set[str] = set()  # A file of each source that it has found in place.
+_queried_at = 0.0  # The newest time, before the last try's end, of a file that its queries have read.
 
 
 def watch_tests(tell: Callable[[str], None]) -> None:
@@ -66,7 +68,7 @@ def watch_program() -> None:
     def on_event(event: str, arguments: tuple[Any, ...]) -> None:
         if event in _ASKING_OTHERS and _is_for_user(sys._getframe().f_back):
             _others.add(event)
-        elif event in ("open", "sqlite3.connect", "os.listdir", "os.scandir"):
+        elif event in ("open", "os.listdir", "os.scandir"):
             is_write = event == "open" and arguments[2] & (os.O_WRONLY | os.O_TRUNC)
             if is_write or not (path := _users_path(arguments[0] or ".", sys._getframe().f_back)):
                 return
@@ -87,17 +89,21 @@ def marks() -> dict[str, str]:
     return {_short(key): _short(value) for key, value in found.items()}
 
 
-def may_have_other_mark(old: dict[str, str]) -> bool:
+def may_have_other_mark(old: dict[str, str], run_ended: float) -> bool:
     """In a retry. A file that was written since the last try is no mark of that try's."""
     newer = (path for path, stamp in _read.copy().items() if stamp and stamp[1] > last_end() * 1e9)
     edited = {_short(f"read {path}") for path in newer}
     now = {key: value for key, value in marks().items() if key not in edited}
-    return bool(_others) or any(old.get(key, value) != value for key, value in now.items())
+    is_queried = _queried_at >= run_ended - files.TICK_S
+    return bool(_others) or is_queried or any(old.get(key, value) != value for key, value in now.items())
 
 
-def note_source(first_file: str) -> None:
+def note_source(first_file: str, times_ns: Iterable[int]) -> None:
+    global _queried_at
     if files.changed_at(first_file) < fresh.began_at():
         _add(_queried, files.name_of(first_file))
+    if ended := last_end():
+        _queried_at = max([_queried_at, *(each / 1e9 for each in times_ns if each / 1e9 <= ended)])
 
 
 def sources() -> list[str]:

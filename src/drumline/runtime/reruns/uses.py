@@ -42,6 +42,9 @@ class Uses(Struct, frozen=True):
         own = {*self.outputs, *self.logs}
         return [name for name, old in self.glances.items() if files.glance(name, own) != old]
 
+    def glance_changed_after(self, time: float) -> str:
+        return next((name for name in self.changed_glances() if files.changed_or_gone_at(name) >= time), "")
+
 
 class Watch:
     """Gathers the workers' reports. Each is passed on to `on_change` before its worker hears back."""
@@ -71,8 +74,15 @@ class Watch:
                 self._add(kind, files.name_of(path), content)
             self.on_change()
 
+    def add_glances_of(self, other: "Watch") -> None:
+        """An executor reports each path once, so a later query hears of it only from an earlier one."""
+        with other.lock, self.lock:
+            self._glanced |= other._glanced | (other._logs & other._read.keys())
+            self._foreign |= other._foreign - other._written - other._logs
+
     def _add(self, kind: int, name: str, content: bytes | None) -> None:
-        is_foreign = kind == file_watcher.READ and content not in (None, version_of(files.path_of(name)))
+        has_version = kind in (file_watcher.READ, file_watcher.TESTED)
+        is_foreign = has_version and content not in (None, version_of(files.path_of(name)))
         if is_foreign and len(self._foreign) < MOST_FILES and not _is_a_librarys(name):
             self._foreign.update([name] * (not _is_sent(name)))
         if kind == file_watcher.BARRED:
@@ -202,6 +212,7 @@ def watching(log: JobLog, watch: Watch, has_functions: bool, run: int = NO_CALL)
             [(file_watcher.READ, files.path_of(name), None) for name in cached.inputs], cached.variables
         )
         watch.add([(file_watcher.PARTIAL, "", None)] * cached.is_partial, ())
+        watch.add_glances_of(watches.cached)
         for name in cached.loads.keys() & log.own_runs.keys():
             watch.loads.setdefault(name, log.own_runs[name])
         watches.of_queries.append(watch)

@@ -3,7 +3,7 @@
 import os
 
 from drumline.runtime.reruns import files
-from drumline.runtime.reruns.file_watcher import Leftover, stamp_of
+from drumline.runtime.reruns.file_watcher import Leftover, announced_at, short_id, stamp_of
 from drumline.runtime.reruns.job_log import JobLog
 from drumline.runtime.reruns.tries import end_after
 from drumline.training.reruns.notes import CallNote
@@ -11,7 +11,6 @@ from drumline.training.reruns.stored import Stored, stored_runs_of
 
 _MOST_LEFTOVERS = 200  # They must fit in one message to a member's watcher.
 _LAST_WRITE_S = 30.0  # For so long after its job's end, a member that has not heard of that may go on.
-_TICK_S = 0.01  # By which the times of files lag on the program's own host.
 
 
 def leftovers_of(log: JobLog, old: Stored, attempt_began: float) -> dict[str, Leftover]:
@@ -35,16 +34,35 @@ def leftovers_of(log: JobLog, old: Stored, attempt_began: float) -> dict[str, Le
             can_go &= at < until
         aside = files.beside(name, f"before-{old.call.run}-was-replaced") if can_go else ""
         found[path] = stamp if is_own else None, contents.get(name), aside, (stamp, began, until)
-    for path in _saved_below(old, min(ended, attempt_began))[: _MOST_LEFTOVERS - len(found)]:
+    unreported = _unreported(log, old, began, min(ended + _LAST_WRITE_S, attempt_began))
+    for path in [*unreported, *_saved_below(old, min(ended, attempt_began))][: _MOST_LEFTOVERS - len(found)]:
         found.setdefault(path, (stamp_of(path), None, "", None))
     return found
 
 
-def _saved_below(old: Stored, until: float) -> list[str]:
-    """The files that came after the run's end where it had looked, as when the program saves its model."""
+def _unreported(log: JobLog, old: Stored, began: float, until: float) -> list[str]:
+    """The files that an unfinished run had looked at, and began to write too late to tell the program."""
+    if old.call.state == "finished":
+        return []
+    uses, job = old.uses, short_id(log.nonce)
+    paths = _paths_in([*files.changed(uses.inputs), *uses.glances], {*uses.outputs, *uses.logs})
+    return [
+        path for path in paths if began <= announced_at(path, job) and began <= files.changed_at(path) < until
+    ]
+
+
+def _paths_in(names: list[str], left_out: set[str]) -> list[str]:
+    """A name that ends with a slash stands for its folder's entries."""
     paths = []
-    for name in old.uses.changed_glances():
+    for name in names:
         path = files.path_of(name)
         paths += [os.path.join(path, each) for each in files.entries_of(path)] if name[-1] == "/" else [path]
-    unread = (path for path in paths if files.name_of(path) not in {*old.uses.inputs, *old.uses.logs})
-    return [path for path in unread if old.note.ended_at - _TICK_S <= files.changed_at(path) < until]
+    return [path for path in paths if files.name_of(path) not in left_out]
+
+
+def _saved_below(old: Stored, until: float) -> list[str]:
+    """The files that came after the run's end where it had looked, as when the program saves its model."""
+    if not old.note.ended_at:  # The program never heard of an end.
+        return []
+    unread = _paths_in(old.uses.changed_glances(), {*old.uses.inputs, *old.uses.logs})
+    return [path for path in unread if old.note.ended_at - files.TICK_S <= files.changed_at(path) < until]

@@ -214,10 +214,7 @@ class Matcher:
         """Not by its own try, which may have saved the result there. To an unfinished run it is a signal."""
         if stored.is_open or not stored.precedes_retry:
             return ""
-        ended = end_after(self._log, stored.note.taken_at)
-        return next(
-            (name for name in stored.uses.changed_glances() if files.changed_or_gone_at(name) >= ended), ""
-        )
+        return stored.uses.glance_changed_after(end_after(self._log, stored.note.taken_at))
 
     def _changed_start(self, stored: Stored) -> str:
         """A file that the run read and then wrote, which a newer run or a retry has since written."""
@@ -279,7 +276,7 @@ class Matcher:
         if self._has_lost_input(old, note):
             return True
         is_edited = entry.place.is_edited or note.code != call.parts.code
-        is_explained = is_edited and not glances.may_have_other_mark(note.marks)
+        is_explained = is_edited and not glances.may_have_other_mark(note.marks, note.ended_at or time.time())
         if note.rows.paths != digest_of([]) and not call.rows.has_files_of(note.rows):
             return not (is_explained and call.reads_staged_files())
         changed = {
