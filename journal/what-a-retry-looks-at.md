@@ -27,6 +27,23 @@ In each case the evidence was a digest that the program took, and there was none
 | A new token | Seal calls without the token | The other parts of the key lie in the same records |
 | | **Refuse if the finished run left files that a new one might read** | Chosen |
 
+## After an independent check (a model)
+
+| Case | Option | Verdict |
+|---|---|---|
+| A write's function looks at a path | **The rule of finished runs** | Chosen. An executor reports each path once, so later queries inherit it |
+| A first write whose report is lost | Refuse each input that changed near the run's end | Hits the user who edits a setting and then cancels |
+| | Report before the write | Native code may hold the GIL while it waits, and the report needs it |
+| | Mark the file | It may be new, and a late mark moves the time of change, by which readers notice a replacement |
+| | **Mark the folder before the write** | Chosen, for files that the rank has looked at. It needs extended attributes |
+| A mark that a query reads | Compare its listing | Refuses an edited retry whenever new input has come |
+| | **A file dated between the run's end and its try's** | Chosen, for local files. Input that came in that time looks the same, so such a call is refused |
+| A mark that native code reads | No edit explains a value but a constant | Refuses a warm start whose rate is mended in an argument or a variable. Still open |
+| A child's `stat` | Train again after any child | Hits `git rev-parse`, and is wrong if the child downloads the model that the job published. Still open |
+| A new file on a worker's disk | Train again after any miss there | Libraries probe for missing files, so this would hit most runs on many hosts. Still open |
+
+The nightly example's run reports no file, test or listing, since its queries' sources and the nodes' folders are left out. So copies of its input on each host do not make a retry train it again.
+
 ## Cost
 
 In three alternate turns on a busy host, `os.path.exists` in a member took 6.9, 5.7 and 5.6 µs, against 2.1, 2.3 and 1.8 µs.
