@@ -9,9 +9,11 @@ from tests.simulation.generation import Generation
 from tests.simulation.moving_cluster import MovingCluster
 from tests.simulation.resizing_cluster import LostHostCluster, ResizingCluster
 from tests.simulation.shared_cluster import SharedCluster
+from tests.simulation.sick_nodes import SickNodes
 from tests.simulation.store import Store
 
 MOVING_EVERY, RESIZING_EVERY, LINKS_EVERY, SHARED_EVERY = 3, 6, 6, 6  # A cluster is most of a seed's time.
+SICK_EVERY = 6
 
 
 def simulate(seed, trace=False):
@@ -20,6 +22,8 @@ def simulate(seed, trace=False):
     Fleet(seed).run()
     Generation(seed).run()
     Engine(seed).run()
+    if seed % SICK_EVERY == 3:
+        SickNodes(seed).run()
     Cluster(seed, trace).run()
     if seed % MOVING_EVERY == 0:
         Copies(seed).run()

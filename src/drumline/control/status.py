@@ -93,7 +93,7 @@ class StatusBoard:
             id=record.id,
             state="alive" if member else "dead",
             draining=bool(member and record.drain),
-            trouble=self._membership.trouble(record.id),
+            trouble=self._shunning(record.id) or self._membership.trouble(record.id),
             pid=record.pid,
             dir=record.dir,
             address=info.address,
@@ -106,6 +106,14 @@ class StatusBoard:
             slowness=measured.slowness if measured else None,
             round_trip_s=median_high(map(measured.round_trip_s, measured.round_trips)) if measured else None,
         )
+
+    def _shunning(self, node: str) -> str | None:
+        member = self._membership.live.get(node)
+        for caller, cause in member.shunned_by.items() if member else ():
+            job = self._jobs.all.get(caller.job)
+            if job and job.record.state == "running" and job.record.attempt == caller.attempt:
+                return f"job {caller.job} shuns it: {cause}"
+        return None
 
     def _job(self, job: Job, obstacle: str | None) -> JobStatus:
         record = job.record

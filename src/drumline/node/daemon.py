@@ -29,6 +29,7 @@ from drumline.protocol.control_messages import (
     Processor,
     Register,
 )
+from drumline.protocol.health_messages import NodeIsFull
 from drumline.protocol.node_messages import (
     ECHO_TIMEOUT_S,
     Assign,
@@ -94,6 +95,9 @@ class NodeDaemon:
             self._site_of,
             self._check_caller,
             lambda lease: membership.notify(LeaseEnded(lease)),
+        )
+        self._store.shortages.on_refusal = lambda job, size: self._workers.tell_programs(
+            job, NodeIsFull(config.id, size)
         )
         pool = ConnectionPool(key)
         self._checkpoints = CheckpointStore(

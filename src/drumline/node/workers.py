@@ -26,7 +26,7 @@ from drumline.protocol.node_messages import (
 from drumline.protocol.types import Caller, Lease, Preload, WorkerSite
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection, Routes
-from drumline.rpc.frames import FencedError
+from drumline.rpc.frames import FencedError, Request
 
 LEASE_ARRIVAL_S = 3.0
 MAX_UNSENT_OUTPUT_BYTES = 2**20
@@ -102,6 +102,11 @@ class Workers:
         self._assigned.set()
         self._forkers.plain.expect_work(bool(self._table.held))
         self._expire_unused()
+
+    def tell_programs(self, job: str, notice: Request[None]) -> None:
+        """Each of the job's sessions that has a worker here."""
+        for listener in {each.listener for each in self._running.values() if each.lease.caller.job == job}:
+            listener.notify(notice)
 
     def guard_all(self, is_wanted: bool) -> None:
         """Not on a lone host: nothing is replaced while that stands still, so its actors keep their state."""

@@ -1,5 +1,6 @@
 """Errors as users should read them: the first cause once, in their own frames."""
 
+import errno
 import os
 import sys
 import traceback
@@ -8,11 +9,39 @@ from types import TracebackType
 import drumline
 from drumline.errors import Error, TaskError
 from drumline.protocol.error_text import headline
+from drumline.rpc.failure import Failure
 from drumline.runtime.variables.own import advice_on_unopened
 
 MAX_SUMMARY_CHARACTERS = 200
 _PACKAGE = os.path.dirname(drumline.__file__) + os.sep
 _PLUMBING = (_PACKAGE, "<frozen importlib.")
+_OF_THE_MACHINE = {
+    *(errno.ENOMEM, errno.ENOSPC, errno.EDQUOT, errno.EMFILE, errno.ENFILE),
+    *(errno.EIO, errno.EROFS, errno.ESTALE),
+}
+
+
+class MachineError(Error):
+    """Carries an error that another machine might not raise. Its lines are the cause, a class and a text."""
+
+    @property
+    def cause(self) -> str:
+        return str(self).partition("\n")[0]
+
+    def original(self) -> Error:
+        _, kind, message = str(self).split("\n", 2)
+        return Failure(kind, message).error()
+
+
+def machine_error(error: Exception) -> MachineError | None:
+    """If the error came of the machine's memory, disk or mounts."""
+    link: BaseException | None = error
+    while link is not None:
+        if isinstance(link, MemoryError) or (isinstance(link, OSError) and link.errno in _OF_THE_MACHINE):
+            shown = error if isinstance(error, Error) else task_error(error, "a task")
+            return MachineError(f"{in_one_line(link)}\n{type(shown).__name__}\n{shown}")
+        link = link.__context__
+    return None
 
 
 def task_error(error: BaseException, where: str) -> TaskError:

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import NamedTuple, TypeVar
 
 T = TypeVar("T")
@@ -19,6 +19,9 @@ SHUN_S, LONGEST_SHUN_S = 30.0, 480.0  # It doubles each time, so that sick nodes
 # How long a lost node's outputs are waited for. Nobody waits for a while after one has stayed away.
 RETURN_S, ABSENCE_MEMORY_S = 4.0, 60.0
 RETURNS_AWAITED = 2  # Within that memory. A node that keeps going away may never stay long enough to be read.
+# One setback says little of a node: a process may be killed by hand. Tasks that fail together count once.
+SETBACKS_TO_SHUN = 3
+ELSEWHERE_S = 3.0  # How long a task that has failed on a node waits for a worker to start on a better one.
 
 
 class Trouble(NamedTuple):
@@ -29,6 +32,20 @@ class Trouble(NamedTuple):
     is_unreadable: bool  # Its outputs then count as lost. Otherwise they are read as before.
     is_silent: bool = False  # It is taken back as soon as it answers.
     source: str | None = None  # The node that it could not read.
+    lacks_bytes: int | None = None  # It has no room for these, and is taken back as soon as it has.
+
+
+class Setback(NamedTuple):
+    """A failed attempt that may be the fault of the task or of the node. Another node will show which."""
+
+    node: str
+    cause: str
+    at: float
+
+
+class _Streak(NamedTuple):
+    length: int
+    last_at: float
 
 
 class _Failures(NamedTuple):
@@ -51,6 +68,7 @@ class NodeHealth:
         self.on_change: list[Callable[[], None]] = []  # Of the avoided nodes, or of the links that are down.
         self._crashed_at: dict[str, list[float]] = {}
         self._failed_reads: dict[str, dict[str | None, _Failures]] = {}  # By source, and then by reader.
+        self._streaks: dict[str, _Streak] = {}  # Each node's setbacks since it last finished a task.
         self._times_shunned: Counter[str] = Counter()
         self._left_at: dict[str, list[float]] = {}
         self._shunned_at = self._stayed_away_at = -math.inf
@@ -74,6 +92,40 @@ class NodeHealth:
         )
         return {node for node, times in recent if len(times) == CRASHES_TO_PASS_OVER}
 
+    def note_setback(self, node: str, began_at: float, now: float) -> None:
+        length, last_at = self._streaks.get(node, (0, -math.inf))
+        if began_at >= last_at:
+            self._streaks[node] = _Streak(length + 1, now)
+
+    def note_success(self, node: str, setbacks: Iterable[Setback] = ()) -> list[Trouble]:
+        """A task has finished, so its earlier setbacks were not its own fault. Returns whom to shun."""
+        self._streaks.pop(node, None)
+        return [
+            Trouble(each.node, f"tasks that finish elsewhere keep failing on it: {each.cause}", False)
+            for each in setbacks
+            if self.keeps_failing(each.node)
+        ]
+
+    def keeps_failing(self, node: str) -> bool:
+        return node in self._streaks and self._streaks[node].length >= SETBACKS_TO_SHUN
+
+    def has_just_failed(self, node: str) -> bool:
+        return node in self._streaks
+
+    def next_for(
+        self, setbacks: Sequence[Setback], at_work: set[str], nodes: Collection[str], now: float
+    ) -> set[str]:
+        """Where to try a task again: where it has failed least, and where the last task finished.
+
+        Nodes that are not `at_work` count only for a while, since their slots may never come free.
+        """
+        if any(now - each.at < ELSEWHERE_S for each in setbacks):
+            at_work = at_work | (set(nodes) - self.avoided)
+        failures = Counter(each.node for each in setbacks)
+        doubts = {node: (failures[node], self.has_just_failed(node)) for node in at_work}
+        least = min(doubts.values(), default=None)
+        return {node for node, doubt in doubts.items() if doubt == least}
+
     def set_reachable(self, node: str, is_reachable: bool) -> None:
         self._set(self.unreachable, node, not is_reachable)
 
@@ -89,6 +141,7 @@ class NodeHealth:
         self.set_reachable(node, True)
         self.take_back(node)
         self._crashed_at.pop(node, None)
+        self._streaks.pop(node, None)
         self._times_shunned.pop(node, None)
 
     def note_stayed_away(self, now: float) -> None:
@@ -133,7 +186,7 @@ class NodeHealth:
         node = trouble.node
         if node not in nodes or self.is_unreadable(node):
             return None
-        if node not in self.shunned and not self._can_spare_one(len(nodes), now):
+        if node not in self.shunned and not self._can_spare(trouble, nodes, now):
             return None
         self.shunned[node], self._shunned_at = trouble, now
         self._changed()
@@ -153,10 +206,13 @@ class NodeHealth:
         if self.shunned.pop(node, None):
             self._changed()
 
-    def _can_spare_one(self, nodes: int, now: float) -> bool:
-        if len(self.shunned) + 1 >= nodes:
+    def _can_spare(self, trouble: Trouble, nodes: Collection[str], now: float) -> bool:
+        if all(node in self.shunned or node == trouble.node for node in nodes):
             return False
-        if len(self.shunned) < max(FEW_SHUNNED, int(nodes * SHUNNED_SHARE)):
+        if trouble.lacks_bytes is not None:  # The cap is for suspicions. A full node says so itself.
+            return True
+        suspected = sum(each.lacks_bytes is None for each in self.shunned.values())
+        if suspected < max(FEW_SHUNNED, int(len(nodes) * SHUNNED_SHARE)):
             return True
         since = self._at_cap.first_at if self._at_cap and now - self._at_cap.last_at < MEMORY_S else now
         self._at_cap = _Failures(since, now)

@@ -33,6 +33,7 @@ from drumline.runtime.modules import ModuleLibrary
 from drumline.runtime.node_health import NodeHealth
 from drumline.runtime.node_links import NodeLinks
 from drumline.runtime.session_calls import CallInSession, answer_call
+from drumline.runtime.shunning import Shunning
 from drumline.runtime.tasks.client import Client, worker_client
 from drumline.runtime.tasks.manager import Requester, TaskManager
 from drumline.runtime.tasks.messages import ModulesReloaded, WorkerWaiting
@@ -83,6 +84,7 @@ class Session(ClusterLink):
         self.health, self.collector = NodeHealth(), ObjectCollector(self)
         self.node_links = NodeLinks(self, self.health)
         self.drains = Drains(self)
+        self.shunning = Shunning(self, self.health, self.drains)
         self._local_store = LocalStore(self, self.health, self.node_links, self.drains)
         self.workers = WorkerLinks(self, self.node_links, self._loans, self.print)
         self.lease_pools = LeasePools(self, self.health, self.workers)

@@ -73,3 +73,61 @@ def test_rows_whose_spill_files_are_lost_on_a_live_node_are_made_again(make_clus
         with contextlib.suppress(FileNotFoundError):
             harm(path)
     assert "exact in" in run.watch().program.wait().stdout
+
+
+def health_events(cluster):
+    kinds = "node shunned", "node taken back"
+    return [(each["kind"], each["subject"]) for each in cluster.json("events") if each["kind"] in kinds]
+
+
+def test_one_full_disk_is_left_out_and_taken_back_when_it_has_room(small_disks):
+    ballast = fill(small_disks, "n1", leaving=10**6)
+    run = Run(small_disks, 3, f"--rows={ROWS // 2}")
+    run.watch(until=lambda: health_events(small_disks))
+    assert "its disk are full" in small_disks.cli("status").stdout
+    ballast.unlink()
+    run.watch().check_exact()
+    assert health_events(small_disks) == [("node shunned", "n1"), ("node taken back", "n1")]
+
+
+LARGE_STATE = """
+import pathlib, time
+import numpy as np, polars as pl
+import drumline as dl
+
+def fit(gang):
+    state = np.zeros(2**20)
+    gang.track(state=state)
+    for epoch in gang.epochs(3):
+        for batch in epoch.batches(50_000):
+            state += np.random.default_rng(gang.rank).random(len(state)) * (epoch.index > 0)
+            state[0] = gang.step
+            if epoch.index:
+                print("second epoch", flush=True)
+                while not pathlib.Path(FILLED).exists():
+                    time.sleep(0.05)
+    return state[0]
+
+FILLED = str(pathlib.Path("filled").absolute())
+rows = dl.range(3_000_000, 100).with_columns(pl.col("id").hash(at).alias(f"x{at}") for at in range(8))
+result = dl.train(fit, rows, workers=3, checkpoint_every=10)
+print(result.generations, "generation and", result.steps, "steps")
+"""
+
+
+def test_a_disk_that_fills_under_a_member_costs_no_restart(small_disks):
+    program = small_disks.start(LARGE_STATE)
+    wait_for(lambda: "second epoch" in program.stdout, "the rows to be made")
+    node = small_disks.status()["gangs"][-1]["members"][0]["node"]
+    with open(disk_of(small_disks, node) / "ballast", "wb", buffering=0) as ballast:
+
+        def has_ended():
+            with contextlib.suppress(OSError):
+                while ballast.write(bytes(2**16)):
+                    pass
+            (small_disks.work / "filled").touch()
+            return program.returncode is not None
+
+        wait_for(has_ended, "the run", 180)
+    assert "1 generation and 60 steps" in program.wait().stdout
+    assert ("node shunned", node) in health_events(small_disks)

@@ -5,11 +5,9 @@ import contextlib
 import math
 import time
 from collections.abc import Awaitable, Callable
-from typing import Literal
 
 from drumline.data.scheduler.scheduler import Scheduler
 from drumline.errors import Error
-from drumline.protocol.health_messages import NoteHealth
 from drumline.protocol.store_messages import SILENT_SOURCE_S, ObjectInfo, ReadRanges
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.retry import attempts_async
@@ -24,7 +22,7 @@ PORT_POLL_S = 0.2
 
 
 class Absences:
-    """Carries out what `NodeHealth` decides: it shuns nodes, waits for lost ones, and takes both back."""
+    """Has nodes shunned when reads fail, waits for lost ones, and takes both back."""
 
     def __init__(
         self,
@@ -38,6 +36,7 @@ class Absences:
         self._health, self._list_objects = session.health, list_objects
         self._waits: dict[str, asyncio.Task[None]] = {}
         self._probes: dict[NodeInfo, asyncio.Task[bool]] = {}
+        session.shunning.on_shun.append(self._stop_work)
 
     def on_death(self, node: NodeInfo) -> None:
         self._session.pool.drop(node.store_address)
@@ -50,7 +49,7 @@ class Absences:
         try:
             listed = await self._list_objects(node)
             if trouble and self._health.shunned.get(node) is trouble:
-                self._take_back(node, "its store answers")
+                self._session.shunning.take_back(node, "its store answers")
             self._adopt(node, listed)
         finally:
             self._stop_awaiting(node)
@@ -67,18 +66,15 @@ class Absences:
             self.shun(trouble)
 
     def shun(self, trouble: Trouble) -> None:
-        if (for_s := self._health.shun(trouble, self._session.nodes, time.monotonic())) is None:
+        if (for_s := self._session.shunning.shun(trouble)) is None:
             return
         node = self._session.nodes[trouble.node]
-        self._note("node shunned", node.id, trouble.cause)
         if trouble.is_silent:
             self._await_return(node)
         elif trouble.is_unreadable:
             self._scheduler.node_lost(node.id)
-        else:
-            self._scheduler.stop_executors_on(node.id)
         for reader in self._health.cleared_by(node.id) if trouble.is_unreadable else ():
-            self._take_back(reader, f"node {node.id} was at fault")
+            self._session.shunning.take_back(reader, f"node {node.id} was at fault")
         self._changed()
         self._session.spawn(self._readmit(node, trouble, for_s))
 
@@ -130,9 +126,6 @@ class Absences:
                 await self._read_nothing(node)
                 await self.on_return(node.id, trouble)
 
-    def _take_back(self, node: str, why: str) -> None:
-        self._health.take_back(node)
-        self._note("node taken back", node, why)
-
-    def _note(self, kind: Literal["node shunned", "node taken back"], node: str, text: str) -> None:
-        self._session.tell_leader(NoteHealth(self._session.caller, kind, node, text))
+    def _stop_work(self, trouble: Trouble) -> None:
+        self._scheduler.stop_executors_on(trouble.node)
+        self._changed()

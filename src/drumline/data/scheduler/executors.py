@@ -15,6 +15,7 @@ from drumline.data.operators.work import Output, Partition, SharedObject, Task
 from drumline.data.scheduler import scheduler as decisions
 from drumline.data.scheduler.capacity import room_for_plain_rows, useful_slots
 from drumline.data.scheduler.evacuation import Evacuation
+from drumline.data.scheduler.full_nodes import FullNodes
 from drumline.data.scheduler.locations import ShuffleLocations
 from drumline.data.scheduler.stage import Span, Stage
 from drumline.data.scheduler.stores import Stores, object_names
@@ -24,6 +25,8 @@ from drumline.protocol.store_messages import UnreadableError
 from drumline.protocol.types import Lease, NodeInfo
 from drumline.rpc.frames import ConnectionLostError
 from drumline.runtime.api import ActorHandle, exit_of, lease_pool, remote
+from drumline.runtime.failures import MachineError
+from drumline.runtime.node_health import Trouble
 from drumline.runtime.session import Session
 from drumline.runtime.tasks.remote import SentSetting
 from drumline.storage.object_reader import ObjectReader
@@ -86,7 +89,7 @@ class Engine:
 
     def __init__(self, session: Session) -> None:
         self.session = session
-        self.scheduler = decisions.Scheduler()
+        self.scheduler = decisions.Scheduler(session.health)
         self.query_numbers = itertools.count()
         self.reader = ObjectReader(session.key)  # Unlike the session's store, it depends on no one node.
         session.at_close.callback(self.reader.close)
@@ -96,6 +99,7 @@ class Engine:
         self._remade: set[Stage] = set()  # Lineage-only stages whose outputs a recovery has stored again.
         self.stores = Stores(session, self.scheduler, self._stages, self.wake)
         session.drains.movers.append(Evacuation(session, self.scheduler, self.stores).vacate)
+        session.shunning.on_full.append(FullNodes(session, self.scheduler, self.stores).on_full)
         self._loop = asyncio.get_running_loop()
         self._leases = lease_pool(self._on_grant, self._on_revoke)
         self._workers: dict[str, _Worker] = {}
@@ -159,6 +163,8 @@ class Engine:
                         self._remade.add(stage)
                 case decisions.Failed(owner, error):
                     cast(Owner, owner).fail(error)
+                case Trouble():
+                    self.session.shunning.rest(effect)
         if self._remade and self.scheduler.is_idle:
             remade, self._remade = self._remade, set()
             self.keep_only_lineage(remade)
@@ -175,6 +181,7 @@ class Engine:
 
     def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
         self.scheduler.slots = useful_slots(self.session.nodes.values())
+        self.scheduler.nodes = [node.id for node in self.session.nodes.values() if node.slots]
         self._plain_bytes = room_for_plain_rows(self.session.nodes.values())
         for node in died:
             self._locations.forget_source(node.store_address)
@@ -191,17 +198,12 @@ class Engine:
 
     async def _start_executor(self, lease: Lease) -> None:
         """Runs an executor on the lease, until it ends."""
-        started_on = await self.session.live_node(lease.node)
+        started_on, began_at = await self.session.live_node(lease.node), time.monotonic()
         try:
             actor = _Executor.options(lease=lease).remote(self.session.address)
             await actor.ready.remote()
         except Error as error:
-            self._starting.pop(lease.id, None)
-            self._failed_starts += lease.node in self.session.nodes
-            if self._failed_starts > MAX_FAILED_STARTS * self.scheduler.slots:
-                self._failed_starts = 0
-                self.scheduler.fail_demands(ActorDiedError(f"no executor can be started: {error}"))
-            return self.wake()
+            return self._failed_to_start(lease, error, began_at)
         self._failed_starts = 0
         node = self.session.nodes.get(lease.node)
         is_wanted = self._starting.pop(lease.id, None) is not None
@@ -212,8 +214,21 @@ class Engine:
         self.wake()
         with contextlib.suppress(ClusterUnavailableError):  # The job has ended.
             end = await exit_of(actor)
-            self.scheduler.executor_gone(lease.id, end.detail or end.cause if end.is_crash else None)
+            crash = end.detail or end.cause if end.is_crash else None
+            self.scheduler.executor_gone(lease.id, crash, time.monotonic())
             self.wake()
+
+    def _failed_to_start(self, lease: Lease, error: Error, began_at: float) -> None:
+        health = self.session.health
+        if self._starting.pop(lease.id, None) and lease.node in self.session.nodes:
+            health.note_setback(lease.node, began_at, time.monotonic())
+            if health.keeps_failing(lease.node) and self._workers:
+                self.session.shunning.rest(Trouble(lease.node, f"its workers do not start: {error}", False))
+        self._failed_starts += lease.node in self.session.nodes
+        if self._failed_starts > MAX_FAILED_STARTS * self.scheduler.slots:
+            self._failed_starts = 0
+            self.scheduler.fail_demands(ActorDiedError(f"no executor can be started: {error}"))
+        self.wake()
 
     # Tasks.
 
@@ -271,6 +286,8 @@ class Engine:
         except ConnectionLostError:  # A node is failing. Wait a little for the controller to report it.
             await asyncio.sleep(RETRY_S)
             self.scheduler.failed(executor, None, time.monotonic())
+        except MachineError as error:
+            self.scheduler.lacked(executor, error.cause, error.original(), time.monotonic())
         except Exception as error:
             self.scheduler.failed(executor, error, time.monotonic())
         else:

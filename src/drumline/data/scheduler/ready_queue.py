@@ -44,6 +44,7 @@ class ReadyQueue:
         self._staffed = staffed
         self.failed: dict[Hashable, BaseException] = {}  # Demands that need a stage which has failed.
         self.waiting = 0  # Tasks that have not started, ready or not.
+        self.retries: list[TaskId] = []  # Ready tasks with setbacks. Not every node suits them.
         self._running, self._awaited, self._window = running, awaited, window
         self._cursors = deque((owner, stage, iter(tasks)) for owner, (stage, tasks) in demands.items())
         self._seen: set[TaskId | Span] = set()
@@ -86,10 +87,7 @@ class ReadyQueue:
             entry.site.node = entry.site.node or node
         self._ready_count -= 1
         self._backlogs[entry.near] -= 1
-        self.waiting -= 1
-        stage, index = entry.task
-        for span in stage.needs[index].lazy_spans():
-            self._lazy_reads[span] -= 1
+        self._begin(entry.task)
         return entry.task
 
     def forget(self, span: Span) -> bool:
@@ -99,6 +97,15 @@ class ReadyQueue:
             return False
         self._seen.difference_update((span.stage, task) for task in span.tasks)
         return True
+
+    def take_retry(self, task: TaskId) -> None:
+        self.retries.remove(task)
+        self._begin(task)
+
+    def _begin(self, task: TaskId) -> None:
+        self.waiting -= 1
+        for span in task[0].needs[task[1]].lazy_spans():
+            self._lazy_reads[span] -= 1
 
     def made(self, stage: Stage, task: int) -> None:
         unblocked = self._blocked.pop((stage, task), [])
@@ -187,6 +194,8 @@ class ReadyQueue:
 
     def _queue(self, entry: _Entry) -> None:
         stage, index = entry.task
+        if index in stage.setbacks:
+            return self.retries.append(entry.task)
         near = next((source.holders[task] for source, task in stage.needs[index].tasks), None)
         if stage.outputs[index] is None:  # Lost outputs are made again wherever is soonest.
             entry.site = stage.needs[index].site

@@ -10,8 +10,9 @@ from drumline.data.operators.work import Output
 from drumline.data.scheduler.placement import PlacementPolicy
 from drumline.data.scheduler.ready_queue import ReadyQueue, blockers_of
 from drumline.data.scheduler.stage import NOWHERE, Span, Stage, TaskId
-from drumline.data.scheduler.stragglers import Stragglers, patience_s
+from drumline.data.scheduler.stragglers import OVERDUE_FACTOR, Stragglers, patience_s
 from drumline.errors import DataLostError, WorkerCrashedError
+from drumline.runtime.node_health import NodeHealth, Setback, Trouble
 
 IDLE_S = 1.0  # An executor waits this long for the next stage or query.
 # In a large cluster, a stage's last tasks and the next one's planning take longer than that, and a new
@@ -20,6 +21,7 @@ MOST_IDLE_SPELLS = 4
 NEEDLESS_S = 0.25  # An attempt that nobody waits for may take this long to end by itself.
 MAX_CRASHES = 4
 RACING_SHARE = 8  # Up to one slot in this many runs backup attempts ahead of tasks that have not started.
+MOST_ATTEMPTS = 3  # At once. Another backup then replaces the oldest, and each is given twice as long.
 MAX_COPIES = 8
 # A driver can hand single short tasks to about this many executors. More of them get several in one call.
 EXECUTORS_FED_SINGLY = 64
@@ -57,7 +59,7 @@ class Failed(NamedTuple):
     error: BaseException
 
 
-Effect = RunTask | Stop | Discard | Changed | Failed
+Effect = RunTask | Stop | Discard | Changed | Failed | Trouble
 
 
 @dataclass(slots=True)
@@ -66,6 +68,7 @@ class _Executor:
     since: float  # When it became idle, or began its tasks.
     tasks: list[TaskId] = field(default_factory=list)
     batch_size: int = 1
+    backups: int = 0  # How many its task has had, with this attempt.
     needless_since: float | None = None
     revoked: bool = False
 
@@ -77,7 +80,9 @@ class Scheduler:
     equal its first. Nothing is made that no demand needs.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, health: NodeHealth | None = None) -> None:
+        self._health = health or NodeHealth()
+        self.nodes: Collection[str] = ()  # Those with slots.
         self.slots = 1  # In the whole cluster. It bounds the look-ahead, and never changes a result.
         self._demands: dict[Hashable, tuple[Stage, Sequence[int]]] = {}
         self._queue: ReadyQueue | None = None
@@ -90,7 +95,9 @@ class Scheduler:
         self._running: Counter[str] = Counter()  # Attempts, by node.
         self._staffed: Counter[str] = Counter()  # Executors, by each node that has any.
         self._held_back = 0  # Idle executors whose nodes have no room.
+        self._seeks_other_node = False  # A task waits for an executor on a node that has none.
         self._overdue: list[TaskId] = []
+        self._stalled: set[str] = set()  # Nodes with an attempt that is overdue, or has been given a backup.
         self._awaited: dict[str, set[TaskId]] = {}  # By lost node: the outputs that it may bring back.
         self._changed: dict[Stage, list[int]] = defaultdict(list)
         self._effects: list[Effect] = []
@@ -148,6 +155,23 @@ class Scheduler:
         if holder and output:
             self._effects.append(Discard(holder, stage, task, output))
 
+    def drop_spares(self, node: str, leaving: Collection[str]) -> None:
+        """Delete what the node keeps only in case of a loss, but for its copies from `leaving` nodes."""
+        being_read = {shuffle for stage, task in self._attempts for shuffle in stage.needs[task].whole}
+        for stage, task in self.held_by(node):
+            if stage.is_spare and stage not in being_read:
+                self.release(stage, task)
+        for stage, task in self.seconds_lost(node, leaving):
+            if output := stage.outputs[task]:
+                self._effects.append(Discard(node, stage, task, output))
+
+    def hand_over(self, node: str, stage: Stage, task: int) -> None:
+        """If the node's output has a second copy, that takes its place."""
+        if stage.holders[task] == node and task in stage.seconds and (output := stage.outputs[task]):
+            stage.copies = [other for other in stage.copies if other != node]
+            self._move(stage, task, stage.seconds.pop(task))
+            self._effects.append(Discard(node, stage, task, output))
+
     # What happened to executors.
 
     def executor_started(self, executor: str, node: str, now: float) -> None:
@@ -161,18 +185,31 @@ class Scheduler:
         elif executor in self._executors:
             self._executors[executor].revoked = True
 
-    def executor_gone(self, executor: str, crash: str | None = None) -> None:
+    def executor_gone(self, executor: str, crash: str | None = None, now: float = 0.0) -> None:
         """Only a crash counts against the task. A lost lease or machine is no fault of its own."""
         if (state := self._executors.get(executor)) is None:
             return
-        for stage, task in filter(_is_missing, state.tasks) if crash is not None else ():
-            # In a batch the culprit is unknown. The entry has the stage's tasks run singly from now on.
-            stage.crashes[task] = stage.crashes.get(task, 0) + (state.batch_size == 1)
-            if stage.crashes[task] >= MAX_CRASHES:
-                stage.failure = WorkerCrashedError(
-                    f"task {task} of the stage {stage.name} killed its worker {MAX_CRASHES} times: {crash}"
-                )
+        if crash is not None and (nodes := self._set_back(state, crash, now)):
+            stage, task = state.tasks[0]
+            what = f"task {task} of the stage {stage.name} killed its worker {MAX_CRASHES} times"
+            self.fail(stage, WorkerCrashedError(f"{what}, on {nodes}: {crash}"))
         self._stop(executor)
+
+    def lacked(self, executor: str, cause: str, error: BaseException, now: float) -> None:
+        """The machine refused the attempt something. The error stands only if other nodes do so too."""
+        if (state := self._executors.get(executor)) is not None:
+            self.failed(executor, error if self._set_back(state, cause, now) else None, now)
+
+    def _set_back(self, state: _Executor, cause: str, now: float) -> str | None:
+        """If that was the task's last attempt, names the nodes on which it has failed."""
+        for stage, task in filter(_is_missing, state.tasks):
+            self._health.note_setback(state.node, state.since, now)
+            stage.runs_singly = True
+            if state.batch_size == 1:
+                (setbacks := stage.setbacks.setdefault(task, [])).append(Setback(state.node, cause, now))
+                if len(setbacks) >= MAX_CRASHES:
+                    return ", ".join(sorted({each.node for each in setbacks}))
+        return None
 
     def finished(self, executor: str, output: Output, now: float) -> None:
         """Call it for each task of a batch, in their order."""
@@ -181,6 +218,10 @@ class Scheduler:
         stage, task = state.tasks[0]
         self._stragglers.finished(stage, state.node, (now - state.since) / state.batch_size)
         self._end_attempt(executor, now)
+        setbacks = stage.setbacks.pop(task, [])
+        if (stage, task) in self._attempts and task in stage.missing:
+            setbacks += self._note_stalls((stage, task), now)
+        self._effects += self._health.note_success(state.node, setbacks)
         if stage not in self._stages or state.node in (stage.holders[task], stage.seconds.get(task)):
             return
         for side in stage.needs[task].whole:
@@ -199,6 +240,15 @@ class Scheduler:
                         self._delete(span.stage, each)
         else:
             self.fail(stage, _came_back_different(stage, task, output))
+
+    def _note_stalls(self, task: TaskId, now: float) -> list[Setback]:
+        """Of the attempts that have just lost, and have taken far longer than the winner."""
+        least_s = max(patience_s(task[0]), OVERDUE_FACTOR * task[0].durations[-1])
+        losers = (self._executors[each] for each in self._attempts[task])
+        stalled = [state for state in losers if now - state.since > least_s * state.batch_size]
+        for state in stalled:
+            self._health.note_setback(state.node, state.since, now)
+        return [Setback(state.node, "they stall", now) for state in stalled]
 
     def failed(self, executor: str, error: BaseException | None, now: float) -> None:
         """With no error, the attempt could not reach its inputs, and the task is tried again."""
@@ -249,12 +299,17 @@ class Scheduler:
         for executor in [name for name, state in self._executors.items() if state.node == node]:
             self._stop(executor)
 
-    def seconds_lost(self, node: str, unless_held_by: Collection[str] = ()) -> None:
-        for stage in self._stages:
-            for task in [task for task, second in stage.seconds.items() if second == node]:
-                if stage.holders[task] not in unless_held_by:
-                    del stage.seconds[task]
-                    self._changed[stage].append(task)
+    def seconds_lost(self, node: str, unless_held_by: Collection[str] = ()) -> list[TaskId]:
+        lost = [
+            (stage, task)
+            for stage in self._stages
+            for task, second in stage.seconds.items()
+            if second == node and stage.holders[task] not in unless_held_by
+        ]
+        for stage, task in lost:
+            del stage.seconds[task]
+            self._changed[stage].append(task)
+        return lost
 
     def outputs_lost(self, node: str, tasks: Iterable[TaskId]) -> None:
         for stage, task in tasks:
@@ -287,7 +342,8 @@ class Scheduler:
 
     @property
     def executors_wanted(self) -> int:
-        busy = len(self._executors) - len(self._idle) + self._held_back
+        unsuited = len(self._idle) if self._seeks_other_node else self._held_back
+        busy = len(self._executors) - len(self._idle) + unsuited
         waiting = self._queue.waiting if self._queue else 0
         return max(min(busy + waiting + len(self._overdue), self.slots), len(self._executors))
 
@@ -305,9 +361,10 @@ class Scheduler:
         # One that waiting tasks call for would only be started again. A backup may need one on another node.
         wanted = self._queue.waiting if self._queue and not self._overdue else 0
         idle_s = IDLE_S * min(self.slots // EXECUTORS_FED_SINGLY + 1, MOST_IDLE_SPELLS)
+        may_stop = not (self._held_back or self._seeks_other_node)
         for executor, state in list(self._executors.items()):
             if not state.tasks:
-                if now - state.since > idle_s and not self._held_back and len(self._idle) > wanted:
+                if now - state.since > idle_s and may_stop and len(self._idle) > wanted:
                     self._stop(executor)
             elif (stage := state.tasks[0][0]) not in self._stages or not any(map(_is_missing, state.tasks)):
                 state.needless_since = state.needless_since or now
@@ -319,24 +376,31 @@ class Scheduler:
         patience = {each: patience_s(each) for each in {each for each, _ in self._attempts}}
         self._overdue = [
             task
-            for task, [executor, *others] in self._attempts.items()
-            if not others
-            and now - (state := self._executors[executor]).since > patience[task[0]] * state.batch_size
+            for task, attempts in self._attempts.items()
+            if now - (last := self._executors[attempts[-1]]).since
+            > patience[task[0]] * last.batch_size * 2 ** max(last.backups - 1, 0)
         ]
+        late = [self._attempts[task][-1] for task in self._overdue]
+        late += [each for attempts in self._attempts.values() if len(attempts) > 1 for each in attempts[:-1]]
+        self._stalled = {self._executors[each].node for each in late}
 
     def decide(self, now: float) -> list[Effect]:
-        queue = self._current_queue()
+        queue, self._seeks_other_node = self._current_queue(), False
+        if queue.retries and self._idle:
+            self._retry(queue, now)
         if self._overdue and self._idle:  # A few backups go before new tasks, since a gang may wait for one.
             racing = self._running.total() - len(self._attempts)
             more = max(self.slots // RACING_SHARE + 1 - racing, 0)
             self._overdue[:more] = self._race(self._overdue[:more], now)
         policy = self._policy_in_force() if queue.has_ready and self._idle else None
-        at_work = self._nodes_at_work() if policy and policy.evenly else set()
+        at_work = self._nodes_at_work() - self._stragglers.slow if policy and policy.evenly else set()
         for may_steal in (False, True):
             self._held_back = 0
             for executor in self._idle_by_pace() if queue.has_ready else ():
                 node = self._executors[executor].node
-                if policy and (
+                if queue.retries and self._health.keeps_failing(node):
+                    self._held_back += 1  # Failing is quick, so it would take one task after another.
+                elif policy and (
                     self._lacks_room(executor, policy) or policy.has_its_share(node, self._running, at_work)
                 ):
                     self._held_back += 1
@@ -347,9 +411,12 @@ class Scheduler:
                 if not queue.has_ready:
                     break
         self._overdue = self._race(self._overdue, now)
+        if self._overdue and self._idle:
+            self._seeks_other_node |= bool(set(self.nodes) - self._health.avoided - self._nodes_at_work())
         if self._stragglers.slow and self._idle:
             slow = (state for state in self._executors.values() if state.node in self._stragglers.slow)
-            self._race([task for state in slow for task in state.tasks], now)
+            alone = [task for state in slow for task in state.tasks if len(self._attempts[task]) == 1]
+            self._race(alone, now)
         self._current_queue()
         effects = [*self._effects, *(Changed(*change) for change in self._changed.items())]
         self._changed, self._effects = defaultdict(list), []
@@ -360,7 +427,7 @@ class Scheduler:
     ) -> None:
         """Only far from the end of the stage and of the demand, so that no executor is left without work."""
         wanted = min(len(self._executors) // EXECUTORS_FED_SINGLY + 1, stage.unknown // (2 * self.slots))
-        if wanted < 2 or not stage.durations or stage.crashes:
+        if wanted < 2 or not stage.durations or stage.runs_singly:
             return
         state, usual_s = self._executors[executor], statistics.median(stage.durations)
         while len(state.tasks) < wanted and (len(state.tasks) + 1) * usual_s <= LONGEST_BATCH_S:
@@ -399,7 +466,7 @@ class Scheduler:
         return None
 
     def _nodes_at_work(self) -> set[str]:
-        return {state.node for state in self._executors.values() if not state.revoked} - self._stragglers.slow
+        return {state.node for state in self._executors.values() if not state.revoked}
 
     def _lacks_room(self, executor: str, policy: PlacementPolicy) -> bool:
         node = self._executors[executor].node
@@ -410,33 +477,59 @@ class Scheduler:
             self._idle, key=lambda executor: self._executors[executor].node in self._stragglers.slow
         )
 
+    def _retry(self, queue: ReadyQueue, now: float) -> None:
+        at_work = self._nodes_at_work()
+        for task in list(queue.retries):
+            nodes = self._health.next_for(task[0].setbacks.get(task[1], ()), at_work, self.nodes, now)
+            if executor := next((each for each in self._idle if self._executors[each].node in nodes), None):
+                queue.take_retry(task)
+                self._start(executor, task, now)
+            self._seeks_other_node |= nodes.isdisjoint(at_work)
+            if not self._idle:
+                return
+
     def _race(self, tasks: list[TaskId], now: float) -> list[TaskId]:
-        """Give each a second attempt on another node. Returns those that still wait for one."""
+        """Give each one more attempt, on another node. Returns those that still wait for one."""
         waiting = []
         for task in tasks:
             stage, index = task
             attempts = self._attempts.get(task, [])
-            if len(attempts) != 1 or index not in stage.missing or stage not in self._stages:
+            if not attempts or index not in stage.missing or stage not in self._stages:
                 continue
-            first = self._executors[attempts[0]].node
-            rivals = (executor for executor in self._idle if self._executors[executor].node != first)
-            if first in self._stragglers.slow:
-                rivals = (
-                    rival for rival in rivals if self._executors[rival].node not in self._stragglers.slow
-                )
-            if policy := self._policies.get(stage):
-                rivals = (rival for rival in rivals if not self._lacks_room(rival, policy))
-            if (rival := next(rivals, None)) is None:
+            if not self._idle or (rival := self._rival_for(task)) is None:
                 waiting.append(task)
             elif not blockers_of(task):
-                self._start(rival, task, now)
+                self._start(rival, task, now, self._executors[attempts[-1]].backups + 1)
+                if len(attempts) > MOST_ATTEMPTS:
+                    oldest = self._executors[attempts[1]]
+                    self._health.note_setback(oldest.node, oldest.since, now)
+                    self._stop(attempts[1])
         return waiting
 
-    def _start(self, executor: str, task: TaskId, now: float) -> None:
+    def _rival_for(self, task: TaskId) -> str | None:
+        stage, index = task
+        barred = {self._executors[each].node for each in self._attempts[task]}
+        failed_on = {each.node for each in stage.setbacks.get(index, ())}
+        if failed_on and set(self.nodes) - self._health.avoided - barred - failed_on:
+            barred |= failed_on
+        if not barred.isdisjoint(self._stragglers.slow):
+            barred |= self._stragglers.slow
+        rivals = (each for each in self._idle if self._executors[each].node not in barred)
+        if policy := self._policies.get(stage):
+            rivals = (rival for rival in rivals if not self._lacks_room(rival, policy))
+        doubtful = None
+        for rival in rivals:
+            node = self._executors[rival].node
+            if node not in self._stalled and not self._health.has_just_failed(node):
+                return rival
+            doubtful = doubtful or rival
+        return doubtful
+
+    def _start(self, executor: str, task: TaskId, now: float, backups: int = 0) -> None:
         self._idle.pop(executor, None)
         state = self._executors[executor]
         state.tasks.append(task)
-        state.since, state.batch_size = now, len(state.tasks)
+        state.since, state.batch_size, state.backups = now, len(state.tasks), backups
         self._attempts.setdefault(task, []).append(executor)
         self._running[state.node] += 1
         for stage in (task[0], *task[0].needs[task[1]].whole):

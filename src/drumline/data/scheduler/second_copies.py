@@ -54,7 +54,7 @@ class SecondCopies:
 
     async def _keep_copying(self, node: str) -> None:
         while self._waiting and node in self._session.nodes:
-            is_usable = self._engine.stores.is_in_use(node) and node not in self._session.drains.nodes
+            is_usable = node not in self._session.health.shunned and node not in self._session.drains.nodes
             if not is_usable or not (taken := self._take_for(node)):
                 await asyncio.sleep(RETRY_S)
                 continue

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from drumline.data.operators.work import Output, Part
+from drumline.runtime.node_health import Setback
 
 # The holder of an output that has no objects, and so cannot be lost.
 NOWHERE = ""
@@ -82,7 +83,10 @@ class Stage:
         self.object_bounds: Sequence[int] = ()
         self.failure: BaseException | None = None
         self.durations: deque[float] = deque(maxlen=31)
-        self.crashes: dict[int, int] = {}
+        # By task that has not finished since.
+        self.setbacks: dict[int, list[Setback]] = {}
+        self.runs_singly = False  # Since a setback, as a batch does not show which task is the culprit.
+        self.is_spare = False  # Its outputs are read again only if something is lost.
         self._texts: dict[bytes, bytes] = {}
 
     @property

@@ -94,6 +94,19 @@ class Stores:
             self._changed()
         return size
 
+    async def move(self, stage: Stage, task: int, holder: str, node: str) -> None:
+        await self.copy(stage, task, holder, node)
+        self._scheduler.hand_over(holder, stage, task)
+        self._changed()
+
+    def takers(self) -> list[str]:
+        """The nodes to which outputs may move."""
+        return [node.id for node in self._session.drains.staying() if node.id not in self._health.shunned]
+
+    def drop_spares(self, node: str) -> None:
+        self._scheduler.drop_spares(node, leaving=self._session.drains.nodes)
+        self._changed()
+
     def drop_seconds(self, node: str) -> None:
         """Not those of another draining node, which may have been told that it can stop."""
         self._scheduler.seconds_lost(node, unless_held_by=self._session.drains.nodes)

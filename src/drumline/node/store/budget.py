@@ -69,6 +69,9 @@ class Budget:
     def stored_bytes(self) -> int:
         return self._capacity - self._free.bytes
 
+    def has_ample_room(self, size: int) -> bool:
+        return self._object_bytes + size <= self._object_limit // 2
+
     def request(self, extent: Extent) -> list[Effect]:
         """Ends, now or after some spills, in a `GRANT`, or a `REFUSE` if it was for memory only."""
         if not self._waiting:

@@ -21,6 +21,7 @@ from drumline.node.store.replicas import Replicas
 from drumline.node.store.sender import serve_reader
 from drumline.node.store.shortages import Shortages
 from drumline.protocol import store_messages as m
+from drumline.protocol.health_messages import HasRoom
 from drumline.protocol.types import Caller
 from drumline.rpc.auth import Gate
 from drumline.rpc.connection import Connection, Routes, Server
@@ -90,6 +91,7 @@ class StoreService:
         routes.add(m.ReadPlace, self._read)
         routes.add(m.SumBuckets, self._sum_buckets)
         routes.add(m.CopyObjects, self._copy_objects)
+        routes.add(HasRoom, lambda _, request: self._space.has_room(request.size))
         routes.add(m.DeleteObjects, self._delete)
         routes.add(m.ListObjects, lambda _, request: self._catalog.list(request.prefix))
         routes.add(m.Annotate, lambda _, request: self._catalog.annotate(request.name, request.note))
@@ -139,7 +141,7 @@ class StoreService:
         with self.shortages.waiting(client.caller.job):
             extent = await self._space.reserve(request.size, request.keep, request.memory_only)
         if extent is None:  # Only a producer whose disk has refused it asks for memory alone.
-            self.shortages.refused(client.caller.job)
+            self.shortages.refused(client.caller.job, request.size)
             return None
         return self._hand_over(connection, request.client, extent)
 
@@ -185,11 +187,12 @@ class StoreService:
 
     async def _copy(self, name: str, sources: list[str], keep: m.Keep) -> Extent:
         failure = m.UnreadableError(f"{self.address} does not hold {name}")
+        on_full = partial(self.shortages.refused, name.partition("/")[0])
         for source in (source for source in sources if source != self.address):
             whole, may_wait = m.Range(source, name, 0, -1), source != sources[-1]
             try:
                 async with self._fetcher.stream(source, m.ReadRanges([whole], may_wait)) as (answer, [size]):
-                    extent = await self._space.fill(size, keep, partial(_receive_next, answer))
+                    extent = await self._space.fill(size, keep, partial(_receive_next, answer), on_full)
             except m.UnreadableError as error:
                 failure = error
             else:
@@ -223,7 +226,7 @@ class StoreService:
 
     async def _gather(self, connection: Connection, request: m.Gather) -> m.Place:
         client, size = self._client(request.client), sum(wanted.length for wanted in request.ranges)
-        spread = client.pace.begin(request.is_ahead)
+        spread, job = client.pace.begin(request.is_ahead), client.caller.job
 
         def fetch(offset: int, target: memoryview) -> Awaitable[None]:
             if len(target) == size:
@@ -231,7 +234,7 @@ class StoreService:
             return self._fetcher.gather(part_of(ranges, offset, len(target)), target)
 
         with client.replicas.redirected(request.ranges) as ranges:
-            extent = await self._space.fill(size, None, fetch)
+            extent = await self._space.fill(size, None, fetch, partial(self.shortages.refused, job))
         client.replicas.keep(request.ranges, request.kept, extent)
         return self._hand_over(connection, request.client, extent)
 

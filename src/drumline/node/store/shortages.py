@@ -1,8 +1,8 @@
-"""Which jobs have a producer that waits for room here, for `drumline status`."""
+"""Which jobs have a producer that waits for room here, for `drumline status` and their programs."""
 
 import contextlib
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from drumline.protocol.control_messages import Shortage
 
@@ -14,6 +14,7 @@ class Shortages:
     def __init__(self) -> None:
         self._waits: dict[object, tuple[str, float]] = {}
         self._refused_at: dict[str, float] = {}
+        self.on_refusal: Callable[[str, int], None] = lambda job, size: None
 
     @contextlib.contextmanager
     def waiting(self, job: str) -> Iterator[None]:
@@ -23,8 +24,9 @@ class Shortages:
         finally:
             del self._waits[wait]
 
-    def refused(self, job: str) -> None:
+    def refused(self, job: str, size: int) -> None:
         self._refused_at[job] = time.monotonic()
+        self.on_refusal(job, size)
 
     def by_job(self) -> dict[str, Shortage]:
         now = time.monotonic()

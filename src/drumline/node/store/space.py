@@ -23,7 +23,9 @@ from drumline.storage import spill_files
 
 K = TypeVar("K")
 T = TypeVar("T")
+Fetch = Callable[[int, memoryview], Awaitable[None]]
 DISK_THREADS = 4
+AMPLE_OBJECTS, AMPLE_BYTES = 8, 16 * 2**20  # With less room than both, a disk would be full again at once.
 INDEX_SHARE, MAX_INDEX_BYTES = 1 / 16, 64 * 2**20  # Beside the arena, for the indexes of spilled objects.
 STAGING_BYTES = 2**20  # The most that one transfer to or from the disk holds in memory.
 
@@ -73,20 +75,27 @@ class Space:
         return extent if await granted else None
 
     async def fill(
-        self, size: int, keep: Keep | None, fetch: Callable[[int, memoryview], Awaitable[None]]
+        self, size: int, keep: Keep | None, fetch: Fetch, on_full: Callable[[int], None] = lambda size: None
     ) -> Extent:
         """Return a pinned extent. `fetch` is given consecutive offsets, each with a target for its bytes."""
         extent = await self.reserve(size, keep)
         assert extent is not None
         try:
             if extent.on_disk:
-                await self._fill_file(extent, fetch)
+                await self._fill_file(extent, fetch, on_full)
             else:
                 await fetch(0, self.in_arena(extent, 0, size))
         except Exception:
             self.unpin(extent)
             raise
         return extent
+
+    async def has_room(self, size: int) -> bool:
+        """For many objects of this size."""
+        if self.budget.has_ample_room(size):
+            return True
+        wanted = max(AMPLE_OBJECTS * size, AMPLE_BYTES)
+        return await self._loop.run_in_executor(self._disk, self._disk_takes, wanted)
 
     def unpin(self, extent: Extent) -> None:
         self._perform(self.budget.unpin(extent))
@@ -160,7 +169,7 @@ class Space:
             return work()
         return await self._loop.run_in_executor(self._disk, work)
 
-    async def _fill_file(self, extent: Extent, fetch: Callable[[int, memoryview], Awaitable[None]]) -> None:
+    async def _fill_file(self, extent: Extent, fetch: Fetch, on_full: Callable[[int], None]) -> None:
         """By way of memory, so that the checksums are of bytes that have never been on the disk."""
         staging = memoryview(bytearray(min(extent.size, STAGING_BYTES)))
         for offset in range(0, max(extent.size, 1), STAGING_BYTES):
@@ -171,6 +180,7 @@ class Space:
                     break
                 except OSError as error:
                     problem = str(error)
+                    on_full(extent.size)
             else:
                 raise OutOfSpaceError(f"no room for {extent.size:,} bytes in the store or on disk: {problem}")
 
@@ -198,6 +208,17 @@ class Space:
             self._unlink(extent)
             return False
         return True
+
+    def _disk_takes(self, size: int) -> bool:
+        """A disk with free space may still refuse writes, so this tries one."""
+        probe = Extent(next(self._ids), 1, None)
+        try:
+            spill_files.write(self.file_of(probe), 1, 0, [memoryview(b"0")])
+            return shutil.disk_usage(self.folder).free >= size
+        except OSError:
+            return False
+        finally:
+            self._unlink(probe)
 
     def _unlink(self, extent: Extent) -> None:
         with contextlib.suppress(OSError):
