@@ -20,3 +20,8 @@ The record names the withdrawn generations, so a holder that returns with its no
 Holders that are lost after the second write take a confirmed checkpoint with them, and the run then fails as promised.
 
 **Test.** `tests/control/test_copies.py`: `test_a_run_goes_on_from_before_a_commit_that_was_lost_unconfirmed` and the two after it. `tests/faults/scenarios/test_commit.py` loses both on a running cluster.
+
+**Found later,** by an independent check (a model), and tested in `tests/backup/test_unconfirmed.py`:
+
+- `drumline down` and `backup sync` waited for ever for a commit whose holders were lost, since the backup takes only confirmed ones and only a reader settled them. A sync now settles them too.
+- Records from between the two writes, beside emptied nodes, withdrew a commit that the backup held. The backup then refused the cluster. A copy there now counts as a confirmation, and such records wait for the listing.

@@ -7,6 +7,7 @@ import msgspec
 from drumline.control import schema
 from drumline.control.records.etcd.rejoin import Standing, can_follow
 from drumline.control.records.etcd.wal import LogEnd
+from drumline.protocol.types import Artifact
 
 STORED = Path(__file__).with_name("controller-records-2.bin")
 RECORDS = [
@@ -28,3 +29,13 @@ def test_a_start_without_a_quorum_names_the_logs_that_may_follow_it():
     for index in 40, 41:
         log = LogEnd(member_id=0xAB, term=3, index=index)
         assert can_follow(Standing(log=log, followed=frozenset()), [start]) == (index == 40)
+
+
+def test_an_unconfirmed_commit_opens_with_the_one_before_it():
+    stored = msgspec.msgpack.decode(STORED.with_name("controller-records-2-unconfirmed.bin").read_bytes())
+    [run] = schema.load(stored, schema.RunRecord)
+    assert (run.is_unconfirmed, run.withdrawn) == (True, [0])
+    assert [(type(each), each.generation, each.step) for each in (run.confirmed, run.saved)] == [
+        (Artifact, 0, 10),
+        (Artifact, 1, 20),
+    ]

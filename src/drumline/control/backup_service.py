@@ -54,6 +54,7 @@ class BackupService:
         }
         self.handlers = {kind: answering(decide) for kind, decide in (backups.answers | answers).items()}
         self.handlers[messages.SyncBackup] = self._sync
+        state.confirming.is_in_backup = self._has_commit
 
     def prepare_for(self, request: object) -> None:
         """Hold a request for a run until the backup's runs are known, and its checkpoint is on nodes."""
@@ -63,6 +64,15 @@ class BackupService:
             self._await_runs(self._backups.record, request)
         if isinstance(request, OpenRun | FindCheckpoint | GetRun | GetMetrics):
             self._await_checkpoint(request)
+
+    def _has_commit(self, run: RunRecord) -> bool:
+        record, view, saved = self._backups.record, self._backups.view, run.saved
+        if not (record and saved) or run.name is None:
+            return False
+        if record.needs_listing:
+            self._check_usable(is_known=False)
+        copy = view.contents.whole.get(run.id) if view else None
+        return bool(copy and copy.version >= RunVersion(saved.generation, saved.step, saved.final))
 
     def _await_runs(self, record: BackupRecord, request: object) -> None:
         if isinstance(request, Submit) and request.key:

@@ -1,5 +1,8 @@
 """A commit counts once it is confirmed. Until then, the checkpoint before it can take its place."""
 
+import contextlib
+from collections.abc import Callable
+
 from drumline.control.archive import Archive
 from drumline.control.copies import Copies
 from drumline.control.effects import NotYet
@@ -10,6 +13,7 @@ from drumline.control.outbox import Outbox
 from drumline.control.runs import Runs
 from drumline.control.schema import RunRecord
 from drumline.protocol import control_messages as messages
+from drumline.protocol.backup_messages import SyncBackup
 from drumline.protocol.call_messages import ListCalls
 from drumline.protocol.types import Artifact
 
@@ -35,6 +39,7 @@ class Confirming:
     ) -> None:
         self._outbox, self._events, self._membership = outbox, events, membership
         self._generations, self._copies, self._archive, self._runs = generations, copies, archive, runs
+        self.is_in_backup: Callable[[RunRecord], bool] = lambda _: False  # It may raise `NotYet`.
 
     def confirm(self, artifact: Artifact) -> bool:
         """Returns False if it has been withdrawn."""
@@ -66,11 +71,20 @@ class Confirming:
         elif isinstance(request, messages.FindCheckpoint | messages.OpenRun | ListCalls):
             unconfirmed = (gang for gang in self._runs.all.values() if gang.record.is_unconfirmed)
             gangs = [gang for gang in unconfirmed if _may_name(request, gang.record)]
+        elif isinstance(request, SyncBackup):
+            return self._settle_without_waiting(is_current)
         else:
             return
         for gang in gangs:
             if gang.record.is_unconfirmed:
                 self._settle(gang, is_current)
+
+    def _settle_without_waiting(self, is_current: bool) -> None:
+        """For a request that waits for the backup, which gets only what is confirmed."""
+        for gang in self._runs.all.values():
+            if gang.record.is_unconfirmed and gang.record.name is not None:
+                with contextlib.suppress(NotYet):
+                    self._settle(gang, is_current)
 
     def _settle(self, gang: GangRun, is_current: bool) -> None:
         record, copies = gang.record, self._copies
@@ -84,6 +98,8 @@ class Confirming:
             self.confirm(saved)
         elif before and before.owner != record.id and copies.recorded(before.owner) != before:
             self.confirm(saved)  # The checkpoint that the run resumed has been deleted since.
+        elif not copies.is_new(record.id) and self.is_in_backup(record):
+            self.confirm(saved)  # These records are old, and lack the confirmation.
         elif is_current or copies.is_new(record.id):
             self._withdraw(gang, saved)
         else:  # Newer records may have confirmed it.
