@@ -12,7 +12,10 @@
 | Give the loop the first value | The edit is then ignored in silence |
 | Follow values through the user's bytecode, and count all of an object that reaches other code | Chosen. The others were rejected on paper |
 
-The analysis ignores the order of lines, and takes all attributes of one name for one place. Both err towards a refusal that `changed` answers. It runs only in a resume whose set-up differs. It stops at a model: a library calls that, and its own code says what it reads.
+The analysis ignores the order of lines, and takes all attributes of one name for one place. Both err towards a refusal that `changed` answers. It runs only in a resume whose set-up differs.
+
+At first it stopped at every model, and so missed a library that reads `model.args.rate`. Looking into every model would refuse `args.resume` wherever a model keeps `self.args` and goes to
+`DistributedDataParallel` or Lightning. So it stops only for the libraries that are known just to call, copy or store a model. Any other may read all of it, and so may a callee that cannot be identified.
 
 It also mended a false refusal. Lightning's wrappers use `getattr`, which made every global count, so a `max_epochs` from one was an edit. A library's closure now reaches only what it is handed.
 

@@ -11,6 +11,8 @@
 
 Under another token, set-up nearly always makes the same texts again, and the digests find them. Only a text that it does not make again needs the old token, and the resume says so. The price is that a reader can test guesses at a weak password, as the marks of format 3 already allowed.
 
+Only what can hold a text is sealed. At first NumPy's scalars and dates were too, so a drawn number needed the old token.
+
 The patterns for names stay, since they also decide that a renewed key is not replaced by the first.
 
 **Test.** `tests/training/test_sealed_texts.py`.

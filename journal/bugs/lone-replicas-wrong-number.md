@@ -11,6 +11,5 @@
 A restart alone would not close it either. Each generation takes its first steps with one copy, and so does a gang whose spare slots another gang has taken.
 The gang would have to stand still whenever a rank has one copy, or keep every sum since the last comparison for a new copy to replay, and wait for that at the end.
 
-It takes a machine that computes wrongly, which the promises leave out, and a run without replicas misses the same fault. But computing those steps again would notice it, so an independent check (a model) kept it among the known issues.
-
-**Test.** `tests/training/test_lone_replica.py`, which is expected to fail.
+**Verdict.** A first independent check (a model) kept it among the known issues, since computing those steps again would notice it. A second made it a limit.
+It takes a machine that computes wrongly, which the promises leave out. Replicas are there to save time, and no run without them could notice the same fault. Its test, which was expected to fail, went with the entry.

@@ -135,7 +135,6 @@ def test_an_input_that_differs_for_one_call_gives_each_ranks_own_sum_or_stops_th
     monkeypatch.setattr(generation, "spans_machines", lambda _: bool(late))
     try:
         dl.train(differing_for_one_call(where, str(tmp_path), late), dl.range(2400), workers=6)
-        print("RIGHT")
     except dl.Error as error:
         assert "map_reduce's function" in str(error)
 
@@ -185,3 +184,16 @@ def test_the_digest_of_a_functions_reach_shows_which_object_each_name_means():
         return Reach(()).digest(lambda rows: layers[-1], 0)
 
     assert UNKNOWN != digest(0) == digest(0) != digest(1)
+
+
+def test_that_digest_covers_what_is_listed_per_process():
+    class Own:
+        __per_process__ = ("shift",)
+        shift = 0
+
+    def shifted(rows):
+        return rows + Own.shift
+
+    first = (reach := Reach(())).digest(shifted, 0)
+    Own.shift = 1
+    assert first != reach.digest(shifted, 0)

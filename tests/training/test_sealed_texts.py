@@ -1,10 +1,12 @@
 """No text of set-up can be read in a checkpoint, and a run still resumes under another token."""
 
 import contextlib
+import datetime
 import os
 import uuid
 import zlib
 
+import numpy as np
 import pytest
 
 import drumline as dl
@@ -67,3 +69,16 @@ def test_a_text_that_set_up_does_not_make_again_needs_the_old_token():
         train("fresh", 2, make, token="second")
     assert train("fresh", 2, make, token="second", old_token="first") == [True, True]
     assert len(train("fresh", 3, make, token="third", old_token="lost")) == 3
+
+
+def test_a_time_or_a_drawn_number_needs_no_old_token():
+    def fit(gang):
+        sealing._CIPHER = sealing._cipher_of(str(epochs).encode())
+        began, shift, seen = datetime.datetime.now(), np.random.default_rng().random(1)[0], set()
+        for epoch in gang.epochs(epochs):
+            for _ in epoch.batches(10):
+                seen.add((began.tzinfo, shift))
+        return len(seen)
+
+    for epochs in 1, 2:
+        assert dl.train(fit, dl.range(10), workers=1, name="timed", resume=epochs > 1).values == [1]

@@ -97,14 +97,53 @@ def test_an_edit_in_a_module_that_the_loop_imports_is_refused(cluster, is_early)
     assert "[4303]" in cluster.run(assigning, "4", is_early, "SETTINGS").stdout
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a library is taken only to call a model"
-)
-def test_an_edit_that_a_library_reads_through_a_model_is_refused(connected):
-    above = """import operator, string
-    class Model(string.Formatter): pass
+MODEL = """import copy, functools, operator, string, torch, packaging.tags
+    class Model({}):
+        def __init__(self): isinstance(self, torch.nn.Module) and super().__init__()
+        def forward(self, rows): return rows * self.options.decay
     model, read = Model(), operator.attrgetter("options.resume")
-    model.options = ARGS"""
-    train("through a model", above=above, step="read(model)")
-    with pytest.raises(dl.ResumeError):
-        train("through a model", True, above=above, step="read(model)")
+    model.options, bound, kept = ARGS, functools.partial(read), []"""
+THROUGH_A_MODEL = [
+    ("string.Formatter", "read(model)"),
+    ("torch.nn.Module", "read(model)"),
+    ("torch.nn.Module", "bound(model)"),
+    ("torch.nn.Module", "from pprint import pformat; pformat([model])"),
+    ("packaging.tags.Tag", "model.forward(1)"),
+]
+
+
+@pytest.mark.parametrize(("base", "step"), THROUGH_A_MODEL)
+def test_an_edit_that_a_library_reads_through_a_model_is_refused(connected, base, step):
+    pytest.importorskip("torch")
+    name = f"through a model {THROUGH_A_MODEL.index((base, step))}"
+    train(name, above=MODEL.format(base), step=step)
+    with pytest.raises(dl.ResumeError, match=r"\.resume was False"):
+        train(name, True, above=MODEL.format(base), step=step)
+
+
+def test_a_model_that_keeps_its_arguments_resumes_in_an_ordinary_loop(connected):
+    pytest.importorskip("torch")
+    above = MODEL.format("torch.nn.Module") + "; outer = torch.nn.Sequential(model)"
+    step = (
+        "outer.train(); np.mean(outer(torch.ones(1)).numpy()); repr(model); copy.deepcopy(model); "
+        "kept.append(model); from torch.nn import Sequential; Sequential(model); "
+        "torch.func.functional_call(model, dict(), 1.0)"
+    )
+    train("ordinary model", above=above, step=step)
+    assert train("ordinary model", True, above=above, step=step).steps == 4
+
+
+def test_a_variable_that_is_listed_per_process_is_not_saved(connected):
+    def fit(gang):
+        class Log:
+            __per_process__ = ("own",)
+            own, saved = [], []  # noqa: RUF012
+
+        for epoch in gang.epochs(epochs):
+            for _ in epoch.batches(10):
+                Log.own.append(gang.step), Log.saved.append(gang.step)
+        return len(Log.own), len(Log.saved)
+
+    for epochs in 1, 2:
+        result = dl.train(fit, dl.range(10), workers=1, name="listed", resume=epochs > 1)
+    assert result.values == [(1, 2)]

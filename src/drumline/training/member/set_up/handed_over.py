@@ -1,13 +1,15 @@
 """Which of set-up's objects a library gets hold of. It may read any attribute of those."""
 
+import builtins
 import dis
 import functools
 import re
+import sys
 from collections import defaultdict
 from collections.abc import Hashable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from inspect import CO_VARARGS, CO_VARKEYWORDS
-from types import CodeType, FunctionType, MethodType
+from types import CodeType, BuiltinFunctionType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
 from drumline.runtime.code_names import nested_code
@@ -24,9 +26,14 @@ _NONE: Places = frozenset()
 _PASSING = {"enumerate", "zip", "iter", "next", "reversed", "list", "tuple", "dict", "len", "id", "type"}
 _PASSING |= {"isinstance", "hasattr", "callable", "super", ".values", ".items", ".get", ".pop"}
 _ADDING = (".append", ".extend", ".insert")
+_BOUND = ("func", "__func__", "__self__")
 _CALLS = ("CALL", "CALL_KW", "CALL_FUNCTION_EX")
 _JOINING = ("BUILD_", "LIST_", "SET_", "DICT_", "MAP_", "BINARY_", "CALL_INTRINSIC", "MAKE_FUNCTION")
 _PLAIN_HOLDERS = ("builtins", "types", "argparse", "abc", "typing")
+# These call, copy, print or store a model, and act on no setting that its own class adds. Any other may.
+_KNOWN_LIBRARIES = {"drumline", "builtins", "copy", "pickle", "_pickle", "joblib", "logging", "numpy"}
+_KNOWN_LIBRARIES |= {"torch", "torchvision", "torchmetrics", "sklearn", "xgboost", "lightgbm"}
+_KNOWN_LIBRARIES |= {"lightning", "pytorch_lightning", "lightning_fabric"}
 
 
 @dataclass(frozen=True)
@@ -41,6 +48,11 @@ class _In:
     """What the loop has put in that container, as opposed to what set-up has."""
 
     container: Places
+
+
+@dataclass(frozen=True)
+class _Import:
+    module: str
 
 
 class _Call(NamedTuple):
@@ -71,25 +83,55 @@ class HandedOver:
 
     def among(self, reached: Iterable[int]) -> set[int]:
         """The nodes that a library is passed, or that one of its objects among `reached` holds."""
-        given: set[Hashable] = {each for index in reached for each in self._held_by_library(index)}
+        given: dict[bool, set[Hashable]] = {False: set(), True: set()}  # By whether the library is known.
+        for index in reached:
+            packages = _packages_of(self._record.objects[index]) - sys.stdlib_module_names
+            given[is_known := packages <= _KNOWN_LIBRARIES].update(self._held_by_library(index))
+            if not is_known:  # Its methods may pass `self` on.
+                given[False].add(index)
         size = -1
         while size != (size := sum(map(len, self._sources.values()))):
             foreign = [call for call in self._calls if not (self._enter(call) or call.callee & _PASSING)]
         for call in foreign:
-            given.update(call.spread, *call.positional, *call.named.values())
+            given[self._is_known(call.callee)].update(call.spread, *call.positional, *call.named.values())
+        return self._below(given[True], opens_models=False) | self._below(given[False], opens_models=True)
+
+    def _is_known(self, callee: Places) -> bool:
+        """Whether it is seen to come from known libraries, and from no other."""
+        packages: set[str] = set()
+        seen, waiting = set(), list(callee)
+        while waiting:
+            if (place := waiting.pop()) in seen:
+                continue
+            seen.add(place)
+            if type(place) is int:
+                packages |= _packages_of(self._record.objects[place])
+                waiting += self._nodes([place])
+                waiting += (at for step, at in self._record.nodes[place].edges.items() if step in _BOUND)
+            elif type(place) is _Import:
+                packages.add(place.module.partition(".")[0])
+            elif type(place) is _Of:
+                waiting += place.owner
+            elif sources := self._sources.get(place):
+                waiting += sources
+            elif place in vars(builtins):
+                packages.add("builtins")
+        return not callee.isdisjoint(_ADDING) or (bool(packages) and packages <= _KNOWN_LIBRARIES)
+
+    def _below(self, given: Iterable[Hashable], opens_models: bool) -> set[int]:
         found, waiting = set(), list(self._nodes(given))
         while waiting:
-            if (index := waiting.pop()) not in found and self._is_data(index):
+            if (index := waiting.pop()) not in found and self._is_data(index, opens_models):
                 found.add(index)
                 waiting += self._record.nodes[index].edges.values()
         return found
 
-    def _is_data(self, index: int) -> bool:
+    def _is_data(self, index: int, opens_models: bool) -> bool:
         """A library calls the rest, such as a function or a model, whose own code says what it reads."""
         cls = type(self._record.objects[index])
         if issubclass(cls, type | FunctionType | MethodType | functools.partial):
             return False
-        return not (self._record.nodes[index].kind == "attributes" and _library_bases(cls))
+        return opens_models or not (self._record.nodes[index].kind == "attributes" and _library_bases(cls))
 
     def _held_by_library(self, index: int) -> Iterator[int]:
         obj, node = self._record.objects[index], self._record.nodes[index]
@@ -248,8 +290,12 @@ class HandedOver:
                     stack.append(frozenset({_variable(code, variable)}))
                 else:
                     self._sources[_variable(code, variable)] |= stack.pop()
-        elif name in ("LOAD_GLOBAL", "IMPORT_FROM"):
-            stack.append(frozenset({"." * (name == "IMPORT_FROM") + each.argval}))
+        elif name == "LOAD_GLOBAL":
+            stack.append(frozenset({each.argval}))
+        elif name == "IMPORT_NAME":
+            stack[-2:] = [frozenset({_Import(each.argval)})]
+        elif name == "IMPORT_FROM":
+            stack.append(top | {f".{each.argval}"})
         elif name in ("LOAD_ATTR", "LOAD_METHOD", "LOAD_SUPER_ATTR"):
             stack[-3 if name == "LOAD_SUPER_ATTR" else -1 :] = [frozenset({f".{each.argval}", _Of(top)})]
         elif name == "STORE_ATTR":
@@ -286,6 +332,18 @@ def _library_bases(cls: type) -> list[Any]:
     return [
         each for each in cls.__mro__ if not (each.__module__ in _PLAIN_HOLDERS or is_users(each.__module__))
     ]
+
+
+def _packages_of(obj: Any) -> set[str]:
+    """The libraries that it is a part or an instance of."""
+    cls: Any = type(obj)
+    if issubclass(cls, ModuleType):
+        modules = [obj.__name__]
+    elif issubclass(cls, type | FunctionType | BuiltinFunctionType):
+        modules = [obj.__module__ or "builtins"]
+    else:
+        modules = [each.__module__ for each in _library_bases(cls) if each is not functools.partial]
+    return {each.partition(".")[0] for each in modules if not is_users(each)}
 
 
 @functools.cache

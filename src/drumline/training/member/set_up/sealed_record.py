@@ -1,15 +1,19 @@
 """The record of set-up as it is stored. Any text may be a secret, so only its digest can be read."""
 
+import datetime
 import pickle
 import zlib
+from numbers import Number
+from types import NoneType
 
+import numpy as np
 from xxhash import xxh3_128_hexdigest
 
 from drumline.training.member.set_up.record import HIDDEN, Node, Record
 from drumline.training.member.state import sealing
 
 _LABEL = "the record of set-up"
-_NUMBERS = frozenset(f"builtins:{each}" for each in ("bool", "int", "float", "NoneType"))
+_NUMBERS = (Number, NoneType, np.bool_, np.datetime64, datetime.date, datetime.time, datetime.timedelta)
 
 
 def seal(record: Record) -> tuple[bytes, bytes]:
@@ -48,7 +52,7 @@ def _may_hold_text(node: Node, obj: object) -> bool:
     if node.kind == "array":
         return getattr(getattr(obj, "dtype", None), "kind", None) in ("S", "U", "V")
     if node.kind == "value":
-        return node.cls not in _NUMBERS and not node.summary.startswith(HIDDEN)
+        return not isinstance(obj, _NUMBERS) and not node.summary.startswith(HIDDEN)
     return node.kind == "whole" and node.kept is not None
 
 
