@@ -25,3 +25,5 @@ Holders that are lost after the second write take a confirmed checkpoint with th
 
 - `drumline down` and `backup sync` waited for ever for a commit whose holders were lost, since the backup takes only confirmed ones and only a reader settled them. A sync now settles them too.
 - Records from between the two writes, beside emptied nodes, withdrew a commit that the backup held. The backup then refused the cluster. A copy there now counts as a confirmation, and such records wait for the listing.
+
+On a running cluster, a final commit whose holders were killed waited out the 120 s for its acknowledgement. The run then went back, and ended with the right result, both from step 0 and after a resume.

@@ -153,7 +153,9 @@ class SetUpCheck:
     def _settle(
         self, code: LoopCode, terms: Terms, process: own_values.Process, is_same_program: bool
     ) -> None:
-        first = sealed_record.unseal(self._first["record"], self._first.get("sealed"), self._now)
+        host = record_of({"host": own_values.Process(*self._first["process"]).host})
+        known = Record(self._now.nodes + host.nodes)
+        first = sealed_record.unseal(self._first["record"], self._first.get("sealed"), known)
 
         def differences() -> tuple[list[Pair], dict[int, int]]:
             pairs, partners = compare(first, self._now)
