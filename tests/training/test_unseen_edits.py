@@ -137,7 +137,7 @@ def test_a_variable_that_is_listed_per_process_is_not_saved(connected):
     def fit(gang):
         class Log:
             __per_process__ = ("own",)
-            own, saved = [], []  # noqa: RUF012
+            own, saved = [], []
 
         for epoch in gang.epochs(epochs):
             for _ in epoch.batches(10):
