@@ -67,7 +67,6 @@ answer_refusals(), answer(train_and_lose_machine(dl.range(30), fit))
     assert answer_of(cluster, program) == [1]
 
 
-@open_bug("release 0.4.0 recorded nothing by which to notice a swap that keeps size and time")
 def test_the_rows_of_an_older_run_are_checked_after_a_swap(tmp_path):
     pl.DataFrame({"id": [1]}).write_parquet(path := tmp_path / "rows.parquet")
     plan, was = dl.read_parquet(path).plan, path.stat()
