@@ -78,10 +78,10 @@ def stamp_append(writer: str, fd: int, count: int) -> None:
     put(fd, Lines(writer, start, size, size + count))
 
 
-def before_writes(path: Any, action: _Action) -> None:
+def before_writes(path: Any, action: _Action, may_have_aged: bool = True) -> None:
     """From the audit event of an `open`. The action gets that file's descriptor and each write's size."""
     # The event does not give the file. It is new and has no name yet, like those that other threads open.
-    for generations in (0, 1), (2,):
+    for generations in (0, 1) if may_have_aged else (0,), (0, 1), (2,):
         files = [each for generation in generations for each in list(_files_in(generation))]
         if openings := [each for each in files if not hasattr(each, "name")]:
             break
