@@ -116,14 +116,51 @@ def test_a_view_joins_an_array_that_a_module_gets_later(shared_cluster):
     assert run(shared_cluster, program, m="") == ["0 1"]
 
 
-@pytest.mark.parametrize("name", ["rates", open_bug("held[0]")])
+@pytest.mark.parametrize("name", ["rates", "held[0]", "box.config['rates']", "closed()"])
 def test_the_scripts_name_for_a_list_inside_a_modules_variable_stays_that_list(shared_cluster, name):
     program = f"""
-    import drumline as dl, m
+    import types, drumline as dl, m
     held = [rates := m.CONFIG["rates"]]
+    box, closed = types.SimpleNamespace(config=m.CONFIG), (lambda kept: lambda: kept)(rates)
     task = dl.remote(lambda: {name}.append(1) or len(m.CONFIG["rates"]))
     print({{*dl.get([task.remote() for _ in range(50)])}})
     m.CONFIG["rates"] = []
+    box.config = {{"rates": rates}}
     print(dl.get(task.remote()))
     """
     assert run(shared_cluster, program, m="CONFIG = {'rates': []}") == ["{1}", "0"]
+
+
+def test_a_list_joins_a_module_that_gets_it_later(shared_cluster):
+    program = """
+    import drumline as dl, m
+    own = []
+    task = dl.remote(lambda: own.append(1) or sum(map(len, m.LISTS[:1])))
+    print(*dl.get([task.remote() for m.LISTS[:] in ([[]], [own], [[], own], [own], [])]))
+    """
+    assert run(shared_cluster, program, m="LISTS = []") == ["0 1 0 1 0"]
+
+
+def test_a_modules_object_in_a_closure_is_one_object_in_every_kind_of_call_and_in_a_retry(shared_cluster):
+    program = """
+    import os, drumline as dl, m
+    def main(rows):
+        def ask(): return rows.append(1) or str(len(m.ROWS))
+        def crash(): return ask() if os.path.exists("died") else (ask(), os.mkdir("died"), os._exit(1))
+        rows.append(0)
+        print(*every_way(ask), dl.get(dl.remote(crash).remote()))
+    main(m.ROWS)
+    """
+    assert run(shared_cluster, program, m="ROWS = []")[-1] == "2 2 2 2 2 2"
+
+
+@pytest.mark.parametrize("row", ["[0]", "np.zeros(1, int)"])
+def test_the_script_may_hold_thousands_of_a_modules_rows(shared_cluster, row):
+    program = """
+    import drumline as dl, m
+    some = m.ROWS[::2]
+    task = dl.remote(lambda: some[1].__setitem__(0, some[1][0] + 1) or int(m.ROWS[2][0]))
+    print(*dl.get([task.remote() for _ in range(3)]))
+    """
+    module = f"import numpy as np\nROWS = [{row} for _ in range(20_000)]"
+    assert run(shared_cluster, program, m=module) == ["1 1 1"]

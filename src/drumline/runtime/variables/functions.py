@@ -3,9 +3,10 @@
 import contextlib
 import functools
 import importlib
+import io
 import pickle
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from types import FunctionType
 from typing import Any, NamedTuple
 
@@ -15,7 +16,7 @@ from drumline.runtime.serialization import dumps, noting_refs, unpicklable
 from drumline.runtime.variables.blanks import Blanks, blanks_in
 from drumline.runtime.variables.capturing import Place, capturer
 from drumline.runtime.variables.following import follower
-from drumline.runtime.variables.lent_memory import LentMemory
+from drumline.runtime.variables.lent_memory import LentMemory, Loans
 from drumline.runtime.variables.pickling import MOST_BYTES, NotingPickler, Pickle
 from drumline.runtime.variables.places import PER_PROCESS, per_process_names
 from drumline.runtime.variables.set_ups import with_set_ups
@@ -52,6 +53,39 @@ class _FunctionPickler(NotingPickler):
             if self._is_sent:
                 return *reduced[:-1], with_set_ups(obj, reduced[-1])
         return reduced
+
+
+class _BorrowingPickler(_FunctionPickler):
+    """It is shown every object, which takes longer. No other hook sees a list or a dict."""
+
+    loans: Mapping[int, object]
+
+    def persistent_id(self, obj: Any) -> object:
+        return self.loans.get(id(obj))
+
+
+class _BorrowingUnpickler(pickle.Unpickler):
+    def persistent_load(self, borrowed: Any) -> Any:
+        return borrowed
+
+
+def _load_borrowing(data: bytes) -> Any:
+    return _BorrowingUnpickler(io.BytesIO(data)).load()
+
+
+def _pickled(code: object, most_bytes: int, is_sent: bool) -> tuple[Pickle, dict[int, Place]]:
+    """It takes a second pass if a module's object lies deeper than in a global, as in a closure."""
+    pickler = _FunctionPickler(most_bytes, is_sent)
+    made = pickler.pickled(code)
+    if not is_sent:
+        return made, pickler.shared
+    mark = Loans(_modules_value, made.objects)
+    if loans := mark():
+        pickler = _BorrowingPickler(most_bytes)
+        pickler.loans = loans
+        made = pickler.pickled(code)
+        made = made._replace(data=made.data and pickle.dumps(_Call(_load_borrowing, (made.data,)), 5))
+    return made._replace(marks=[*made.marks, mark]), pickler.shared
 
 
 class _Call(NamedTuple):
@@ -105,14 +139,13 @@ class WatchedCode(Watched):
 def _pickle_code(
     code: Callable[..., Any], what: str, refs: list[Any], shared: dict[int, Place], is_sent: bool
 ) -> Pickle:
-    pickler = _FunctionPickler(is_sent=is_sent)
     try:
         with noting_refs() as found:
-            made = pickler.pickled(code)
+            made, places = _pickled(code, MOST_BYTES, is_sent)
     except Exception as error:
         raise unpicklable(code, f"{what}, or something that it refers to,", error) from None
     refs[:] = found
-    shared |= pickler.shared
+    shared |= places
     return made
 
 
@@ -120,6 +153,6 @@ def dumps_function(function: object, what: str) -> bytes:
     """For workers that are given a copy of the variables as they are now."""
     capturer.look(Look.QUICK)
     try:
-        return _FunctionPickler(sys.maxsize).pickled(function).data or b""
+        return _pickled(function, sys.maxsize, is_sent=True)[0].data or b""
     except Exception as error:
         raise unpicklable(function, what, error) from None

@@ -1,4 +1,4 @@
-"""A function's array, tensor or global that lies inside a module's variable stays there on workers."""
+"""A function's array, tensor or other object that lies inside a module's variable stays there on workers."""
 
 import functools
 import sys
@@ -11,7 +11,7 @@ from drumline.runtime.variables.own import parts_of
 from drumline.runtime.variables.pickling import SCALARS
 from drumline.runtime.variables.places import ABSENT, Path, attributes_of, namespace_of
 from drumline.runtime.variables.views import as_array, as_view, bounds_of, holder_of, is_holder
-from drumline.runtime.variables.watch import Mark, is_fixed
+from drumline.runtime.variables.watch import Mark, Watched, is_fixed
 
 Steps = tuple[Any, ...]  # From a module's namespace to an object.
 
@@ -69,12 +69,12 @@ class LentMemory:
     def __init__(self, value_of: Callable[[str, Path], Any], marks: list[Mark]) -> None:
         self._value_of, self._marks = value_of, marks
         self._lenders = functools.cache(lambda module, path: list(_lenders_in(module, path)))
+        self._steps = functools.cache(lambda *place: {id(each): at for at, each in _objects_in(*place)})
 
     def loan_of(self, value: Any) -> _Loan | None:
-        """What stands for a global that is an object inside a module's variable."""
-        for name, module in capturer.modules.copy().items() if has_identity(value) else ():
-            paths = (path for path, item in module.items.items() if item.travels and id(value) in item.ids)
-            for steps in (at for path in paths for at, each in _objects_in(name, path) if each is value):
+        """What stands for an object that is inside a module's variable."""
+        for name, path in _holding({id(value)}) if has_identity(value) else ():
+            if steps := self._steps(name, path).get(id(value)):
                 self._marks.append(functools.partial(_is_at, name, steps, value))
                 return _Loan(self._value_of, name, steps)
         return None
@@ -82,6 +82,8 @@ class LentMemory:
     def reduced(self, value: Any) -> tuple[Any, ...] | None:
         if not is_holder(holder := holder_of(value)):
             return None
+        if capturer.bounds and (loan := self.loan_of(value)):
+            return loan.__reduce__()
         start, end = bounds_of(holder)
         self._marks.append(places := _PlacesAround(start, end))
         lenders = [each for place in places() for each in self._lenders(*place)]
@@ -92,6 +94,40 @@ class LentMemory:
             loan = _Loan(self._value_of, lender.module, lender.steps)
             return loan.__reduce__() if same else as_view(holder, loan, lender.start)
         return None
+
+
+class Loans:
+    """A mark of what stands, by id, for those of a function's objects that are inside modules' variables."""
+
+    def __init__(self, value_of: Callable[[str, Path], Any], objects: list[Any]) -> None:
+        changing = {kind for kind in set(map(type, objects)) if not is_fixed(kind)}
+        self._objects = [each for each in objects if type(each) in changing]  # So the ids stay theirs.
+        self._value_of, self._ids = value_of, set(map(id, self._objects))
+        self._roots: object = None  # They are new whenever a variable has other objects.
+        self._items: dict[Place, Watched] = {}
+        self._loans: dict[int, _Loan] = {}
+
+    def __call__(self) -> dict[int, _Loan]:
+        if self._roots is not (roots := capturer.roots):
+            if (items := _holding(self._ids)) != self._items:
+                self._loans = {
+                    id(each): _Loan(self._value_of, module, steps)
+                    for module, path in sorted(items, reverse=True)
+                    for steps, each in _objects_in(module, path)
+                    if id(each) in self._ids and id(each) in items[module, path].ids
+                }
+            self._roots, self._items = roots, items
+        return self._loans
+
+
+def _holding(ids: set[int]) -> dict[Place, Watched]:
+    """The variables that travel with any of those objects."""
+    return {
+        (name, path): item
+        for name, module in capturer.modules.copy().items()
+        for path, item in module.items.items()
+        if item.travels and not ids.isdisjoint(item.ids)
+    }
 
 
 def _can_lend(value: Any) -> bool:
@@ -133,5 +169,8 @@ def _parts(value: Any) -> dict[Any, Any]:
 
 def _follow(value: Any, steps: Steps) -> Any:
     for step in steps:
-        value = _parts(value).get(step, ABSENT)
+        if issubclass(type(value), list | tuple):  # Listing the parts for each of them takes too long.
+            value = value[step] if type(step) is int and 0 <= step < len(value) else ABSENT
+        else:
+            value = dict.get(value if issubclass(type(value), dict) else _parts(value), step, ABSENT)
     return value
