@@ -80,6 +80,17 @@ In 331,000 lines of Python's library, PyTorch and Matplotlib it found 12 tests. 
 - The first version knew only modules. A remote function can travel by value with copies of its globals, as the script's do, and still skipped its set-up.
 - We meant to cover `self.is_ready` in every object. A layer that initialises itself from its first batch would then be refused, so only an object that its own module makes at the top counts.
 
+## What an independent check (a model) changed
+
+It found [destroyed files](bugs/repeated-set-up-destroyed-files.md) and [a lost connection](bugs/resume-restored-a-flag-without-its-connection.md).
+It also found two ordinary programs that 0.5.0 ran and that were refused: `setup_logging(level)`, and a message by `sys.stderr.write`. No result depends on logging, so it is now set up with the worker's own arguments.
+
+An insert behind a flag happens again on a worker in 0.5.0 too (measured: two rows in each version). `execute` may as well fill a temporary table that each connection needs, so this is now a limit.
+
+It considered refusing whatever is not recognised, and did not build that. `if model is None: model = load(path)` has a computed flag, takes an argument and keeps a library call's result, just as the open cases do.
+At a restart, `if not plotted: plt.plot(losses)` looks like a library's setting from a local, and its run could never go on.
+Repeating every set-up with the worker's arguments would turn today's refusals into silent differences wherever those are not the program's.
+
 ## What is still open
 
 Flags in closures and other objects, and a library's setting that is made from arguments by a call whose result is kept. Both have an expected failure, and so has a set-up that a restore leaves out.

@@ -106,6 +106,26 @@ RIGHT = {
         "m.up(); print(2, end='', file=open('log', 'a'))",
         "up() or open('log').read()",
     ),
+    "message_on_a_stream": (
+        "import sys\n" + guarded(f"sys.stderr.write(''); {SET}"),
+        "m.up()",
+        "up() or digits()",
+    ),
+    "logging_from_arguments": (
+        "import logging\n"
+        + guarded("log = logging.getLogger('m'); log.setLevel(n); log.propagate = False", "n"),
+        "m.up(2)",
+        "up(2) or logging.getLogger('m').level",
+    ),
+    "files_of_its_own": (
+        "import pathlib, tempfile\n"
+        + guarded(
+            f"d = tempfile.TemporaryDirectory(); n = pathlib.Path(d.name, 'a').write_text('a'); "
+            f"d.cleanup(); {SET}"
+        ),
+        "m.up()",
+        "up() or digits()",
+    ),
     "flag_that_began_so": (guarded("1 / 0; os.getpid()") + "flag = True", "", "up() or 2"),
 }
 REFUSED = {
@@ -283,5 +303,79 @@ def test_a_librarys_setting_from_arguments_is_not_lost_if_its_result_is_kept(sha
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the checkpoint lacks the arguments")
 def test_a_resume_repeats_a_set_up_that_took_arguments(shared_cluster):
-    module = TOP + guarded("OWN[0] = 2; np.set_printoptions(n)", "n=2")
+    module = TOP + "OWN[0] = 2\n" + guarded("np.set_printoptions(n)", "n=2")
     assert run(shared_cluster, RESUMES.format(""), m=module)[-1] == "True (2, 2)"
+
+
+@pytest.mark.parametrize(
+    ("body", "answer"),
+    [
+        ("util.empty('out')", "refused"),
+        ("util.reset('out/rows')", "refused"),
+        ("DIGITS = len(np.memmap('out/rows', mode='w+', shape=1))", "None"),
+    ],
+)
+def test_a_repeated_set_up_destroys_no_output(shared_cluster, body, answer):
+    util = """
+    import os, shutil
+    def empty(path): shutil.rmtree(path, ignore_errors=True); os.mkdir(path)
+    def reset(path): open("new", "w").close(); os.replace("new", path)
+    """
+    program = """
+    import os, pathlib, drumline as dl, m
+    os.makedirs("out", exist_ok=True), m.up()
+    (rows := pathlib.Path("out/rows")).write_text("kept")
+    try:
+        print(dl.get(dl.remote(m.up).remote()))
+    except Exception as error:
+        print("would delete or overwrite" in str(error) and "m.flag" in str(error) and "refused")
+    print(rows.exists() and rows.read_text())
+    """
+    assert run(shared_cluster, program, m=f"{TOP}import util\n{guarded(body)}", util=util) == [answer, "kept"]
+
+
+def resumed(cluster, module, **others):
+    program = """
+    import os, drumline as dl, m
+    def fit(gang, epochs):
+        gang.track(seen=(seen := []))
+        for epoch in gang.epochs(epochs):
+            seen.append(m.ask())
+        return seen
+    try:
+        for n in 1, 2, 3:
+            result = dl.train(lambda gang: fit(gang, n), workers=1, name="run-%d" % os.getpid(), resume=n > 1)
+        print(result.values[0])
+    except dl.Error as error:
+        print("m.flag without db" in str(error) and "refused")
+    """
+    return run(cluster, program, m=TOP + module, **others)[-1]
+
+
+def test_a_resume_does_not_empty_a_file_that_the_loop_began_once(shared_cluster):
+    module = "import util\n" + guarded("util.begin()")
+    module += "def ask(): return up() or print(file=open('lines', 'a'), flush=True)"
+    util = "def begin(): print('top', file=open('lines', 'w'), flush=True)"
+    assert resumed(shared_cluster, module, util=util) == "[None, None, None]"
+    assert run(shared_cluster, "\n    print(len(open('lines').readlines()))") == ["4"]
+
+
+@pytest.mark.parametrize(
+    ("body", "listed", "expected"),
+    [
+        ("db = sqlite3.connect('a.db')", [], "[2, 2, 2]"),
+        ("db = sqlite3.connect('a.db')", ["db", "flag"], "[2, 2, 2]"),
+        ("db = connect()", ["db", "flag"], "[2, 2, 2]"),
+        ("db = connect()", ["db"], "[2, 2, 2]"),
+        ("db = connect(); ARRAY.sum()", ["db"], "refused"),
+    ],
+)
+def test_a_resume_opens_a_connection_that_the_loop_opened(shared_cluster, body, listed, expected):
+    module = f"{guarded(body)}__per_process__ = {listed}\ndef ask(): return up() or (two(db) if db else 0)"
+    assert resumed(shared_cluster, module) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a global's connection is made again")
+def test_a_resume_opens_a_connection_that_the_loop_put_in_a_dict(shared_cluster):
+    module = guarded("STATE['db'] = sqlite3.connect('a.db')") + "def ask(): return up() or bool(STATE['db'])"
+    assert resumed(shared_cluster, module) == "[True, True, True]"

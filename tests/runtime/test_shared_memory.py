@@ -164,3 +164,31 @@ def test_the_script_may_hold_thousands_of_a_modules_rows(shared_cluster, row):
     """
     module = f"import numpy as np\nROWS = [{row} for _ in range(20_000)]"
     assert run(shared_cluster, program, m=module) == ["1 1 1"]
+
+
+def test_a_module_may_hold_a_querys_parts(shared_cluster):
+    module = """
+    import drumline as dl, polars as pl
+    SCHEMA, SETS = {"id": pl.Int64}, {}
+    class Doubler:
+        def __call__(self, batch): return batch.with_columns(twice=pl.col("id") * self.by)
+    DOUBLE = Doubler()
+    """
+    program = """
+    import drumline as dl, m
+    m.SCHEMA["twice"] = pl.Int64
+    m.SETS["all"] = dl.range(4).map_batches(m.DOUBLE, schema=m.SCHEMA).sort("id")
+    print(*(m.SETS["all"].collect()["twice"].sum() for m.DOUBLE.by in (2, 3)))
+    """
+    assert run(shared_cluster, program, m=module) == ["12 18"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker may keep its own variable")
+def test_a_list_beside_a_connection_stays_the_modules(shared_cluster):
+    program = """
+    import drumline as dl, m
+    rows = m.STATE["rows"]
+    print(dl.get(dl.remote(lambda: rows.append(1) or len(m.STATE["rows"])).remote()))
+    """
+    module = "import sqlite3\nSTATE = {'rows': [], 'db': sqlite3.connect(':memory:')}"
+    assert run(shared_cluster, program, m=module) == ["1"]

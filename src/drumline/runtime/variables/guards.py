@@ -13,6 +13,7 @@ from drumline.runtime.code_names import nested_code
 
 HOOK = "__drumline_set_up__"  # A builtin, so that no function gains a global.
 _MESSAGES = {"print", "warn", "warning", "debug", "info", "error", "exception", "critical"}
+_LOGGING = {"basicConfig", "dictConfig", "fileConfig", "addFilter", "addHandler", "setFormatter", "setLevel"}
 _ADDS = {"append", "appendleft", "extend", "insert"}
 _FILLS = _ADDS | {"add", "clear", "discard", "pop", "remove", "reverse", "setdefault", "sort", "update"}
 _HARMLESS = {"close", "makedirs", "mkdir", "next", "raise_for_status", "readline", "seek", "sleep"}
@@ -31,11 +32,14 @@ class Guard(NamedTuple):
     function: str
     code: CodeType | None  # Of the set-up alone. None if it cannot be repeated.
     has_effect: bool  # A statement acts on an object that no global holds.
+    logs: bool  # It sets up `logging`, on which no result depends.
+    arguments: tuple[str, ...]  # The locals that `code` takes from the call that comes to the test.
     instance: str  # The global that is `self`, if set-up uses that.
     names: frozenset[str]  # The globals that it mentions.
     filled: frozenset[str]  # Those that it changes in place.
     added_to: frozenset[str]  # Those in which a second run would leave more than the first.
     called: frozenset[str]  # Those whose methods or functions it calls as statements.
+    assigned: frozenset[str]  # Those that it gives a call's result.
 
 
 class Guards(NamedTuple):
@@ -178,12 +182,10 @@ class _Source:
         alone = ast.copy_location(ast.If(condition, guarded, []), test)
         reached, nodes = self._reached(scope, guarded), list(ast.walk(alone))
         setters = [(at, each) for at, each in self._setters if each.sets[at] == (flag, done)]
-        is_known = (
-            not given & _names(nodes, ast.Load)
-            and all(at in reached and (each is scope or not each.arguments) for at, each in setters)
-            and not any(isinstance(each, ast.Yield | ast.YieldFrom) for each in nodes)
-        )
-        has_effect, filled, added_to, called = False, set(), set(), set()
+        is_known = all(
+            at in reached and (each is scope or not each.arguments) for at, each in setters
+        ) and not any(isinstance(each, ast.Yield | ast.YieldFrom) for each in nodes)
+        has_effect, logs, filled, added_to, called = False, False, set(), set(), set()
         for node, inner in reached.items():
             match node:
                 case ast.Expr(ast.Call(function)) if _is_message(node) or inner.path(function) in self._named:
@@ -197,6 +199,10 @@ class _Source:
                     is_known &= modes.isdisjoint({"w", "wb", "wt", "w+"})
                 case ast.Expr(ast.Call(ast.Name(name) | ast.Attribute(attr=name))) if name in _HARMLESS:
                     pass
+                case ast.Expr(ast.Call(ast.Name(name) | ast.Attribute(attr=name))) if name in _LOGGING:
+                    logs = True
+                case ast.Attribute(attr="propagate", ctx=ast.Store()):
+                    logs = True
                 case ast.Expr(ast.Call(ast.Attribute(value, name))) if name in _FILLS:
                     filled.add(inner.owner_of(value))
                     added_to |= {inner.path(value)} if name in _ADDS else set()
@@ -208,15 +214,22 @@ class _Source:
                 case ast.AugAssign(target):
                     added_to.add(inner.path(target))
         names = {inner.path(node) for node, inner in reached.items() if isinstance(node, ast.Name)} - {""}
-        code = self._code_of(scope, alone, earlier) if is_known else None
+        assigned = {ast.unparse(at) for at, value in _assignments(reached) if isinstance(value, ast.Call)}
+        arguments = tuple(sorted(given & _names(nodes, ast.Load)))
+        is_known &= not arguments or (logs and not (called or added_to or has_effect or "" in filled))
+        code = self._code_of(scope, alone, earlier, arguments) if is_known else None
         instance = scope.bound.get("self", "") if "self" in _names(nodes, ast.Load) else ""
-        groups = (frozenset(names & each) for each in (names, filled, added_to, called))
-        return Guard(flag, done, scope.name, code, has_effect or "" in called, instance, *groups)
+        groups = (frozenset(names & each) for each in (names, filled, added_to, called, assigned))
+        return Guard(
+            flag, done, scope.name, code, has_effect or "" in called, logs, arguments, instance, *groups
+        )
 
-    def _code_of(self, scope: _Scope, alone: ast.If, earlier: list[ast.AST]) -> CodeType | None:
+    def _code_of(
+        self, scope: _Scope, alone: ast.If, earlier: list[ast.AST], arguments: tuple[str, ...]
+    ) -> CodeType | None:
         used = _names(list(ast.walk(alone)), ast.Load)
         bindings = "".join(f"{name} = {each}; " for name, each in scope.bound.items() if name in used)
-        function: Any = ast.parse(f"def {scope.node.name}(): {bindings}pass").body[0]
+        function: Any = ast.parse(f"def {scope.node.name}({', '.join(arguments)}): {bindings}pass").body[0]
         function.body[:0] = [ast.Global(sorted(scope.globals))] if scope.globals else []
         function.body += [each for each in earlier if isinstance(each, ast.Import | ast.ImportFrom)]
         function.body.append(copy.deepcopy(alone))
@@ -277,6 +290,8 @@ def _only_tells(block: list[ast.stmt]) -> bool:
 
 def _is_message(node: ast.AST) -> bool:
     match node:
+        case ast.Expr(ast.Call(ast.Attribute(value, "write" | "flush"))):
+            return ast.unparse(value) in ("sys.stdout", "sys.stderr", "tqdm")
         case ast.Expr(ast.Call(ast.Name(name) | ast.Attribute(attr=name))):
             return name in _MESSAGES
     return False

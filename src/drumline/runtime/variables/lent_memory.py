@@ -150,7 +150,8 @@ def _objects_in(module: str, path: Path) -> Iterator[tuple[Steps, Any]]:
     pending: list[tuple[Steps, Any]] = [(path, _follow(vars(sys.modules[module]), path))]
     seen = set()
     for steps, value in pending:
-        if id(value) in seen:
+        # A query sends its own plan, which may have changed since the variables were copied.
+        if id(value) in seen or str(type(value).__module__).startswith("drumline."):
             continue
         seen.add(id(value))
         yield steps, value

@@ -129,6 +129,10 @@ def is_open_file(value: Any) -> bool:
     return kind is io.TextIOWrapper
 
 
+def is_connection(value: object) -> bool:
+    return type(value).__name__.lower().endswith(("connection", "client"))
+
+
 def why_it_stays(value: Any, culprit: Any) -> Why:
     """`culprit` is the part at which its pickling failed."""
     if type(value) in _LOCKS:
@@ -138,7 +142,7 @@ def why_it_stays(value: Any, culprit: Any) -> Why:
         is_open_file(culprit)
         or issubclass(kinds[0], io.IOBase | mmap.mmap)
         or any(each.__module__.partition(".")[0] in _SYSTEM.split() for each in kinds)
-        or any(type(each).__name__.lower().endswith(("connection", "client")) for each in (value, culprit))
+        or any(map(is_connection, (value, culprit)))
     ):
         return Why.CONNECTION
     return Why.OTHER

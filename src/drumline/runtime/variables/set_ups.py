@@ -17,14 +17,16 @@ from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any
 
-from drumline.errors import Error
+from drumline.errors import Error, ResumeError
 from drumline.runtime.ownership import is_installed, is_users
 from drumline.runtime.variables.capturing import capturer
 from drumline.runtime.variables.guards import HOOK, Guard, guards_in
 from drumline.runtime.variables.keeping import can_be_kept, generators_kept, lacks, variables_kept
+from drumline.runtime.variables.own import is_connection
 from drumline.runtime.variables.pickling import Variable, pickle_of
 from drumline.runtime.variables.places import ABSENT, PER_PROCESS, Places
 from drumline.runtime.variables.recording import record
+from drumline.runtime.variables.sparing import WouldDestroyError, files_spared
 from drumline.runtime.variables.watch import Look, Watched, is_fixed
 
 Key = tuple[str, Any]  # A flag, with the value that says "done".
@@ -76,7 +78,7 @@ class _SetUps:
     def hook(self, function: FunctionType) -> None:
         function.__code__ = self._hooked.get(function.__code__, function.__code__)
 
-    def make_up_for(self, guard: Guard) -> None:
+    def make_up_for(self, guard: Guard, local: dict[str, Any]) -> None:
         key = guard.flag, guard.done
         if key not in self.owed or guard.flag in self._running or not self._is_done(guard):
             return
@@ -86,9 +88,10 @@ class _SetUps:
         is_needed = bool(unsent or listed) or self._acts_on_a_library(guard)
         self._running.add(guard.flag)
         try:
-            if guard.code:
+            if guard.code and not (guard.arguments and is_needed):
+                given = tuple(map(local.get, guard.arguments))
                 with variables_kept(self._variables, self._advice(guard)), generators_kept():
-                    self._run(guard, FunctionType(guard.code, self._space), is_needed)
+                    self._run(guard, FunctionType(guard.code, self._space, argdefs=given), is_needed)
             elif is_needed:
                 raise Error(
                     "a worker cannot repeat a set-up that takes arguments or writes files, or whose flag is "
@@ -105,7 +108,8 @@ class _SetUps:
         restored = self._own_parts(guard) - self._own_at_import[guard.flag]  # As by a checkpoint.
         self._assign(guard.flag, self._first[guard.flag])
         try:
-            set_up()
+            with files_spared(self._advice(guard)):
+                set_up()
         except Exception as error:
             if is_needed:  # Otherwise all that it is seen to make has arrived, as from the caller's own file.
                 error.add_note(self._advice(guard))
@@ -121,21 +125,32 @@ class _SetUps:
         values = ((each, _value(each.flag, self._space)) for each in self._guards)
         return [(each, value) for each, value in values if not _says_done(each, value)]
 
-    def redo(self, undone: list[tuple[Guard, Any]]) -> None:
-        """Those whose flags a checkpoint has since set. It has brought all but the libraries' state."""
+    def redo(self, undone: list[tuple[Guard, Any]], has_gaps: bool) -> None:
+        """Those whose flags a checkpoint has since set. It lacks connections and libraries' state."""
         seen = set()
         for guard, before in undone:
             if guard.flag in seen or not _says_done(guard, _value(guard.flag, self._space)):
                 continue
             # A second run could change a model or an array, which cannot be put back.
             is_safe = all(can_be_kept(self._space.get(name)) for name in guard.names)
-            if guard.code and is_safe and self._acts_on_a_library(guard):
+            unset = {name for name in guard.assigned if has_gaps and self._space.get(name) is None}
+            listed = (guard.filled | guard.added_to | guard.assigned) & self._listed()  # Those are not saved.
+            is_needed = unset or guard.names & self._listed() or guard.logs or self._acts_on_a_library(guard)
+            if guard.code and not guard.arguments and is_safe and is_needed:
                 seen.add(guard.flag)
                 variables = functools.partial(self._variables, guard.names & self._listed())
                 advice = f"Call {guard.function} above the training loop"
                 with variables_kept(variables, advice), generators_kept():
                     self._assign(guard.flag, before)
-                    FunctionType(guard.code, self._space)()
+                    with contextlib.suppress(WouldDestroyError), files_spared(advice):
+                        FunctionType(guard.code, self._space)()
+                    made = {name: self._space.get(name) for name in unset}
+                self._space.update({name: each for name, each in made.items() if is_connection(each)})
+            elif empty := sorted(name for name in listed if _is_empty(self._space.get(name))):
+                raise ResumeError(
+                    f"the checkpoint has the flag {self.name}.{guard.flag} without {empty[0]}, which its "
+                    "set-up fills. List the flag in __per_process__ too, and start a new run with init_from"
+                )
 
     def _assign(self, flag: str, value: Any) -> None:
         exec(f"{flag} = __value__", {"__value__": None if value is ABSENT else value}, self._space)
@@ -218,7 +233,7 @@ def note_flags(names: list[str] | None) -> None:
 
 
 @contextlib.contextmanager
-def redoing_set_ups() -> Iterator[None]:
+def redoing_set_ups(has_gaps: bool) -> Iterator[None]:
     """For a block that restores variables from a checkpoint, whose process had run set-ups in its loop."""
     found = dict(_modules)
     for frame, _ in traceback.walk_stack(sys._getframe()):
@@ -228,7 +243,7 @@ def redoing_set_ups() -> Iterator[None]:
     undone = [(each, each.undone()) for each in found.values()]
     yield
     for each, guards in undone:
-        each.redo(guards)
+        each.redo(guards, has_gaps)
 
 
 def with_set_ups(function: FunctionType, set_state: Callable[..., None]) -> Callable[..., None]:
@@ -273,7 +288,7 @@ def _before_test(line: int) -> None:
         with _lock:
             for guard in set_ups.by_line.get(line, ()):
                 if not guard.instance or frame.f_locals.get("self") is space.get(guard.instance):
-                    set_ups.make_up_for(guard)
+                    set_ups.make_up_for(guard, frame.f_locals)
 
 
 setattr(builtins, HOOK, _before_test)

@@ -260,7 +260,7 @@ class Tracker:
 
         It also goes last, since that call may replace parts of an object to which the loop has other names.
         """
-        with redoing_set_ups():
+        with redoing_set_ups(has_gaps=bool(saved.carried and saved.carried.unsaved)):
             self._restore_carried(saved, point)
             self._find_anchors(point)
             self._load_tracked(saved, point, self.objects)
