@@ -1,5 +1,7 @@
 """Programs that keep their own marks, or mix writes to a table with writes to its partitions."""
 
+import os
+
 import polars as pl
 import pytest
 
@@ -81,9 +83,6 @@ append(dl.read_parquet(new), "out")
     assert "Nothing was written" in run_on_inbox(shared_cluster, tmp_path, steps, "taken").output
 
 
-ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the write looks like a repeat")
-
-
 @pytest.mark.parametrize(
     "steps",
     [
@@ -91,11 +90,9 @@ ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the write 
         "write(read('in'), stage := f'stage {os.urandom(8).hex()}'); append(read(stage), 'out')",
         "append(dl.from_polars(pl.read_parquet(new).sum()), 'out')",
         "write(dl.from_polars(pl.read_parquet([*HERE.glob('out/*.parquet'), *new])), 'out')",
-        pytest.param(
-            "append(dl.from_polars(pl.read_parquet(new).sum() / 1).select(c('v').cast(int)), 'out')",
-            marks=ALIKE,
-        ),
-        pytest.param("write(dl.from_polars(pl.read_parquet(new).sum()), 'out')", marks=ALIKE),
+        "append(dl.from_polars(pl.read_parquet(new).sum() / 1).select(c('v').cast(int)), 'out')",
+        "write(dl.from_polars(pl.read_parquet([*HERE.glob('out/*.parquet'), *new]).sum()), 'out')",
+        "write(read('out').with_columns(c('v') + len(new)), 'out')",
     ],
     ids=[
         "whole folder",
@@ -104,30 +101,84 @@ ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the write 
         "table in memory",
         "other floats",
         "as many in all",
+        "other query",
     ],
 )
 def test_a_file_that_the_program_marks_itself_is_not_lost(shared_cluster, tmp_path, steps):
     job = run_on_inbox(shared_cluster, tmp_path, steps, "written")
-    if not job.returncode and "may differ" not in job.output:
-        pytest.fail("the write was passed over in silence")
     assert "brings other files or rows" in job.output and (tmp_path / "in/b.parquet").exists()
 
 
-@pytest.mark.parametrize("is_marked", [True, False])
-def test_a_file_that_an_unfinished_run_leaves_out_is_not_deleted(shared_cluster, tmp_path, is_marked):
+def test_a_restart_writes_its_new_rows_to_a_table_that_it_has_not_read(shared_cluster, tmp_path):
+    steps = "write(dl.from_polars(pl.read_parquet(new).sum()), 'out')"
+    job = run_on_inbox(shared_cluster, tmp_path, steps, "written")
+    assert not job.returncode and rows_in(tmp_path) == [6], job.output
+
+
+def test_a_replacement_of_the_same_size_is_noticed_among_many_files(shared_cluster, tmp_path):
+    arrive(tmp_path, **{f"f{at}": [1] for at in range(70)})
+    for each in (tmp_path / "in").iterdir():
+        os.utime(each, (1, 1))
+    program = """
+is_first("began") or pl.DataFrame(dict(v=[2])).write_parquet(HERE / "in/f0.parquet")
+append(read("in"), "out")
+point("written")
+"""
+    assert "brings other files" in run(shared_cluster, tmp_path, program, "loss", "written").output
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        "[*HERE.glob('out/*.parquet'), *new]",
+        pytest.param("new", marks=pytest.mark.xfail(strict=True, reason="the run may need the first rows")),
+    ],
+)
+def test_new_rows_from_memory_are_not_lost_above_an_unfinished_run(shared_cluster, tmp_path, files):
     steps = f"""
+write(dl.from_polars(pl.read_parquet({files})), "out")
+PROGRAM = os.getpid()
+dl.train(lambda gang: is_first("lost") and (os.kill(PROGRAM, signal.SIGKILL), wait("never")), workers=1)
+"""
+    job = run_on_inbox(shared_cluster, tmp_path, steps, "")
+    assert "brings other files or rows" in job.output and (tmp_path / "in/b.parquet").exists()
+
+
+GROWN = """
 def lose(gang):
     if is_first("lost"):
         os.kill(PROGRAM, signal.SIGKILL)
         wait("never")
 
 PROGRAM = os.getpid()
+is_first("began") or pl.DataFrame(dict(v=[3])).write_parquet(HERE / "in/b.parquet")
+{}
 append(read("in"), "out")
+point("written")
 dl.train(lose, workers=1)
-new = new * {is_marked}
+{}
 """
-    job = run_on_inbox(shared_cluster, tmp_path, steps, "")
-    assert (bool(job.returncode), "was left in place" in job.output) == (is_marked, is_marked), job.output
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="not every mark can be seen")
+
+
+@pytest.mark.parametrize(
+    "above, below, stop, refusal",
+    [
+        ("", "", "", ""),
+        ("", "(HERE / 'in/b.parquet').unlink()", "", "was left in place"),
+        ("new = os.listdir(HERE / 'in')", "seen['done'] = new", "", "has now listed that file"),
+        pytest.param("", "os.system(f'rm {HERE}/in/b.parquet')", "", "dl.once", marks=UNSEEN),
+        pytest.param("", "", "written", "", marks=UNSEEN),
+    ],
+    ids=["no marks", "deleted", "listed", "deleted by a child", "no marks and no run"],
+)
+def test_a_file_that_an_append_leaves_out_is_not_marked(
+    shared_cluster, tmp_path, above, below, stop, refusal
+):
+    arrive(tmp_path, a=[1, 2])
+    pl.DataFrame({"v": [0]}).write_parquet(tmp_path / "out/first.parquet", mkdir=True)
+    job = run(shared_cluster, tmp_path, GROWN.format(above, below), "loss", stop)
+    assert bool(job.returncode) == bool(refusal) and refusal in job.output, job.output
     assert "leaves out files" in job.output and (tmp_path / "in/b.parquet").exists()
     assert rows_in(tmp_path) == [0, 1, 2]
 
@@ -145,12 +196,26 @@ new = new * {is_marked}
 def test_an_append_stands_if_its_input_is_only_fetched_or_timed_again(shared_cluster, tmp_path, steps):
     program = f"""
 (rows := pl.DataFrame(dict(v=[1, 2]))).write_parquet(HERE / "in/a.parquet", mkdir=True)
-timed = rows.with_columns(at=dt.datetime.now(), seconds=c("v") * time.process_time())
+timed = rows.with_columns(at=dt.datetime.now(), seconds=c("v") * dl.once("took", time.process_time))
 {steps}
 point("written")
 """
     job = run(shared_cluster, tmp_path, program, "loss", "written")
     assert not job.returncode and rows_in(tmp_path) == [1, 2], job.output
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "import uuid; append(read('in').filter(pl.lit(uuid.uuid4().hex) != ''), 'out')",
+        "write(read('in'), stage := f'stage {os.urandom(8).hex()}'); append(read(stage), 'out')",
+    ],
+)
+def test_a_fresh_id_does_not_make_it_another_query(shared_cluster, tmp_path, steps):
+    arrive(tmp_path, a=[1, 2])
+    pl.DataFrame({"v": [0]}).write_parquet(tmp_path / "out/first.parquet", mkdir=True)
+    job = run(shared_cluster, tmp_path, f"{steps}; point('written')", "loss", "written")
+    assert not job.returncode and rows_in(tmp_path) == [0, 1, 2], job.output
 
 
 @pytest.mark.parametrize(

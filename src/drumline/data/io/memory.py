@@ -50,10 +50,10 @@ class FrameSource:
         rest = self._frame.with_columns(pl.lit(0).alias(name) for name in names)
         return sum(int(hashes.to_numpy().sum()) for hashes in FrameSource(rest, "")._row_hashes()) % 2**64
 
-    def distinct_digest(self, is_fresh: Callable[[object], bool]) -> int:
-        """Of its distinct rows, without the columns that code which runs again may measure anew."""
+    def distinct_digest(self, is_fresh: Callable[[object], bool], counts_floats: bool) -> int:
+        """Of its distinct rows, without the columns of fresh values. Durations go with floats."""
         rest = self._frame.with_columns(
-            pl.lit(0).alias(each.name) for each in self._frame if _is_measured(each, is_fresh)
+            pl.lit(0).alias(each.name) for each in self._frame if _is_measured(each, is_fresh, counts_floats)
         )
         hashes = [each.unique() for each in FrameSource(rest, "")._row_hashes()]
         return int(pl.concat(hashes).unique().to_numpy().sum()) if hashes else 0
@@ -125,9 +125,9 @@ class RangeSource:
                 yield narrow(pl.int_range(first, end, eager=True).to_frame("id"), columns, predicate)
 
 
-def _is_measured(column: pl.Series, is_fresh: Callable[[object], bool]) -> bool:
+def _is_measured(column: pl.Series, is_fresh: Callable[[object], bool], counts_floats: bool) -> bool:
     """Rows that are added to a table come at one of its ends."""
-    if column.dtype.is_float() or column.dtype == pl.Duration:
+    if not counts_floats and (column.dtype.is_float() or column.dtype == pl.Duration):
         return True
     return _has_only(column.head(1), is_fresh) or _has_only(column.tail(1), is_fresh)
 

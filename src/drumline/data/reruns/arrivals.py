@@ -16,7 +16,7 @@ from drumline.data.io.storage import File
 from drumline.data.io.written_names import is_part, tag_in
 from drumline.data.reruns.callers import quick_digest
 from drumline.errors import ResumeError
-from drumline.runtime.reruns import fresh
+from drumline.runtime.reruns import fresh, glances
 
 _MOST_FILES, _MOST_BYTES = 64, 1 << 20  # So many, of that size each, are known by their bytes.
 
@@ -24,7 +24,7 @@ _left_out: set[str] = set()  # Without links.
 
 
 def file_forms(files: Iterable[File]) -> dict[str, set[str]]:
-    """By the tag of the write that left them. Times do not count, since each attempt may fetch them anew."""
+    """By the tag of the write that left them."""
     return {tag: set(_forms(own)) for tag, own in _by_tag(files).items()}
 
 
@@ -44,7 +44,7 @@ def _forms(files: Sequence[File]) -> list[str]:
     """Many files share one, so that a note has room."""
     if len(files) > _MOST_FILES:
         folder_of = functools.cache(fresh.without)
-        places = ((*os.path.split(file.path), file.size) for file in files)
+        places = ((*os.path.split(file.path), file.size + _time(file)) for file in files)
         return [quick_digest([(folder_of(folder), name, size) for folder, name, size in places])] * len(files)
     return [quick_digest([fresh.without(each.path), each.size, _content(each)]) for each in files]
 
@@ -53,7 +53,26 @@ def _content(file: File) -> str:
     with contextlib.suppress(OSError):  # The query says what is wrong with it.
         if os.path.isabs(file.path) and file.size <= _MOST_BYTES:
             return xxhash.xxh3_64_hexdigest(Path(file.path).read_bytes())
-    return ""
+    return str(_time(file) or "")
+
+
+def _time(file: File) -> int:
+    """It does not count if this attempt may have fetched the file anew."""
+    return file.modified_ns if file.modified_ns < fresh.began_at() * 1e9 else 0
+
+
+def check_not_listed(read: Iterable[File]) -> None:
+    """A program that knows of a file that its append has left out may mark it as done in any way."""
+    if not _left_out or not (folders := {os.path.dirname(file.path) for file in read}):
+        return
+    top, listed = os.path.commonpath([os.path.realpath(each) for each in folders]), glances.listed()
+    for path in sorted(_left_out):
+        if is_within(path, top) and os.path.dirname(path) in listed:
+            raise ResumeError(
+                f"write_parquet: this code is running again, and made this write before {path} came. The "
+                "program has now listed that file, and might mark it as done. Nothing was written. List "
+                "the input in dl.once, and read only those files"
+            )
 
 
 def keep_unread(listed: Iterable[File], read: Iterable[File]) -> list[str]:

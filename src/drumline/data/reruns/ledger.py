@@ -42,7 +42,8 @@ class WriteCall(NamedTuple):
     other_files: list[InputFiles]  # Those that it does not replace.
     receipts: list[Receipt]
     whole: set[str]  # The tags of those whose files are all there.
-    may_be_fed_back: bool  # Its rows from memory may have been read from the folder.
+    overwrite: bool  # Without it the folder had no rows to read.
+    is_unopened: bool
     file_forms: dict[str, set[str]]  # Of `other_files`.
 
 
@@ -176,7 +177,8 @@ class Ledger:
             has_rows=call.note.replaces_rows,
             inputs_ahead=history.writers_ahead(call.reads, caller),
             other_inputs=history.forms_not_ahead(call.reads, caller),
-            may_be_fed_back=call.may_be_fed_back and call.note.replaces_rows and not caller.had_raised,
+            may_be_fed_back=call.overwrite and call.note.replaces_rows and not caller.had_raised,
+            is_unopened=call.is_unopened,
             is_on_course=functools.partial(history.is_on_course, caller=caller),
             is_needed=history.is_needed,
             are_functions_same=are_functions_same,

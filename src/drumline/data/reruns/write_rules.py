@@ -7,6 +7,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from drumline.data.io.receipts import is_within
+from drumline.data.io.s3_client import SCHEME
 from drumline.data.reruns.clock_readings import Interval, Reading
 from drumline.data.reruns.description import times_follow
 from drumline.errors import ResumeError
@@ -68,6 +69,7 @@ class WriteNote(Struct, frozen=True, tag="write 2"):
     outside: set[str] = set()  # The `file_forms` of its input that the job has not written.
     is_input_old: bool = False  # It reads files in its folder that are older than its process.
     keeps_rows: bool = False  # It reads its own folder, and no step of it can drop a row but a duplicate.
+    steady_query: str = ""  # As `query`, but also apart from fresh ids and references.
 
 
 class Earlier(NamedTuple):
@@ -91,6 +93,7 @@ class Situation(NamedTuple):
     inputs_ahead: list[Earlier]  # Those that are ahead, and wrote files that the new one reads.
     other_inputs: set[str]  # The `input_forms` of the rest of its input.
     may_be_fed_back: bool  # Its rows from memory may have been read from the folder.
+    is_unopened: bool  # But this attempt is known not to have opened the folder's files.
     is_on_course: Callable[[Earlier], bool]  # Since that write there has been no retry, and no new run.
     is_needed: Callable[[Earlier], bool]  # The program is on its way to an unfinished run below it.
     are_functions_same: Callable[[Earlier], bool]  # Nothing that they used has changed.
@@ -197,7 +200,8 @@ def _same_plain_write(
     from_memory = [each for each in ahead if each.note.rows and each.note.place.step == new.place.step]
     if not new.rows or not from_memory or any(each.note.rows == new.rows for each in from_memory):
         return None
-    if not now.may_be_fed_back:
+    is_for_a_run = any(now.is_needed(each) and now.is_on_course(each) for each in from_memory)
+    if not now.may_be_fed_back or (now.is_unopened and not is_for_a_run):
         return None
     if now.is_intact and (found := _standing(new, now, alike)):
         return found
@@ -259,8 +263,9 @@ def _standing(new: WriteNote, now: Situation, alike: list[Earlier]) -> Earlier |
         raise ResumeError(
             f"write_parquet: this code is running again, and has already made this write to {new.folder}. "
             "It now brings other files or rows, which it might go on to mark as done. Nothing was written, "
-            "and the folder has the first write's rows. Choose the input in dl.once, or in a gang by the "
-            "step. To go on now, retry with the input as it was, or submit what is left as a new job"
+            "and the folder has the first write's rows. Choose the input and take any timings in dl.once, or in "
+            "a gang by the step. To go on now, retry with the input as it was, or submit what is left as a "
+            "new job"
         )
     return found
 
@@ -276,7 +281,16 @@ def _brings_other_input(earlier: Earlier, new: WriteNote, now: Situation) -> boo
     """Nothing shows whether the program goes on to mark that input as written."""
     if new.kind == "plain":  # Its rows may be the table's, changed once more or with the same ones added.
         has_no_new_row = any(each.note.distinct == new.distinct for each in now.history if each.is_ahead)
-        return not (has_no_new_row or new.height == earlier.note.height or now.is_needed(earlier))
+        is_watched = new.is_programs and not new.folder.startswith(SCHEME)
+        may_be_metrics = new.height == earlier.note.height and not is_watched
+        may_feed_a_run = now.is_needed(earlier) and (now.is_unopened or not is_watched)
+        return not (has_no_new_row or may_be_metrics or may_feed_a_run)
+    if (
+        new.steady_query != earlier.note.steady_query
+        and not new.place.step
+        and earlier.note.kind == "rewrite"
+    ):
+        return True
 
     def has_same_rows(first: WriteNote, second: WriteNote) -> bool:
         is_alike = first.rows == second.rows or first.distinct == second.distinct

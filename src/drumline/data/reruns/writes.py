@@ -2,6 +2,7 @@
 
 import contextlib
 import secrets
+import uuid
 from collections.abc import Iterable, Iterator, Mapping
 from itertools import chain
 from typing import Any
@@ -22,7 +23,7 @@ from drumline.data.output_folder import Folder
 from drumline.data.planner.query import run_query
 from drumline.data.reruns import arrivals, old_writes, write_inputs
 from drumline.data.reruns.callers import Caller, Listings, current_caller, inputs_of, listings_of, reads_of
-from drumline.data.reruns.clock_readings import FreshPath
+from drumline.data.reruns.clock_readings import ClockDigester, FreshPath
 from drumline.data.reruns.description import (
     describe,
     digest_of,
@@ -71,17 +72,20 @@ def write_once(
     if note.kind == "rewrite":
         old_writes.check_tasks_rewrite(caller.scope, folder)
     note = replace(note, is_input_old=min(own_ns, default=0) < note.interval.start * 1e9)
-    # Without `overwrite` the folder had no rows to read.
-    may_be_fed_back = overwrite and not is_unopened(note.folder)
+    unopened = is_unopened(note.folder)
     others = [[file for file in own if not folder.replaces(file.path)] for own in sources]
     reads, whole, forms = reads_of(sources), folder.whole_writes(), arrivals.file_forms(chain(*others))
-    call = WriteCall(caller, note, reads, inputs_of(others), folder.receipts, whole, may_be_fed_back, forms)
+    call = WriteCall(
+        caller, note, reads, inputs_of(others), folder.receipts, whole, overwrite, unopened, forms
+    )
     verdict = ask(session, Ledger.begin, call)
     if verdict.first_files is not None:
         _leave_out(session, folder, chain(*others), arrivals.among(chain(*others), verdict.first_files))
     elif verdict.may_differ:
         session.print("stderr", f"write_parquet: {name} keeps what this call first wrote, which may differ")
     if verdict.is_made:
+        if note.kind == "rewrite":
+            arrivals.check_not_listed(chain(*others))
         return None
     lost_tags = [*verdict.lost_tags, *old_writes.tags_of(log)]
     own_tags = publish.OwnTags(lost_tags, verdict.own_tags, verdict.mark)
@@ -128,10 +132,13 @@ def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller, reads_fol
     if reads_folder:
         kind = "rewrite" if changes else "compaction"
     origins = [node.result.query.pinned.plan for node in nodes if isinstance(node, Materialized)]
-    described = describe([[plan_form(each, _settings) for each in (plan, *origins)], folder.partition_by])
+    request = [[plan_form(each, _settings) for each in (plan, *origins)], folder.partition_by]
+    described = describe(request)
     frames = frame_sources(plan)
     rows = digest_of([(each.schema, each.unordered_digest(_is_fresh)) for each in frames]) if frames else ""
     are_few = (height := sum(each.height for each in frames)) <= _MOST_MEASURED_ROWS
+    counts_floats = not caller.step  # A repeated step has the same batch, and measures it anew.
+    distinct = (each.distinct_digest(_is_fresh, counts_floats) for each in frames)
     paths = [path for source, _ in listings_of(pinned) for path in paths_form(source)]
     return WriteNote(
         folder.real_url,
@@ -149,11 +156,18 @@ def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller, reads_fol
         replaces_rows=folder.has_rows(),
         is_programs=not caller.lineage,
         height=height,
-        distinct=digest_of([each.distinct_digest(_is_fresh) for each in frames]) if are_few else rows,
+        distinct=digest_of(list(distinct)) if are_few else rows,
         paths=digest_of([each.rest if isinstance(each, FreshPath) else each for each in paths]),
         above=current_place().above,
         keeps_rows=reads_folder and all(isinstance(each, Concat | ComputedColumns) for each in changes),
+        steady_query=_SteadyDigester().digest(request) if kind == "rewrite" else "",
     )
+
+
+class _SteadyDigester(ClockDigester):
+    def form(self, value: Any) -> str:
+        is_text = type(value) in (str, uuid.UUID)
+        return super().form(fresh.without(str(value)) if is_text else value)
 
 
 def _is_fresh(value: object) -> bool:

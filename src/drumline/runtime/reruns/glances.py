@@ -111,6 +111,11 @@ def sources() -> list[str]:
     return sorted(_queried.copy())[:_MOST_SOURCES]
 
 
+def listed() -> set[str]:
+    """The folders that the program itself has listed, without links."""
+    return {os.path.realpath(each) for each in _listed.copy()}
+
+
 def _add(paths: set[str], path: str) -> None:
     if len(paths) < MOST_FILES:
         paths.add(path)

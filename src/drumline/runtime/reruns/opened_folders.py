@@ -1,4 +1,4 @@
-"""Whether a retry has opened the Parquet files that its earlier tries wrote, with whatever library.
+"""Whether a program has opened the Parquet files that its earlier attempts wrote, with whatever library.
 
 If it has not, its rows from memory cannot stem from them.
 """
@@ -17,7 +17,6 @@ from msgspec import Struct
 from drumline.linux import machine_name
 from drumline.runtime.connecting import connect
 from drumline.runtime.reruns.job_log import job_log_of
-from drumline.runtime.reruns.retries import last_end
 from drumline.runtime.session_calls import call_in_session
 from drumline.runtime.tasks.manager import watch_adders
 
@@ -68,7 +67,7 @@ _opened_elsewhere: set[str] = set()  # By workers on other hosts. Each of those 
 def watch_written_folders() -> None:
     """Call it before the program runs, which may read before it connects."""
     global _watch
-    if last_end():
+    if int(os.environ.get("DRUMLINE_ATTEMPT", 0)):
         with connect() as session:
             folders = {note.folder for _, note in job_log_of(session).notes(_Write) if note.rows != ""}
         _watch = OpenedFolders(folders)
