@@ -10,3 +10,13 @@ A restarted program's write stood for its first one if the paths and the number 
 | Forbid deleting the files that were left out | Chosen above an unfinished run, which must keep its listing. It does not see marks in a database |
 
 A new amount looks like a new timing, and a table from memory with new counts looks like one that was changed twice. Those are passed over with a line on standard error, and stay open. `tests/data/engine/test_backfills.py` has the tests.
+
+An independent check (a model) then turned the default round.
+
+- Floats count outside a gang's steps, and so does the query, apart from times, fresh ids and references. The price is that a program which appends a timing is refused after a restart, unless it takes the timing in `dl.once`. A step's floats still do not count, since every lost member would refuse a table of losses and timings.
+- A restart now has the retry's watch of its folders. A table that it has not opened gets the new rows. If it has opened the table, a doubling that is made twice looks like new amounts, and both are refused.
+- Above an unfinished run, an append is refused if the program has listed a file that the append leaves out.
+- A file that is not known by its bytes counts by its time too, unless it is newer than the attempt.
+- A retry that put a refused append in `dl.once`, as the message advises, appended it twice, since a write is known by its keys. That is now refused.
+
+An append from a folder that has merely grown stays refused if no unfinished run follows. Letting it stand would bring back the loss for marks that a child or a server makes. Appending only the new files would be right for both, but needs each file's name in the note, and a query that treats each row alone. It was not built.

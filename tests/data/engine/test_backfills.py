@@ -144,6 +144,13 @@ dl.train(lambda gang: is_first("lost") and (os.kill(PROGRAM, signal.SIGKILL), wa
     assert "brings other files or rows" in job.output and (tmp_path / "in/b.parquet").exists()
 
 
+def test_a_retry_that_gives_a_refused_append_a_key_does_not_repeat_it(shared_cluster, tmp_path):
+    assert run_on_inbox(shared_cluster, tmp_path, "append(read('in'), 'out')", "written").returncode
+    edited = INBOX.format("dl.once('add', lambda: append(read('in'), 'out'))")
+    job = run(shared_cluster, tmp_path, edited, "loss", "written")
+    assert rows_in(tmp_path) == [0, 1, 2] and "Nothing was written" in job.output, job.output
+
+
 GROWN = """
 def lose(gang):
     if is_first("lost"):

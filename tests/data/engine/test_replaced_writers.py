@@ -132,8 +132,9 @@ prices = pl.read_parquet("{folder}/*.parquet") if {is_fed_back} else pl.select(p
 dl.from_polars(prices).with_columns(pl.col("price") * 100).write_parquet("{folder}", overwrite=True)
 die_once()
 """
-    submit(shared_cluster, program)
+    job = submit(shared_cluster, program, check=not is_fed_back)
     (shared_cluster.work / "died").unlink()
+    assert ("brings other files or rows" in job.output) == is_fed_back
     assert column(folder, "price") == [100]
 
 

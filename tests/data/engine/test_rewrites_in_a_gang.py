@@ -129,6 +129,11 @@ def test_a_steps_first_write_stands_though_its_repeat_measures_other_floats(shar
         ("add(rows(at + 10 * has_died()))", [-1, 0, 1, 2]),
         ("at == 2 and scale(2 + has_died())", [-2]),
         ("at == 2 and scale(0, by)", [-2]),
+        pytest.param(
+            "at == 2 and add(rows(2.0 + has_died()).select(value.cast(int)))",
+            [-1, 2],
+            marks=pytest.mark.xfail(strict=True, reason="a step's floats are taken for its measurements"),
+        ),
     ],
 )
 def test_a_repeated_step_that_brings_other_input_is_refused(shared_cluster, tmp_path, each_epoch, values):

@@ -65,7 +65,7 @@ class WriteNote(Struct, frozen=True, tag="write 2"):
     height: int = 0  # Of its rows from memory.
     paths: str = ""  # A digest of those that it names, with any times in them.
     above: str = ""  # A digest of the script above it, and of all else that `submit` sent.
-    distinct: str = ""  # A digest of its distinct rows from memory, apart from floats and fresh values.
+    distinct: str = ""  # A digest of its distinct rows from memory, without fresh values or a step's floats.
     outside: set[str] = set()  # The `file_forms` of its input that the job has not written.
     is_input_old: bool = False  # It reads files in its folder that are older than its process.
     keeps_rows: bool = False  # It reads its own folder, and no step of it can drop a row but a duplicate.
@@ -138,6 +138,7 @@ def same_write(new: WriteNote, now: Situation) -> Earlier | None:
             f"after a lost machine the two could not be told apart. Nothing was written. {_GIVE_KEYS}"
         )
     doubts = [e for e in ahead if e in alike or e.note.kind == "rewrite" or _has_same_new_rows(e.note, new)]
+    doubts += [e for e in since if e.is_ahead and _has_got_a_key(e.note, new) and not now.is_on_course(e)]
     if doubts := [each for each in doubts if not is_same_run(each.note.place, new.place)]:
         _check_skipped(new, now, doubts)
     return None
@@ -228,6 +229,13 @@ def _check_skipped(new: WriteNote, now: Situation, doubts: list[Earlier]) -> Non
         f"Nothing was written. {_GIVE_KEYS}. To go on now, delete that folder, and put back any rows of it "
         "that the job reads"
     )
+
+
+def _has_got_a_key(old: WriteNote, new: WriteNote) -> bool:
+    """Whether an edit may have put the old write in `once`, as our refusals advise."""
+    if old.folder != new.folder or old.keys == new.keys or new.keys[: len(old.keys)] != old.keys:
+        return False
+    return old.kind == "rewrite" or _has_same_new_rows(old, new) or bool(old.outside & new.outside)
 
 
 def _is_same_call(old: WriteNote, new: WriteNote) -> bool:
