@@ -271,9 +271,9 @@ def _standing(new: WriteNote, now: Situation, alike: list[Earlier]) -> Earlier |
         raise ResumeError(
             f"write_parquet: this code is running again, and has already made this write to {new.folder}. "
             "It now brings other files or rows, which it might go on to mark as done. Nothing was written, "
-            "and the folder has the first write's rows. Choose the input and take any timings in dl.once, or in "
-            "a gang by the step. To go on now, retry with the input as it was, or submit what is left as a "
-            "new job"
+            "and the folder has the first write's rows. Choose the input and take any timings in dl.once, "
+            "or in a gang by the step. To go on now, retry with the input as it was, or submit what is "
+            "left as a new job"
         )
     return found
 
