@@ -1,7 +1,7 @@
 """One shuffle of two passes, on a new cluster: its time, CPU, room and traffic. The answer is checked.
 
 Rows have ten numbers. Each key has 32 rows, which are neighbours, or scattered over all maps. With hot keys,
-a fifth of the rows go to 16 keys.
+a fifth of the rows go to 16 keys. By default the maps' pieces have 16 KB, as they do at 40 TB.
 """
 
 import argparse
@@ -20,7 +20,7 @@ from benchmarks.harness import local_cluster, print_figures, status
 from drumline.data.planner import sizes
 from drumline.data.scheduler.executors import Engine
 
-ROW_BYTES, MAP_BYTES, KEY_ROWS = 80, 16 * 10**6, 32
+ROW_BYTES, MAP_BYTES, KEY_ROWS = 80, 4 * 10**6, 32
 ID = pl.col("id")
 
 
@@ -51,7 +51,7 @@ def count_reducers_reads() -> Counter[bool]:
 
 
 class Watch(threading.Thread):
-    """Samples CPU and room. If asked to, kills a node once a third of the reducers are done."""
+    """Samples CPU and room. If asked to, kills a node halfway through the second pass."""
 
     def __init__(self, stages: list, loses: bool) -> None:
         super().__init__()
@@ -62,7 +62,7 @@ class Watch(threading.Thread):
     def run(self) -> None:
         while not self.has_ended.wait(0.2):
             self.look()
-            if self._loses and any("map_batches" in s.name and 3 * s.done > s.tasks for s in self._stages):
+            if self._loses and any("split buckets" in s.name and 2 * s.done > s.tasks for s in self._stages):
                 self._loses = False
                 os.kill(self.nodes[-1].pid, signal.SIGKILL)
         self.own_cpu_s = time.thread_time()
@@ -82,14 +82,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--gb", type=float, default=4)
     parser.add_argument("--keys", choices=["near", "scattered", "hot"], default="near")
-    parser.add_argument("--buckets", type=int, default=32, help="in the first pass")
+    parser.add_argument("--buckets", type=int, default=250, help="in the first pass")
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--slots", type=int, default=1)
     parser.add_argument("--memory", default="1GB")
     parser.add_argument("--lose", action="store_true", help="kill a node in mid-shuffle")
     args = parser.parse_args()
     count = int(args.gb * 1e9) // ROW_BYTES // KEY_ROWS * KEY_ROWS
-    sizes.first_pass_buckets = lambda *_: args.buckets
+    sizes.bucket_count, sizes.first_pass_buckets = lambda *_: sizes.MAX_BUCKETS, lambda *_: args.buckets
     Engine._should_compress = lambda _: True  # As between machines.
     reads = count_reducers_reads()
     with local_cluster(args.nodes, args.slots, args.memory):

@@ -65,8 +65,14 @@ class _Reducers:
             branches = [self._pairs(skewed, task_bytes), *self._by_presence(list(skewed), counts)]
         # Without any run, an empty one gives the columns.
         plain = [run for run in runs if run not in skewed] or [range(0)]
+        larger = max(self.shuffles, key=lambda shuffle: shuffle.size)
         inputs = [
-            Input(pair, _bytes_of(*pair), spans=list(map(Shuffle.span_of, self.shuffles, pair)))
+            Input(
+                pair,
+                _bytes_of(*pair),
+                site=larger.site_of(pair[LEFT]),
+                spans=list(map(Shuffle.span_of, self.shuffles, pair)),
+            )
             for run in plain
             for pair in self._shared_out(run)
         ]

@@ -42,7 +42,7 @@ class Shuffle:
     # Each run of `span` buckets lies only in the map outputs between two of these positions.
     map_bounds: list[int]
     span: int
-    sites: Sequence[Site | None] = ()  # After a second pass: where each such run was written.
+    sites: Sequence[Site | None] = ()  # With two passes: where each bucket of the first is split.
 
     @property
     def size(self) -> int:
@@ -70,12 +70,12 @@ class Shuffle:
             return StoredBlocks(self.stage, None, keep_frames=False).as_one()
         reader: Reader = reader_of(Shuffled(self.stage.group, self.schema, keys))
         inputs = [
-            Input(wanted, wanted.size, site=self._site_of(wanted), spans=[self.span_of(wanted)])
+            Input(wanted, wanted.size, site=self.site_of(wanted), spans=[self.span_of(wanted)])
             for wanted in map(self.range_of, runs)
         ]
         return Flow((Branch(reader, inputs, whole=(self.stage,)),), (), self.size)
 
-    def _site_of(self, wanted: BucketRange) -> Site | None:
+    def site_of(self, wanted: BucketRange) -> Site | None:
         return self.sites[wanted.start // self.span] if self.sites else None
 
 
@@ -118,6 +118,7 @@ class ShufflePlanner:
             return await self._first_pass("shuffle", flow, route, count)
         coarsely = partial(exchange.coarsely, route, count, factor)
         first = await self._first_pass("shuffle", flow, coarsely, sizes.ceil_div(count, factor), in_runs=True)
+        [first] = _with_sites([first])
         second = await self._second_pass("shuffle", first, exchange.by_fine_bucket, factor)
         return replace(second, bucket_sizes=second.bucket_sizes[:count])
 
@@ -151,7 +152,8 @@ class ShufflePlanner:
         factor = 1 if self.query.version.is_old else sizes.split_factor(usual_bytes, sum(totals))
         if is_lazy and factor > 1:  # A large partition has several buckets, so that no third pass splits it.
             factor = max(factor, sizes.ceil_div(usual_bytes, sizes.BLOCK_BYTES))
-        return firsts, self._choose("split factor", factor)
+        factor = self._choose("split factor", factor)
+        return firsts if factor == 1 else _with_sites(firsts), factor
 
     async def _first_pass(
         self,
@@ -171,9 +173,9 @@ class ShufflePlanner:
     async def _second_pass(self, role: str, first: Shuffle, route: Route, factor: int) -> Shuffle:
         if first.schema is None or not first.size:
             count = len(first.bucket_sizes) * factor
-            return replace(first, bucket_sizes=[0] * count, span=count)
-        stage, tasks, sites = await self._add_split(role, first, route, factor, is_lazy=False)
-        return replace(await self._run(f"{self.key}.{role}.split", stage, tasks, factor), sites=sites)
+            return replace(first, bucket_sizes=[0] * count, span=count, sites=())
+        stage, tasks = await self._add_split(role, first, route, factor, is_lazy=False)
+        return replace(await self._run(f"{self.key}.{role}.split", stage, tasks, factor), sites=first.sites)
 
     async def _split_lazily(
         self, first: Shuffle, route: exchange.ByHash, factor: int, reader_of: Any
@@ -181,32 +183,30 @@ class ShufflePlanner:
         """Takes the parts of a bucket to be of one size. A reducer learns their real sizes."""
         assert first.schema is not None
         partition_bytes = self._partition_bytes(first)
-        stage, tasks, sites = await self._add_split("shuffle", first, route, factor, is_lazy=True)
+        stage, tasks = await self._add_split("shuffle", first, route, factor, is_lazy=True)
         inputs: list[Input] = []
         for bucket, bounds in enumerate(itertools.pairwise(itertools.accumulate(tasks, initial=0))):
             if size := sizes.ceil_div(first.bucket_sizes[bucket], factor):
                 parts, spans = range(bucket * factor, (bucket + 1) * factor), [Span(stage, range(*bounds))]
                 runs = sizes.even_runs(parts, max(round(partition_bytes / size), 1))
                 ranges = (BucketRange(run.start, run.stop, size * len(run), (0, 0)) for run in runs)
-                inputs += (Input(each, each.size, (), sites[bucket], spans) for each in ranges)
+                inputs += (Input(each, each.size, (), first.sites[bucket], spans) for each in ranges)
         reader = reader_of(exchange.Unmeasured(stage.group, first.schema, route.keys))
         return Flow((Branch(reader, inputs, whole=(stage,)),), (), first.size)
 
     async def _add_split(
         self, role: str, first: Shuffle, route: Route, factor: int, is_lazy: bool
-    ) -> tuple[Stage, list[int], list[Site | None]]:
+    ) -> tuple[Stage, list[int]]:
         """The route's buckets must nest in the first pass's, `factor` in each.
 
-        For each of the first pass's, this also gives how many tasks split it, and their site.
+        For each of the first pass's, this also gives how many tasks split it.
         """
         assert first.schema is not None
         task_bytes = (sizes.lazy_pass_bytes if is_lazy else sizes.second_pass_bytes)(first.size)
         task_bytes = self._choose(f"{role}.split bytes", task_bytes)
         tasks = [sizes.ceil_div(size, task_bytes) for size in first.bucket_sizes]
-        most = HOT_BUCKET * sizes.ceil_div(sum(tasks), len(tasks))
-        sites = [Site() if shares <= most else None for shares in tasks]
         inputs = [
-            Input(part, part.size // shares, site=sites[bucket], spans=[first.span_of(part)])
+            Input(part, part.size // shares, site=first.sites[bucket], spans=[first.span_of(part)])
             for bucket, shares in enumerate(tasks)
             for part in first.range_of(range(bucket, bucket + 1)).shared_out(shares)
         ]
@@ -216,7 +216,7 @@ class ShufflePlanner:
         sink = exchange.WriteBuckets(len(tasks) * factor, route, self.combine, keep)
         stage = await self.query.add_stage(f"{self.key}.{role}.split", flow, sink, "shuffle", pack=False)
         stage.is_lazy = is_lazy
-        return stage, tasks, sites
+        return stage, tasks
 
     async def _run(
         self, key: str, stage: Stage, tasks: Sequence[int], span: int, is_last_read: bool = True
@@ -238,6 +238,14 @@ class ShufflePlanner:
 def maps_in_a_run(maps: int, slots: int) -> int:
     """It may depend on the cluster, since it decides only where outputs lie."""
     return min(max(maps // slots, 1), MAPS_IN_A_RUN)
+
+
+def _with_sites(firsts: list[Shuffle]) -> list[Shuffle]:
+    """All sides of a bucket meet on one node."""
+    totals = total_sizes(firsts)
+    most = HOT_BUCKET * sum(totals) / len(totals)
+    sites = [Site() if size <= most else None for size in totals]
+    return [replace(first, sites=sites) for first in firsts]
 
 
 def total_sizes(shuffles: Sequence[Shuffle]) -> list[int]:

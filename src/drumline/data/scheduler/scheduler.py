@@ -257,7 +257,7 @@ class Scheduler:
         tasks = list(state.tasks)
         for _ in tasks:
             self._end_attempt(executor, now)
-        self._queue = None
+        self._requeue(tasks)
         if error is not None and any(map(_is_missing, tasks)):
             self.fail(tasks[0][0], error)
 
@@ -555,13 +555,18 @@ class Scheduler:
 
     def _stop(self, executor: str) -> None:
         self._effects.append(Stop(executor))
+        self._requeue(self._executors[executor].tasks)
         while self._executors[executor].tasks:
             self._drop_attempt(executor)
-            self._queue = None
         self._staffed[node := self._executors.pop(executor).node] -= 1
         if not self._staffed[node]:
             del self._staffed[node]
         self._idle.pop(executor, None)
+
+    def _requeue(self, tasks: list[TaskId]) -> None:
+        """In a large shuffle a new queue takes a third of a second, which a backup's loser is not worth."""
+        if any(map(_is_missing, tasks)):
+            self._queue = None
 
     def _is_spent(self, span: Span, is_first: bool) -> bool:
         """Whether the readers of these lazy outputs are done, given if the latest ran for the first time."""
