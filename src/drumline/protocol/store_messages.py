@@ -180,6 +180,16 @@ class Pin(Request[Place], id=609):
     keep: Keep
 
 
+class PinInMemory(Request[tuple[int, list[tuple[int, int, int]]]], id=625):
+    """Pins those of the objects that are in the arena, all under one handle.
+
+    Returns that handle, and for each such object its position in `names`, its offset and its size.
+    """
+
+    client: int
+    names: list[str]
+
+
 class Gather(Request[Place], id=610):
     client: int
     ranges: list[Range]

@@ -6,7 +6,7 @@ import os
 import socket
 import time
 import weakref
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from typing import Any, TypeAlias
 
@@ -21,9 +21,9 @@ from drumline.rpc.frames import ConnectionLostError, R, Request
 from drumline.rpc.idle import IdleSockets, is_readable
 from drumline.rpc.retry import attempts
 from drumline.storage import spill_files
-from drumline.storage.buckets import Read
+from drumline.storage.buckets import HEAD_BYTES, Read
 from drumline.storage.object_forks import keep_for_children
-from drumline.storage.object_reader import ObjectReader, PinObject
+from drumline.storage.object_reader import InPlace, ObjectReader
 from drumline.storage.pieces import pack
 
 # Anything contiguous with the buffer protocol, which Python 3.11 has no name for.
@@ -32,7 +32,8 @@ Buffer: TypeAlias = Any
 OPEN_TIMEOUT_S = 15.0  # `close` cannot interrupt a connection that is still being made.
 CHECK_AGAIN_S = 1.0
 REMOTE_CHUNK_BYTES = 4 * 2**20
-MAX_READS_IN_PLACE = 4  # Each costs a call to the node, so many small pieces are cheaper as one copy.
+MAX_MAPPED_READS = 4  # Each costs a call to the node and a lasting pin, so more pieces are copied.
+PINS_IN_A_CALL = 1024  # About a millisecond of the node's loop.
 
 
 def _as_bytes(buffer: Buffer) -> memoryview:
@@ -276,10 +277,29 @@ class Store(ObjectReader):
             return False
         return True
 
-    def _pin_at(self, source: str, count: int) -> PinObject | None:
-        if source != self.address or count > MAX_READS_IN_PLACE or self._pins.arena_fd is None:
-            return None
-        return lambda name: self._reading(self._pin_own(name))
+    def _in_place(self, source: str, names: Iterable[str], may_map: bool) -> Generator[InPlace, None, None]:
+        """The node's one core could not serve all that its executors read."""
+        if source != self.address or (arena_fd := (pins := self._pins).arena_fd) is None:
+            return
+
+        def copy(start: int, size: int, offset: int, length: int) -> memoryview:
+            if not 0 <= offset <= offset + length <= size:
+                raise m.UnreadableError(f"{source} was asked for bytes beyond the end of an object")
+            return memoryview(os.pread(arena_fd, length, start + offset))
+
+        if len(names := list(names)) <= MAX_MAPPED_READS and may_map:
+            for at, name in enumerate(names):
+                with self._reading(self._pin_own(name)) as (read, size):
+                    yield at, read(0, min(size, HEAD_BYTES)), read
+            return
+        arena = memoryview(pins.arena)
+        for first in range(0, len(names), PINS_IN_A_CALL):
+            handle, places = self._call(m.PinInMemory(pins.client, names[first : first + PINS_IN_A_CALL]))
+            try:
+                for at, start, size in places:
+                    yield first + at, arena[start : start + size], partial(copy, start, size)
+            finally:
+                pins.release(handle)
 
     def _view(self, place: m.Place) -> memoryview:
         with self._reading(place) as (read, size):

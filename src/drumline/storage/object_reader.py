@@ -4,10 +4,11 @@ import contextlib
 import random
 import socket
 from collections import deque
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from itertools import accumulate
+from operator import attrgetter
 from typing import TypeVar
 
 import numpy as np
@@ -32,8 +33,8 @@ K = TypeVar("K")
 T = TypeVar("T")
 Keys = Mapping[str, Sequence[str]]
 REQUESTS_AHEAD = 8
-# Takes an object's name, and gives a way to read it and its size.
-PinObject = Callable[[str], contextlib.AbstractContextManager[tuple[buckets.Read, int]]]
+# A position among the objects that were asked for, that object's first bytes, and a way to read it.
+InPlace = tuple[int, memoryview, buckets.Read]
 Asked = Future[socket.socket]  # Done once the request has been sent.
 
 
@@ -61,45 +62,57 @@ class ObjectReader:
     def read_buckets(self, group: str, keys_by_source: Keys, start: int, stop: int) -> dict[str, Found]:
         """Buckets `start` to `stop - 1` of each object."""
 
-        def in_place(pin: PinObject, key: str) -> Found:
-            with pin(f"{group}/{key}") as (read, size):
-                entries = buckets.find(read(0, min(size, buckets.HEAD_BYTES)), read, start, stop)
-                return Found(entries, unpack(entries, read(*buckets.data_range(entries))))
+        def in_place(_: str, head: memoryview, read: buckets.Read) -> Found:
+            entries = buckets.find(head, read, start, stop)
+            return Found(entries, unpack(entries, read(*buckets.data_range(entries))))
 
         request_for = partial(ReadBuckets, group, start=start, stop=stop)
-        return self._read(keys_by_source, request_for, _receive_pieces, in_place)
+        return self._read(
+            keys_by_source, request_for, _receive_pieces, f"{group}/".__add__, in_place, may_map=True
+        )
 
     def find_buckets(self, group: str, keys_by_source: Keys, start: int, stop: int) -> dict[str, bytes]:
         """Each object's index entries for those buckets."""
+
+        def in_place(_: str, head: memoryview, read: buckets.Read) -> bytes:
+            return buckets.find(head, read, start, stop)
+
         request_for = partial(ReadBuckets, group, start=start, stop=stop, index_only=True)
-        return self._read(keys_by_source, request_for, lambda _, indexes: indexes)
+        return self._read(keys_by_source, request_for, lambda _, found: found, f"{group}/".__add__, in_place)
 
     def read_ranges(self, ranges: Sequence[Range]) -> list[memoryview]:
-        def in_place(pin: PinObject, wanted: Range) -> memoryview:
-            with pin(wanted.name) as (read, _):
-                return read(wanted.offset, wanted.length)
+        def in_place(wanted: Range, whole: memoryview, read: buckets.Read) -> memoryview:
+            return read(wanted.offset, len(whole) if wanted.length < 0 else wanted.length)
 
-        found = self._read(by_source((each.source, each) for each in ranges), ReadRanges, _receive, in_place)
+        by_store = by_source((each.source, each) for each in ranges)
+        found = self._read(by_store, ReadRanges, _receive, attrgetter("name"), in_place)
         return [found[wanted] for wanted in ranges]
 
-    def _pin_at(self, source: str, count: int) -> PinObject | None:
-        """How to read this many objects of the source in place, if that is possible and cheaper."""
-        return None
+    def _in_place(self, source: str, names: Iterable[str], may_map: bool) -> Generator[InPlace, None, None]:
+        """Those of the objects that need not be sent. Each can be read until the next is asked for.
+
+        Unless it `may_map`, a read gives a copy, and the first bytes are the whole object.
+        """
+        yield from ()
 
     def _read(
         self,
         wanted: Mapping[str, Sequence[K]],
         request_for: Callable[[list[K]], Request[R]],
         receive: Callable[[socket.socket, R], list[T]],
-        in_place: Callable[[PinObject, K], T] | None = None,
+        name_of: Callable[[K], str],
+        in_place: Callable[[K, memoryview, buckets.Read], T],
+        may_map: bool = False,
     ) -> dict[K, T]:
         found: dict[K, T] = {}
-        sources = []
+        wanted = dict(wanted)
         for source, keys in wanted.items():
-            if in_place and (pin := self._pin_at(source, len(keys))):
-                found |= {key: in_place(pin, key) for key in keys}
-            elif keys:
-                sources.append(source)
+            with contextlib.closing(self._in_place(source, map(name_of, keys), may_map)) as objects:
+                own = {keys[at]: in_place(keys[at], head, read) for at, head, read in objects}
+            if own:
+                found |= own
+                wanted[source] = [key for key in keys if key not in own]
+        sources = [source for source, keys in wanted.items() if keys]
         self._random.shuffle(sources)  # Otherwise all reducers would ask the same node at the same time.
         asked: deque[tuple[str, Request[R], Asked]] = deque()
         dialers = ThreadPoolExecutor(REQUESTS_AHEAD)  # It starts threads only if there is a store to dial.

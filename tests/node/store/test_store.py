@@ -118,6 +118,23 @@ def test_buckets_are_summed_and_read_by_range(start_node):
         assert in_place == {"2": read["2"]}
 
 
+def test_a_process_copies_its_own_nodes_pieces_from_memory_by_itself(start_node, monkeypatch):
+    node, maps = start_node("a"), {str(i): [bytes([i]) * 100, b"x"] for i in range(9)}
+    put_maps(node, maps)
+    monkeypatch.setattr(client_module, "PINS_IN_A_CALL", 4)
+    with monkeypatch.context() as patch:
+        patch.delattr(sender._Answer, "buckets")
+        read = node.store.read_buckets("j1/s", {node.store.address: list(maps)}, 0, 2)
+    with pytest.raises(UnreadableError, match="does not hold"):
+        node.store.read_buckets("j1/s", {node.store.address: [*maps, "other"]}, 0, 2)
+    with pytest.raises(UnreadableError, match="beyond the end"):
+        node.store.read_ranges([Range(node.store.address, "j1/s/0", 100, 100)])
+    node.store.delete([f"j1/s/{key}" for key in maps])
+    eventually(lambda: node.service.stored_bytes == 0)
+    node.store.put("j1/s/over", [bytes(MB)], Keep.VALUE)
+    assert {key: found.pieces for key, found in read.items()} == maps
+
+
 def test_pieces_are_stored_compressed_and_summed_as_they_were_given(start_node):
     a, b = start_node("a"), start_node("b")
     pieces = [np.arange(50_000).tobytes(), b"short", random.Random(2).randbytes(5000), bytes(MB + 3)]

@@ -40,6 +40,7 @@ class _Client:
     caller: Caller
     replicas: Replicas
     pinned: dict[int, Extent] = field(default_factory=dict)
+    pinned_together: dict[int, list[Extent]] = field(default_factory=dict)
     pace: Pace = field(default_factory=Pace)
 
 
@@ -85,6 +86,7 @@ class StoreService:
         routes.add(m.Reserve, self._reserve)
         routes.add(m.Seal, self._seal)
         routes.add(m.Pin, self._pin)
+        routes.add(m.PinInMemory, self._pin_in_memory)
         routes.add(m.Gather, self._gather)
         routes.add(m.Release, self._release)
         routes.add(m.WritePlace, self._write)
@@ -122,8 +124,8 @@ class StoreService:
         return self._clients[id]
 
     def _forget_client(self, client: int) -> None:
-        self._clients[client].replicas.close()
-        for extent in self._clients.pop(client).pinned.values():
+        (gone := self._clients.pop(client)).replicas.close()
+        for extent in itertools.chain(gone.pinned.values(), *gone.pinned_together.values()):
             self._space.unpin(extent)
 
     def _hand_over(self, connection: Connection, client: int, extent: Extent) -> m.Place:
@@ -157,6 +159,18 @@ class StoreService:
     def _release(self, _: Connection, request: m.Release) -> None:
         if (client := self._clients.get(request.client)) and request.handle in client.pinned:
             self._space.unpin(client.pinned.pop(request.handle))
+        for extent in client.pinned_together.pop(request.handle, ()) if client else ():
+            self._space.unpin(extent)
+
+    def _pin_in_memory(self, _: Connection, request: m.PinInMemory) -> tuple[int, list[tuple[int, int, int]]]:
+        pinned = self._client(request.client).pinned_together.setdefault(handle := next(self._ids), [])
+        places = []
+        for at, extent in enumerate(map(self._catalog.find, request.names)):
+            if extent and extent.offset is not None:
+                self._space.budget.pin(extent)
+                pinned.append(extent)
+                places.append((at, extent.offset, extent.size))
+        return handle, places
 
     async def _pin(self, connection: Connection, request: m.Pin) -> m.Place:
         name = request.name
