@@ -4,6 +4,8 @@ from pathlib import Path
 
 import msgspec
 
+from drumline.data.io.receipts import GangMark, Receipt, Spread, receipt_at
+from drumline.data.io.written_names import WriteId
 from drumline.data.reruns.clock_readings import Interval, Reading
 from drumline.data.reruns.early_reads import Answer, AnswersNote
 from drumline.data.reruns.write_rules import Place, Step, WriteNote
@@ -36,8 +38,38 @@ NOTES = [
     ),
     AnswersNote("0123456789abcdef", [Answer("question", PLACE, {"form"}, b"pickled")]),
 ]
+WITH_PROOFS = msgspec.structs.replace(
+    NOTES[0],
+    height=3,
+    paths="paths",
+    above="above",
+    distinct="distinct",
+    outside={"outside"},
+    is_input_old=True,
+    keeps_rows=True,
+    steady_query="steady",
+    table_before="before",
+    is_table_unread=True,
+    by_row=["added", "whole"],
+    newest_ns=1799366400 * 10**9,
+    chosen=["times", "rows"],
+    completes="fedcba9876543210",
+)
 
 
 def test_the_notes_of_writes_open_whole():
     stored = Path(__file__).with_name("write-notes-2.bin").read_bytes()
     assert msgspec.msgpack.decode(stored, type=list[WriteNote | AnswersNote]) == NOTES
+
+
+def test_what_tells_a_repeat_from_another_write_opens_whole():
+    stored = Path(__file__).with_name("write-notes-2-proofs.bin").read_bytes()
+    assert msgspec.msgpack.decode(stored, type=WriteNote) == WITH_PROOFS
+
+
+def test_a_gangs_receipt_is_read_from_its_name():
+    name = ".drumline-receipt-000007-512-1-0123456789abcdef-13-a1_b2_c3.4.9f8e7d6c"
+    mark = GangMark("a1_b2_c3", 13)
+    receipt = Receipt(7, "/table", 512, WriteId("0123456789abcdef", 1), mark, Spread(4, "9f8e7d6c"))
+    assert receipt_at(f"/table/{name}") == receipt and receipt.name == name
+    assert (mark.moment, mark.place, mark.proof) == ("a1", ["a1", "b2"], "c3")

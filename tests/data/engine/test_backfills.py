@@ -63,7 +63,7 @@ def run_on_inbox(cluster, folder, steps, stop):
 @pytest.mark.parametrize(
     "steps",
     [
-        "append(dl.read_parquet(new), 'out')",
+        "append(dl.read_parquet(new).unique(), 'out')",
         "append(dl.from_polars(pl.read_parquet(new)), 'out')",
         "write(dl.read_parquet(new), 'stage'); append(read('stage'), 'out')",
     ],
@@ -73,6 +73,64 @@ def test_files_that_arrive_before_a_restart_are_not_taken_for_appended(shared_cl
     job = run_on_inbox(shared_cluster, tmp_path, steps, stop)
     assert "Nothing was written" in job.output and (tmp_path / "in/b.parquet").exists()
     assert rows_in(tmp_path) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("rows", ["dl.read_parquet(new)", "read('in').filter(c('v') > 0)"])
+def test_an_append_by_row_adds_the_files_that_have_come_since(shared_cluster, tmp_path, rows):
+    job = run_on_inbox(shared_cluster, tmp_path, f"append({rows}, 'out')", "written")
+    assert not job.returncode and rows_in(tmp_path) == [0, 1, 2, 3], job.output
+
+
+def test_an_append_from_two_readers_is_refused_if_one_has_grown(shared_cluster, tmp_path):
+    steps = "append(dl.concat([read('in'), read('in/a.parquet')]), 'out')"
+    job = run_on_inbox(shared_cluster, tmp_path, steps, "written")
+    assert "Nothing was written" in job.output and rows_in(tmp_path) == [0, 1, 1, 2, 2], job.output
+
+
+def test_an_append_by_row_whose_first_files_have_gone_is_refused(shared_cluster, tmp_path):
+    job = run_on_inbox(shared_cluster, tmp_path, "append(dl.read_parquet(new), 'out')", "taken")
+    assert "Nothing was written" in job.output and rows_in(tmp_path) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("files", [1, 63])
+def test_a_folder_may_grow_before_each_restart(shared_cluster, tmp_path, files):
+    arrive(tmp_path, **{f"f{at}": [0] for at in range(files)})
+    program = """
+for at in 1, 2:
+    if (HERE / f"stopped {at}").exists() and is_first(f"came {at}"):
+        pl.DataFrame(dict(v=[at])).write_parquet(HERE / f"in/{at}.parquet")
+append(read("in").map_batches(lambda rows: rows), "out")
+seen["all"] = values("out")
+[point(each) for each in "123"]
+"""
+    job = run(shared_cluster, tmp_path, program, "loss", "1 2 3")
+    assert not job.returncode and rows_in(tmp_path) == [*[0] * files, 1, 2], job.output
+
+
+@pytest.mark.parametrize("has_row_between", [False, True])
+def test_a_later_cutoff_stands_only_if_it_chooses_the_same_rows(shared_cluster, tmp_path, has_row_between):
+    pl.DataFrame({"v": [0]}).write_parquet(tmp_path / "out/first.parquet", mkdir=True)
+    program = f"""
+now = dt.datetime.now()
+if is_first("began"):
+    times = [now, now + dt.timedelta(milliseconds={has_row_between})]
+    pl.DataFrame(dict(v=[1, 2], at=times)).write_parquet(HERE / "in/a.parquet", mkdir=True)
+append(read("in").filter(c("at") <= now).select("v"), "out")
+point("written")
+"""
+    job = run(shared_cluster, tmp_path, program, "loss", "written")
+    assert bool(job.returncode) == ("brings other files or rows" in job.output) == has_row_between, job.output
+    assert rows_in(tmp_path) == [0, 1, 2][: 3 - has_row_between]
+
+
+def test_many_files_that_are_fetched_again_count_by_their_bytes(shared_cluster, tmp_path):
+    program = """
+rows = pl.DataFrame(dict(v=[1 if is_first("began") else 2]))
+[rows.write_parquet(HERE / f"in/{at}.parquet", mkdir=True) for at in range(70)]
+append(read("in"), "out")
+point("written")
+"""
+    assert "brings other files" in run(shared_cluster, tmp_path, program, "loss", "written").output
 
 
 def test_the_next_file_is_not_taken_for_the_last_though_their_names_are_times(shared_cluster, tmp_path):
@@ -86,7 +144,7 @@ append(dl.read_parquet(new), "out")
 @pytest.mark.parametrize(
     "steps",
     [
-        "append(read('in'), 'out')",
+        "append(read('in').unique(), 'out')",
         "write(read('in'), stage := f'stage {os.urandom(8).hex()}'); append(read(stage), 'out')",
         "append(dl.from_polars(pl.read_parquet(new).sum()), 'out')",
         "write(dl.from_polars(pl.read_parquet([*HERE.glob('out/*.parquet'), *new])), 'out')",
@@ -127,13 +185,7 @@ point("written")
     assert "brings other files" in run(shared_cluster, tmp_path, program, "loss", "written").output
 
 
-@pytest.mark.parametrize(
-    "files",
-    [
-        "[*HERE.glob('out/*.parquet'), *new]",
-        pytest.param("new", marks=pytest.mark.xfail(strict=True, reason="the run may need the first rows")),
-    ],
-)
+@pytest.mark.parametrize("files", ["[*HERE.glob('out/*.parquet'), *new]", "new"])
 def test_new_rows_from_memory_are_not_lost_above_an_unfinished_run(shared_cluster, tmp_path, files):
     steps = f"""
 write(dl.from_polars(pl.read_parquet({files})), "out")
@@ -145,8 +197,8 @@ dl.train(lambda gang: is_first("lost") and (os.kill(PROGRAM, signal.SIGKILL), wa
 
 
 def test_a_retry_that_gives_a_refused_append_a_key_does_not_repeat_it(shared_cluster, tmp_path):
-    assert run_on_inbox(shared_cluster, tmp_path, "append(read('in'), 'out')", "written").returncode
-    edited = INBOX.format("dl.once('add', lambda: append(read('in'), 'out'))")
+    assert run_on_inbox(shared_cluster, tmp_path, "append(read('in').unique(), 'out')", "written").returncode
+    edited = INBOX.format("dl.once('add', lambda: append(read('in').unique(), 'out'))")
     job = run(shared_cluster, tmp_path, edited, "loss", "written")
     assert rows_in(tmp_path) == [0, 1, 2] and "Nothing was written" in job.output, job.output
 
@@ -175,9 +227,8 @@ UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="not every
         ("", "(HERE / 'in/b.parquet').unlink()", "", "was left in place"),
         ("new = os.listdir(HERE / 'in')", "seen['done'] = new", "", "has now listed that file"),
         pytest.param("", "os.system(f'rm {HERE}/in/b.parquet')", "", "dl.once", marks=UNSEEN),
-        pytest.param("", "", "written", "", marks=UNSEEN),
     ],
-    ids=["no marks", "deleted", "listed", "deleted by a child", "no marks and no run"],
+    ids=["no marks", "deleted", "listed", "deleted by a child"],
 )
 def test_a_file_that_an_append_leaves_out_is_not_marked(
     shared_cluster, tmp_path, above, below, stop, refusal

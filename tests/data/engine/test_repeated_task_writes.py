@@ -101,7 +101,6 @@ def run(cluster, folder, body, options=""):
     "steps, fare",
     [
         ("double()", 2),
-        ("double_in_memory()", 2),
         ("double_materialized()", 2),
         ("trim()", 1),
         ("compact(); double(); compact()", 2),
@@ -131,6 +130,12 @@ def test_writes_that_can_be_repeated_are(shared_cluster, tmp_path, steps, fare):
     program = run(shared_cluster, tmp_path, steps)
     assert not program.returncode, program.output
     assert column(tmp_path / "out", "fare") == [fare]
+
+
+def test_a_change_through_memory_is_refused_since_it_looks_like_new_input(shared_cluster, tmp_path):
+    program = run(shared_cluster, tmp_path, "double_in_memory(); die_once()", "retry_exceptions=True")
+    assert column(tmp_path / "fares", "fare") == [2]
+    assert "Nothing was written" in program.output
 
 
 def test_the_same_rows_in_another_order_are_written_again(shared_cluster, tmp_path):
@@ -170,9 +175,9 @@ def test_a_task_whose_result_was_lost_writes_only_to_an_empty_folder(cluster, is
         ("in_a_task(double); die_once()", False, 2),
         ("in_a_task(compact); in_a_task(double); in_a_task(compact); die_once()", False, 2),
         ("dl.once('a', lambda: (in_a_task(double), die_once()))", False, 2),
-        ("in_a_task(double_in_memory); die_once()", False, 2),
+        ("in_a_task(double_in_memory); die_once()", True, 2),
         pytest.param("in_a_task(double_with_polars); die_once()", False, 2, marks=UNSEEN),
-        ("in_a_gang(lambda: (double_in_memory(), is_first('died') and wait('never')))", False, 2),
+        ("in_a_gang(lambda: (double_in_memory(), is_first('died') and wait('never')))", True, 2),
         (
             "ref = dl.remote(double).remote(); dl.once('a', lambda: dl.get(ref)); dl.get(ref); die_once()",
             False,

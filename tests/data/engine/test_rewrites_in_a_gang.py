@@ -179,11 +179,6 @@ def test_a_restarted_programs_gang_appends_once(shared_cluster, tmp_path):
     assert column(tmp_path / "table", "value") == ALL
 
 
-UNKNOWN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nothing shows that its rows are there"
-)
-
-
 @pytest.mark.parametrize(
     "set_up, each_step, values",
     [
@@ -195,13 +190,10 @@ UNKNOWN = pytest.mark.xfail(
         ("pass", "add(rows(gang.step), then=staged)", ALL),
         ("rewrite(lambda old: old.repartition(1))", "add(rows(gang.step))", ALL),
         ("add(rows(-1))", "add(rows(gang.step), then=lambda both: both.sort('value'))", [-1, -1, *ALL]),
-        pytest.param(
-            "pass",
-            "add(rows(gang.step), lambda _: dl.from_polars(pl.read_parquet(TABLE)))",
-            ALL,
-            marks=UNKNOWN,
-        ),
-        pytest.param("rewrite(keep(pl.col('value') >= 0))", "add(rows(gang.step))", ALL, marks=UNKNOWN),
+        ("rewrite(keep(pl.col('value') >= 0))", "add(rows(gang.step))", ALL),
+        ("rewrite(keep(pl.col('value') <= gang.step))", "add(rows(gang.step))", ALL),
+        ("pass", "rows(gang.step + 10 * has_died()).write_parquet(TABLE, overwrite=True)", [13]),
+        ("pass", "rows(*range(gang.step + 1)).write_parquet(TABLE, overwrite=True)", ALL),
     ],
 )
 def test_a_run_that_is_resumed_in_a_new_job_appends_once(shared_cluster, tmp_path, set_up, each_step, values):
@@ -223,6 +215,29 @@ def test_a_resume_that_cannot_know_its_lost_appends_is_refused(shared_cluster, t
         resuming("rewrite(keep(pl.col('value') < gang.step))", each_step, [*changed, "pl"]), tmp_path
     )
     assert column(tmp_path / "table", "value") == ALL
+
+
+@pytest.mark.parametrize(
+    "set_up, each_step, values",
+    [
+        ("pass", "add(rows(gang.step), lambda _: dl.from_polars(pl.read_parquet(TABLE)))", ALL),
+        (
+            "old = [dl.from_polars(dl.read_parquet(TABLE).collect())] if TABLE.exists() else []",
+            "dl.concat([*old, rows(*range(2 * len(old), gang.step + 1))])"
+            ".write_parquet(TABLE, overwrite=True)",
+            ALL,
+        ),
+        ("rewrite(keep(pl.col('value') >= 2))", "add(rows(gang.step))", [2, 3]),
+    ],
+    ids=["another library", "read in set-up", "other rows dropped"],
+)
+def test_a_resume_that_builds_on_its_lost_rows_is_refused(
+    shared_cluster, tmp_path, set_up, each_step, values
+):
+    for _ in range(2):
+        job = shared_cluster.run(resuming(set_up, each_step), tmp_path, check=False)
+    assert column(tmp_path / "table", "value") == values
+    assert "might add its rows twice" in job.output, job.output
 
 
 HELPERS = HEAD + PROGRAM[: PROGRAM.index("def fit")].format()

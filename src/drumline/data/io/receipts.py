@@ -24,12 +24,21 @@ _NAME = re.compile(rf"(.*)/{re.escape(RECEIPT)}(\d+)-(\d+)-(\d+)-(\w+)(?:-(\d+)-
 class GangMark(NamedTuple):
     """Which call of a gang's loop made a write, for a job that resumes the run."""
 
-    call: str = ""  # A digest of its run, rank and step, and after "_" one of its expressions.
+    call: str = ""  # Digests, joined by "_": of its run, rank and step, of its expressions, and its `proof`.
     step: int = 0  # From 1, if the write has built on the folder's rows.
 
     @property
     def moment(self) -> str:
         return self.call.partition("_")[0]
+
+    @property
+    def place(self) -> list[str]:
+        return self.call.split("_")[:2]
+
+    @property
+    def proof(self) -> str:
+        """A digest of the rows that it built on, or without `step` of those that it brought."""
+        return "".join(self.call.split("_")[2:])
 
 
 class Spread(NamedTuple):

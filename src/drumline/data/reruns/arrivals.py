@@ -19,6 +19,7 @@ from drumline.errors import ResumeError
 from drumline.runtime.reruns import fresh, glances
 
 _MOST_FILES, _MOST_BYTES = 64, 1 << 20  # So many, of that size each, are known by their bytes.
+_MOST_FETCHED_BYTES = 256 << 20  # So are an attempt's new files, up to this much in all.
 
 _left_out: set[str] = set()  # Without links.
 
@@ -40,25 +41,44 @@ def _by_tag(files: Iterable[File]) -> dict[str, list[File]]:
     return groups
 
 
+def before_growth(files: list[File], forms: set[str], newest_ns: int) -> list[File]:
+    """The files that had these forms, if all are as they were and others have come."""
+    for old in list(among(files, forms)), [file for file in files if file.modified_ns <= newest_ns]:
+        if len(old) < len(files) and set().union(*file_forms(old).values()) == forms:
+            return old
+    return []
+
+
+def made_by_hand(files: Iterable[File]) -> list[str]:
+    return _forms(_fetched(files))
+
+
 def _forms(files: Sequence[File]) -> list[str]:
-    """Many files share one, so that a note has room."""
-    if len(files) > _MOST_FILES:
-        folder_of = functools.cache(fresh.without)
-        places = ((*os.path.split(file.path), file.size + _time(file)) for file in files)
-        return [quick_digest([(folder_of(folder), name, size) for folder, name, size in places])] * len(files)
-    return [quick_digest([fresh.without(each.path), each.size, _content(each)]) for each in files]
+    """Many files share one, so that a note has room. A file's time stands for bytes that are not read."""
+    fetched, are_few = _fetched(files), len(files) <= _MOST_FILES
+    read = {file.path for file in fetched} if sum(e.size for e in fetched) <= _MOST_FETCHED_BYTES else set()
+    read |= {file.path for file in files if are_few and file.size <= _MOST_BYTES}
+    contents = ((each.path, each.size, _content(each, each.path in read)) for each in files)
+    if are_few:
+        return [quick_digest([fresh.without(path), *rest]) for path, *rest in contents]
+    folder_of = functools.cache(fresh.without)
+    places = ((*os.path.split(path), rest) for path, *rest in contents)
+    return [quick_digest([(folder_of(folder), name, rest) for folder, name, rest in places])] * len(files)
 
 
-def _content(file: File) -> str:
+def _content(file: File, is_read: bool) -> str:
+    if not os.path.isabs(file.path):
+        return str(file.version or file.modified_ns)
     with contextlib.suppress(OSError):  # The query says what is wrong with it.
-        if os.path.isabs(file.path) and file.size <= _MOST_BYTES:
+        if is_read:
             return xxhash.xxh3_64_hexdigest(Path(file.path).read_bytes())
-    return str(_time(file) or "")
+    return str(file.modified_ns)
 
 
-def _time(file: File) -> int:
-    """It does not count if this attempt may have fetched the file anew."""
-    return file.modified_ns if file.modified_ns < fresh.began_at() * 1e9 else 0
+def _fetched(files: Iterable[File]) -> list[File]:
+    """Those that this attempt may have put there, other than with `write_parquet`."""
+    began_ns = fresh.began_at() * 1e9
+    return [file for file in files if file.modified_ns >= began_ns and not is_part(file.path)]
 
 
 def check_not_listed(read: Iterable[File]) -> None:
@@ -73,6 +93,27 @@ def check_not_listed(read: Iterable[File]) -> None:
                 "program has now listed that file, and might mark it as done. Nothing was written. List "
                 "the input in dl.once, and read only those files"
             )
+
+
+def were_never_read(paths: Iterable[str]) -> bool:
+    """By their times of access. Reading each shows whether its file system keeps those."""
+    with contextlib.suppress(OSError):
+        for path in (each for each in paths if each.endswith(".parquet")):
+            with open(path, "rb") as file:  # NFS asks its server for the times now.
+                before = os.fstat(file.fileno())
+                file.read(1)
+                if not before.st_atime_ns <= before.st_mtime_ns < os.fstat(file.fileno()).st_atime_ns:
+                    return False
+        return True
+    return False
+
+
+def check_same_choice(name: str, kept: list[str], present: list[str]) -> None:
+    if set(kept).isdisjoint(present):
+        raise ResumeError(
+            f"write_parquet: this code is running again, and its filter's new time brings other rows to "
+            f"{name} than an unfinished run had. Nothing was written. Read the clock in dl.once"
+        )
 
 
 def keep_unread(listed: Iterable[File], read: Iterable[File]) -> list[str]:

@@ -23,6 +23,7 @@ from drumline.data.reruns.write_rules import (
     is_equal_write,
     is_same_run,
     same_write,
+    write_to_complete,
 )
 from drumline.errors import ResumeError
 from drumline.runtime.context import in_worker
@@ -45,6 +46,7 @@ class WriteCall(NamedTuple):
     overwrite: bool  # Without it the folder had no rows to read.
     is_unopened: bool
     file_forms: dict[str, set[str]]  # Of `other_files`.
+    brought: str  # In a gang, a digest of its rows from memory and of the files that the job made by hand.
 
 
 class Verdict(NamedTuple):
@@ -58,7 +60,7 @@ class Verdict(NamedTuple):
 
 class Ledger:
     def __init__(self, log: JobLog) -> None:
-        self._log, self._lock = log, threading.Lock()
+        self._log, self._lock = log, threading.RLock()
         self._history = WriteHistory(log)
         self._reads = EarlyReads(self._history)
         self._verdicts: dict[str, Verdict] = {}  # By tag, since a worker may ask twice.
@@ -77,6 +79,19 @@ class Ledger:
                 self._log.note(self._log.new_index(), AnswersNote(tag, answers))
             self._log.note(*self._history.notes[tag])
         return verdict
+
+    def to_complete(self, call: WriteCall) -> WriteNote | None:
+        if self.own_tags(call.file_forms):  # A folder that is staged again has old rows in new files.
+            return None
+        with self._lock:
+            found = write_to_complete(replace(call.note, place=call.caller.place), self._situation(call))
+        return found.note if found else None
+
+    def builds_on(self, caller: Caller, folder: str, reads: Reads) -> bool:
+        """A step may take the folder's rows through memory or a second folder."""
+        with self._lock:
+            (read := self._read_in_step(caller)).update(reads.folders)
+            return any(is_within(each, folder) for each in read)
 
     def end(self, tag: str, uses: bytes) -> None:
         with self._lock:
@@ -116,9 +131,12 @@ class Ledger:
             outside=_few(set(outside)),
         )
         now, mark = self._situation(call), self._mark_of(call)
-        if mark.step and self._takes_over(call, mark, now):
+        if mark.call and self._takes_over(call, mark, now):
             return Verdict(True, may_differ=True)
-        if found := same_write(self._as_copy(note, now), now):
+        found = None
+        if note.completes:
+            history.come_to(history.seen_by(caller, note.completes), caller)
+        elif found := same_write(self._as_copy(note, now), now):
             history.come_to(found, caller)
             self._reads.take_answers(note.folder)
         self._reads.check_not_misread(note)
@@ -130,7 +148,7 @@ class Ledger:
             return Verdict(True)
         if note.kind == "rewrite":
             _check_receipts_not_lost(note, lost, call.receipts)
-        if note.kind != "compaction" and not caller.step:
+        if note.kind != "compaction" and not caller.step and not note.completes:
             self._reads.note_read(now.inputs_ahead)
         has_lost_steps = any(each.is_ahead and is_same_run(each.note.place, place) for each in now.history)
         starts_over = note.kind == "plain" or (note.kind == "rewrite" and has_lost_steps)
@@ -148,10 +166,11 @@ class Ledger:
         return self._step_reads[rank][1]
 
     def _mark_of(self, call: WriteCall) -> GangMark:
-        """A step may take the folder's rows through memory or a second folder."""
-        (read := self._read_in_step(caller := call.caller)).update(call.reads.folders)
-        builds_on_it = any(is_within(each, call.note.folder) for each in read)
-        return GangMark(caller.mark, caller.step.step + 1 if caller.step and builds_on_it else 0)
+        if not (caller := call.caller).step or not caller.mark:
+            return GangMark()
+        if self.builds_on(caller, call.note.folder, call.reads):
+            return GangMark(f"{caller.mark}_{call.note.table_before}", caller.step.step + 1)
+        return GangMark(f"{caller.mark}_{call.brought}")
 
     def _takes_over(self, call: WriteCall, mark: GangMark, now: Situation) -> bool:
         lineage = call.caller.lineage

@@ -29,6 +29,8 @@ class WriteHistory:
     def come_to(self, write: Earlier, caller: Caller) -> None:
         self.callers[write.note.tag] = caller
         self.log.claim(write.number)
+        if write.note.completes:
+            self.come_to(self.seen_by(caller, write.note.completes), caller)
 
     def writes_to(self, folder: str, caller: Caller) -> list[Earlier]:
         """With those that never committed."""

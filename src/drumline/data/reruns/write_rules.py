@@ -7,7 +7,6 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from drumline.data.io.receipts import is_within
-from drumline.data.io.s3_client import SCHEME
 from drumline.data.reruns.clock_readings import Interval, Reading
 from drumline.data.reruns.description import times_follow
 from drumline.errors import ResumeError
@@ -70,6 +69,12 @@ class WriteNote(Struct, frozen=True, tag="write 2"):
     is_input_old: bool = False  # It reads files in its folder that are older than its process.
     keeps_rows: bool = False  # It reads its own folder, and no step of it can drop a row but a duplicate.
     steady_query: str = ""  # As `query`, but also apart from fresh ids and references.
+    table_before: str = ""  # In a gang that builds on the folder, a digest of the rows that it found there.
+    is_table_unread: bool = False  # It repeats a lost step, and nobody has read the files that it replaces.
+    by_row: list[str] = []  # Digests of its `added_by_row` and of its whole plan, apart from paths.
+    newest_ns: int = 0  # When the last of its files from other folders was changed.
+    chosen: list[str] = []  # Digests of the times by which it filters its new rows, and of those rows.
+    completes: str = ""  # The tag of the write whose files it has left out of its input.
 
 
 class Earlier(NamedTuple):
@@ -106,7 +111,8 @@ def same_write(new: WriteNote, now: Situation) -> Earlier | None:
     starts = (at for at, each in enumerate(now.history) if _starts_over(each, new) and not each.is_ahead)
     since = now.history[max(starts, default=-1) + 1 :]
     here = [each for each in since if (each.note.folder, each.note.keys) == (new.folder, new.keys)]
-    ahead = [each for each in here if each.is_ahead]
+    completed = {each.note.completes for each in here}
+    ahead = [each for each in here if each.is_ahead and each.note.tag not in completed]
     # A change to a table has not reached a partition that was written again since.
     overtaken = [e for e in ahead if any(each.note.folder != new.folder for each in _overtakers(e, now))]
     ahead = [each for each in ahead if each not in overtaken]
@@ -148,6 +154,18 @@ _GIVE_KEYS = (
     'Give each such write a key, as in dl.once(f"clean {day}", lambda: rows.write_parquet(...)), around the '
     "task if one writes. Or write to a folder that the rows do not come from"
 )
+
+
+def write_to_complete(new: WriteNote, now: Situation) -> Earlier | None:
+    """The same append, if no later write to the table and no unfinished run has built on it."""
+    if len(now.history) <= now.last_foreign or not now.is_intact:
+        return None
+    old = (last := now.history[-1]).note
+    is_same = old.by_row[:1] == new.by_row[:1] if old.kind == "plain" else old.by_row == new.by_row
+    is_here = last.is_ahead and old.folder == new.folder and _is_at_same_place(last, new, now)
+    return (
+        last if is_same and is_here and old.chosen[:1] == new.chosen[:1] and not now.is_needed(last) else None
+    )
 
 
 def content_of(new: WriteNote, now: Situation) -> str:
@@ -256,7 +274,11 @@ def _is_equal(old: WriteNote, new: WriteNote) -> bool:
 
 def _has_only_moved_in_time(old: WriteNote, new: WriteNote) -> bool:
     is_alike = _apart_from_times(old) == _apart_from_times(new) and old.place.round == new.place.round
-    return is_alike and times_follow(old, new, may_be_rounded=False)
+    return is_alike and times_follow(old, new, may_be_rounded=False) and _choose_alike(old, new)
+
+
+def _choose_alike(old: WriteNote, new: WriteNote) -> bool:
+    return not (old.chosen and new.chosen) or not set(old.chosen).isdisjoint(new.chosen)
 
 
 def _apart_from_times(note: WriteNote) -> tuple[str, ...]:
@@ -289,10 +311,8 @@ def _brings_other_input(earlier: Earlier, new: WriteNote, now: Situation) -> boo
     """Nothing shows whether the program goes on to mark that input as written."""
     if new.kind == "plain":  # Its rows may be the table's, changed once more or with the same ones added.
         has_no_new_row = any(each.note.distinct == new.distinct for each in now.history if each.is_ahead)
-        is_watched = new.is_programs and not new.folder.startswith(SCHEME)
-        may_be_metrics = new.height == earlier.note.height and not is_watched
-        may_feed_a_run = now.is_needed(earlier) and (now.is_unopened or not is_watched)
-        return not (has_no_new_row or may_be_metrics or may_feed_a_run)
+        is_as_high = new.height == earlier.note.height
+        return not (has_no_new_row and (is_as_high or not now.is_unopened))
     if (
         new.steady_query != earlier.note.steady_query
         and not new.place.step
@@ -302,7 +322,8 @@ def _brings_other_input(earlier: Earlier, new: WriteNote, now: Situation) -> boo
 
     def has_same_rows(first: WriteNote, second: WriteNote) -> bool:
         is_alike = first.rows == second.rows or first.distinct == second.distinct
-        return not second.height or (is_alike and first.height == second.height)
+        is_alike = not second.height or (is_alike and first.height == second.height)
+        return is_alike and (not second.chosen or (bool(first.chosen) and _choose_alike(first, second)))
 
     firsts = now.origins(old := earlier.note)
     is_same_query = (old.query, old.paths) == (new.query, new.paths) and times_follow(old, new, False)

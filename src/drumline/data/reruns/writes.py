@@ -17,13 +17,13 @@ from drumline.data.io.written_names import tag_in
 from drumline.data.logical.fingerprint import plan_form, settings_of, source_form
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.pinning import Pinned, pin
-from drumline.data.logical.plan import ComputedColumns, Concat, Plan, Repartition, Scan, Sort, Unique
+from drumline.data.logical.plan import ComputedColumns, Concat, Filter, Plan, Repartition, Scan, Sort, Unique
 from drumline.data.operators.partitions import check_keys
 from drumline.data.output_folder import Folder
 from drumline.data.planner.query import run_query
-from drumline.data.reruns import arrivals, old_writes, write_inputs
+from drumline.data.reruns import arrivals, growth, old_writes, write_inputs
 from drumline.data.reruns.callers import Caller, Listings, current_caller, inputs_of, listings_of, reads_of
-from drumline.data.reruns.clock_readings import ClockDigester, FreshPath
+from drumline.data.reruns.clock_readings import FRESH, ClockDigester, FreshPath
 from drumline.data.reruns.description import (
     describe,
     digest_of,
@@ -36,6 +36,7 @@ from drumline.data.reruns.description import (
 from drumline.data.reruns.ledger import Ledger, WriteCall, ask, ledger_of
 from drumline.data.reruns.listings import FixedFiles
 from drumline.data.reruns.queries import queries_of, with_fixed_files
+from drumline.data.reruns.row_digests import rows_digest, table_digest
 from drumline.data.reruns.write_rules import Kind, WriteNote
 from drumline.errors import Error, InputError
 from drumline.runtime.context import in_worker
@@ -75,9 +76,26 @@ def write_once(
     unopened = is_unopened(note.folder)
     others = [[file for file in own if not folder.replaces(file.path)] for own in sources]
     reads, whole, forms = reads_of(sources), folder.whole_writes(), arrivals.file_forms(chain(*others))
+    note = replace(note, newest_ns=max((file.modified_ns for file in chain(*others)), default=0))
+    note, brought = replace(note, chosen=_chosen_by_time(session, pinned.plan, folder, note)), ""
+    if (
+        note.chosen and note.kind == "rewrite" and log.is_kept and log.unfinished
+    ):  # It may have its first times.
+        arrivals.check_same_choice(name, note.chosen, _chosen_by_time(session, plan, folder, note))
+    if caller.step:
+        brought = f"{note.height}x{digest_of([note.rows, arrivals.made_by_hand(chain(*others))])[:16]}"
+        if any(each.mark.moment == caller.mark.partition("_")[0] != "" for each in folder.receipts):
+            is_unread = not folder.destination.s3 and arrivals.were_never_read(folder.files())
+            note = replace(note, is_table_unread=is_unread)
+        if folder.has_rows() and ask(session, Ledger.builds_on, caller, note.folder, reads):
+            note = replace(note, table_before=table_digest(session, folder.url, options))
     call = WriteCall(
-        caller, note, reads, inputs_of(others), folder.receipts, whole, overwrite, unopened, forms
+        caller, note, reads, inputs_of(others), folder.receipts, whole, overwrite, unopened, forms, brought
     )
+    first = ask(session, Ledger.to_complete, call) if note.by_row and note.kind == "rewrite" else None
+    if first and (written := arrivals.before_growth(list(chain(*others)), first.outside, first.newest_ns)):
+        pinned = growth.without_files(pinned, written)
+        call = call._replace(note=replace(note, completes=first.tag))
     verdict = ask(session, Ledger.begin, call)
     if verdict.first_files is not None:
         _leave_out(session, folder, chain(*others), arrivals.among(chain(*others), verdict.first_files))
@@ -140,6 +158,7 @@ def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller, reads_fol
     counts_floats = not caller.step  # A repeated step has the same batch, and measures it anew.
     distinct = (each.distinct_digest(_is_fresh, counts_floats) for each in frames)
     paths = [path for source, _ in listings_of(pinned) for path in paths_form(source)]
+    added = None if caller.step else growth.added_by_row(pinned, folder)
     return WriteNote(
         folder.real_url,
         tag,
@@ -161,7 +180,29 @@ def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller, reads_fol
         above=current_place().above,
         keeps_rows=reads_folder and all(isinstance(each, Concat | ComputedColumns) for each in changes),
         steady_query=_SteadyDigester().digest(request) if kind == "rewrite" else "",
+        by_row=[_SteadyDigester().digest(plan_form(e, _without_paths)) for e in (added, plan)]
+        if added
+        else [],
     )
+
+
+def _chosen_by_time(session: Session, plan: Plan, folder: Folder, note: WriteNote) -> list[str]:
+    """A program may keep a filter's time as its mark. Only an append's rows are worth another pass."""
+
+    def times_in(node: Plan) -> list[str]:
+        return [each.text for each in describe(_settings(node)).readings if each.seconds != FRESH]
+
+    timed = (
+        each for each in nodes_of([plan]) if note.readings and isinstance(each, Filter) and times_in(each)
+    )
+    filters = [e for e in timed if not any(folder.replaces(file.path) for file in _files_of(pin(e)))]
+    if not filters:
+        return []
+    found = [digest_of(list(map(times_in, filters)))]
+    if note.kind == "rewrite" and not have_functions(filters):
+        rows = [rows_digest(session, each) for each in filters]
+        found += [digest_of(rows)] * all(rows)
+    return found
 
 
 class _SteadyDigester(ClockDigester):
@@ -181,6 +222,10 @@ def _settings(node: Plan) -> object:
     if isinstance(source := node.source, FileSource):
         return source_form(source), paths_form(source)
     return "frame" if isinstance(source, FrameSource) else source_form(source)
+
+
+def _without_paths(node: Plan) -> object:
+    return source_form(node.source) if isinstance(node, Scan) else _settings(node)
 
 
 def _write(
