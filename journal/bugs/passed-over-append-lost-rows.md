@@ -20,3 +20,11 @@ An independent check (a model) then turned the default round.
 - A retry that put a refused append in `dl.once`, as the message advises, appended it twice, since a write is known by its keys. That is now refused.
 
 An append from a folder that has merely grown stays refused if no unfinished run follows. Letting it stand would bring back the loss for marks that a child or a server makes. Appending only the new files would be right for both, but needs each file's name in the note, and a query that treats each row alone. It was not built.
+
+It was built later, for an append that is its table's last write. The second write's note names the first, so a third attempt comes to both. The other guesses went at the same time.
+
+- A table from memory no longer stands for having as many rows, or for lying above a run. The price is that a task which doubles a table through memory is refused when it runs again.
+- Files that an attempt has fetched count by their bytes, up to 256 MiB, and by their times beyond that. S3's count by their ETags.
+- An append with a time in a filter notes a digest of the rows that pass it, which costs one more scan of that input.
+
+Above an unfinished run the new files are still left out. Adding them would replace the files that the run reads, and refusing would stop each nightly program that lists a growing folder. That stays open.
