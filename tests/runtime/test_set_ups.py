@@ -232,7 +232,6 @@ def test_a_late_import_does_not_repeat_a_set_up_that_the_task_has_run(shared_clu
     assert run(shared_cluster, program, m=TOP + guarded("np.set_printoptions(n)", "n"), late="") == ["2"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no global names the flag")
 def test_a_closure_may_hold_the_flag(shared_cluster):
     module = "def once(f):\n    on = False\n    def call():\n        nonlocal on\n"
     module += f"        if not on: on = True; f()\n    return call\n@once\ndef up(): {SET}"
@@ -291,7 +290,23 @@ def test_classes_have_what_they_read_from_the_programs_environment(shared_cluste
     assert run(shared_cluster, program, m=module) == [" ".join(["222None"] * 5)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a call whose result is kept looks like a load")
+def test_each_call_has_the_programs_settings_of_libraries(shared_cluster):
+    module = """
+    import decimal, sklearn, torch
+    decimal.getcontext().prec = 50
+    def ask():
+        return f"{decimal.getcontext().prec},{torch.ones(1).itemsize},{sklearn.get_config()['assume_finite']}"
+    """
+    program = """
+    import drumline as dl, m
+    for m.decimal.getcontext().prec, kind, on in (5, m.torch.float64, True), (28, m.torch.float32, False):
+        m.torch.set_default_dtype(kind), m.sklearn.set_config(assume_finite=on)
+        print(*every_way(m.ask))
+    """
+    expected = [" ".join([each] * 5) for each in ("5,8,True", "28,4,False")]
+    assert run(shared_cluster, program, m=module) == expected
+
+
 def test_a_librarys_setting_from_arguments_is_not_lost_if_its_result_is_kept(shared_cluster):
     program = """
     import drumline as dl, m
@@ -301,7 +316,6 @@ def test_a_librarys_setting_from_arguments_is_not_lost_if_its_result_is_kept(sha
     assert run(shared_cluster, program, m=TOP + guarded("db = np.seterr(how)", "how")) == ["raise"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the checkpoint lacks the arguments")
 def test_a_resume_repeats_a_set_up_that_took_arguments(shared_cluster):
     module = TOP + "OWN[0] = 2\n" + guarded("np.set_printoptions(n)", "n=2")
     assert run(shared_cluster, RESUMES.format(""), m=module)[-1] == "True (2, 2)"
@@ -347,7 +361,7 @@ def resumed(cluster, module, **others):
             result = dl.train(lambda gang: fit(gang, n), workers=1, name="run-%d" % os.getpid(), resume=n > 1)
         print(result.values[0])
     except dl.Error as error:
-        print("m.flag without db" in str(error) and "refused")
+        print(("m.flag without db" in str(error) or "db has a connection" in str(error)) and "refused")
     """
     return run(cluster, program, m=TOP + module, **others)[-1]
 
@@ -375,7 +389,41 @@ def test_a_resume_opens_a_connection_that_the_loop_opened(shared_cluster, body, 
     assert resumed(shared_cluster, module) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a global's connection is made again")
-def test_a_resume_opens_a_connection_that_the_loop_put_in_a_dict(shared_cluster):
+ONCE = "def once(f):\n    on = []\n    return lambda: on or on.append(f())\n"
+ONCE += "@once\ndef up():\n    global db\n    db = sqlite3.connect('a.db')\n"
+
+
+def test_no_flag_hides_that_a_worker_lacks_a_connection(shared_cluster):
+    program = """
+    import drumline as dl, m
+    m.up()
+    try:
+        print(dl.get(dl.remote(lambda: m.up() and (m.two(m.db) if m.db is not None else 0)).remote()))
+    except Exception as error:
+        print("m.db has a connection" in str(error) and "refused")
+    """
+    assert run(shared_cluster, program, m=TOP + ONCE) == ["refused"]
+
+
+def test_a_resume_opens_a_connection_that_is_opened_when_missing(shared_cluster):
+    module = guarded("STATE['db'] = sqlite3.connect('a.db')", test="STATE['db'] is None")
+    assert resumed(shared_cluster, module + "def ask(): return up() or two(STATE['db'])") == "[2, 2, 2]"
+
+
+def test_a_resume_goes_on_without_a_connection_that_it_no_longer_uses(shared_cluster):
+    assert resumed(shared_cluster, ONCE + "def ask(): up(); return 2") == "[2, 2, 2]"
+
+
+def test_no_flag_hides_that_a_resume_lacks_a_connection(shared_cluster):
     module = guarded("STATE['db'] = sqlite3.connect('a.db')") + "def ask(): return up() or bool(STATE['db'])"
-    assert resumed(shared_cluster, module) == "[True, True, True]"
+    assert resumed(shared_cluster, module) == "refused"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a cache that is still empty")
+def test_no_flag_hides_that_a_listed_variable_is_empty(shared_cluster):
+    program = """
+    import drumline as dl, m
+    m.up()
+    print(dl.get(dl.remote(lambda: m.up() and len(m.OWN)).remote()))
+    """
+    assert run(shared_cluster, program, m=TOP + ONCE + "    OWN[0] = 2") == ["1"]

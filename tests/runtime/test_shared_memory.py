@@ -73,8 +73,44 @@ def check(cluster, module, script, whole, part):
     assert run(cluster, program, m=f"import numpy as np\n{module}") == ["{1} {5}"]
 
 
-def open_bug(*case):
-    return pytest.param(*case, marks=pytest.mark.xfail(strict=True, reason="they travel as separate copies"))
+TEXTS = "np.array(list('abcd'), np.dtypes.StringDType())"
+
+
+@pytest.mark.parametrize(
+    ("script", "written", "read"),
+    [
+        ("a = np.zeros(4); m.B = a[2:]", "a", "m.B"),
+        ("a = np.zeros(4); m.B = a[2:]", "m.B", "a"),
+        ("import torch; a = torch.zeros(4); m.B = a[2:]", "a", "m.B"),
+        ("a = np.zeros(4); b = pl.DataFrame({'a': a})", "a", "b"),
+        ("import pandas; a = np.zeros((4, 2)); b = pandas.DataFrame(a, copy=False)", "a", "b"),
+        ("import pandas; a = np.zeros(4); b = pandas.Series(a, copy=False)", "a", "b"),
+        ("m.A = np.zeros(4); m.B = pl.Series(m.A)", "m.A", "m.B"),
+        ("m.B = m.HELD[0][2:]", "m.HELD[0]", "m.B"),
+        (f"a = {TEXTS}; b = a[2:]", "a", "b"),
+    ],
+)
+def test_memory_that_cannot_stay_shared_is_read_but_never_written_unnoticed(
+    shared_cluster, script, written, read
+):
+    program = f"""
+    import numpy as np, drumline as dl, m
+    {script}
+    def ask(writes):
+        if writes:
+            {written}[...] = 1
+        return str(np.asarray({read}).ravel().tolist())
+    print(set(every_way(lambda: ask(False))) == {{ask(False)}})
+    answers = []
+    for call in lambda: dl.get(dl.remote(ask).remote(True)), lambda: dl.train(ask, workers=1).values[0]:
+        try:
+            answers.append(call())
+        except Exception as error:
+            assert "share memory in the program" in str(error), error
+    print(set(answers) <= {{ask(True)}})
+    """
+    module = "import sqlite3, numpy\nHELD = [numpy.zeros(4), sqlite3.connect('')]"
+    assert run(shared_cluster, program, m=module) == ["True", "True"]
 
 
 @pytest.mark.parametrize(
@@ -89,7 +125,12 @@ def open_bug(*case):
         ("class C: A = {'w': np.zeros(4)}", "b = m.C.A['w']", "m.C.A['w']", "b"),
         ("import torch; N = torch.nn.Linear(2, 2)", "b = m.N.bias.data[1:]", "m.N.bias.data", "b"),
         ("import torch; N = torch.nn.Linear(2, 2)", "b = m.N.bias", "b.data", "m.N.bias.data"),
-        open_bug("", "a = np.zeros(4); m.B = a[2:]", "a", "m.B"),
+        (
+            "import sqlite3; A = [np.zeros(4), sqlite3.connect('')]",
+            "b = m.A[0][2:]",
+            "m.A[0]",
+            "b",
+        ),
     ],
 )
 def test_a_write_on_a_worker_shows_in_a_view(shared_cluster, module, script, whole, part):
@@ -183,7 +224,38 @@ def test_a_module_may_hold_a_querys_parts(shared_cluster):
     assert run(shared_cluster, program, m=module) == ["12 18"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker may keep its own variable")
+BOX = "class Box:\n    def __init__(self, n): self.n, self.rows = n, []\n"
+HIDDEN = {
+    "closure": "rows = (lambda other, kept: lambda: (other, kept)[1])([], [])",
+    "default": "def rows(kept=[]): return kept",
+    "set": BOX + "ALL = set(map(Box, range(9)))\ndef rows(): return min(ALL, key=lambda b: b.n).rows",
+    "native": "import collections\nALL = collections.deque([[], [], []])\ndef rows(): return ALL[1]",
+    "large": "ALL = [bytes(101 * 2**20), []]\ndef rows(): return ALL[1]",
+}
+
+
+@pytest.mark.parametrize("case", HIDDEN)
+def test_a_list_stays_the_modules_wherever_that_keeps_it(shared_cluster, case):
+    program = """
+    import drumline as dl, m
+    rows = m.rows()
+    def ask(): return rows.append(1) or len(m.rows())
+    print(dl.get(dl.remote(ask).remote()), *dl.train(lambda _: ask(), workers=1).values)
+    """
+    assert run(shared_cluster, program, m=HIDDEN[case]) == ["1 1"]
+
+
+def test_a_part_of_a_variable_that_workers_lack_arrives_as_a_copy(shared_cluster):
+    program = """
+    import numpy as np, drumline as dl, m
+    m.ALL = [np.ones(101 * 2**20, "u1"), rows := [0]]
+    view = m.ALL[0][:2]
+    task = dl.remote(lambda: rows[0] + view.sum())
+    print(*[dl.get(task.remote()) for rows[0] in (1, 2)])
+    """
+    assert run(shared_cluster, program, m="ALL = None") == ["3 4"]
+
+
 def test_a_list_beside_a_connection_stays_the_modules(shared_cluster):
     program = """
     import drumline as dl, m

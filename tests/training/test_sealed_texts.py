@@ -1,6 +1,8 @@
 """No text of set-up can be read in a checkpoint, and a run still resumes under another token."""
 
+import argparse
 import contextlib
+import copy
 import datetime
 import os
 import socket
@@ -35,21 +37,52 @@ def train(name, epochs, make=lambda: "open sesame", token="first", old_token="",
     return dl.train(fit, dl.range(10), workers=1, name=name, resume=epochs > 1, **options).values[0]
 
 
-def test_a_secret_under_a_plain_name_is_not_stored():
+def stored_in(name):
     async def read(reader):
         state = reader.manifest.ranks[0]
         return state, {digest: await reader.piece(digest) for digest in state.digests()}
 
-    train("plain", 1)
-    state, pieces = read_named("plain", read)[0]
+    state, pieces = read_named(name, read)[0]
     stored = [*map(bytes, pieces.values())]
     for each in unpack(state.made, pieces).values():
         with contextlib.suppress(TypeError, zlib.error):
             stored.append(zlib.decompress(each))
-    assert b"fit.login" in b"".join(stored) and b"sesame" not in b"".join(stored)
+    return b"".join(stored)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a key is part of its entry's name")
+def test_a_secret_under_a_plain_name_is_not_stored():
+    train("plain", 1)
+    assert b"fit.login" in (stored := stored_in("plain")) and b"sesame" not in stored
+
+
+HOLDERS = {
+    "short": lambda: {"pin": "sesame"},
+    "key": lambda: {"open sesame": []},
+    "many": lambda: {f"k{n}": f"sesame {n}" for n in range(300)},
+    "very-many": lambda: {f"sesame {n}": n for n in range(21_000)},
+    "deep": lambda: {"parser": argparse.Action(["-p"], "p", default={"login": [("open sesame",)]})},
+}
+
+
+@pytest.mark.parametrize("name", HOLDERS)
+def test_nor_is_one_whose_holder_the_loop_changes(name):
+    make = HOLDERS[name]
+
+    def fit(gang):
+        sealing._CIPHER = sealing._cipher_of(str(epochs).encode())
+        held, seen = make(), []
+        for epoch in gang.epochs(epochs):
+            for _ in epoch.batches(10):
+                seen.append((copy.deepcopy(held), next(iter(held.values()))))
+                held[gang.step] = 0
+        return len(seen), repr(seen[0][0]) == repr(make())
+
+    for epochs in 1, 2:
+        result = dl.train(fit, dl.range(10), workers=1, name=name, resume=epochs > 1)
+        assert result.values == [(epochs, True)]
+        assert b"sesame" not in stored_in(name)
+
+
 def test_nor_is_one_that_is_a_dicts_key():
     assert b"sesame" not in zlib.decompress(sealed_record.seal(record_of({"users": {"open sesame": 1}}))[0])
 

@@ -23,7 +23,7 @@ from drumline.linux import machine_name
 from drumline.protocol.types import NONCE_VARIABLE
 from drumline.runtime.reruns.draws import drawn_in
 from drumline.runtime.reruns.retries import last_end
-from drumline.runtime.variables.api import Variable, data_variables
+from drumline.runtime.variables.api import Variable, capture_settings, data_variables
 
 _LONGEST_PATH = 4096
 _MOST_NAMES = _MOST_ITEMS = 256
@@ -125,6 +125,12 @@ class ValueDigester(CallDigester):
 
     def unordered(self, items: Any) -> list[str]:
         return CallDigester().unordered(items)
+
+    def _function(self, function: types.FunctionType) -> Iterator[Any]:
+        """Workers run it with the program's settings of libraries."""
+        yield from super()._function(function)
+        if changed := {key: value for key, value in capture_settings().items() if value is not None}:
+            yield repr(changed).encode()
 
     @functools.cached_property
     def _variables(self) -> tuple[list[Variable], list[Variable]]:

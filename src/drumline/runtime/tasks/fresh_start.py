@@ -8,6 +8,7 @@ from typing import Any
 from drumline.errors import PicklingError
 from drumline.runtime.tasks.messages import Definition, TaskSpec
 from drumline.runtime.tasks.setting import folders, received
+from drumline.runtime.variables import library_settings, parted
 from drumline.runtime.variables.blanks import Blanks, Fills, emptied, may_stay
 from drumline.runtime.variables.copies import Copy
 from drumline.runtime.variables.following import follower
@@ -21,6 +22,7 @@ class _Function:
     def __init__(self, definition: Definition, is_task: bool) -> None:
         lent = follower.loans
         self.call: Callable[..., Any] = pickle.loads(definition.code)
+        self.guards = parted.guards.copy()
         self.replacements = follower.replacements if follower.loans != lent else None
         self._watched: WatchedCode | None = None
         self.blanks = Blanks()
@@ -69,8 +71,10 @@ class FreshStart:
             if not is_other and call.setting in self._queries:
                 return
             self._queries.add(call.setting)
+        parted.guards.clear()
         if is_other:
-            self._folder, self._variables = received(self._definitions[call.setting[0]].code)
+            self._folder, libraries, self._variables = received(self._definitions[call.setting[0]].code)
+            library_settings.follow(libraries)
             self._key = call.setting[0]
         folders.enter(self._folder)
         key, self._last_task = self._last_task, None
@@ -118,5 +122,5 @@ class FreshStart:
         if known is None or is_stale or known.replacements not in (None, follower.replacements):
             known = self._functions[call.function] = _Function(self._definitions[call.function], is_task)
         self._last_task = call.function if is_task else None
-        last_function = known.call
+        last_function, parted.guards[:] = known.call, known.guards
         return known.call

@@ -24,6 +24,7 @@ from drumline.runtime.tasks.messages import (
 )
 from drumline.runtime.tasks.refs import ObjectRef
 from drumline.runtime.tasks.writing import write_value
+from drumline.runtime.variables.api import refuse_parted_writes
 
 SLOW_BATCH_S = 0.01
 
@@ -90,6 +91,7 @@ class Runner:
             finally:
                 if end_watch:
                     end_watch()
+            refuse_parted_writes()
             if call.role == "constructor":
                 self._actor, result = result, None
             return self._outcome(call, result)

@@ -1,4 +1,4 @@
-"""What a call takes along from its caller: the folder, and a copy of the modules' variables."""
+"""What a call takes along from its caller: the folder, libraries' settings, and the modules' variables."""
 
 import contextlib
 import copy
@@ -11,8 +11,9 @@ from drumline.runtime.session_calls import call_patiently
 from drumline.runtime.tasks.client import Client
 from drumline.runtime.tasks.messages import Definition, FetchPart
 from drumline.runtime.tasks.refs import ObjectRef
-from drumline.runtime.variables.api import capture
+from drumline.runtime.variables.api import capture, capture_settings
 from drumline.runtime.variables.copies import Copy
+from drumline.runtime.variables.library_settings import Values
 from drumline.runtime.variables.pickling import digest_of
 
 
@@ -26,6 +27,7 @@ class SentSetting:
         self, client: Client, folder: str | None, variables: Copy, earlier: "SentSetting | None"
     ) -> None:
         self._client, self._folder, self._variables = client, folder, variables
+        self._libraries = capture_settings()
         self._parts: dict[str, ObjectRef[None]] = {}
         for key in (key for keys in variables.modules.values() for key in keys if key not in self._parts):
             if (
@@ -39,7 +41,7 @@ class SentSetting:
         # A sheet that has just changed may do so at every call, and then a fetch would take longest.
         new = [keys[0] for keys in variables.modules.values() if earlier and keys[0] not in earlier._parts]
         sheets = {key: variables.parts[key] for key in new if key in variables.parts and len(new) == 1}
-        outline = pickle.dumps((folder, variables.modules, sheets, variables.importing), 5)
+        outline = pickle.dumps((folder, variables.modules, sheets, variables.importing, self._libraries), 5)
         self._outline = self._define(key := digest_of(outline), outline, tuple(self._parts))
         self.keys: tuple[str, ...] = (key,)
 
@@ -52,7 +54,7 @@ class SentSetting:
         global _newest
         folder, variables = folders.present(), capture()
         newest = newest if (newest := _newest) and newest._client is client else None
-        if not (newest and newest._variables is variables and newest._folder == folder):
+        if not (newest and newest._variables is variables and newest._is_for(folder)):
             newest = _newest = cls(client, folder, variables, newest)
         return newest
 
@@ -60,9 +62,12 @@ class SentSetting:
     def of_folder(cls, client: Client) -> "SentSetting":
         """For a call that cannot reach the modules. The program's last copy leaves workers as they are."""
         newest = None if in_worker() else _newest
-        if newest and newest._client is client and newest._folder == folders.present():
+        if newest and newest._client is client and newest._is_for(folders.present()):
             return newest
         return cls.present(client)
+
+    def _is_for(self, folder: str | None) -> bool:
+        return self._folder == folder and self._libraries == capture_settings()
 
     def for_one_query(self) -> "SentSetting":
         """An executor starts afresh at the first method that it is called for with this."""
@@ -75,9 +80,10 @@ class SentSetting:
 _newest: SentSetting | None = None
 
 
-def received(outline: bytes) -> tuple[str | None, Copy]:
-    folder, modules, sheets, importing = pickle.loads(outline)
-    return folder, Copy(modules, sheets, importing, lambda key: call_patiently(None, FetchPart(key)) or None)
+def received(outline: bytes) -> tuple[str | None, Values, Copy]:
+    folder, modules, sheets, importing, libraries = pickle.loads(outline)
+    variables = Copy(modules, sheets, importing, lambda key: call_patiently(None, FetchPart(key)) or None)
+    return folder, libraries, variables
 
 
 class Folders:

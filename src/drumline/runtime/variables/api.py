@@ -8,28 +8,41 @@ from typing import Any
 
 from drumline.errors import Error
 from drumline.runtime.context import in_worker
+from drumline.runtime.variables import library_settings
 from drumline.runtime.variables.capturing import capturer
 from drumline.runtime.variables.copies import Copy, Sheet
 from drumline.runtime.variables.following import follower
 from drumline.runtime.variables.functions import dumps_function
-from drumline.runtime.variables.own import is_generator
+from drumline.runtime.variables.library_settings import SETTINGS, Setting
+from drumline.runtime.variables.own import Unsent, is_connection, is_generator, unopened
+from drumline.runtime.variables.parted import refuse_parted_writes
 from drumline.runtime.variables.pickling import Variable
+from drumline.runtime.variables.reopening import is_opened_when_missing
 from drumline.runtime.variables.set_ups import redoing_set_ups
 from drumline.runtime.variables.watch import Look
 
 __all__ = [
+    "SETTINGS",
     "Copy",
+    "Setting",
+    "Unsent",
     "Variable",
     "capture",
+    "capture_settings",
     "data_variables",
     "dumps_function",
+    "is_connection",
+    "is_opened_when_missing",
     "redoing_set_ups",
     "refuse_in_a_workers_import",
+    "refuse_parted_writes",
+    "unopened",
     "using",
     "value_at_import",
 ]
 
 _chosen: ContextVar[Copy | None] = ContextVar("variables", default=None)
+_settings: ContextVar[library_settings.Values | None] = ContextVar("settings", default=None)
 
 
 def capture(look: Look = Look.THOROUGH) -> Copy:
@@ -37,13 +50,19 @@ def capture(look: Look = Look.THOROUGH) -> Copy:
     return _chosen.get() or (follower.present(look) if in_worker() else capturer.look(look))
 
 
+def capture_settings() -> library_settings.Values:
+    """Those of libraries. Within `using`, they are as the thread that entered it had them."""
+    return _settings.get() or library_settings.present()
+
+
 @contextlib.contextmanager
 def using(copy: Copy) -> Iterator[None]:
-    token = _chosen.set(copy)
+    token, settings = _chosen.set(copy), _settings.set(capture_settings())
     try:
         yield
     finally:
         _chosen.reset(token)
+        _settings.reset(settings)
 
 
 def refuse_in_a_workers_import(what: str) -> None:

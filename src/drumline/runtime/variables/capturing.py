@@ -251,7 +251,8 @@ def _groups(items: dict[Place, Watched]) -> Iterator[list[Place]]:
     """The places that share an object or memory, directly or through others."""
     owners: dict[int, Place] = {}
     groups: dict[Place, set[Place]] = {}
-    runs = sharing(holder for item in items.values() for holder in item.holders)
+    # A small view must travel even if the value that holds its array cannot.
+    runs = sharing(holder for item in items.values() if item.travels for holder in item.holders)
     memories = {id(holder): id(run[0]) for run in runs for holder in run}
     for place, item in items.items():
         viewed = {memories[key] for key in map(id, item.holders) if key in memories}

@@ -15,7 +15,7 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 from drumline.errors import Error
-from drumline.runtime.variables import set_ups
+from drumline.runtime.variables import library_settings, set_ups
 from drumline.runtime.variables.blanks import Blank, Blanks, blanks_in
 from drumline.runtime.variables.capturing import Place, capturer
 from drumline.runtime.variables.copies import Copy, Entry, Sheet
@@ -84,6 +84,9 @@ class Follower:
         self._lent.clear()
         self.replacements += 1
 
+    def has_lent(self, module: str) -> bool:
+        return module in self._lent
+
     def value_of(self, module: str, path: Path) -> Any:
         """For a function's global. It spares the module's import if it can."""
         self._lent.add(module)
@@ -148,6 +151,8 @@ class Follower:
         is_known = name in self._copy.modules
         earlier = None if is_known else capturer.history()
         with contextlib.ExitStack() as undo:
+            if is_known and not self.is_importing:
+                undo.enter_context(library_settings.kept())
             if is_known:
                 undo.callback(
                     _put_all, _show({each: before[each] for each in before if each in record.modules})

@@ -1,8 +1,9 @@
 """Compares Polars' frames by hashing their memory in place, since pickling copies that several times."""
 
+import contextlib
 import functools
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import xxhash
@@ -29,6 +30,14 @@ def marks_of(frames: list[Any]) -> list[Callable[[], object]] | None:
         if held > MOST_SPARE * (column.estimated_size() + 16 * len(column)):
             return None
     return [functools.partial(_hash_of, frame) for frame in frames]
+
+
+def arrays_of(frame: Any) -> Iterator[Any]:
+    """Over the memory that Polars may have taken from NumPy."""
+    for column in _columns_of(frame):
+        for chunk in column.get_chunks() if "128" not in str(column.dtype) else ():
+            with contextlib.suppress(RuntimeError):  # It has no such form.
+                yield chunk.to_numpy(allow_copy=False)
 
 
 def _columns_of(frame: Any) -> list[Any]:

@@ -2,25 +2,24 @@
 
 import contextlib
 import functools
-import importlib
 import io
 import pickle
 import sys
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 from types import FunctionType
 from typing import Any, NamedTuple
 
 from drumline.errors import PicklingError
-from drumline.runtime.context import in_worker
 from drumline.runtime.serialization import dumps, noting_refs, unpicklable
 from drumline.runtime.variables.blanks import Blanks, blanks_in
 from drumline.runtime.variables.capturing import Place, capturer
-from drumline.runtime.variables.following import follower
-from drumline.runtime.variables.lent_memory import LentMemory, Loans
-from drumline.runtime.variables.pickling import MOST_BYTES, NotingPickler, Pickle
+from drumline.runtime.variables.lent_memory import LentMemory, Loans, NotLentError, by_likeness, modules_value
+from drumline.runtime.variables.parted import Parted, PartedMemory, guarded, passed_on
+from drumline.runtime.variables.pickling import MOST_BYTES, NotingPickler, Pickle, digest_of
 from drumline.runtime.variables.places import PER_PROCESS, per_process_names
 from drumline.runtime.variables.set_ups import with_set_ups
-from drumline.runtime.variables.watch import Look, Watched
+from drumline.runtime.variables.views import holder_of, is_holder
+from drumline.runtime.variables.watch import Look, Mark, Watched
 
 _first_pickles: dict[tuple[str, str], bytes] = {}  # Of the script's `__per_process__` variables.
 _own_values: dict[tuple[str, str], Any] = {}  # Those that this worker has made of them.
@@ -29,14 +28,14 @@ _own_values: dict[tuple[str, str], Any] = {}  # Those that this worker has made 
 class _FunctionPickler(NotingPickler):
     """A global that is a module's object, as after `from settings import CONFIG`, stays that object."""
 
-    def __init__(self, most_bytes: int = MOST_BYTES, is_sent: bool = True) -> None:
+    def __init__(self, most_bytes: int, is_sent: bool, without: Collection[Place]) -> None:
         super().__init__(most_bytes)
         self._is_sent = is_sent
         self.shared: dict[int, Place] = {}
-        self._lent = LentMemory(_modules_value, self.marks)
+        self.lent = LentMemory(self.marks, without)
 
     def reducer_override(self, obj: Any) -> Any:
-        if lent := self._lent.reduced(obj):
+        if lent := self.lent.reduced(obj):
             return lent
         reduced = super().reducer_override(obj)
         if type(obj) is FunctionType and reduced is not NotImplemented:
@@ -46,8 +45,8 @@ class _FunctionPickler(NotingPickler):
                 if name in own and module == "__main__":
                     used[name] = _Call(_own_value, ((module, name), _first_pickle((module, name), value)))
                 elif place := capturer.roots.get(id(value)):
-                    self.shared[id(value)], used[name] = place, _Call(_modules_value, place)
-                elif loan := self._lent.loan_of(value):
+                    self.shared[id(value)], used[name] = place, _Call(modules_value, place)
+                elif loan := self.lent.loan_of(value):
                     used[name] = loan
             used |= {PER_PROCESS: own} if own else {}
             if self._is_sent:
@@ -69,23 +68,57 @@ class _BorrowingUnpickler(pickle.Unpickler):
         return borrowed
 
 
-def _load_borrowing(data: bytes) -> Any:
-    return _BorrowingUnpickler(io.BytesIO(data)).load()
+def _load_either(borrowing: bytes, copying: bytes | None) -> Any:
+    try:
+        return _BorrowingUnpickler(io.BytesIO(borrowing)).load()
+    except NotLentError:
+        if not copying:
+            raise
+        return pickle.loads(copying)
+    finally:
+        by_likeness.cache_clear()
 
 
-def _pickled(code: object, most_bytes: int, is_sent: bool) -> tuple[Pickle, dict[int, Place]]:
-    """It takes a second pass if a module's object lies deeper than in a global, as in a closure."""
-    pickler = _FunctionPickler(most_bytes, is_sent)
+def _pickled(
+    code: object, most_bytes: int, is_sent: bool, copied: Sequence[tuple[Any, Place]] = ()
+) -> tuple[Pickle, dict[int, Place]]:
+    """It takes a second pass if a module's object lies deeper than in a global, as in a closure.
+
+    If a worker may not find such an object, a second pickle goes along, in which it is `copied`.
+    """
+    without = {place for _, place in copied}
+    pickler = _FunctionPickler(most_bytes, is_sent, without)
     made = pickler.pickled(code)
     if not is_sent:
         return made, pickler.shared
-    mark = Loans(_modules_value, made.objects)
-    if loans := mark():
-        pickler = _BorrowingPickler(most_bytes)
+    loans = (mark := Loans(made.objects, without))()
+    lent = pickler.lent.loans + [
+        (each, loans[id(each)]) for each in made.objects if loans and id(each) in loans
+    ]
+    memory = PartedMemory([each for each in made.objects if id(each) not in loans], pickler.lent.bounds)
+    parted = [*memory.parted(), *passed_on(made.objects)]
+    parted += (Parted([each], {place: set()}) for each, place in copied if not is_holder(holder_of(each)))
+    if loans or parted:
+        pickler = _BorrowingPickler(most_bytes, is_sent, without)
         pickler.loans = loans
-        made = pickler.pickled(code)
-        made = made._replace(data=made.data and pickle.dumps(_Call(_load_borrowing, (made.data,)), 5))
-    return made._replace(marks=[*made.marks, mark]), pickler.shared
+        made = pickler.pickled(_Call(guarded, (code, parted)) if parted else code)
+    marks: list[Mark] = [*made.marks, mark, memory]
+    if made.data and lent:
+        staying, copying = _staying(), None
+        if unsure := {loan.place for _, loan in lent if loan.start or loan.place in staying}:
+            more = [(each, loan.place) for each, loan in lent if loan.place in unsure]
+            other = _pickled(code, most_bytes, is_sent, [*copied, *more])[0]
+            digest, copying = digest_of((made.digest + other.digest).encode()), other.data
+            made = made._replace(digest=digest, objects=made.objects + other.objects)
+            marks += other.marks
+        made = made._replace(data=pickle.dumps(_Call(_load_either, (made.data, copying)), 5))
+    return made._replace(marks=marks), pickler.shared
+
+
+def _staying() -> set[Place]:
+    """The variables that a worker may lack, for their size or for a connection in them."""
+    modules = capturer.modules.copy().items()
+    return {(name, at) for name, each in modules for at, item in each.items.items() if not item.travels}
 
 
 class _Call(NamedTuple):
@@ -109,12 +142,6 @@ def _own_value(name: tuple[str, str], first: bytes) -> Any:
     if name not in _own_values:
         _first_pickles[name], _own_values[name] = first, pickle.loads(first)
     return _own_values[name]
-
-
-def _modules_value(module: str, path: tuple[str, ...]) -> Any:
-    return (
-        follower.value_of(module, path) if in_worker() else getattr(importlib.import_module(module), path[0])
-    )
 
 
 class WatchedCode(Watched):

@@ -28,7 +28,7 @@ def can_be_kept(value: Any) -> bool:
     return True
 
 
-def _is_gap(value: Any) -> bool:
+def is_gap(value: Any) -> bool:
     return value is None or type(value) is Unsent
 
 
@@ -45,7 +45,7 @@ def variables_kept(
         for holder, module, path, item, contents in kept:
             if not (has_gaps := lacks(module, path[0], item.value)):
                 digests[module, path] = item.digest
-            if not (has_gaps and _is_gap(item.value)):
+            if not (has_gaps and is_gap(item.value)):
                 put(holder, path[-1], item.value)
             for container, content in contents:
                 _refill(container, content, has_gaps)
@@ -69,8 +69,8 @@ def _refill(container: Any, parts: list[Any], has_gaps: bool) -> None:
     content: Any = parts
     if isinstance(container, dict):
         content = dict(zip(parts, parts[len(parts) // 2 :], strict=False))
-        content |= {key: each for key, each in container.items() if has_gaps and _is_gap(content.get(key))}
-    elif has_gaps and any(map(_is_gap, parts)):
+        content |= {key: each for key, each in container.items() if has_gaps and is_gap(content.get(key))}
+    elif has_gaps and any(map(is_gap, parts)):
         return
     container.clear()
     (container.update if isinstance(container, dict | set) else container.extend)(content)

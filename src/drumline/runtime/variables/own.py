@@ -37,6 +37,7 @@ class Hole(NamedTuple):
     kind: str  # Its type's name.
     is_replaced: bool  # The variable no longer holds what the import put there.
     problem: str
+    is_reopened: bool = True  # The user's code opens a connection there if it finds None.
 
     def filled(self, variable: Any) -> Any:
         """From the value that the variable has on this worker. `ABSENT` says to keep that value whole.
@@ -54,6 +55,8 @@ class Hole(NamedTuple):
             return own
         lacking.add((self.module, self.path[0]))
         if self.why is Why.CONNECTION and (own is None or variable is None):
+            if not self.is_reopened:
+                return unopened(name)
             _unopened.add(name)
             return None if own is None else ABSENT
         return Unsent(f"{name} {self.problem}")
@@ -86,6 +89,10 @@ for _name in *_USES.split(), "setitem", "str":
 for _name in "add", "sub", "mul", "truediv", "matmul":
     setattr(Unsent, f"__{_name}__", Unsent._refuse)
     setattr(Unsent, f"__r{_name}__", Unsent._refuse)
+
+
+def unopened(name: str) -> Unsent:
+    return Unsent(f"{name} has a connection that this process lacks, and that no code opens if it is missing")
 
 
 def advice_on_unopened(error: BaseException) -> str:

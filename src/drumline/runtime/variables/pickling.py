@@ -17,6 +17,7 @@ from drumline.runtime.serialization import CodePickler, noting_refs
 from drumline.runtime.variables.own import Hole, Why, is_generator, is_open_file, parts_of, why_it_stays
 from drumline.runtime.variables.places import ABSENT, Path
 from drumline.runtime.variables.recording import record
+from drumline.runtime.variables.reopening import is_opened_when_missing
 from drumline.runtime.variables.views import Views
 
 MOST_BYTES = 100 * 2**20  # Of a larger value only the digest travels.
@@ -27,7 +28,7 @@ _TRIES = 5
 class Pickle(NamedTuple):
     digest: str
     data: bytes | None  # None if it is too large.
-    objects: list[Any]  # All that is in it, apart from scalars.
+    objects: list[Any]  # All that is in it, apart from scalars, in its order.
     code: Sequence[tuple[Any, bool]] = ()  # What is in it by value, and whether with its globals.
     is_passing: bool = False  # It holds code of a module that is still being imported.
     marks: Sequence[Callable[[], object]] = ()  # It is out of date once one of them gives another value.
@@ -81,7 +82,8 @@ class NotingPickler(CodePickler):
 
     def _dump(self, value: Any) -> list[Any]:
         self.dump(value)
-        return [each for _, each in self.memo.copy().values() if type(each) not in SCALARS]
+        met = [each for each in self.memo.copy().values() if type(each[1]) not in SCALARS]
+        return [each for _, each in sorted(met)]
 
     def pickled(self, value: Any) -> Pickle:
         objects = self._dump(value)
@@ -270,7 +272,10 @@ def _hole(variable: Variable, steps: tuple[Any, ...], value: Any, why: Why, prob
     )
     is_replaced = not is_original and why not in (Why.LISTED, Why.LOCK)
     problem = problem.partition(" at 0x")[0]  # An address would make equal values differ.
-    return Hole(variable.module, variable.path, steps, why, type(value).__qualname__, is_replaced, problem)
+    names = (*(each.strip("<>") for each in variable.path), *steps)
+    is_reopened = why is not Why.CONNECTION or any(map(is_opened_when_missing, names))
+    kind = type(value).__qualname__
+    return Hole(variable.module, variable.path, steps, why, kind, is_replaced, problem, is_reopened)
 
 
 class KeepOwn(Exception):

@@ -21,7 +21,7 @@ from drumline.errors import Error, ResumeError
 from drumline.runtime.ownership import is_installed, is_users
 from drumline.runtime.variables.capturing import capturer
 from drumline.runtime.variables.guards import HOOK, Guard, guards_in
-from drumline.runtime.variables.keeping import can_be_kept, generators_kept, lacks, variables_kept
+from drumline.runtime.variables.keeping import can_be_kept, generators_kept, is_gap, lacks, variables_kept
 from drumline.runtime.variables.own import is_connection
 from drumline.runtime.variables.pickling import Variable, pickle_of
 from drumline.runtime.variables.places import ABSENT, PER_PROCESS, Places
@@ -133,7 +133,7 @@ class _SetUps:
                 continue
             # A second run could change a model or an array, which cannot be put back.
             is_safe = all(can_be_kept(self._space.get(name)) for name in guard.names)
-            unset = {name for name in guard.assigned if has_gaps and self._space.get(name) is None}
+            unset = {name for name in guard.assigned if has_gaps and is_gap(self._space.get(name))}
             listed = (guard.filled | guard.added_to | guard.assigned) & self._listed()  # Those are not saved.
             is_needed = unset or guard.names & self._listed() or guard.logs or self._acts_on_a_library(guard)
             if guard.code and not guard.arguments and is_safe and is_needed:

@@ -49,8 +49,7 @@ def holders_in(objects: list[Any]) -> list[Any]:
         return []
     found = [each for each in objects if type(each) in wanted]
     found += [each._mask for each in found if _is_masked(type(each))]
-    frames = set(filter(_is_of_pandas, kinds))
-    inside = _parts_of_frames([each for each in objects if type(each) in frames]) if frames else ()
+    inside = inside_pandas(objects)
     return [each for each in found if id(each) not in inside and is_holder(each)]
 
 
@@ -58,8 +57,10 @@ def _is_of_pandas(kind: type) -> bool:
     return str(kind.__module__).partition(".")[0] == "pandas"
 
 
-def _parts_of_frames(parts: list[Any]) -> set[int]:
+def inside_pandas(objects: list[Any]) -> set[int]:
     """pandas shares memory only until a write, and an unpickled frame would not know to copy first."""
+    kinds = set(filter(_is_of_pandas, set(map(type, objects))))
+    parts = [each for each in objects if type(each) in kinds] if kinds else []
     seen = set(map(id, parts))
     for part in parts:
         for each in gc.get_referents(part):

@@ -109,14 +109,16 @@ class Baseline:
                 node.copy = state
             elif kind == "whole" and self._digest:
                 node.digest, node.attributes = self._digest, instances.attributes_of(obj)
-                edges |= {("<code>", index): code for index, code in enumerate(_users_code_in(obj))}
+                code, parts = _inside(obj)
+                edges |= {("<code>", index): each for index, each in enumerate(code)}
+                self.texts.note(parts)
             elif cls is CACHE and kind == "link" and (entries := caches.entries_of(obj)) is not None:
                 node.copy = entries
                 edges |= {("<cached>", at): one for at, one in enumerate(entries) if type(one) not in PLAIN}
             elif kind not in CONTAINERS:
                 node.digest = progress_of(obj)
-            if len(held) <= MOST_NAMED_ENTRIES:  # The rest is data, such as a vocabulary.
-                self.texts.note((node.attributes or held).values())
+            self.texts.note(held.values())
+            self.texts.note(held if kind == "mapping" else ())
 
     def _classify(self, path: Path, obj: Any) -> Kind:
         """Pickle what is large, and look into what cannot be pickled, if all of it lies in attributes."""
@@ -219,8 +221,8 @@ def saves_itself(obj: object) -> bool:
     return isinstance(method, FunctionType) and is_users(method.__module__)
 
 
-def _users_code_in(obj: object) -> list[Any]:
-    """A pickle only names the functions and classes in it, whose globals and attributes are state too."""
+def _inside(obj: object) -> tuple[list[Any], list[Any]]:
+    """The user's code in its pickle, whose globals and attributes are state too, and all its other parts."""
     found = []
 
     class Finder(ModulePickler):
@@ -230,6 +232,7 @@ def _users_code_in(obj: object) -> list[Any]:
             found.append(each)
             return type, (None,)
 
+    finder = Finder(io.BytesIO(), protocol=5, buffer_callback=lambda _: None)
     with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
-        Finder(io.BytesIO(), protocol=5, buffer_callback=lambda _: None).dump(obj)
-    return found
+        finder.dump(obj)
+    return found, [each for _, each in finder.memo.copy().values()]

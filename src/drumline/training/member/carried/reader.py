@@ -11,6 +11,7 @@ import numpy as np
 
 from drumline.errors import ResumeError
 from drumline.pickled import StoredUnpickler
+from drumline.runtime.variables.api import is_opened_when_missing, unopened
 from drumline.training.checkpoints import set_layouts
 from drumline.training.member.carried import (
     arrays,
@@ -38,7 +39,7 @@ from drumline.training.member.carried.kinds import (
     kind_of,
     put_back,
 )
-from drumline.training.member.carried.writer import EXTRAS, HOOKS, OVERLAPS, SETS, VARIABLE
+from drumline.training.member.carried.writer import CONNECTION, EXTRAS, HOOKS, OVERLAPS, SETS, VARIABLE
 from drumline.training.member.determinism.generators import global_generators
 from drumline.training.member.state import in_place
 
@@ -69,12 +70,15 @@ class ChangeReader(StoredUnpickler):
         nodes, roots = self._baseline.nodes, self._baseline.roots
         values = {name: roots[name] for name in variables.keys() & roots.keys()}
         changes: dict[int, list[Any]] = {}
+        connections: list[tuple[Any, Any]] = []
         changed_extras: dict[int, list[Any]] = {}
         for path, kind, *change in [change for _ in range(self._entries) for change in self.load()]:
             if kind == SETS:
                 set_layouts.arrange(*change)
             elif kind == EXTRAS and not path:
                 self._restore_attributes(*change)
+            elif kind == CONNECTION:
+                connections.append((path, change[0]))
             elif kind == HOOKS:
                 arrays.next_hook_id(at_least=change[0])
             elif kind == EXTRAS:
@@ -100,11 +104,28 @@ class ChangeReader(StoredUnpickler):
             if node.cls is CACHE and node.copy is not None:
                 [calls] = changes.get(id(node.obj)) or [caches.calls_of(node.obj, node.copy)]
                 caches.refill(node.obj, [call for call in calls if call[-1] is not MISSING])
+        for path, key in connections:
+            self._mark_unopened(path, key, values)
         return {name: value for name, value in values.items() if value is not MISSING}
+
+    def _mark_unopened(self, path: Any, key: Any, values: dict[str, Any]) -> None:
+        """A flag may say that the connection is open, so None must not pass for "there is none"."""
+        scripts = tuple(frame.f_code.co_filename for frame in self._frames.values())
+        names = [path[0].rpartition(".")[2], *path[1:], *([] if key is None else [key])]
+        if any(is_opened_when_missing(name, scripts) for name in names):
+            return
+        stand_in = unopened(".".join(each for each in names if type(each) is str and each[:1] != "<"))
+        if key is None:
+            if values.get(path[0], MISSING) is None:
+                values[path[0]] = stand_in
+        elif node := self._baseline.nodes.get(id(self._baseline.find(path))):
+            held = contents(node.obj, node.kind)
+            if held.get(key, MISSING) is None:
+                put_back(node.obj, node.kind, held | {key: stand_in})
 
     def persistent_load(self, pid: Any) -> Any:
         match pid:
-            case "path", path if (found := self._baseline.find(pickle.loads(path))) is not MISSING:
+            case "path", path if (found := self._find(path)) is not MISSING:
                 return found
             case "cell", label, name:
                 return cell_of(self._frames.get(label), name)
@@ -129,6 +150,9 @@ class ChangeReader(StoredUnpickler):
                 return MISSING
         self._arrays[number] = arrays.with_autograd(array, autograd)
         return self._arrays[number]
+
+    def _find(self, path: Any) -> Any:
+        return self._baseline.find(pickle.loads(path) if type(path) is bytes else path)
 
     def _restore_attributes(self, obj: Any, saved: dict[str, Any], left_alone: Iterable[str] = ()) -> None:
         """Of an object that the baseline lacks. Only a module says which the loop has left alone."""
@@ -263,4 +287,4 @@ def _with_constants(
 
 
 def _without_gaps(held: Mapping[Any, Any]) -> dict[Any, Any]:
-    return {key: value for key, value in held.items() if value is not MISSING}
+    return {key: value for key, value in held.items() if value is not MISSING and key is not MISSING}

@@ -7,7 +7,8 @@ from typing import Any
 
 from drumline.training.member.state import sealing
 
-SHORTEST, LONGEST = 8, 2**14
+LONGEST = 2**14
+_TAG = "text"  # It is pickled with each sealed text, so it cannot be one.
 _LABEL = "a text of set-up"
 Sealed = tuple[str, bytes, bytes]  # A persistent id, with the text's digest and its encrypted form.
 
@@ -17,12 +18,13 @@ class Texts:
 
     def __init__(self) -> None:
         self._sealed: dict[str | bytes, Sealed | None] = {}
+        self._by_digest: dict[bytes, bytes] = {}  # Their pickles, once another token's text is met.
 
     def note(self, values: Iterable[Any]) -> None:
         self._sealed |= dict.fromkeys(filter(_is_text, values))
 
     def has(self, value: Any) -> bool:
-        return _is_text(value) and value in self._sealed
+        return type(value) in (str, bytes) and value in self._sealed
 
     def has_any(self, plain_values: Iterable[Any]) -> bool:
         return not self._sealed.keys().isdisjoint(plain_values)
@@ -30,21 +32,26 @@ class Texts:
     def seal(self, text: str | bytes) -> Sealed:
         if not (sealed := self._sealed[text]):
             data = pickle.dumps(text, 5)
-            sealed = self._sealed[text] = "text", _digest(data), sealing.seal(data, _LABEL)
+            sealed = self._sealed[text] = _TAG, _digest(data), sealing.seal(data, _LABEL)
         return sealed
 
     def unseal(self, digest: bytes, sealed: bytes) -> Any:
         """None if the token was given up, and set-up no longer makes this text."""
-        made = (each for text in self._sealed if _digest(each := pickle.dumps(text, 5)) == digest)
-        if not (data := sealing.unseal(sealed, _LABEL) or next(made, None)):
+        if not (data := sealing.unseal(sealed, _LABEL) or self._made_again(digest)):
             sealing.require_old_token("the loop carries a text that set-up no longer makes")
             return None
         self.note([text := pickle.loads(data)])
         return text
 
+    def _made_again(self, digest: bytes) -> bytes | None:
+        if len(self._by_digest) != len(self._sealed):
+            pickles = (pickle.dumps(text, 5) for text in self._sealed)
+            self._by_digest = {_digest(each): each for each in pickles}
+        return self._by_digest.get(digest)
+
 
 def _is_text(value: Any) -> bool:
-    return type(value) in (str, bytes) and SHORTEST <= len(value) <= LONGEST
+    return type(value) in (str, bytes) and 0 < len(value) <= LONGEST and value != _TAG
 
 
 def _digest(data: bytes) -> bytes:

@@ -19,6 +19,7 @@ from typing import Any
 import numpy as np
 
 from drumline.runtime.serialization import ModulePickler
+from drumline.runtime.variables.api import Unsent, is_connection
 from drumline.training.checkpoints import set_layouts
 from drumline.training.member.carried import (
     arrays,
@@ -64,6 +65,7 @@ from drumline.training.member.determinism.generators import global_generators
 Change = tuple[Any, ...]  # A path, a kind, and then what that kind needs.
 # Kinds of change beside those of objects, and names of streams beside those of variables.
 VARIABLE, SETS, EXTRAS, OVERLAPS, HOOKS = "variable", "<sets>", "<extras>", "<overlaps>", "<hooks>"
+CONNECTION = "<connection>"  # Says where the loop has put one.
 _DICT_ITERATORS = frozenset(map(type, (iter({0: 0}.values()), iter({0: 0}.items()), iter(OrderedDict()))))
 _EMPTY_IF_FALSE = frozenset({dict, list, set, OrderedDict})
 
@@ -134,6 +136,7 @@ class ChangeWriter(ModulePickler):
             if kind_of(value) == "array":
                 self._note_owner(value)
         for name, changes in entries.items():
+            changes += [(path, CONNECTION, key) for path, key in _connections_in(changes)]
             self._add_stream(name, changes)
         for module in self._baseline.late_modules():
             saved = module, contents(module, "attributes"), self._baseline.late.left_alone(module)
@@ -197,13 +200,15 @@ class ChangeWriter(ModulePickler):
 
     def persistent_id(self, obj: Any) -> Any:
         if type(obj) in PLAIN:
-            return self._texts.seal(obj) if type(obj) in (str, bytes) and self._texts.has(obj) else None
+            return self._texts.seal(obj) if self._texts.has(obj) else None
+        if type(obj) is Unsent and id(obj) not in self._nodes:
+            return ("missing",)
         if type(obj) in buffers.BYTES:
             self._bytes.append((self._name, obj))
         if (node := self._nodes.get(id(obj))) and node.kind != "link" and id(obj) not in self._replaced:
             self._note_keys(node.path[0], node.path)
             self._referred_to.add(id(obj))
-            return "path", pickle.dumps(node.path)
+            return "path", node.path if self._texts.has_any(node.path) else pickle.dumps(node.path)
         if id(obj) in self._managed and not is_exempt(obj):
             self._obstruct(self._name, "an object that a `with` block around the loop also holds, which")
         if type(obj) in (dict, defaultdict, set) and id(obj) not in self._numbered:
@@ -321,7 +326,8 @@ class ChangeWriter(ModulePickler):
         if node.kind != "sequence" and (node.kind == "attributes" or has_keys_of(now, then)):
             return self._difference(now, then)
         # Plain values need no call of `persistent_id` each.
-        is_plain = are_plain(now.values()) and are_plain(now) and not self._texts.has_any(now.values())
+        is_plain = are_plain(now.values()) and are_plain(now)
+        is_plain = is_plain and not self._texts.has_any(itertools.chain(now, now.values()))
         kept = None if node.layout else self._left_alone(node, now)
         return pickle.dumps(now) if is_plain else now, None, *([layout or kept] if layout or kept else [])
 
@@ -440,6 +446,20 @@ class ChangeWriter(ModulePickler):
 
     def _obstruct(self, name: Hashable, what: str) -> None:
         self.obstacle = self.obstacle or f"{name} holds {what} cannot be saved"
+
+
+def _connections_in(changes: list[Change]) -> Iterator[tuple[Any, Any]]:
+    """Each as its holder's path and its key there, or as its variable's path and None."""
+    for path, kind, first, *_ in changes:
+        held = {None: first} if kind == VARIABLE else first if kind in CONTAINERS else None
+        if type(held) is dict and any(
+            map(_is_or_was_connection, {type(v): v for v in held.values()}.values())
+        ):
+            yield from ((path, key) for key, each in held.items() if _is_or_was_connection(each))
+
+
+def _is_or_was_connection(obj: object) -> bool:
+    return type(obj) is Unsent or is_connection(obj)
 
 
 def _has_no_extras(node: SeenObject) -> bool:

@@ -5,18 +5,18 @@ library's globals, and the counts of progress bars.
 """
 
 import contextlib
-import decimal
 import importlib
 import os
 import pickle
 import random
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
 
 from drumline.runtime.ownership import is_users
+from drumline.runtime.variables.api import SETTINGS, Setting
 from drumline.training.member.carried import random_states
 from drumline.training.member.determinism.generators import global_generators
 from drumline.training.member.state import variables
@@ -39,31 +39,8 @@ def _set_bars(tqdm: Any, counts: list[float]) -> None:
         bar.n = bar.last_print_n = count
 
 
-def _set_decimals(_: Any, value: tuple[int, str]) -> None:
-    decimal.getcontext().prec, decimal.getcontext().rounding = value
-
-
-# How to read and set each, given its module. Checkpoints refer to them by their keys.
-_SETTINGS: dict[tuple[str, str], tuple[Callable[[Any], Any], Callable[[Any, Any], object]]] = {
-    ("decimal", "context"): (lambda m: (m.getcontext().prec, m.getcontext().rounding), _set_decimals),
-    ("decimal", "traps"): (
-        lambda m: {signal.__name__: is_on for signal, is_on in m.getcontext().traps.items()},
-        lambda m, value: setattr(m.getcontext(), "traps", {getattr(m, name): value[name] for name in value}),
-    ),
-    ("numpy", "errors"): (lambda m: m.geterr(), lambda m, value: m.seterr(**value)),
-    ("sklearn", "config"): (lambda m: m.get_config(), lambda m, value: m.set_config(**value)),
-    ("torch", "gradients"): (lambda m: m.is_grad_enabled(), lambda m, value: m.set_grad_enabled(value)),
-    ("torch", "dtype"): (lambda m: m.get_default_dtype(), lambda m, value: m.set_default_dtype(value)),
-    ("torch", "threads"): (lambda m: m.get_num_threads(), lambda m, value: m.set_num_threads(value)),
-    ("torch", "determinism"): (
-        lambda m: m.get_deterministic_debug_mode(),
-        lambda m, value: m.set_deterministic_debug_mode(value),
-    ),
-    ("torch", "oneDNN"): (
-        lambda m: m.backends.mkldnn.enabled,
-        lambda m, value: setattr(m.backends.mkldnn, "enabled", value),
-    ),
-    ("tqdm.std", "counts"): (lambda m: [bar.n for bar in _manual_bars(m)], _set_bars),
+_SETTINGS = SETTINGS | {
+    ("tqdm.std", "counts"): Setting(lambda m: [bar.n for bar in _manual_bars(m)], _set_bars)
 }
 
 
@@ -103,7 +80,7 @@ class Settings:
             elif key == _FOLDER and value is not None:
                 os.chdir(os.path.join(self._folder, value))
             elif key in _SETTINGS and value is not None:
-                _SETTINGS[key][1](importlib.import_module(module), value)
+                _SETTINGS[key].write(importlib.import_module(module), value)
             elif key in now and value is not None:
                 random_states.set_state(vars(sys.modules[module])[name], pickle.loads(value))
 
@@ -111,9 +88,9 @@ class Settings:
         values: Values = {(ENVIRONMENT, name): value for name, value in os.environ.items()}
         with contextlib.suppress(FileNotFoundError):  # The program's folder is another on each node.
             values[_FOLDER] = os.path.join(os.getcwd(), "").removeprefix(os.path.join(self._folder, ""))
-        for key, (read, _) in _SETTINGS.items():
+        for key, setting in _SETTINGS.items():
             if module := sys.modules.get(key[0]):
-                values[key] = read(module)
+                values[key] = setting.read(module)
         for home, name in self._generators:
             if type(generator := getattr(sys.modules.get(home), name, None)) in _GENERATORS:
                 values[home, name] = pickle.dumps(random_states.state_of(generator))
