@@ -7,7 +7,7 @@ import math
 import threading
 from collections import defaultdict
 from dataclasses import dataclass, field
-from time import monotonic
+from time import monotonic, time_ns
 from typing import NamedTuple
 
 MOST_NOTES = 4096
@@ -40,6 +40,10 @@ class _Run:
     ended: float = math.inf
     saved_by: str = ""  # The run whose checkpoint it went on from.
     read_natively: dict[str, int] = field(default_factory=dict)  # The generation that first did, by log.
+    began_ns: int | None = None
+    wrong: dict[str, tuple[int, int]] = field(
+        default_factory=dict
+    )  # Time of change and size, until repaired.
     generation: int = -1
     splices: dict[str, dict[int, Splice]] = field(default_factory=dict)  # Of that one, by name and rank.
 
@@ -56,10 +60,20 @@ def add_note(run: str, note: Note) -> None:
             _runs[run].logs.setdefault(note.name, monotonic())
 
 
+def begin(run: str) -> None:
+    with _lock:
+        _runs[run].began_ns = time_ns()
+
+
+def began_ns(run: str) -> int | None:
+    with _lock:
+        return _runs[run].began_ns
+
+
 def end(run: str) -> None:
     with _lock:
         if known := _runs.get(run):
-            known.ended, known.notes, known.splices = monotonic(), [], {}
+            known.ended, known.notes, known.splices, known.wrong = monotonic(), [], {}, {}
 
 
 def notes_since(run: str, step: int) -> list[Note]:
@@ -95,6 +109,17 @@ def note_native_read(run: str, generation: int, name: str) -> bool:
         return _runs[run].read_natively.setdefault(name, generation) == generation
 
 
+def note_wrong_version(run: str, generation: int, name: str, version: tuple[int, int]) -> None:
+    with _lock:
+        if name in _splices(run, generation):
+            _runs[run].wrong[name] = version
+
+
+def last_wrong_version(run: str, generation: int, name: str) -> tuple[int, int] | None:
+    with _lock:
+        return _runs[run].wrong.get(name) if generation == _runs[run].generation else None
+
+
 def names_read_natively(run: str, generation: int) -> set[str]:
     with _lock:
         return {name for name, first in _runs[run].read_natively.items() if first < generation}
@@ -126,5 +151,5 @@ def drop_splice(run: str, generation: int, name: str) -> None:
 def _splices(run: str, generation: int) -> dict[str, dict[int, Splice]]:
     """An earlier generation's are empty, and are not kept."""
     if generation > (known := _runs[run]).generation:
-        known.generation, known.splices = generation, {}
+        known.generation, known.splices, known.wrong = generation, {}, {}
     return known.splices if generation == known.generation else {}

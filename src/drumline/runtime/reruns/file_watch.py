@@ -37,6 +37,7 @@ _OPENING_MODULES = "codecs", "configparser", "pathlib", "pathlib._abc", "pathlib
 
 current: "FileWatch | None" = None
 is_executor = False
+_watcher: subprocess.Popen[bytes]
 
 
 class FileWatch:
@@ -57,7 +58,7 @@ class FileWatch:
         bell, self._rope = os.pipe()
         try:
             if asks_kernel:
-                self._socket = self._start_watcher(marshal.dumps(settings))
+                self._socket = _start_watcher(marshal.dumps(settings), self._rope)
         except OSError:
             self._files.events.append((file_watcher.PARTIAL, "", None))
         sys.addaudithook(self._on_event)
@@ -104,24 +105,6 @@ class FileWatch:
         with contextlib.suppress(Error, OSError, EOFError):  # The attempt is over.
             while os.read(bell, 4096):
                 self.report()
-
-    def _start_watcher(self, settings: bytes) -> socket.socket:
-        ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        lifeline, their_end = os.pipe()
-        with theirs, open(their_end, "wb"):
-            command = seccomp.command(file_watcher.__name__)
-            self._watcher = subprocess.Popen(
-                command, stdin=theirs.fileno(), stdout=self._rope, pass_fds=[their_end]
-            )
-        try:
-            # It stays open, or calls would fail once the watcher ends, and the user's code might see that.
-            listener = seccomp.install(self._watcher.pid, dict.fromkeys(file_watcher.CALLS))
-        except OSError:
-            ours.close()
-            raise
-        socket.send_fds(ours, [settings], [listener])
-        linux.kill_when_closed(lifeline, self._pid)
-        return ours
 
     def _on_event(self, event: str, arguments: tuple[Any, ...]) -> None:
         if event in ("tempfile.mkdtemp", "tempfile.mkstemp"):
@@ -188,6 +171,31 @@ class FileWatch:
 
         vars(note)["_dynamo_marked_constant"] = True  # `torch.compile` then calls it, and does not trace it.
         kind.__getitem__, kind.__iter__ = get_watched, iterate_watched
+
+
+def any_watcher() -> socket.socket | None:
+    """The link to this process's watcher. One that is started for this reports nothing. Raises `OSError`."""
+    if current:
+        return current._socket
+    return _start_watcher(marshal.dumps((_outside(), {}, True)), subprocess.DEVNULL)
+
+
+def _start_watcher(settings: bytes, rope: int) -> socket.socket:
+    global _watcher
+    ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    lifeline, their_end = os.pipe()
+    with theirs, open(their_end, "wb"):
+        command = seccomp.command(file_watcher.__name__)
+        _watcher = subprocess.Popen(command, stdin=theirs.fileno(), stdout=rope, pass_fds=[their_end])
+    try:
+        # It stays open, or calls would fail once the watcher ends, and the user's code might see that.
+        listener = seccomp.install(_watcher.pid, dict.fromkeys(file_watcher.CALLS))
+    except OSError:
+        ours.close()
+        raise
+    socket.send_fds(ours, [settings], [listener])
+    linux.kill_when_closed(lifeline, os.getpid())
+    return ours
 
 
 def enter_executor() -> None:

@@ -88,6 +88,8 @@ class Files:
         self.unchanged: dict[str, tuple[Stamp, bytes | None]] = {}  # Opened for writing.
         self._outside, self._only_reads, self._job = re.compile(outside), only_reads, job
         self._ignored: set[str] = set()
+        self._trail: tuple[int, int] | None = None
+        self.trailed: set[str] = set()
         self.begin_again(leftovers)
 
     def begin_again(self, leftovers: dict[str, Leftover]) -> None:
@@ -97,6 +99,15 @@ class Files:
     def ignore(self, path: str) -> None:
         """With all that is below it."""
         self._ignored.add(os.path.normpath(path))
+
+    def leave_trail(self, file: str, since_ns: int) -> None:
+        """Of each write, and each read of a file that is in `trailed` or has changed since then."""
+        self._trail = os.open(file, os.O_WRONLY | os.O_APPEND), since_ns
+
+    def _add_to_trail(self, path: str, flags: int, trail: int, since_ns: int) -> None:
+        changed_ns, size = int(version_of(path) or 0), (stamp_of(path) or (0,))[0]
+        if changed_ns >= since_ns or path in self.trailed or flags & os.O_ACCMODE != os.O_RDONLY:
+            os.write(trail, b"%d %d %d %b\0" % (flags, changed_ns, size, os.fsencode(path)))
 
     def on_question(self, question: seccomp.Question) -> int:
         """Returns the error with which the call is to fail, or 0."""
@@ -114,6 +125,8 @@ class Files:
             name = _COMPILED.sub(r"/\1.py", name)
         if not (path := self.path_of(name)) or flags & os.O_PATH:
             return 0
+        if self._trail:
+            self._add_to_trail(path, flags, *self._trail)
         if flags & os.O_APPEND:
             if flags & os.O_ACCMODE != os.O_WRONLY and path not in self._written:
                 self._add(self._read, READ, path)
@@ -257,6 +270,10 @@ def main() -> None:
                 files.begin_again(marshal.loads(message[1:]))
             elif 0 in ready and message.startswith(b"?"):
                 files.tested.add(os.fsdecode(message[1:]))
+            elif 0 in ready and message.startswith(b">"):
+                files.leave_trail(*marshal.loads(message[1:]))
+            elif 0 in ready and message.startswith(b"<"):
+                files.trailed.add(os.fsdecode(message[1:]))
             elif 0 in ready:
                 files.look()
                 worker.send(marshal.dumps(files.events.pop(0) if files.events else None))

@@ -19,6 +19,7 @@ from drumline.runtime.session_calls import call_in_session
 from drumline.training import written_files
 from drumline.training.member.files import stamps
 from drumline.training.member.files.native_reads import NativeReads
+from drumline.training.member.files.trail import Opening, Trail
 from drumline.training.messages import Sender
 from drumline.training.written_files import Splice
 
@@ -35,9 +36,9 @@ class StaleReadError(Exception):
 
 
 class OwnLogs:
-    def __init__(self, folder: str, sender: Sender, saved_by: str, writer: str) -> None:
+    def __init__(self, folder: str, sender: Sender, saved_by: str, writer: str, trail: Trail) -> None:
         """`saved_by` is the run whose checkpoint this generation goes on from. Resumes keep `writer`."""
-        self.writer, self.native_reads = writer, NativeReads()
+        self.writer, self.native_reads = writer, NativeReads(folder, trail)
         self.emptied: set[str] = set()  # By this process, so they have no earlier lines of others.
         self._folder, self._sender, self._saved_by = folder, sender, saved_by
         self.names: dict[str, None] = {}
@@ -140,10 +141,11 @@ class OwnLogs:
         self.look_again()
 
     def _has_others_lines(self, name: str, saved: bytes, size: int) -> bool:
-        """Among those that putting it right would take out."""
-        if name in self.emptied or not (stamp := stamps.lines_of(self._path(name))):
+        """Among those that putting it right would take out. Lines with no stamp may be anyone's."""
+        if name in self.emptied or not size:
             return False
-        own_from = stamp.start if stamps.is_by(stamp, self.writer) and stamp.reaches(size) else size
+        stamp = stamps.stamp_of(self._path(name), stamps.Lines)
+        own_from = stamp.start if stamp and stamps.is_by(stamp, self.writer) and stamp.reaches(size) else size
         return own_from > len(saved) or not saved.startswith(self._read(name, 0, own_from))
 
     def _lacks_lines(self, name: str, splice: Splice) -> bool:
@@ -180,9 +182,24 @@ class OwnLogs:
         if not isinstance(splice.saved, bytes):
             raise _refusal(name)
         if len(splice.saved) != splice.offset or self._lacks_lines(name, splice):
-            if self._ask(written_files.note_native_read, name):
-                raise StaleReadError(f"native code read {name} before it was put right")
-            raise _refusal(name)
+            raise self._stale_read(name)
+
+    def after_open(self, name: str, opening: Opening) -> None:
+        """The same, although another rank may have put it right since."""
+        self.after_native_read(name)
+        wrong = self._ask(written_files.last_wrong_version, name)
+        if wrong and (opening.changed_ns < wrong[0] or (opening.changed_ns, opening.size) == wrong):
+            raise self._stale_read(name)
+
+    def _stale_read(self, name: str) -> Exception:
+        if self._ask(written_files.note_native_read, name):
+            return StaleReadError(f"native code read {name} before it was put right")
+        return _refusal(name)
+
+    def _before_repair(self, name: str, file: Any) -> None:
+        if name not in self._apart:
+            found = os.fstat(file.fileno())
+            self._ask(written_files.note_wrong_version, name, (found.st_ctime_ns, found.st_size))
 
     def before_append(self, name: str) -> None:
         """A log that this machine lacks can be watched only once it is there."""
@@ -211,6 +228,7 @@ class OwnLogs:
         if saved is None or (isinstance(saved, int) and saved != offset) or file is None:
             raise _refusal(name)
         if isinstance(saved, bytes) and (displaced := self._read(name, 0, offset)) != saved:
+            self._before_repair(name, file)
             with open(_lost_path(self._path(name)), "ab") as kept:  # Some may be another program's lines.
                 kept.write(displaced[len(saved) :] if displaced.startswith(saved) else displaced)
                 kept.write(b"\n")  # So that it always grows.
@@ -240,6 +258,7 @@ class OwnLogs:
             file.seek(start)
             is_repeat = is_intact and file.read(lost) == file.read(lost + 1)
             if is_repeat and self._splice_of(name) in (splice, Splice(start, splice.offset)):
+                self._before_repair(name, file)
                 with _keeping_stamp(file.fileno(), start):
                     file.truncate(splice.offset)
                 self._settle(name)

@@ -50,13 +50,12 @@ def stamp_of(file: int | str, kind: type[T]) -> T | None:
         return None
 
 
-def lines_of(path: str) -> Lines | None:
-    """None if the file cannot have a stamp. One that could, and has none, has nobody's lines."""
+def are_refused_by(path: str) -> bool:
     try:
         os.getxattr(path, _attribute_of(Lines))
     except OSError as error:
-        return Lines("", 0, 0, 0) if error.errno == errno.ENODATA else None
-    return stamp_of(path, Lines)
+        return error.errno == errno.ENOTSUP
+    return False
 
 
 def put(file: Any, stamp: Lines | Notes) -> None:

@@ -17,6 +17,7 @@ from drumline.training.member.carried.carrier import Capture, Carrier
 from drumline.training.member.carried.marks import Leaf, leaves_of, marks_below
 from drumline.training.member.determinism.generators import generator_states, restore_generators
 from drumline.training.member.files.own_files import OwnFiles
+from drumline.training.member.files.trail import now_ns
 from drumline.training.member.loop.gradient_weights import GradientWeights
 from drumline.training.member.loop.table_use import TableUse
 from drumline.training.member.set_up import old_integers
@@ -280,6 +281,7 @@ class Tracker:
             if self._settings and "settings" in states:
                 self._settings.restore(states["settings"], self._is_resumed)
             self.files.restore(states.get("files", {}))
+            self.files.lost_from_ns = states.get("files at", self.files.lost_from_ns)
             self.files.restore_logs(states.get("logs", {}), self.has_lost_steps)
             self.gradient_weights.restore(states.get("gradient weights"))
             if self.table_use:
@@ -334,7 +336,9 @@ class Tracker:
     def _process_state(self) -> dict[str, Any]:
         if not self._settings:
             return generator_states()
-        files = {"logs": self.files.saved_logs(), "files": self.files.digests()}
+        files: dict[str, Any] = {"logs": self.files.saved_logs(), "files": self.files.digests()}
+        if not self.has_left_loop:  # Equal runs end with equal checkpoints.
+            files["files at"] = now_ns()
         return generator_states() | {"settings": self._settings.changes()} | files
 
     def _find_anchors(self, point: Point) -> None:

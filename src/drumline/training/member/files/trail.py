@@ -1,0 +1,81 @@
+"""After a loss: the opens of this process and its children, as the kernel tells them to a watcher.
+
+Nothing notes a native write. But a file that changed between the checkpoint and the restart, and that the
+loop then writes too, is one that lost steps wrote.
+"""
+
+import contextlib
+import ctypes
+import marshal
+import os
+import socket
+import time
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from drumline.runtime.reruns import file_watch
+
+_FILE_CLOCK, _PUNCH_HOLE = 5, 3  # From the kernel's time.h and falloc.h.
+_libc = ctypes.CDLL(None)
+
+
+class Opening(NamedTuple):
+    path: str
+    flags: int
+    changed_ns: int  # These two are as it found the file, and 0 if there was none.
+    size: int
+
+    @property
+    def is_read(self) -> bool:
+        return self.flags & os.O_ACCMODE == os.O_RDONLY
+
+
+def now_ns() -> int:
+    """No file that changes from now on gets an earlier time."""
+    return time.clock_gettime_ns(_FILE_CLOCK)
+
+
+class Trail:
+    """It stays empty until `follow`, and where the kernel gives no filter."""
+
+    def __init__(self, is_needed: bool) -> None:
+        self._watcher: socket.socket | None = None
+        self._lost = range(now := now_ns(), now)
+        self._fd, self._taken = -1, 0
+        self._read: set[str] = set()  # With what lost steps may have left in them.
+        self._appended: set[str] = set()
+        with contextlib.suppress(OSError):  # Before set-up, whose children get the filter too.
+            self._watcher = file_watch.any_watcher() if is_needed else None
+
+    def follow(self, lost_from_ns: int | None) -> None:
+        if self._watcher and self._fd < 0:
+            self._fd = os.memfd_create("drumline-trail")
+            self._lost = range(lost_from_ns or self._lost.stop, self._lost.stop)
+            order = f"/proc/{os.getpid()}/fd/{self._fd}", self._lost.start
+            self._watcher.send(b">" + marshal.dumps(order))
+
+    def watch(self, path: str) -> None:
+        """Its reads count however old it is."""
+        if self._watcher:
+            self._watcher.send(b"<" + os.fsencode(path))
+
+    def take(self) -> Iterator[Opening]:
+        if self._fd >= 0 and (count := os.fstat(self._fd).st_size - self._taken):
+            *records, unfinished = os.pread(self._fd, count, self._taken).split(b"\0")
+            self._taken += count - len(unfinished)
+            _libc.fallocate(self._fd, _PUNCH_HOLE, ctypes.c_int64(0), ctypes.c_int64(self._taken))
+            for *numbers, path in (each.split(b" ", 3) for each in records):
+                yield Opening(os.fsdecode(path), *map(int, numbers))
+
+    def shows_read_back(self, opening: Opening) -> bool:
+        """Whether the loop has now both read a file as the lost time left it, and written it."""
+        path = opening.path
+        is_left = opening.size and (opening.changed_ns in self._lost or path in self._appended)
+        if opening.is_read:
+            self._read.update([path] if is_left else [])
+            return bool(is_left) and path in self._appended
+        if is_left and opening.flags & os.O_APPEND:
+            self._appended.add(path)
+        else:
+            self._appended.discard(path)
+        return path in self._read
