@@ -46,7 +46,22 @@ Our first search used `itertools.tee`, which ended up holding itself. The loop w
 
 A file that a lost step made counts as a cache only if no later step changed it, and the repeated step does not write it after reading it.
 
+## The trail of opens
+
+We were wrong to reject a supervisor. A restarted member now shares a submitted job's, or starts one, and gets each open of its process tree with the file's time of change.
+That shows children's reads, needs no list of names in advance, and tells whether a log was read before another rank put it right. A run without a loss pays nothing.
+
+| Option for files that nothing noted | Verdict |
+|---|---|
+| Watch every run's writes from its start | Each member would need a supervisor, also in runs that lose nothing. It would close most of what stays open |
+| Refuse any file that changed between the checkpoint and the restart | It would stop a loop with a cache, and a resume after a bad input file was mended |
+| **Refuse such a file once the rank has both read it and written it** | The repeated steps' write shows whose file it is |
+
+The snapshot's time is from the kernel's coarse clock, so a write in the few milliseconds before it counts as lost. A file server's clock is taken to agree with the host's.
+
+Lines with no stamp are no longer moved on any file system. That refuses some runs on an older NFS, but moving lines needs evidence of whose they are.
+
 ## What stays open
 
-[Some of a child's reads](bugs/unseen-readers-of-own-files.md), files that native code writes, and systems without `fanotify` or extended attributes. A copy of a rank lags behind its twin's lines, and so saves only sizes.
+A file with no note that the reading rank never writes again looks like a cache. A copy has no trail, since its guard is its supervisor. A copy of a rank lags behind its twin's lines, and so saves only sizes.
 The cost was not timed. It is one call to the program for each new file, and one read of the logs for each snapshot and epoch.

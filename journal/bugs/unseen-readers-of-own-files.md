@@ -12,6 +12,6 @@ An independent check (a model) found or mended these. The tests are in `tests/tr
 | A repeated ending was stopped, so its file kept the first attempt's value (`test_rerun_files.py`) | The first ending's stamps counted as those of lost steps | A trial does not look for them |
 
 Two wider rules were rejected, because they would stop ordinary runs. Counting any process's read of a log that cannot be put right would hit a loop that runs `nvidia-smi` while TensorBoard follows it.
-Refusing every log with no stamp would hit each run that reads its own log on an older NFS.
+Refusing every log with no stamp would hit each run that reads its own log on an older NFS. [Later](../own-logs.md#the-trail-of-opens) we accepted that.
 
 Searching the collector's two younger generations at each `open` cost up to 0.8 ms, so the second is searched only after a collection, or if the first has no such file.
