@@ -70,7 +70,7 @@ class BlockStream(Query):
         self._stage: Stage | None = None
         self._wanted: Sequence[int] = ()
         self._ahead: Sequence[int] = ()
-        self._evenly = False
+        self._evenly = self._keeps_all = False
         self._second_copies: SecondCopies | None = None
         self._writer = record.RecordWriter(self.saved, self.stages)
         self._nulls = NullColumns(retype) if retype and pinned.plan.schema is None else None
@@ -120,6 +120,12 @@ class BlockStream(Query):
             self._evenly = evenly
             self.engine.scheduler.even_out(self._stage, evenly)
             self.engine.wake()
+
+    def keep_all(self) -> None:
+        """Promises that no partition will be released, so that what they were made from can go."""
+        if self._stage is not None and not self._keeps_all:
+            self._keeps_all = True
+            self.free_spent_inputs(self._stage)
 
     def keep_second_copies(self) -> None:
         """From now on, have each stored partition copied to another node, in the background."""

@@ -73,6 +73,11 @@ class Version(IntEnum):
         return self >= Version.V0_6
 
     @property
+    def reads_by_task(self) -> bool:
+        """Whether a partition of large stored rows is all that one task made. Earlier, it was about a block."""
+        return self >= Version.V0_6
+
+    @property
     def draws_by_values(self) -> bool:
         """Whether a split after a function with no fixed order goes by the rows' values in each frame."""
         return self >= Version.V0_5

@@ -4,6 +4,7 @@ from functools import cache
 from typing import Any
 
 MAX_BYTES = 2**31 - 64  # Blosc counts in 32 bits, with its header.
+MAX_ITEM_BYTES = 255
 _LEVEL = 5
 
 
@@ -22,7 +23,7 @@ def _blosc() -> Any:
 def compress(data: Any, item_bytes: int = 8) -> bytes:
     """At most 16 bytes more than `data`, a contiguous buffer of up to `MAX_BYTES`.
 
-    `item_bytes`, up to 255, is the width of its numbers or records. The result may differ from one version
+    `item_bytes` is the width of its numbers or records. The result may differ from one version
     of Blosc to the next, so nothing that a checkpoint records may depend on it.
     """
     blosc = _blosc()

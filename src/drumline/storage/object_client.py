@@ -154,14 +154,19 @@ class Store(ObjectReader):
         return None
 
     def put_buckets(
-        self, name: str, buckets: Mapping[int, Buffer | list[Buffer]], keep: Keep, compresses: bool = True
+        self,
+        name: str,
+        buckets: Mapping[int, Buffer | list[Buffer]],
+        keep: Keep,
+        compresses: bool = True,
+        item_bytes: int = 8,
     ) -> ObjectInfo:
         """Store an indexed object, which `read_buckets` can read by range. Give the buckets in order."""
         pieces = {
             bucket: list(map(_as_bytes, piece)) if isinstance(piece, list) else _as_bytes(piece)
             for bucket, piece in buckets.items()
         }
-        return self._put(name, pack(pieces, compresses), keep)
+        return self._put(name, pack(pieces, compresses, item_bytes), keep)
 
     def annotate(self, name: str, note: bytes) -> None:
         """Leave a note on an object, for whoever lists it. Does not wait."""

@@ -1,7 +1,7 @@
 """Reading sources, and writing and reading blocks that are not shuffled."""
 
 import operator
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass, replace
 from functools import reduce
@@ -17,7 +17,7 @@ from drumline.data.io.source import PLAIN_SCAN, KeyRange, ScanOptions, Source, S
 from drumline.data.operators import codec
 from drumline.data.operators.batching import batched, rebatched
 from drumline.data.operators.context import Context, Frames
-from drumline.data.operators.work import Chunking, Part
+from drumline.data.operators.work import Chunking, Part, part_key
 from drumline.data.planner import sizes
 from drumline.protocol.store_messages import Keep
 from drumline.storage.object_client import Buffer
@@ -84,7 +84,7 @@ class WriteBlocks:
             buffers = list(map(coder.buffers, blocks))
             rows, size = sum(map(len, blocks)), sum(len(part) for parts in buffers for part in parts)
             part = Part(rows, size, codec.digest(blocks), coder.id, len(blocks))
-            context.emit_buckets(part, dict(enumerate(buffers)), self.keep)
+            context.emit_buckets(part, dict(enumerate(buffers)), self.keep, coder.item_bytes)
             del blocks, buffers
 
 
@@ -95,6 +95,19 @@ class BlockRef(Struct, frozen=True, array_like=True, gc=False):
     rows: tuple[int, int] | None = None  # Only this many rows from this offset: (offset, length).
 
 
+@dataclass(frozen=True, slots=True)
+class TaskBlocks:
+    """A run of one task's blocks. There are millions in all, so only their reader makes the refs."""
+
+    task: int
+    first: int  # The position of the first part.
+    parts: tuple[Part, ...]
+
+    def __iter__(self) -> Iterator[BlockRef]:
+        parts = enumerate(self.parts, self.first)
+        return (BlockRef(self.task, part_key(self.task, at, part), part) for at, part in parts if part.size)
+
+
 @dataclass(frozen=True)
 class ReadBlocks:
     """Reads stored blocks, or runs of their rows, in order and with the stage's common schema."""
@@ -103,8 +116,8 @@ class ReadBlocks:
     schema: pl.Schema | None
     keep_frames: bool
 
-    def __call__(self, context: Context, refs: Sequence[BlockRef]) -> Frames:
-        if not refs and self.schema is not None:
+    def __call__(self, context: Context, wanted: Iterable[BlockRef]) -> Frames:
+        if not (refs := list(wanted)) and self.schema is not None:
             yield pl.DataFrame(schema=self.schema)
         runs = sizes.runs([ref.part.size for ref in refs], sizes.FRAME_BYTES)
         frames = (frame for run in runs for frame in self._read(context, refs[run.start : run.stop]))

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from drumline.data.operators.flat_pieces import FlatPieces
 from drumline.data.operators.stacking import Stacking
 from drumline.errors import PlanError
+from drumline.storage.compression import MAX_ITEM_BYTES
 
 DataType = pl.DataType | pl.datatypes.DataTypeClass
 
@@ -78,6 +79,12 @@ def in_parts(batch: pa.RecordBatch) -> list[Any]:
         return written[ends.index(batch.schema.serialize().size) + 1 :]
 
 
+def _width(dtype: pa.DataType) -> int:
+    if pa.types.is_fixed_size_list(dtype):
+        return int(dtype.list_size * _width(dtype.value_type))
+    return int(dtype.bit_width // 8) if pa.types.is_primitive(dtype) else 8
+
+
 class Codec:
     """Writes and reads frames of one schema."""
 
@@ -98,6 +105,13 @@ class Codec:
     @cached_property
     def flat(self) -> FlatPieces | None:
         return None if self._stacking else FlatPieces.of(self._arrow_schema)
+
+    @cached_property
+    def item_bytes(self) -> int:
+        """The width of the values that have most of a block's bytes. Arrays compress well only at theirs."""
+        widths = [_width(dtype) for dtype in self._arrow_schema.types]
+        widest = max(widths, default=0)
+        return widest if sum(widths) < 2 * widest and 8 < widest <= MAX_ITEM_BYTES else 8
 
     def portable(self, frame: pl.DataFrame) -> pl.DataFrame:
         return _cast(frame, self._to_portable)

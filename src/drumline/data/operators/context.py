@@ -50,8 +50,10 @@ class Context:
     def emit(self, part: Part, buffers: Sequence[Buffer], keep: Keep) -> None:
         self.store.put(self._next_name(part), buffers, keep)
 
-    def emit_buckets(self, part: Part, buckets: Mapping[int, Buffer | list[Buffer]], keep: Keep) -> None:
-        self.store.put_buckets(self._next_name(part), buckets, keep, self.compresses)
+    def emit_buckets(
+        self, part: Part, buckets: Mapping[int, Buffer | list[Buffer]], keep: Keep, item_bytes: int = 8
+    ) -> None:
+        self.store.put_buckets(self._next_name(part), buckets, keep, self.compresses, item_bytes)
 
     def note(self, rows: int = 0, layout: bytes = b"") -> None:
         """Reports a count or a few bytes to the driver, as a part that has no object."""

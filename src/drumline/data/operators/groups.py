@@ -8,7 +8,7 @@ import polars as pl
 
 from drumline.data.logical.expressions import check_aggregates
 from drumline.data.operators import codec
-from drumline.data.operators.batching import batched, flat_map, handed_over
+from drumline.data.operators.batching import batched, flat_map, handed_over, transform
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.exchange import BucketRange, Keys, Shuffled
 from drumline.data.operators.hot_keys import HotKey
@@ -19,6 +19,7 @@ from drumline.data.planner import sizes
 from drumline.data.versions import Version
 
 SAMPLED_RUNS, RUN_ROWS = 32, 64  # Runs, because equal keys are often neighbours.
+HELD_GROUP_BYTES = 24 * sizes.MIB  # With a frame and its copies, that fills an executor.
 
 
 @dataclass(frozen=True)
@@ -73,12 +74,45 @@ class Recombine:
         return flat_map(self._results, batched(frames, sizes.FRAME_BYTES))
 
     def _results(self, batch: list[pl.DataFrame]) -> Frames:
-        if len(batch) == 1:
-            return handed_over(batch)
-        # Column by column, so that each takes the memory that the last one's parts have left.
-        columns = list(zip(*(frame.get_columns() for frame in handed_over(batch)), strict=True))
-        merged = [pl.concat(parts, rechunk=True) for parts in handed_over(columns)]
-        return self.combine.results(pl.DataFrame(merged))
+        return handed_over(batch) if len(batch) == 1 else self.combine.results(_merged(batch))
+
+
+@dataclass(frozen=True)
+class Accumulate:
+    """Merges what `Combine` made of any number of frames into one, as long as the groups stay few."""
+
+    shrink: Grouping
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        held: list[pl.DataFrame] = []
+        for batch in batched(frames, sizes.FRAME_BYTES):
+            if sum(map(codec.size_of, held)) > HELD_GROUP_BYTES or (
+                held and held[0].schema != batch[0].schema
+            ):
+                yield from handed_over(held)
+            held += handed_over(batch)
+            if len(held) > 1:
+                held += self.shrink.results(_merged(held))
+        yield from handed_over(held)
+
+
+def _merged(batch: list[pl.DataFrame]) -> pl.DataFrame:
+    """Empties the list by columns, so that each takes the memory that the last one's parts have left."""
+    columns = list(zip(*(frame.get_columns() for frame in handed_over(batch)), strict=True))
+    return pl.DataFrame([pl.concat(parts, rechunk=True) for parts in handed_over(columns)])
+
+
+def note_shrinking(merge: Accumulate, context: Context, frames: Frames) -> None:
+    """Notes how many rows there are before merging, and then after."""
+    heights = []
+
+    def counted(frame: pl.DataFrame) -> pl.DataFrame:
+        heights.append(frame.height)
+        return frame
+
+    after = sum(map(len, merge(context, transform(counted, frames))))
+    context.note(sum(heights))
+    context.note(after)
 
 
 def check_types(aggregates: tuple[pl.Expr, ...], context: Context, frames: Frames) -> Frames:

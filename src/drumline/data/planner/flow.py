@@ -4,14 +4,14 @@ import bisect
 import itertools
 from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, field, replace
-from functools import partial
+from functools import cached_property, partial
 from typing import Any, NamedTuple, Self
 
 import polars as pl
 
 from drumline.data.logical.properties import Properties
 from drumline.data.operators import codec, steps
-from drumline.data.operators.blocks import BlockRef, ReadBlocks
+from drumline.data.operators.blocks import BlockRef, ReadBlocks, TaskBlocks
 from drumline.data.operators.context import Reader, Step
 from drumline.data.operators.expansion import Expand
 from drumline.data.operators.steps import Fused, Operation
@@ -43,6 +43,7 @@ class Branch:
     # Columns that still hold a columnar scan's values, after steps that treat each row alone.
     scanned: frozenset[str] = frozenset()
     is_blocks: bool = False  # Each partition is one of the user's blocks, maybe in several frames.
+    is_by_task: bool = False  # Each partition is what one task stored, and gets a task of its own.
 
     @property
     def broadcast_sizes(self) -> list[int]:
@@ -141,11 +142,15 @@ class StoredBlocks:
 
     def __init__(self, stage: Stage, schema: pl.Schema | None, keep_frames: bool) -> None:
         self.stage, self.schema, self.keep_frames = stage, schema, keep_frames
-        self.refs = [BlockRef(*each) for each in stage.objects()]
-        self.size = sum(ref.part.size for ref in self.refs)
-        self.rows = sum(ref.part.rows for ref in self.refs)
+        parts = [part for part in stage.parts if part.size]
+        self.size, self.rows = sum(part.size for part in parts), sum(part.rows for part in parts)
 
-    def flow(self, partition_bytes: int) -> Flow:
+    @cached_property
+    def refs(self) -> list[BlockRef]:
+        return [BlockRef(*each) for each in self.stage.objects()]
+
+    def flow(self, partition_bytes: int, task_bytes: int = 0) -> Flow:
+        """With `task_bytes`, a partition is all that one task stored, up to that size."""
         labels = steps.WHOLE_BLOCKS, steps.CUT_BLOCK
         notes = (
             [part.layout for part in self.stage.parts if part.layout.startswith(labels)]
@@ -156,12 +161,18 @@ class StoredBlocks:
             heights = (int(rows) for note in notes for rows in note.partition(b":")[2].split())
             bounds = list(itertools.pairwise(itertools.accumulate(heights, initial=0)))
             return replace(self.between(bounds).as_blocks(True), stored=self)
+        if task_bytes:
+            return replace(self._by_task(task_bytes), stored=self)
         runs = sizes.runs([ref.part.size for ref in self.refs], 1 if self.keep_frames else partition_bytes)
         flow = self._flow([self.refs[run.start : run.stop] for run in runs], self.keep_frames)
         return replace(flow, stored=self)
 
     def as_one(self) -> Flow:
         return self._flow([self.refs], keep_frames=False)
+
+    def in_runs_of_tasks(self, length: int) -> Flow:
+        runs = itertools.groupby(self.refs, lambda ref: ref.task // length)
+        return self._flow([list(refs) for _, refs in runs], keep_frames=True)
 
     def evenly(self, count: int) -> Flow:
         """In order, with row counts that differ by one at most."""
@@ -180,6 +191,19 @@ class StoredBlocks:
                 partitions[-1].append(BlockRef(ref.task, ref.key, ref.part, (start - starts[at], taken)))
                 start += taken
         return self._flow(partitions, keep_frames=False)
+
+    def _by_task(self, limit_bytes: int) -> Flow:
+        inputs = []
+        for task, output in enumerate(self.stage.outputs):
+            weights = [part.size for part in output.parts] if output else []
+            for run in (
+                sizes.runs(weights, limit_bytes) if sum(weights) > limit_bytes else [range(len(weights))]
+            ):
+                if output and (size := sum(weights[run.start : run.stop])):
+                    own = TaskBlocks(task, run.start, output.parts[run.start : run.stop])
+                    inputs.append(Input(own, size, [(self.stage, task)]))
+        branch = Branch(ReadBlocks(self.stage.group, self.schema, keep_frames=True), inputs, is_by_task=True)
+        return Flow((branch,), (), self.size, self.schema, estimated_rows=self.rows)
 
     def _flow(self, partitions: list[list[BlockRef]], keep_frames: bool) -> Flow:
         inputs = [

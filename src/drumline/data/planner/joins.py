@@ -109,7 +109,7 @@ class JoinPlanner:
         rows, needs = await self._broadcast(stored, side)
         step = joins.BroadcastJoin(spec, side, rows)
         passing = await self._with_room_for(stored.size, passing)
-        if passing.stored and self.planner.is_coarse:
+        if passing.stored and self.planner.is_coarse and not passing.branches[0].is_by_task:
             # Each executor that takes part indexes the whole side, so it should have as much to pass.
             least = sizes.partition_bytes(passing.stored.size, is_coarse=True)
             wanted = self.planner.choose(

@@ -59,7 +59,12 @@ class NodePlanner(ABC):
         return self.choose(f"{role}.partition bytes", sizes.partition_bytes(total_bytes, self.is_coarse))
 
     def reread(self, stored: StoredBlocks, role: str = "input 0") -> Flow:
-        return stored.flow(self.partition_bytes(role, stored.size))
+        """Thousands of tasks' outputs are each read by one task, which can then run where its rows are."""
+        task_bytes = 0
+        if self.query.version.reads_by_task:
+            wanted = sizes.rereading_bytes(len(stored.stage.needs), stored.size)
+            task_bytes = self.choose(f"{role}.task bytes", wanted)
+        return stored.flow(self.partition_bytes(role, stored.size), task_bytes)
 
     async def run(self, role: str, flow: Flow, sink: Sink, label: str) -> Stage:
         return await self.query.run(f"{self.key}.{role}", flow, sink, label)

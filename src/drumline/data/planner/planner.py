@@ -38,7 +38,7 @@ from drumline.data.operators import blocks, exchange, expansion, groups, sorting
 from drumline.data.operators.context import Reader, Step
 from drumline.data.operators.joins import RIGHT
 from drumline.data.operators.sums import Sums
-from drumline.data.planner import aggregates, functions, old_draws, old_splits, sizes, subsets
+from drumline.data.planner import aggregates, few_groups, functions, old_draws, old_splits, sizes, subsets
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks
 from drumline.data.planner.joins import JoinPlanner
 from drumline.data.planner.node import NodePlanner
@@ -385,7 +385,7 @@ class _Operators(NodePlanner):
             flow = flow.then(None, partial(groups.check_types, node.aggregates))
         again, reader = None, partial(groups.ReadAggregates, expressions=whole)
         if halves is not None:
-            partials = halves.partial
+            partials, shrink = halves.partial, None
             if is_new and (recombining := aggregates.recombining(partials)):
                 partials, merges = recombining
                 shrink = await self._grouping(node, merges)
@@ -393,6 +393,8 @@ class _Operators(NodePlanner):
             each_row = _by_group(node, groups.aggregate_each_row, partials)
             combine = groups.Combine(node.keys, await self._grouping(node, partials), each_row, version)
             flow = flow.then(node.operator, combine)
+            if shrink:
+                flow = await few_groups.merged_early(self, flow, groups.Accumulate(shrink))
             sums = (await self._grouping(node, halves.merge)).sums
             reader = partial(groups.ReadAggregates, expressions=halves.merge, sums=sums)
         return replace(await self._by_key(flow, node.keys, reader, again), labels=(node.operator,))

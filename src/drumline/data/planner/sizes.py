@@ -113,6 +113,11 @@ def partitions_per_large_task(partitions: int, total_bytes: int) -> int:
     return min(partitions // MANY_TASKS, TASK_BYTES * partitions // max(total_bytes, 1))
 
 
+def rereading_bytes(tasks: int, total_bytes: int) -> int:
+    """The most of one task's output that a later task reads. 0 if they are too few or small to go by."""
+    return 2 * REDONE_BYTES if tasks >= TINY_TASKS and total_bytes >= tasks * BLOCK_BYTES else 0
+
+
 def most_partitions_redone(partitions: int, total_bytes: int) -> int:
     """For one task, so that a lost machine's work is many short tasks, which the whole cluster shares."""
     return max(REDONE_BYTES * partitions // max(total_bytes, 1), 1) if total_bytes else max(partitions, 1)

@@ -20,10 +20,15 @@ def useful_slots(nodes: Iterable[NodeInfo]) -> int:
     return max(sum(map(_useful_on_host, by_host.values())), 1)
 
 
+def ample_room(nodes: Iterable[NodeInfo]) -> int:
+    """So many bytes come nowhere near to spilling."""
+    return sum(node.store_capacity for node in nodes) // 2
+
+
 def room_for_plain_rows(nodes: Collection[NodeInfo]) -> int:
     """Compression costs more than it saves while rows neither cross a network nor come near to spilling."""
     is_one_host = len({node.host for node in nodes}) == 1
-    return sum(node.store_capacity for node in nodes) // 2 if is_one_host else 0
+    return ample_room(nodes) if is_one_host else 0
 
 
 def _useful_on_host(nodes: list[NodeInfo]) -> int:

@@ -13,7 +13,7 @@ from weakref import WeakKeyDictionary
 from drumline.data.operators.executor import Executor
 from drumline.data.operators.work import Output, Partition, SharedObject, Task
 from drumline.data.scheduler import scheduler as decisions
-from drumline.data.scheduler.capacity import room_for_plain_rows, useful_slots
+from drumline.data.scheduler.capacity import ample_room, room_for_plain_rows, useful_slots
 from drumline.data.scheduler.evacuation import Evacuation
 from drumline.data.scheduler.full_nodes import FullNodes
 from drumline.data.scheduler.locations import ShuffleLocations
@@ -183,6 +183,7 @@ class Engine:
         self.scheduler.slots = useful_slots(self.session.nodes.values())
         self.scheduler.nodes = [node.id for node in self.session.nodes.values() if node.slots]
         self._plain_bytes = room_for_plain_rows(self.session.nodes.values())
+        self._ample_bytes = ample_room(self.session.nodes.values())
         for node in died:
             self._locations.forget_source(node.store_address)
         self.stores.on_nodes(joined, died)
@@ -298,10 +299,16 @@ class Engine:
             self.session.collector.delete(node, [], [own])
         self.wake()
 
+    def is_short_of_room(self) -> bool:
+        """If not, spent outputs stay, since a successor of the driver would have to make them again."""
+        return self._expected_bytes() >= self._ample_bytes
+
     def _should_compress(self) -> bool:
+        return not self._plain_bytes or self._expected_bytes() >= self._plain_bytes
+
+    def _expected_bytes(self) -> int:
         stored = (stage for stage in self._stages.values() if stage not in self._lineage_only)
-        expected = sum(stage.usual_bytes * len(stage.needs) for stage in stored)
-        return expected >= self._plain_bytes
+        return sum(stage.usual_bytes * len(stage.needs) for stage in stored)
 
     def _count(self, work: Work, task: int, output: Output) -> None:
         progress = work.progress

@@ -50,6 +50,7 @@ class ReadyQueue:
         self._seen: set[TaskId | Span] = set()
         self._blocked: dict[TaskId | Span, list[_Entry]] = defaultdict(list)
         self._gaps: dict[Stage, dict[Span, int]] = defaultdict(dict)  # How many outputs each blocker lacks.
+        self._readers: dict[TaskId, list[TaskId]] = defaultdict(list)  # Of stored blocks.
         self._ranks = itertools.count()
         self._ready_count = 0
         self._ready: list[_Entry] = []
@@ -146,6 +147,13 @@ class ReadyQueue:
             return first
         return self._first(self._ready_near[max(self._backlogs, key=self._backlogs.__getitem__)])
 
+    def forget_output(self, output: TaskId) -> bool:
+        """Whether none of the queue's tasks still needs it. If so, it may go, and the queue stays valid."""
+        if any(task in stage.missing for stage, task in self._readers.get(output, ())):
+            return False
+        self._seen.discard(output)
+        return True
+
     @staticmethod
     def _first(heap: list[_Entry]) -> _Entry | None:
         while heap and heap[0].taken:
@@ -189,6 +197,8 @@ class ReadyQueue:
             if isinstance(blocker, Span) and blocker not in self._blocked:
                 self._gaps[blocker.stage][blocker] = len(list(blocker.missing()))
             self._blocked[blocker].append(entry)
+        for source in task[0].needs[task[1]].tasks:
+            self._readers[source].append(task)
         if not blockers:
             self._queue(entry)
 

@@ -138,6 +138,12 @@ class Scheduler:
             self._delete(stage, task)
             self._queue = None
 
+    def release_unless_needed(self, output: TaskId) -> None:
+        """Unlike `release`, it leaves the queue as it is, which is costly to make again."""
+        if (queue := self._queue) is None or queue.forget_output(output):
+            self.release(*output)
+            self._queue = queue
+
     def drop_outputs(self, stage: Stage) -> None:
         """Like `release` for all its tasks, but the caller deletes the objects."""
         stage.copies, stage.seconds = [], {}

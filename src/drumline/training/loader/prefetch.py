@@ -52,7 +52,7 @@ class PrefetchPolicy:
         self._allowance = BLOCKS_PER_TURN
         self.rows: int | None = None  # In each epoch, once a plan has been completed.
         # Rows that were kept for the last epoch stay through it, since a restart goes back for some.
-        self._keeps_all = False
+        self.keeps_all = False
         self._released = 0  # A prefix of the last epoch's order.
 
     def workers_in(self, epoch: int) -> int:
@@ -135,7 +135,7 @@ class PrefetchPolicy:
         start = plan.windows[window].start if window < len(plan.windows) else plan.forming.start
 
         read_again = self._told_epochs and (self._epochs is None or plan.epoch + 1 < self._epochs)
-        self._keeps_all |= read_again
+        self.keeps_all |= read_again
         stop = 2 * len(plan.order) if read_again else self._within(budget_bytes, plan, window)
         if window < len(plan.windows) and not read_again:
             following = self._needed(EpochRow(plan.epoch, plan.windows[window].end_index), plan.epoch)
@@ -146,7 +146,7 @@ class PrefetchPolicy:
         counting = None if counted_epoch is None else self.plan(counted_epoch)
         return (
             self._demand(plan, start, max(stop, needed), needed, counting),
-            self._release(plan, start, budget_bytes) if self._told_epochs and not self._keeps_all else [],
+            self._release(plan, start, budget_bytes) if self._told_epochs and not self.keeps_all else [],
         )
 
     def _urgent_span(self) -> tuple[EpochRow, EpochRow, int | None]:

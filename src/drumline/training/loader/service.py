@@ -347,6 +347,8 @@ class RowService:
 
     def _order(self) -> None:
         demand, release = self._prefetch.orders(self._budget_bytes)
+        if self._prefetch.keeps_all:
+            self._stream.keep_all()
         if demand is not None or release:
             self._waiting.look_again()
         if demand is not None:
