@@ -74,7 +74,7 @@ class Version(IntEnum):
 
     @property
     def reads_by_task(self) -> bool:
-        """Whether a partition of large stored rows is all that one task made. Earlier, it was about a block."""
+        """Whether a partition of large stored rows is all that one task made. Earlier, it was a block."""
         return self >= Version.V0_6
 
     @property

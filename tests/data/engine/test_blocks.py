@@ -20,7 +20,7 @@ def stored(heights):
     stage, pieces = Stage("g", "store", [Needs()] * len(heights)), {}
     for task, (start, stop) in enumerate(itertools.pairwise([0, *itertools.accumulate(heights)])):
 
-        def emit_buckets(part, buckets, _, task=task):
+        def emit_buckets(part, buckets, *_, task=task):
             stage.record(task, output := Output((part,), 0))
             [(key, _)] = output.objects(task)
             pieces[key] = [memoryview(b"".join(parts)) for parts in buckets.values()]

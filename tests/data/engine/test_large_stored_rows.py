@@ -77,9 +77,9 @@ def test_a_task_reads_what_one_task_stored(stored, stages):
 
 
 def test_a_huge_output_is_shared_out(stages):
-    rows = dl.range(TASKS, TASKS).select(pl.int_ranges(pl.when(c("id") == 0).then(6_000_000).otherwise(1)))
+    rows = dl.range(TASKS * 10, TASKS).select(pl.int_ranges(pl.when(c("id") < 10).then(600_000).otherwise(1)))
     stored = rows.select(id=pl.first()).explode("id").materialize()
-    assert stored.collect()["id"].to_list() == [*range(6_000_000), *[0] * (TASKS - 1)]
+    assert stored.collect()["id"].to_list() == [*range(600_000)] * 10 + [0] * (TASKS - 1) * 10
     assert len(stages[-1].needs) > TASKS
 
 

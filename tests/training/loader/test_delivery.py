@@ -60,6 +60,9 @@ class MemoryBlockStream:
     def confine(self, limits, is_awaited):
         pass
 
+    def keep_all(self):
+        pass
+
     def even_out(self, evenly):
         pass
 

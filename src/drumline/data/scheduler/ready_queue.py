@@ -35,13 +35,14 @@ class ReadyQueue:
         running: Container[TaskId],
         window: int,
         awaited: Container[TaskId] = (),
-        staffed: Container[str] | None = None,
+        staffed: Container[str] = (),
+        is_urgent: bool = False,
     ) -> None:
         """The `awaited` outputs may yet come back, so neither they nor their inputs are made.
 
-        Tasks are left to the `staffed` nodes that they suit. Without those, their order matters more.
+        Tasks are left to the `staffed` nodes that they suit. If it `is_urgent`, they are not left far behind.
         """
-        self._staffed = staffed
+        self._staffed, self._is_urgent = staffed, is_urgent
         self.failed: dict[Hashable, BaseException] = {}  # Demands that need a stage which has failed.
         self.waiting = 0  # Tasks that have not started, ready or not.
         self.retries: list[TaskId] = []  # Ready tasks with setbacks. Not every node suits them.
@@ -72,14 +73,14 @@ class ReadyQueue:
 
     def take(self, node: str, may_steal: bool, only: Stage | None = None) -> TaskId | None:
         """A task whose input is on that node or nowhere in particular, unless another has waited long."""
-        reach = 0 if self._staffed is None else FARTHEST_WINDOWS * self._window
+        reach = (2 if self._is_urgent else FARTHEST_WINDOWS) * self._window
         while not (entry := self._suited(node)) and self._cursors and self._ready_count < reach:
             self._advance()
         if (first := self._first(self._ready)) is None:
             return None
         if entry is None:
             entry = self._to_steal(first) if may_steal else None
-        elif entry.rank > first.rank + 2 * self._window and first.near not in (self._staffed or ()):
+        elif self._has_waited_enough(first, entry.rank - first.rank):
             entry = first
         if entry is None or only not in (None, entry.task[0]):
             return None
@@ -141,9 +142,14 @@ class ReadyQueue:
         suited = (entry for near in (node, None) if (entry := self._first(self._ready_near[near])))
         return min(suited, default=None)
 
+    def _has_waited_enough(self, first: _Entry, lead: int) -> bool:
+        """A gang needs its rows in order, and the nodes that it fills will run no task."""
+        is_far_behind, is_stranded = lead > 2 * self._window, first.near not in self._staffed
+        return is_far_behind or is_stranded if self._is_urgent else is_far_behind and is_stranded
+
     def _to_steal(self, first: _Entry) -> _Entry | None:
         """From the node that is furthest behind. If all took the first, one store would serve them all."""
-        if first.near not in (self._staffed or ()):
+        if self._is_urgent or first.near not in self._staffed:
             return first
         return self._first(self._ready_near[max(self._backlogs, key=self._backlogs.__getitem__)])
 

@@ -457,9 +457,7 @@ class Scheduler:
     def _new_queue(self) -> ReadyQueue:
         is_urgent = any(stage.is_urgent for stage, _ in self._demands.values())
         awaited = () if is_urgent else set().union(*self._awaited.values())
-        return ReadyQueue(
-            self._demands, self._attempts, 2 * self.slots, awaited, None if is_urgent else self._staffed
-        )
+        return ReadyQueue(self._demands, self._attempts, 2 * self.slots, awaited, self._staffed, is_urgent)
 
     def _policy_in_force(self) -> PlacementPolicy | None:
         """A policy leaves executors idle, so it applies only while no other demand has work for them."""

@@ -19,6 +19,7 @@ class SpentInputs:
             for source in needs.tasks:
                 if source[0] in own_stages and not source[0].is_broadcast:
                     self._readers[source].append(task)
+        self.stages = {stage for stage, _ in self._readers}
 
     def after(self, task: int) -> Iterator[TaskId]:
         """Those of this task's inputs that are spent."""

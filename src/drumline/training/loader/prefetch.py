@@ -141,7 +141,9 @@ class PrefetchPolicy:
             following = self._needed(EpochRow(plan.epoch, plan.windows[window].end_index), plan.epoch)
             if following <= self._within(int(budget_bytes * STRETCH), plan, window):
                 stop = max(stop, following)
-        stop = min(stop, start + (MOST_DEMANDED if self._told_epochs else MOST_BEFORE_START))
+        # Demands for large partitions are rare. A long one keeps each node at work on its own inputs.
+        most = MOST_DEMANDED * max(_partition_bytes(plan) // GUESSED_PARTITION_BYTES, 1)
+        stop = min(stop, start + (most if self._told_epochs else MOST_BEFORE_START))
         needed = self._needed(furthest, plan.epoch)
         counting = None if counted_epoch is None else self.plan(counted_epoch)
         return (
