@@ -269,9 +269,12 @@ STAGES = """
 
 def test_an_unfinished_key_on_a_new_cluster_does_not_mix_old_stages_with_new(make_cluster, tmp_path):
     (script := tmp_path / "stages.py").write_text(textwrap.dedent(STAGES))
-    for _ in range(2):
+    for is_rebuilt in False, True:
         cluster = make_cluster(nodes=2, backup=tmp_path / "backup")
         done = cluster.cli("submit", "--key=night", script, "--", tmp_path, check=False)
+        if is_rebuilt:
+            assert not done.stdout.startswith("3") and "on an earlier cluster" in done.output
+            done = cluster.cli("submit", "--key=another", script, "--", tmp_path, check=False)
         assert done.stdout == "3 3 3\n", done.output
         cluster.down()
 

@@ -36,7 +36,7 @@ def test_they_open_whole():
 
 LOOKS = {"is_out_of_sight": True, "unseen": {"w"}, "logs": {"log"}, "glances": {"/in/": "digest"}}
 MORE_NOTES = [
-    msgspec.structs.replace(NOTES[0], marks={"path": "digest"}, sources=["in/1.parquet"], seal=b"sealed"),
+    msgspec.structs.replace(NOTES[0], sources=["in/1.parquet"], seal=b"sealed"),
     UsesNote(5, msgspec.structs.replace(USES, **LOOKS)),
     EndNote(6.0),
 ]

@@ -75,14 +75,15 @@ def test_the_rows_of_an_older_run_are_checked_after_a_swap(tmp_path):
     assert has_other_origin(dl.read_parquet(path).plan, saved, is_resumed=True)
 
 
-@open_bug("the backup has only the keys of finished jobs")
 def test_once_is_not_repeated_by_an_unfinished_key_on_a_new_cluster(make_cluster, tmp_path):
     (backup := tmp_path / "backup").mkdir()
     bill = f"lambda: open({str(tmp_path / 'bills')!r}, 'a').write('x')"
     (script := tmp_path / "bill.py").write_text(f"import drumline as dl\ndl.once('bill', {bill})\nexit(3)")
     for _ in range(2):
         cluster = make_cluster(backup=backup)
-        cluster.cli("submit", "--key=night", script, check=False), cluster.close()
+        done = cluster.cli("submit", "--key=night", script, check=False)
+        cluster.close()
+    assert "has called dl.once on an earlier cluster" in done.output
     assert (tmp_path / "bills").read_text() == "x"
 
 

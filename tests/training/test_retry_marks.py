@@ -3,6 +3,7 @@
 import os
 import sqlite3
 import time
+from unittest import mock
 
 import polars as pl
 import pytest
@@ -45,10 +46,9 @@ MARKS = {
         "1 + (db := __import__('sqlite3').connect(top / 'db')).execute('pragma user_version').fetchone()[0]",
         "db.executescript('pragma user_version=1'), answer(''), os._exit(3)",
     ),
-    "natively": pytest.param(
+    "natively": (
         "2 + __import__('ctypes').CDLL(None).access(bytes(top / 'done'), 0)",
         "(top / 'done').touch()",
-        marks=open_bug("only the program's Python code is watched"),
     ),
 }
 
@@ -67,16 +67,6 @@ def test_nor_one_whose_mark_a_query_reads(cluster, night):
 stage('m', day := dl.read_parquet(top / 'done').collect().height, init_from='m')
 pl.DataFrame({'day': [day]}).write_parquet(top / f'done/{day}.parquet'), answer('')"""
     assert "may follow that run" in [night(f"EDIT = {edit}\n{program}") for edit in (1, 2)][1][0]
-
-
-def test_input_that_came_after_a_try_is_no_mark(cluster, night):
-    (inbox := cluster.work / "in").mkdir()
-    program = """dl.once('base', lambda: stage('m', 50))
-dl.read_parquet(top / 'in').write_parquet(top / 'rows', overwrite=True)
-stage('m', RATE, init_from='m', data=dl.read_parquet(top / 'rows')), answer(weight('m'))"""
-    for rate in 1, 2:
-        pl.DataFrame({"id": [rate]}).write_parquet(inbox / f"{rate}.parquet")
-        assert night(program.replace("RATE", str(rate))) == [100 + 2 * rate]
 
 
 def test_a_warm_start_is_replaced_only_while_its_input_is_all_there(cluster, night):
@@ -100,15 +90,21 @@ dl.train(fit, workers=1, name='m', init_from='m'), answer(weight('m'))"""
     assert [night(f"RATE = {rate}\n{program}") for rate in (1, 2)] == [[101], [102]]
 
 
-def test_a_warm_start_on_prepared_rows_is_replaced_only_while_their_source_is_there(cluster, night):
+def test_a_warm_start_on_other_prepared_rows_is_replaced_only_once_it_is_deleted(cluster, night):
     (inbox := cluster.work / "in").mkdir()
     pl.DataFrame({"id": [1]}).write_parquet(inbox / "1.parquet")
     program = """dl.once('base', lambda: stage('m', 50))
 dl.read_parquet(top / 'in').with_columns(c('id') + EDIT).write_parquet(top / 'rows', overwrite=True)
 stage('m', 1, init_from='m', data=dl.read_parquet(top / 'rows')), answer(weight('m'))"""
-    assert [night(program.replace("EDIT", edit)) for edit in "12"] == [[102], [102]]
-    (inbox / "1.parquet").rename(inbox / "2.parquet")
-    assert "may follow that run" in str(night(program.replace("EDIT", "3")))
+    assert night(program.replace("EDIT", "1")) == [102]
+    assert "checkpoints delete r2" in str(night(program.replace("EDIT", "2")))
+    cluster.cli("checkpoints", "delete", "r2")
+    assert night(program.replace("EDIT", "2")) == [102]
+
+
+def test_nor_is_an_argument_that_is_written_out_a_mark(night):
+    program = "dl.once('base', lambda: stage('m', 50)), stage('m', RATE, init_from='m'), answer(weight('m'))"
+    assert [night(program.replace("RATE", rate)) for rate in "12"] == [[102], [104]]
 
 
 def begin(cluster, program):
@@ -129,28 +125,38 @@ stage('m', 1, load, lambda w: (save(w), file_watch.current.report(), wait()))"""
     assert night("stage('m', 2, load, save), answer(load())") == [104]
 
 
-NO_ATTRIBUTES = "[os.removexattr(at, each) for at in (top, top / 'w') for each in os.listxattr(at)]"
 LAST_WRITES = {
-    "in place": ("100", "save(w)", ""),
-    "new": ("", "save(w)", ""),
-    "by a child's rename": ("100", "os.system(f'cd {top}; echo {w} > v; mv v w')", ""),
-    "no attributes": pytest.param(
-        "100", "save(w)", NO_ATTRIBUTES, marks=open_bug("nothing else shows who wrote the file")
-    ),
+    "in place": ("100", "read('w', 100)", "save(w)"),
+    "new": ("", "read('w', 100)", "save(w)"),
+    "by a child's rename": ("100", "read('w', 100)", "os.system(f'cd {top}; echo {w} > v; mv v w')"),
+    "never looked at": ("100", "100", "save(w)"),
+    "read only then": ("100", "0", "save(load() + w)"),
 }
 
 
-@pytest.mark.parametrize(("first", "write", "above"), LAST_WRITES.values(), ids=LAST_WRITES)
-def test_nor_from_one_that_it_first_wrote_as_it_was_cancelled(cluster, night, first, write, above):
+@pytest.mark.parametrize("is_elsewhere", [False, True], ids=["shared", "the worker's disk"])
+@pytest.mark.parametrize(("first", "start", "write"), LAST_WRITES.values(), ids=LAST_WRITES)
+def test_nor_from_one_that_it_first_wrote_as_it_was_cancelled(
+    cluster, night, first, start, write, is_elsewhere
+):
+    above = ELSEWHERE * is_elsewhere
     if first:
         (cluster.work / "w").write_text(first)
     program = f"""from drumline.runtime.reruns import file_watch
 last_report = lambda: (file_watch.current.report(), file_watch.current._lock.acquire())
-stage('m', 1, lambda: read('w', 100), lambda w: (last_report(), {write}, wait()))"""
+stage('m', 1, lambda: {start}, lambda w: (last_report(), {write}, wait()))"""
     begin(cluster, program)
     cluster.cli("cancel", "j1")
     found = night(f"{above}\nstage('m', 2, lambda: read('w', 100), save), answer(load())")
     assert "may build on that result" in str(found)
+
+
+def test_without_attributes_the_time_of_a_change_decides(tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "setxattr", mock.Mock(side_effect=OSError))
+    (path := tmp_path / "w").write_text("1")
+    for until, is_barred in (time.time() + 1, True), (time.time() - 60, False):
+        files = file_watcher.Files("(?!)", {"?r1": (None, None, "", (None, 1, until))}, False, 1)
+        assert bool(files.on_open(str(path), os.O_RDONLY)) == is_barred
 
 
 def test_an_edit_just_before_a_cancel_is_not_taken_for_the_runs(cluster, night):
@@ -218,6 +224,34 @@ def test_nor_one_to_such_a_file_that_a_write_read(cluster, night):
     for start in 1, 2:
         (cluster.work / "w").write_text(str(start))
         assert night(ELSEWHERE + WRITES.replace("LOOK", "load()"))[:2] == [start] * 2
+
+
+def test_nor_such_a_file_that_comes_and_goes(cluster, night):
+    program = (
+        f"{ELSEWHERE}stage('m', 0, lambda: read('w', 0)), answer(weight('m'), dl.load_checkpoint('m').run)"
+    )
+    assert [night(program), night(program)] == [[0, "r1"]] * 2
+    (cluster.work / "w").write_text("1")
+    assert night(program) == [1, "r2"]
+    (cluster.work / "w").unlink()
+    assert night(program)[0] == 0
+
+
+def test_nor_one_that_a_write_above_an_unfinished_run_read(cluster, night):
+    (cluster.work / "w").write_text("1")
+    program = f"{ELSEWHERE}{WRITES.replace('LOOK', 'load()')}\n"
+    program += "stage('m', 1, each=lambda w: again or wait())"
+    begin(cluster, program)
+    cluster.cli("cancel", "j1")
+    (cluster.work / "w").write_text("2")
+    assert night(program)[:2] == [2, 2]
+
+
+@open_bug("a signal can fail a call about which the kernel asks, so it is not asked about tests")
+def test_a_childs_test_for_a_file_is_noticed(cluster, night):
+    program = "stage('m', 0, lambda: not os.system(f'test -e {top}/w')), answer(weight('m'))"
+    night(program), (cluster.work / "w").touch()
+    assert night(program) == [1]
 
 
 def test_a_new_run_does_not_start_from_a_result_on_the_workers_disk(cluster, night):

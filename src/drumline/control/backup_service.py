@@ -50,6 +50,7 @@ class BackupService:
             messages.AwaitBackup: self._await_copy,
             messages.AwaitKeys: self._await_keys,
             messages.AwaitRemoval: self._await_removal,
+            messages.BeginOnce: self._begin_once,
             messages.CheckBackup: self._describe,
         }
         self.handlers = {kind: answering(decide) for kind, decide in (backups.answers | answers).items()}
@@ -116,7 +117,7 @@ class BackupService:
             if not isinstance(request, GetMetrics) or (owner.restored and not owner.restored.was_fetched):
                 self._restore(owner)
 
-    def _take_over(self, record: BackupRecord, request: OpenRun | DeleteCheckpoint) -> None:
+    def _take_over(self, record: BackupRecord, request: object) -> None:
         if record.is_closed and record.epoch == self._state.cluster.epoch:
             return
         if self._state.membership.records:
@@ -265,6 +266,20 @@ class BackupService:
         if problem := self._backups.refusal or self._failures.problem(KEYS, SILENCE_S, for_s=KEYS_PATIENCE_S):
             raise ClusterUnavailableError(problem)
         raise NotYet
+
+    def _begin_once(self, request: messages.BeginOnce) -> bool:
+        job = self._state.jobs.current(request.caller).record
+        if not job.user_key:
+            return True
+        if record := self._backups.record:
+            self._take_over(record, request)
+        if not (name := self._state.keys.begin_once(job)):
+            return False
+        if record and not (self._backups.view and name in self._backups.view.listing.keys):
+            if problem := self._backups.refusal or self._failures.problem(KEYS, PATIENCE_S, for_s=PATIENCE_S):
+                raise ClusterUnavailableError(f"the backup cannot note that this job calls once: {problem}")
+            raise NotYet
+        return True
 
     def _await_removal(self, request: messages.AwaitRemoval) -> None:
         view, run = self._backups.view, request.run

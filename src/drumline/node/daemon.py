@@ -15,6 +15,7 @@ from drumline.node.drivers import Drivers
 from drumline.node.folder import NodeFolder
 from drumline.node.forker import Forkers
 from drumline.node.membership import LeaderSession
+from drumline.node.paths import states_of
 from drumline.node.processes import Processes
 from drumline.node.sampler import Sampler
 from drumline.node.store.service import StoreService
@@ -39,6 +40,7 @@ from drumline.protocol.node_messages import (
     Echo,
     HoldArtifact,
     ListParts,
+    LookAtPaths,
     NoteCommit,
     PruneArtifacts,
     ReadPart,
@@ -123,6 +125,7 @@ class NodeDaemon:
         self._routes.add(
             Echo, lambda _, echo: pool.ask(echo.via, Echo(), ECHO_TIMEOUT_S) if echo.via else echo.padding
         )
+        self._routes.add(LookAtPaths, lambda _, request: asyncio.to_thread(states_of, request.paths))
         self._routes.add(HoldArtifact, self._hold_artifact)
         self._routes.add(ReadPart, lambda _, request: self._checkpoints.read(request))
         self._routes.add(CheckArtifact, lambda _, request: self._checkpoints.check(request.artifact))

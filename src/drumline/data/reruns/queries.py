@@ -92,7 +92,7 @@ class Queries:
         if not sources and not now.readings:
             return
         for source in (each for each in sources if each.storage.is_local and each.files()):
-            note_source(source.files()[0].path, (file.modified_ns for file in source.files()))
+            note_source(source.files()[0].path)
         listings = [(each.digest, _timed_paths(each)) for each in sources]
         query = KeptQuery(now.digest + now.unstable, now.readings, now.interval, {}, listings)
         if now.readings:

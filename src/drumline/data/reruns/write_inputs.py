@@ -10,7 +10,7 @@ from msgspec import Struct
 from drumline.data.logical.fingerprint import settings_of
 from drumline.data.logical.plan import Plan, Scan
 from drumline.data.reruns.description import nodes_of, parts_of
-from drumline.runtime.reruns import uses
+from drumline.runtime.reruns import other_disks, uses
 from drumline.runtime.reruns.job_log import JobLog
 from drumline.runtime.reruns.names import names_of
 from drumline.runtime.reruns.retries import last_end
@@ -38,8 +38,10 @@ def have_changed(log: JobLog, encoded: bytes, is_needed: bool) -> bool:
     if uses.change_in(log, old.uses, lambda name: names_of(log).present_answer(name, old.uses.loads[name])):
         return True
     precedes_retry = old.began < last_end()
-    if precedes_retry and old.uses.glance_changed_after(end_after(log, old.began)):
-        return True
+    if precedes_retry:
+        ended = end_after(log, old.began)
+        if old.uses.glance_changed_after(ended) or other_disks.changed_after(log.session, old.uses, ended):
+            return True
     is_unsure = old.uses.is_partial or old.uses.is_out_of_sight
     # A function may have got a new model from a server.
     return not is_needed and (log.has_begun_run or (is_unsure and precedes_retry))

@@ -49,6 +49,7 @@ class FileWatch:
         self.set_aside = ""  # A replaced run's file, which this process has tried to read.
         self._lock, self._pid = threading.RLock(), os.getpid()
         self._variables: list[str] = []
+        self._tested: set[str] = set()
         self._own: list[Event] = []  # Tests, and reads in /etc, where only those of the user's code count.
         self._socket: socket.socket | None = None
         job = file_watcher.short_id(current_worker().environment.variables.get(NONCE_VARIABLE, ""))
@@ -75,6 +76,7 @@ class FileWatch:
     def begin_again(self, leftovers: dict[str, Leftover]) -> None:
         """For another run, which has yet to hear of any file."""
         self._seen.clear()
+        self._tested.clear()
         if self._socket:
             self._socket.send(b"+" + marshal.dumps(leftovers))
         self._files.begin_again(leftovers)
@@ -135,13 +137,11 @@ class FileWatch:
             os.write(self._rope, b".")
 
     def _on_test(self, path: str) -> None:
-        tested = self._files.tested
+        tested = self._tested
         if path in tested or len(tested) > file_watcher.MOST_FILES or not self._files.path_of(path):
             return
         if os.getpid() == self._pid:
             tested.add(path)
-            if self._socket:
-                self._socket.send(b"?" + os.fsencode(path))
             self._own.append((file_watcher.TESTED, path, file_watcher.version_of(path)))
             os.write(self._rope, b".")
 

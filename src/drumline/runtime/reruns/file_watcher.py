@@ -35,6 +35,7 @@ Event = tuple[int, str, bytes | None]
 # A file that a replaced run has left: its stamp, what it held before, and else where to move it, if anywhere.
 # Last come the stamp that the program sees, and the times between which a file with another is that run's.
 Leftover = tuple[Stamp, bytes | None, str, tuple[Stamp, float, float] | None]
+ANY_FILE = "?"  # With a run's id, in a leftover's path: any that the run wrote too late to report.
 
 
 def stamp_of(path: str) -> Stamp:
@@ -57,15 +58,30 @@ def short_id(text: str) -> int:
     return zlib.crc32(os.fsencode(text))
 
 
-def announced_at(path: str, job: int) -> float:
-    """When a run of that job last began to write the file, or 0. This shows even if no report got out."""
-    return max((at for *writer, at in _notices_for(path) if writer == [job, short_id(path)]), default=0)
+def _may_have_written(job: int, path: str, began: float, until: float) -> bool:
+    """Whether the file last changed between those times, and nothing shows that the job left it alone."""
+    folder, attribute = _list_for(path)
+    if not began <= int(version_of(path) or 0) / 1e9 < until:
+        return False
+    writers = [writer for *writer, at in _notices_for(path) if at >= began]
+    if [job, short_id(path)] in writers or len(writers) == _MOST_NOTICES:  # Others may have pushed it out.
+        return True
+    try:
+        os.setxattr(folder, f"{attribute}.test", b"")
+    except OSError:  # No notice could be left.
+        return os.access(path, os.W_OK) or os.access(folder, os.W_OK)
+    with contextlib.suppress(OSError):  # Another rank has done so.
+        os.removexattr(folder, f"{attribute}.test")
+    return False
 
 
 def _announce(path: str, job: int) -> None:
-    notices = [(job, short_id(path), time.time())]
-    notices += [each for each in _notices_for(path) if each[:2] != notices[0][:2]]
-    with contextlib.suppress(OSError):
+    """Before a first write, since its report may never get out."""
+    with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+        stack.callback(os.close, folder := os.open(os.path.dirname(path), os.O_RDONLY | os.O_DIRECTORY))
+        _lock(folder, tries=20)
+        notices = [(job, short_id(path), time.time())]
+        notices += [each for each in _notices_for(path) if each[:2] != notices[0][:2]]
         os.setxattr(*_list_for(path), b"".join(_NOTICE.pack(*each) for each in notices[:_MOST_NOTICES]))
 
 
@@ -94,7 +110,7 @@ class Files:
 
     def begin_again(self, leftovers: dict[str, Leftover]) -> None:
         self._leftovers, self._read, self._written = dict(leftovers), set[str](), set[str]()
-        self.tested: set[str] = set()
+        self._lives = [each[3][1:] for path, each in leftovers.items() if path[0] == ANY_FILE and each[3]]
 
     def ignore(self, path: str) -> None:
         """With all that is below it."""
@@ -144,7 +160,7 @@ class Files:
                 self._add(self._written, APPENDED, path) if path in self._read else self.ignore(path)
             elif len(self.unchanged) < MOST_FILES:
                 self.unchanged[path] = (stamp := stamp_of(path)), _content_of(path, stamp)
-                if self._job and (path in self.tested or self._read & {path, os.path.dirname(path)}):
+                if self._job:
                     _announce(path, self._job)
         return 0
 
@@ -169,7 +185,10 @@ class Files:
     def _is_barred(self, path: str) -> bool:
         """Gives the run the file that its forerunner had found, if it can."""
         if path not in self._leftovers:
-            return False
+            lives = [] if path in self._read else self._lives
+            is_barred = any(_may_have_written(self._job, path, *life) for life in lives)
+            self.events += [(BARRED, path, None)] * is_barred
+            return is_barred
         stamp, content, aside, elsewhere = self._leftovers[path]
         if elsewhere and (own := stamp_of(path)) != elsewhere[0]:  # This host has a file of its own.
             stamp = own if elsewhere[1] <= int(version_of(path) or 0) / 1e9 < elsewhere[2] else None
@@ -225,9 +244,9 @@ def _undo(path: str, stamp: Stamp, content: bytes | None, aside: str) -> bool:
     return stamp_of(path) != stamp
 
 
-def _lock(file: int) -> None:
+def _lock(file: int, tries: int = 200) -> None:
     """Every rank may come here at once. The wait is short, since the worker itself may hold the lock."""
-    for _ in range(200):
+    for _ in range(tries):
         try:
             return fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
@@ -268,8 +287,6 @@ def main() -> None:
                 files.ignore(os.fsdecode(message))
             elif 0 in ready and message.startswith(b"+"):
                 files.begin_again(marshal.loads(message[1:]))
-            elif 0 in ready and message.startswith(b"?"):
-                files.tested.add(os.fsdecode(message[1:]))
             elif 0 in ready and message.startswith(b">"):
                 files.leave_trail(*marshal.loads(message[1:]))
             elif 0 in ready and message.startswith(b"<"):

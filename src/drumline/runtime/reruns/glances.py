@@ -5,35 +5,27 @@ The kernel is not asked about `stat`: a signal can fail a call that waits, and `
 
 import contextlib
 import functools
-import hashlib
 import os
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from types import FrameType
 from typing import Any
 
 from drumline.runtime.ownership import PYTHONS_FOLDERS, is_users
 from drumline.runtime.reruns import files, fresh
-from drumline.runtime.reruns.file_watcher import MOST_FILES, Stamp, stamp_of
-from drumline.runtime.reruns.retries import last_end
+from drumline.runtime.reruns.file_watcher import MOST_FILES
 
 # What a tracker keeps in local files is its server's, which no watch sees either.
 TRACKERS = frozenset(
     {"aim", "clearml", "comet_ml", "mlflow", "neptune", "tensorboard", "tensorboardX", "wandb"}
 )
 _NOT_FOR_THE_USER = TRACKERS | {"drumline", "importlib", "_frozen_importlib_external", "inspect", "linecache"}
-# SQLite may keep a commit in another file than the one that is named.
-_ASKING_OTHERS = "os.system", "os.posix_spawn", "subprocess.Popen", "socket.connect", "sqlite3.connect"
 _NO_DATA = *PYTHONS_FOLDERS, "/proc/", "/sys/", "/dev/", os.path.expanduser("~/.cache/")
 _MOST_SOURCES = 32
 
 # What the program itself has looked at so far.
-_read: dict[str, Stamp] = {}
-_tested: set[str] = set()
 _listed: set[str] = set()
-_others: set[str] = set()  # The ways in which it has asked a child or a server.
 _queried: set[str] = set()  # A file of each source that it has found in place.
-_queried_at = 0.0  # The newest time, before the last try's end, of a file that its queries have read.
 
 
 def watch_tests(tell: Callable[[str], None]) -> None:
@@ -63,47 +55,19 @@ def watch_tests(tell: Callable[[str], None]) -> None:
 
 
 def watch_program() -> None:
-    """Call it before the program runs. One of the paths that it looks at may be its mark of work done."""
+    """Call it before the program runs."""
 
     def on_event(event: str, arguments: tuple[Any, ...]) -> None:
-        if event in _ASKING_OTHERS and _is_for_user(sys._getframe().f_back):
-            _others.add(event)
-        elif event in ("open", "os.listdir", "os.scandir"):
-            is_write = event == "open" and arguments[2] & (os.O_WRONLY | os.O_TRUNC)
-            if is_write or not (path := _users_path(arguments[0] or ".", sys._getframe().f_back)):
-                return
-            if event.startswith("os."):
-                _add(_listed, path)
-            elif path not in _read and len(_read) < MOST_FILES:
-                _read[path] = stamp_of(path)
+        is_listing = event in ("os.listdir", "os.scandir")
+        if is_listing and (path := _users_path(arguments[0] or ".", sys._getframe().f_back)):
+            _add(_listed, path)
 
     sys.addaudithook(on_event)
-    watch_tests(functools.partial(_add, _tested))
 
 
-def marks() -> dict[str, str]:
-    """Short digests of each path that the program has looked at, and of what is there."""
-    found: dict[str, object] = {f"read {path}": stamp for path, stamp in _read.copy().items()}
-    found |= {f"test {path}": os.path.lexists(path) for path in _tested.copy()}
-    found |= {f"list {path}": files.entries_of(path) for path in _listed.copy()}
-    return {_short(key): _short(value) for key, value in found.items()}
-
-
-def may_have_other_mark(old: dict[str, str], run_ended: float) -> bool:
-    """In a retry. A file that was written since the last try is no mark of that try's."""
-    newer = (path for path, stamp in _read.copy().items() if stamp and stamp[1] > last_end() * 1e9)
-    edited = {_short(f"read {path}") for path in newer}
-    now = {key: value for key, value in marks().items() if key not in edited}
-    is_queried = _queried_at >= run_ended - files.TICK_S
-    return bool(_others) or is_queried or any(old.get(key, value) != value for key, value in now.items())
-
-
-def note_source(first_file: str, times_ns: Iterable[int]) -> None:
-    global _queried_at
+def note_source(first_file: str) -> None:
     if files.changed_at(first_file) < fresh.began_at():
         _add(_queried, files.name_of(first_file))
-    if ended := last_end():
-        _queried_at = max([_queried_at, *(each / 1e9 for each in times_ns if each / 1e9 <= ended)])
 
 
 def sources() -> list[str]:
@@ -119,10 +83,6 @@ def listed() -> set[str]:
 def _add(paths: set[str], path: str) -> None:
     if len(paths) < MOST_FILES:
         paths.add(path)
-
-
-def _short(value: object) -> str:
-    return hashlib.sha1(ascii(value).encode()).hexdigest()[:10]
 
 
 def _is_for_user(frame: FrameType | None) -> bool:

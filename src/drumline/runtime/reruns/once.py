@@ -9,6 +9,7 @@ from typing import TypeVar
 from msgspec import Struct
 
 from drumline.errors import Error, PicklingError, ResumeError
+from drumline.protocol.backup_messages import BeginOnce
 from drumline.runtime.connecting import current_session
 from drumline.runtime.context import in_worker, is_submitted
 from drumline.runtime.reruns.job_log import MAX_CONTENT_BYTES, AnyNote, JobLog, job_log_of
@@ -56,6 +57,7 @@ def once(key: str, fn: Callable[[], T]) -> T:
                 _results[key] = note.result
             else:
                 if log and log.is_kept:
+                    _begin(log)
                     log.confirm_complete()
                 began_at = time.time()
                 result = _pickled(key, _call_under(key, fn))
@@ -64,6 +66,19 @@ def once(key: str, fn: Callable[[], T]) -> T:
                 _results[key] = result
     copy: T = unpack(memoryview(bytearray(_results[key])))  # Its arrays are then writable.
     return copy
+
+
+@functools.cache
+def _begin(log: JobLog) -> None:
+    """A rebuilt cluster lacks the job's log, and must know that there was one."""
+    session = log.session
+    with session.waiting_for("the backup to note that this job calls once"):
+        is_first = session.run(session.leader.call(BeginOnce(session.caller)))
+    if not is_first:
+        raise ResumeError(
+            "a job with this key has called dl.once on an earlier cluster, whose records are lost, so its "
+            "functions may have run. Take out those that must not run again, and submit it with a new key"
+        )
 
 
 @functools.cache

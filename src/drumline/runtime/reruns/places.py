@@ -85,7 +85,29 @@ def constants() -> set[str]:
                 bound[name] += 1
             case ast.Assign(targets=[ast.Name(id=name)], value=ast.Constant()):
                 found.add(name)
-    return {name for name in found if bound[name] == 1}
+    found = {name for name in found if bound[name] == 1}
+    for node in ast.iter_child_nodes(tree):
+        if isinstance(node, ast.FunctionDef) and not node.decorator_list:
+            found |= {name for name in _constant_parameters(node, tree, found) if bound[name] == 1}
+    return found
+
+
+def _constant_parameters(function: ast.FunctionDef, tree: ast.AST, known: set[str]) -> set[str]:
+    """Those to which every use of the function passes a constant."""
+    calls = {node.func: node for node in ast.walk(tree) if isinstance(node, ast.Call)}
+    names = [each.arg for each in [*function.args.posonlyargs, *function.args.args]]
+    found = []
+    for use in (node for node in ast.walk(tree) if isinstance(node, ast.Name) and node.id == function.name):
+        if not (call := calls.get(use)) or any(isinstance(each, ast.Starred) for each in call.args):
+            return set()
+        given = dict(zip(names, call.args, strict=False))
+        given |= {each.arg: each.value for each in call.keywords if each.arg}
+        found.append({name for name, value in given.items() if _is_constant(value, known)})
+    return set.intersection(*found) if found else set()
+
+
+def _is_constant(node: ast.expr, known: set[str]) -> bool:
+    return isinstance(node, ast.Constant) or (isinstance(node, ast.Name) and node.id in known)
 
 
 def _place_at(frame: FrameType | None, is_ordered: bool, keys: tuple[str, ...] = ()) -> Place:

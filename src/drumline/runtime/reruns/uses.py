@@ -37,6 +37,7 @@ class Uses(Struct, frozen=True):
     unseen: set[str] = set()  # The files that it wrote, and that this host lacks.
     logs: set[str] = set()  # Those that it appended to, or removed.
     glances: dict[str, str] = {}  # At its end, of what it tested for, listed, or read and then appended to.
+    foreign: set[str] = set()  # The files that it read or tested, and that this host does not share.
 
     def changed_glances(self) -> list[str]:
         own = {*self.outputs, *self.logs}
@@ -84,7 +85,7 @@ class Watch:
         has_version = kind in (file_watcher.READ, file_watcher.TESTED)
         is_foreign = has_version and content not in (None, version_of(files.path_of(name)))
         if is_foreign and len(self._foreign) < MOST_FILES and not _is_a_librarys(name):
-            self._foreign.update([name] * (not _is_sent(name)))
+            self._foreign.update([name] * (not is_sent(name)))
         if kind == file_watcher.BARRED:
             self.barred = name
         elif kind == file_watcher.PARTIAL or len(self._read) + len(self._written) > MOST_FILES:
@@ -115,7 +116,7 @@ class Watch:
             self._updated.update([name] * (name in self._read))
 
     def _add_glance(self, name: str) -> None:
-        if len(self._glanced) < MOST_FILES and not _is_sent(name) and fresh.without(name) == name:
+        if len(self._glanced) < MOST_FILES and not is_sent(name) and fresh.without(name) == name:
             self._glanced.add(name)
 
     def uses(self, has_ended: bool = True) -> Uses:
@@ -132,7 +133,7 @@ class Watch:
             outputs = {name: files.digest(name) if has_ended else "" for name in written - unseen}
             logs = set(sorted(self._logs)[:MOST_FILES])
             glances = self._glances({*outputs, *logs}, has_ended)
-            names = [*inputs, *written, *written, *logs, *glances]
+            names = [*inputs, *written, *written, *logs, *glances, *self._foreign]
             if is_too_long := sum(map(len, names)) > _MOST_NAME_BYTES:
                 inputs, outputs = dict([*inputs.items()][:32]), dict([*outputs.items()][:16])
                 unseen, logs, glances = set(), set(), {}
@@ -156,6 +157,7 @@ class Watch:
                 unseen,
                 logs,
                 glances,
+                (self._foreign | self._earlier.foreign) & {*inputs, *glances},
             )
 
     def _glances(self, own: set[str], has_ended: bool) -> dict[str, str]:
@@ -185,7 +187,7 @@ def _is_a_librarys(name: str) -> bool:
     return files.path_of(name).startswith(os.path.expanduser("~/."))
 
 
-def _is_sent(name: str) -> bool:
+def is_sent(name: str) -> bool:
     return f"{files.path_of(name)}/".startswith(os.path.join(os.path.dirname(files.script()), ""))
 
 

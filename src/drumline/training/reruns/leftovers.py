@@ -3,7 +3,7 @@
 import os
 
 from drumline.runtime.reruns import files
-from drumline.runtime.reruns.file_watcher import Leftover, announced_at, short_id, stamp_of
+from drumline.runtime.reruns.file_watcher import ANY_FILE, Leftover, stamp_of
 from drumline.runtime.reruns.job_log import JobLog
 from drumline.runtime.reruns.tries import end_after
 from drumline.training.reruns.notes import CallNote
@@ -34,21 +34,15 @@ def leftovers_of(log: JobLog, old: Stored, attempt_began: float) -> dict[str, Le
             can_go &= at < until
         aside = files.beside(name, f"before-{old.call.run}-was-replaced") if can_go else ""
         found[path] = stamp if is_own else None, contents.get(name), aside, (stamp, began, until)
-    unreported = _unreported(log, old, began, min(ended + _LAST_WRITE_S, attempt_began))
-    for path in [*unreported, *_saved_below(old, min(ended, attempt_began))][: _MOST_LEFTOVERS - len(found)]:
+    for path in _saved_below(old, min(ended, attempt_began))[: _MOST_LEFTOVERS - len(found)]:
         found.setdefault(path, (stamp_of(path), None, "", None))
+    if old.call.state != "finished":
+        starts = [note.rows.interval.start for _, note in log.notes(CallNote)]
+        last = min(
+            ended + _LAST_WRITE_S, attempt_began, *(each for each in starts if each > old.note.taken_at)
+        )
+        found[f"{ANY_FILE}{old.call.run}"] = None, None, "", (None, began, last)
     return found
-
-
-def _unreported(log: JobLog, old: Stored, began: float, until: float) -> list[str]:
-    """The files that an unfinished run had looked at, and began to write too late to tell the program."""
-    if old.call.state == "finished":
-        return []
-    uses, job = old.uses, short_id(log.nonce)
-    paths = _paths_in([*files.changed(uses.inputs), *uses.glances], {*uses.outputs, *uses.logs})
-    return [
-        path for path in paths if began <= announced_at(path, job) and began <= files.changed_at(path) < until
-    ]
 
 
 def _paths_in(names: list[str], left_out: set[str]) -> list[str]:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from drumline.data.reruns.description import digest_of
 from drumline.errors import ResumeError
-from drumline.runtime.reruns import files, glances, sealing
+from drumline.runtime.reruns import files, other_disks, sealing
 from drumline.runtime.reruns.job_log import JobLog, is_main_thread
 from drumline.runtime.reruns.names import names_of
 from drumline.runtime.reruns.places import constants
@@ -214,7 +214,8 @@ class Matcher:
         """Not by its own try, which may have saved the result there. To an unfinished run it is a signal."""
         if stored.is_open or not stored.precedes_retry:
             return ""
-        return stored.uses.glance_changed_after(end_after(self._log, stored.note.taken_at))
+        uses, ended = stored.uses, end_after(self._log, stored.note.taken_at)
+        return uses.glance_changed_after(ended) or other_disks.changed_after(self._log.session, uses, ended)
 
     def _changed_start(self, stored: Stored) -> str:
         """A file that the run read and then wrote, which a newer run or a retry has since written."""
@@ -269,16 +270,14 @@ class Matcher:
         return is_alike and call.difference_from(note, False) <= Difference.TIMING
 
     def _may_follow(self, entry: Entry, old: Stored, note: CallNote) -> bool:
-        """Unless only an edit explains what differs, that may stem from a mark of the first try's."""
+        """Any value but a constant may stem from a mark of the first try's, which can lie anywhere."""
         call = self._call
         if not self._builds_on_itself(old) or not entry.place:
             return False
         if self._has_lost_input(old, note):
             return True
-        is_edited = entry.place.is_edited or note.code != call.parts.code
-        is_explained = is_edited and not glances.may_have_other_mark(note.marks, note.ended_at or time.time())
         if note.rows.paths != digest_of([]) and not call.rows.has_files_of(note.rows):
-            return not (is_explained and call.reads_staged_files())
+            return True
         changed = {
             name for name, now in call.parts.values.items() if note.names.get(name, now[:4]) != now[:4]
         }
@@ -286,7 +285,7 @@ class Matcher:
             has_values = changed <= constants()
         else:
             has_values = call.difference_from(note, True) <= Difference.TIMING
-        return not (is_explained or (has_values and call.rows.is_alike(note.rows)))
+        return not (has_values and call.rows.is_alike(note.rows))
 
     def _has_lost_input(self, old: Stored, note: CallNote) -> bool:
         """A file that the run or a query above it read is gone, other than by this attempt's write."""

@@ -76,8 +76,7 @@ class CallNote(Struct, frozen=True, tag="call 1"):
     resume: bool
     taken_at: float  # When it was made, or a retry last took it for its own.
     ended_at: float = 0
-    marks: dict[str, str] = {}  # What the program had looked at, if no key or loop names the call's round.
-    sources: list[str] = []  # And a file of each source that its queries had read.
+    sources: list[str] = []  # A file of each source that queries had read, unless its round has a name.
     seal: bytes = b""  # Of nothing. It shows whether the token is still the same.
 
 
@@ -121,18 +120,9 @@ class Call:
         names = {name: digest[:4] for name, digest in self.parts.values.items()}
         attempt, resume = self._log.session.caller.attempt, self.present.spec.resume
         function = self.parts.code, self.parted.exact, self.sealed(), names
-        marks, sources = ({}, []) if keys or round.values else (glances.marks(), glances.sources())
+        sources = [] if keys or round.values else glances.sources()
         note = CallNote(keys, attempt, round, *function, self.rows, self.start, resume, time.time())
-        return structs.replace(note, marks=marks, sources=sources, seal=sealing.seal(self._log, b"", ""))
-
-    def reads_staged_files(self) -> bool:
-        """Whether this attempt has written any of its datasets' files."""
-        sources = fixed_sources(nodes_of(self.present.spec.plans.values()))
-        local = (file.path for source in sources if source.storage.is_local for file in source.files())
-        named = (path for source in sources for path in source.named_paths)
-        return any(map(self._log.has_written_in, named)) or any(
-            files.changed_at(path) >= self.interval.start for path in local
-        )
+        return structs.replace(note, sources=sources, seal=sealing.seal(self._log, b"", ""))
 
     def sealed(self) -> bytes:
         return sealing.seal(self._log, pickle.dumps(self.parted.values), self.parted.skeleton)
