@@ -44,6 +44,21 @@ In each case the evidence was a digest that the program took, and there was none
 
 The nightly example's run reports no file, test or listing, since its queries' sources and the nodes' folders are left out. So copies of its input on each host do not make a retry train it again.
 
+## One rule for each kind
+
+These replace the verdicts above.
+
+| Case | Option | Verdict |
+|---|---|---|
+| A round's mark | Watch the program through the kernel | Not built. It slows each footer's open, and misses S3 |
+| | **Only constants explain an edit** | Chosen, and the comparison of marks is deleted. An argument that is always written out is a constant. A finished warm start on rewritten rows is now refused until its checkpoint is deleted |
+| A first write whose report is lost | **Mark every first write, and judge at the new run's open** | Chosen. That happens on the worker's host. Without room for a mark, the time of change decides |
+| A worker's own disk | **A retry asks one node of each host for the paths' times of change** | Chosen. A path that is still missing causes no training |
+| `once` on a rebuilt cluster | Copy the log to the backup | A record would skip a function whose unnamed runs and local files are gone |
+| | **Note in the backup that the key calls `once`, and refuse** | Chosen. It costs one wait for each job |
+| A child's `stat` | Ask the kernel through seccomp | Tried, with `WAIT_KILLABLE_RECV`. In `sh` with background children, `test -e` on a file that exists failed 30, 13 and 18 times in 6,000, against 0. Importing NumPy, Polars and PyArrow took 0.58 to 0.77 s, against 0.42 s |
+| | Trace with `ptrace`, whose stops no signal ends | Not tried. Every member's signals and forks would pass through the tracer. Still open |
+
 ## Cost
 
 In three alternate turns on a busy host, `os.path.exists` in a member took 6.9, 5.7 and 5.6 µs, against 2.1, 2.3 and 1.8 µs.
