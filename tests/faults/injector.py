@@ -18,6 +18,7 @@ from tests.faults import outside
 from tests.faults.hosts import CLIENT
 from tests.faults.record import Began, Called, Copied, Shown, Stepped
 from tests.faults.schedule import END, MOVE, NODES, REPLICAS, THROTTLED_FROM_STEP
+from tests.faults.sickness import SICKNESSES
 from tests.support.processes import is_running, kill_group
 from tests.support.throttle import throttled
 from tests.support.waiting import wait_for
@@ -193,6 +194,12 @@ class Injector:
             self._hit_process(fault, *victims)
         elif fault.kind.startswith("cut"):
             self._cut(fault, victims)
+        elif fault.kind in SICKNESSES:
+            self._note(fault, victims)
+            (sickness := contextlib.ExitStack()).enter_context(
+                SICKNESSES[fault.kind](self._cluster, *victims)
+            )
+            self._after(fault, sickness.close)
         elif fault.kind == "pause":
             self._signal(victims, signal.SIGSTOP)
             if not self._note(fault, victims, self._may_go(fault, victims)):

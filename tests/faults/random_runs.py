@@ -28,7 +28,14 @@ from tests.faults.checkers import RECOVERY_S, recoveries_s
 from tests.faults.hosts import Hosts
 from tests.faults.injector import Injector
 from tests.faults.record import Began, Called, Copied, Injected, Sampled, Stepped, Trained
-from tests.faults.schedule import draw, draw_with_links, draw_with_move, draw_with_replicas
+from tests.faults.schedule import (
+    draw,
+    draw_with_links,
+    draw_with_move,
+    draw_with_replicas,
+    draw_with_sickness,
+)
+from tests.faults.sickness import SICKNESSES, SickHosts
 from tests.faults.trial import RESIZING, SMALL, Job, Trial, generate_logs, prepare
 from tests.support.cluster import Cluster
 from tests.support.network import namespaces_work
@@ -63,7 +70,8 @@ def run_seed(seed, job, folder, draw=draw):
     options = {"submitted": schedule.submitted, "load": schedule.load, "every": schedule.checkpoint_every}
     job = replace(job, replicas=schedule.replicas)
     print(schedule)
-    with contextlib.closing(Hosts(folder, **shape) if schedule.namespaces else Cluster(folder)) as cluster:
+    hosts = SickHosts if any(fault.kind in SICKNESSES for fault in schedule.faults) else Hosts
+    with contextlib.closing(hosts(folder, **shape) if schedule.namespaces else Cluster(folder)) as cluster:
         cluster.up(**{} if schedule.namespaces else shape)
         with Trial(cluster, job, holds=schedule.holds, **options) as trial:
             injector = Injector(trial.start(), schedule)
@@ -211,9 +219,10 @@ def main():
     parser.add_argument("--replicas", action="store_true", help="strike a gang that has replicas")
     parser.add_argument("--resizes", action="store_true", help="a gang of 7 that may share 2 slots")
     parser.add_argument("--links", action="store_true", help="break only links, in every way and for longer")
+    parser.add_argument("--sick", action="store_true", help="leave nodes alive, but slow, full or failing")
     args = parser.parse_args()
     drawing = draw_with_move if args.moves else draw_with_links if args.links else draw
-    drawing = draw_with_replicas if args.replicas else drawing
+    drawing = draw_with_replicas if args.replicas else draw_with_sickness if args.sick else drawing
 
     scratch, began, outcomes = Path(tempfile.mkdtemp(prefix="drumline-faults-")), time.monotonic(), []
     print(f"Runs that fail or stall are kept in {scratch}", flush=True)

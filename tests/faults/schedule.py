@@ -50,6 +50,7 @@ LINKS = {
 LINKS_WITH_THREE = {("cut partly", "controller"): 3, ("cut by resets", "two controllers"): 1}
 # The last are long enough for TCP to back off, and for its keepalives to give up.
 LINK_DURATIONS_S = (0.5, 3), (3, 12), (12, 20), (26, 36)
+SICKNESSES = "short of memory", "stalled", "full disk", "slow link"
 
 
 @dataclass(frozen=True)
@@ -154,3 +155,14 @@ def draw_with_links(seed, steps, epochs):
         faults.append(replace(fault, kind=kind, target=target, duration_s=duration_s, for_good=False))
     slots = 2 if schedule.load else rng.choice((1, 1, 2))
     return replace(schedule, namespaces=True, faults=tuple(faults), slots=slots)
+
+
+def draw_with_sickness(seed, steps, epochs):
+    """Nodes fall sick and get well, the first of them in preprocessing. The rows overflow the stores."""
+    schedule, rng = draw(seed, steps, epochs), random.Random(f"sickness {seed}")
+    first = replace(schedule.faults[0], point=None, delay_s=round(rng.uniform(0, 0.5), 3))
+    faults = [
+        replace(fault, kind=kind, target="node", duration_s=round(rng.uniform(3, 25), 3), for_good=False)
+        for fault, kind in zip((first, *schedule.faults[1:3]), rng.sample(SICKNESSES, 3), strict=False)
+    ]
+    return replace(schedule, namespaces=True, memory=TIGHT, faults=tuple(faults))

@@ -54,6 +54,9 @@ class Namespace:
     def ip(self, *commands):
         self._feed(["ip", "-batch", "-"], "\n".join(commands) + "\n")
 
+    def tc(self, command):
+        self._feed(["tc", "-batch", "-"], command + "\n")
+
     def nft(self, rules):
         self._feed(["nft", "-f", "-"], rules)
 

@@ -196,3 +196,30 @@ def test_a_gang_stays_if_the_kernel_gives_no_filter(make_cluster):
     cluster.start_cli("up", "--nodes=3", "--slots=1", "--memory=128MB", prefix=sandbox).wait()
     generations, _, _ = run_throttled(cluster, "plain", "gang stays", reason="this kernel cannot guard files")
     assert generations == 1
+
+
+def test_a_gang_starts_again_without_a_slow_node_whose_ranks_fit_on_no_one_other(make_cluster):
+    cluster = make_cluster(nodes=2, slots=2)
+    program = (
+        PROGRAM.replace("16_000", "160_000")
+        .replace("workers=2", "workers=4")
+        .replace("restarts=0", "restarts=1")
+    )
+    job = cluster.start(program, "plain", released := cluster.work / "released")
+    cluster.wait_for_status(lambda status: [each for each in status["gangs"] if each["saved_step"]])
+    for node in "n2", "n3":
+        words = f"--id={node}", "--slots=1", "--memory=64MB", f"--dir={cluster.work / node}"
+        cluster.start_cli(
+            "node", f"--controllers={cluster.address}", *words, env={"DRUMLINE_TOKEN": cluster.token}
+        )
+        cluster.wait_for_node(node, "alive")
+
+    def has_left(status):
+        return {member["node"] for member in status["gangs"][0]["members"]} == {"n0", "n2", "n3"}
+
+    with slow(cluster, "n1"):
+        cluster.wait_for_status(has_left, "the gang to leave n1")
+    released.touch()
+    values, generations = json.loads(job.wait().stdout.splitlines()[-1])
+    assert generations == 2 and "because node n1 is slow" in job.stderr
+    assert values == json.loads(cluster.run(program, "plain", released).stdout.splitlines()[-1])[0]

@@ -4,6 +4,8 @@ from collections import Counter
 from collections.abc import Sequence
 from statistics import median
 
+from msgspec.structs import replace
+
 from drumline.control.generations import GangRun
 from drumline.control.placement import crowding, left_out
 from drumline.control.slots import Machine
@@ -11,6 +13,7 @@ from drumline.control.state import ClusterState
 from drumline.control.step_model import TYPICAL_LOAD, Candidate, landmarks_of
 from drumline.protocol.control_messages import AdmitGang
 from drumline.protocol.move_messages import (
+    TOO_FEW_SLOTS,
     CouldSpread,
     EndCopy,
     FindIdleNodes,
@@ -77,13 +80,19 @@ class Moves:
     def could_spread(self, request: CouldSpread) -> bool:
         admission = request.admission
         record = (gang := self._runs.checked(admission.caller, admission.run)).record
-        if not (gang.is_live(admission.after) and record.fewest and len(gang.members) == record.size):
+        if not (gang.is_live(admission.after) and len(gang.members) == record.size):
             return False
         members = gang.members.values()
         now = crowding(
             Counter(held.machine for held in members), Counter(h.machine for h in members if h.slots)
         )
-        ticket = self._generations.ticket_for(gang, admission, (record.fewest, record.size))
+        if request.slowness:
+            now *= max(request.slowness.values())
+            kinds = self._membership.measurements.processors
+            own = {kinds[held.lease.node] for held in members}  # Others may round differently.
+            barred = [*request.slowness, *(node for node, kind in kinds.items() if kind not in own)]
+            admission = replace(admission, unreachable=[*admission.unreachable, *admission.avoid, *barred])
+        ticket = self._generations.ticket_for(gang, admission, (record.fewest or record.size, record.size))
         return now > WORTH_SPREADING * self._queue.crowding_if_placed(ticket, gang.slots_by_machine())
 
     def note(self, request: NoteMove) -> None:
@@ -123,7 +132,7 @@ class Moves:
         twin = gang.members[request.ranks[0]].machine.info
         kind = self._membership.measurements.processors[twin.id]  # Others may round differently.
         if not (usable := [node for node in usable if node.id != twin.id and node.processor == kind]):
-            raise MoveRefusedError("the other nodes have too few free slots")
+            raise MoveRefusedError(TOO_FEW_SLOTS)
 
         def preference(node: Candidate) -> tuple[bool, bool, float]:
             turn_s = node.work_s(TYPICAL_LOAD, len(request.ranks)) + node.round_trip_s(centre)

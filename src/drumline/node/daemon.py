@@ -30,7 +30,7 @@ from drumline.protocol.control_messages import (
     Processor,
     Register,
 )
-from drumline.protocol.health_messages import NodeIsFull
+from drumline.protocol.health_messages import LinkIsBusy, NodeIsFull
 from drumline.protocol.node_messages import (
     ECHO_TIMEOUT_S,
     Assign,
@@ -99,8 +99,9 @@ class NodeDaemon:
             lambda lease: membership.notify(LeaseEnded(lease)),
         )
         self._store.shortages.on_refusal = lambda job, size: self._workers.tell_programs(
-            job, NodeIsFull(config.id, size)
+            NodeIsFull(config.id, size), job
         )
+        self._store.link.on_busy = lambda rate: self._workers.tell_programs(LinkIsBusy(config.id, rate))
         pool = ConnectionPool(key)
         self._checkpoints = CheckpointStore(
             folder.checkpoints,

@@ -79,6 +79,7 @@ class Workers:
         self._check_caller, self._report_ended = check_caller, report_ended
         self._table = LeaseTable()
         self._running: dict[str, _WorkerProcess] = {}
+        self._programs: dict[Connection, str] = {}  # The job of each session that has had a worker here.
         self._assigned = asyncio.Event()
         self._expiry_timer: asyncio.TimerHandle | None = None
         self._guards_all = False
@@ -103,10 +104,10 @@ class Workers:
         self._forkers.plain.expect_work(bool(self._table.held))
         self._expire_unused()
 
-    def tell_programs(self, job: str, notice: Request[None]) -> None:
-        """Each of the job's sessions that has a worker here."""
-        for listener in {each.listener for each in self._running.values() if each.lease.caller.job == job}:
-            listener.notify(notice)
+    def tell_programs(self, notice: Request[None], only_job: str | None = None) -> None:
+        for connection, job in self._programs.items():
+            if only_job in (None, job):
+                connection.notify(notice)
 
     def guard_all(self, is_wanted: bool) -> None:
         """Not on a lone host: nothing is replaced while that stands still, so its actors keep their state."""
@@ -168,6 +169,9 @@ class Workers:
                     await self._assigned.wait()
         if (lease := self._lease_of(request.caller, request.lease)) is None:
             raise FencedError(f"lease {request.lease} has ended, or never reached its node")
+        if connection not in self._programs:
+            self._programs[connection] = lease.caller.job
+            connection.on_close(partial(self._programs.pop, connection))
         if lease.id not in self._running:
             self._table.use(lease.id)
             self._running[lease.id] = _WorkerProcess(lease, connection, request.preload)

@@ -2,8 +2,13 @@
 
 from typing import Literal
 
+from msgspec import Struct
+
 from drumline.protocol.types import Caller
 from drumline.rpc.frames import Request
+
+LINK_TEST_S = 0.5
+KERNEL_TICK_S = 0.01  # At most. A shorter time may be measured as none.
 
 
 class StillAlive(Request[bool], id=650):
@@ -34,5 +39,33 @@ class NodeIsFull(Request[None], id=652):
 
 class HasRoom(Request[bool], id=653):
     """To a node that was full: whether it could now take many objects of this size."""
+
+    size: int
+
+
+class LinkIsBusy(Request[None], id=654):
+    """A notice from a node to its programs, each second in which the network holds up its answers."""
+
+    node: str
+    bytes_per_s: float  # Of all its answers.
+
+
+class LinkTime(Struct):
+    bytes: int
+    seconds: float  # Less than `LINK_TEST_S` only if all of the test's bytes were sent sooner.
+
+    @property
+    def bytes_per_s(self) -> float:
+        return self.bytes / max(self.seconds, KERNEL_TICK_S)
+
+
+class TimeLink(Request[LinkTime], id=655):
+    """To a node: send to the store at this address for a moment."""
+
+    store: str
+
+
+class Swallow(Request[bool], id=656):
+    """To a store address. So many bytes follow, which it reads and drops."""
 
     size: int

@@ -5,6 +5,8 @@ from drumline.protocol.control_messages import AdmitGang, generation_topic
 from drumline.protocol.types import Caller, Lease
 from drumline.rpc.frames import Request
 
+TOO_FEW_SLOTS = "the other nodes have too few free slots"
+
 
 class MoveRefusedError(Error):
     """There is no place for the copy, and the message says why."""
@@ -60,9 +62,10 @@ class FindIdleNodes(Request[list[str]], id=310):
 
 
 class CouldSpread(Request[bool], id=319):
-    """Whether a gang whose ranks share slots would step faster if it started again now."""
+    """Whether a gang that shares slots, or has a slow node, would step faster if it started again now."""
 
     admission: AdmitGang  # Its `after` is the running generation.
+    slowness: dict[str, float] = {}  # Of the nodes that it would leave.
 
 
 class SparesWanted(Request[None], id=309):

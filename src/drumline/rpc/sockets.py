@@ -20,6 +20,7 @@ LOOPBACK = "127.0.0.1"
 TCP_RTO_MAX_MS = 44  # Linux 6.15 has it, and Python has no name for it.
 SO_MAX_PACING_RATE = 47
 TCP_LEAST_ROUND_TRIP_US = struct.Struct("148xI")
+TCP_BUSY_AND_UNREAD_US = struct.Struct("168xQQ")
 on_new_socket: list[Callable[[socket.socket], None]] = []  # So that a guard can tell ours from the user's.
 
 
@@ -64,6 +65,13 @@ def least_round_trip_s(sock: socket.socket) -> float:
     """The shortest that the kernel has seen, so busy processes do not lengthen it."""
     info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_LEAST_ROUND_TRIP_US.size)
     return float(TCP_LEAST_ROUND_TRIP_US.unpack(info)[0] / 1e6)
+
+
+def network_s(sock: socket.socket) -> float:
+    """For how long in all it has had bytes on their way, not counting waits for its peer to read."""
+    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_BUSY_AND_UNREAD_US.size)
+    busy_us, unread_us = TCP_BUSY_AND_UNREAD_US.unpack(info.ljust(TCP_BUSY_AND_UNREAD_US.size, b"\0"))
+    return float((busy_us - unread_us) / 1e6)
 
 
 def limit_rate(sock: socket.socket, bytes_per_s: int) -> None:

@@ -11,6 +11,7 @@ from drumline.protocol.types import Lease
 from drumline.rpc.connection import Connection
 from drumline.runtime.cluster_link import ClusterLink
 from drumline.runtime.node_health import NodeHealth
+from drumline.runtime.shunning import Shunning
 from drumline.runtime.worker_links import WorkerLinks
 
 GONE_LEASES_REMEMBERED = 4096
@@ -117,8 +118,10 @@ class LeasePool:
 class LeasePools:
     """A session's pools. It keeps each new leader told of what they want, and of the nodes to avoid."""
 
-    def __init__(self, cluster: ClusterLink, health: NodeHealth, workers: WorkerLinks) -> None:
-        self.cluster, self.health, self.workers = cluster, health, workers
+    def __init__(
+        self, cluster: ClusterLink, health: NodeHealth, shunning: Shunning, workers: WorkerLinks
+    ) -> None:
+        self.cluster, self.health, self.shunning, self.workers = cluster, health, shunning, workers
         self.open: dict[str, LeasePool] = {}
         cluster.routes.add(LeasesChanged, self._on_changed)
         cluster.on_new_leader.append(lambda: self._tell(again=True))

@@ -21,7 +21,8 @@ RETURN_S, ABSENCE_MEMORY_S = 4.0, 60.0
 RETURNS_AWAITED = 2  # Within that memory. A node that keeps going away may never stay long enough to be read.
 # One setback says little of a node: a process may be killed by hand. Tasks that fail together count once.
 SETBACKS_TO_SHUN = 3
-ELSEWHERE_S = 3.0  # How long a task that has failed on a node waits for a worker to start on a better one.
+# How long a task waits for a worker to start on a better node, by how often it has failed on one node.
+ELSEWHERE_S = 0.0, 3.0, 10.0, 30.0
 
 
 class Trouble(NamedTuple):
@@ -32,6 +33,7 @@ class Trouble(NamedTuple):
     is_unreadable: bool  # Its outputs then count as lost. Otherwise they are read as before.
     is_silent: bool = False  # It is taken back as soon as it answers.
     source: str | None = None  # The node that it could not read.
+    has_slow_link: bool = False
     lacks_bytes: int | None = None  # It has no room for these, and is taken back as soon as it has.
 
 
@@ -41,6 +43,13 @@ class Setback(NamedTuple):
     node: str
     cause: str
     at: float
+
+
+def is_patient(setbacks: Sequence[Setback], now: float, times_longer: float = 1) -> bool:
+    """Whether a task that has failed should still wait for a better node."""
+    most = max(Counter(each.node for each in setbacks).values(), default=0)
+    wait_s = times_longer * ELSEWHERE_S[min(most, len(ELSEWHERE_S) - 1)]
+    return any(now - each.at < wait_s for each in setbacks)
 
 
 class _Streak(NamedTuple):
@@ -119,7 +128,7 @@ class NodeHealth:
 
         Nodes that are not `at_work` count only for a while, since their slots may never come free.
         """
-        if any(now - each.at < ELSEWHERE_S for each in setbacks):
+        if is_patient(setbacks, now):
             at_work = at_work | (set(nodes) - self.avoided)
         failures = Counter(each.node for each in setbacks)
         doubts = {node: (failures[node], self.has_just_failed(node)) for node in at_work}

@@ -34,6 +34,7 @@ from drumline.runtime.node_health import NodeHealth
 from drumline.runtime.node_links import NodeLinks
 from drumline.runtime.session_calls import CallInSession, answer_call
 from drumline.runtime.shunning import Shunning
+from drumline.runtime.slow_links import SlowLinks
 from drumline.runtime.tasks.client import Client, worker_client
 from drumline.runtime.tasks.manager import Requester, TaskManager
 from drumline.runtime.tasks.messages import ModulesReloaded, WorkerWaiting
@@ -85,9 +86,10 @@ class Session(ClusterLink):
         self.node_links = NodeLinks(self, self.health)
         self.drains = Drains(self)
         self.shunning = Shunning(self, self.health, self.drains)
+        self.slow_links = SlowLinks(self, self.health)
         self._local_store = LocalStore(self, self.health, self.node_links, self.drains)
         self.workers = WorkerLinks(self, self.node_links, self._loans, self.print)
-        self.lease_pools = LeasePools(self, self.health, self.workers)
+        self.lease_pools = LeasePools(self, self.health, self.shunning, self.workers)
         if worker:
             self.client = worker_client()
         try:

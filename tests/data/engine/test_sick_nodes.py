@@ -51,3 +51,22 @@ def test_a_task_that_fails_everywhere_fails_the_query_and_no_node_is_blamed(clus
     attempts = (cluster.work / "attempts").read_text().split()
     assert len(attempts) == 4 and set(attempts) == {"n0", "n1", "n2"}
     assert not [each for each in cluster.json("events") if each["kind"] == "node shunned"]
+
+
+TASKS = """
+from drumline.runtime.context import current_worker
+
+@dl.remote
+def work(number):
+    if current_worker().node.id == "n1":
+        os.kill(os.getpid(), signal.SIGKILL)
+    time.sleep(0.5)
+    return number
+
+assert dl.get([work.remote(number) for number in range(24)]) == list(range(24))
+"""
+
+
+def test_plain_tasks_leave_a_node_that_kills_them(cluster):
+    start(cluster, TASKS).wait()
+    assert {each["subject"] for each in cluster.json("events") if each["kind"] == "node shunned"} == {"n1"}

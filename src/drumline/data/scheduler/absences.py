@@ -16,6 +16,7 @@ from drumline.runtime.node_health import RETURN_S, Trouble
 from drumline.runtime.session import Session
 
 RETRY_S = 1.0  # How soon a node that did not answer the driver is asked again.
+SLOW_LINK_RETRY_S = 10.0
 # A store that refuses a connection has ended, and the controller is about to say so.
 DEATH_NEWS_S, NEWS_POLL_S = 0.25, 0.01
 PORT_POLL_S = 0.2
@@ -37,6 +38,7 @@ class Absences:
         self._waits: dict[str, asyncio.Task[None]] = {}
         self._probes: dict[NodeInfo, asyncio.Task[bool]] = {}
         session.shunning.on_shun.append(self._stop_work)
+        session.slow_links.on_slow = self.shun
 
     def on_death(self, node: NodeInfo) -> None:
         self._session.pool.drop(node.store_address)
@@ -119,12 +121,13 @@ class Absences:
 
     async def _readmit(self, node: NodeInfo, trouble: Trouble, after_s: float) -> None:
         await asyncio.sleep(after_s)
-        async for _ in attempts_async(math.inf, RETRY_S):
+        async for _ in attempts_async(math.inf, SLOW_LINK_RETRY_S if trouble.has_slow_link else RETRY_S):
             if self._health.shunned.get(node.id) is not trouble:
                 return
             with contextlib.suppress(Error):
                 await self._read_nothing(node)
-                await self.on_return(node.id, trouble)
+                if not (trouble.has_slow_link and await self._session.slow_links.fault_of(node)):
+                    await self.on_return(node.id, trouble)
 
     def _stop_work(self, trouble: Trouble) -> None:
         self._scheduler.stop_executors_on(trouble.node)

@@ -9,7 +9,9 @@ from drumline.node.store.budget import Extent
 from drumline.node.store.catalog import Catalog
 from drumline.node.store.indexes import entries_in
 from drumline.node.store.lanes import Read
+from drumline.node.store.link import Link, swallow
 from drumline.node.store.space import STAGING_BYTES
+from drumline.protocol.health_messages import Swallow
 from drumline.protocol.store_messages import (
     QUEUED_EVERY_S,
     RUN,
@@ -65,8 +67,8 @@ def _runs(pieces: Sequence[Piece]) -> Iterator[list[Piece]]:
 class _Answer(Read):
     """To one request. While it waits for the store, it says so, and it ends if its reader hangs up."""
 
-    def __init__(self, catalog: Catalog, sock: socket.socket, call_id: int) -> None:
-        self._catalog, self._sock, self._call_id = catalog, sock, call_id
+    def __init__(self, catalog: Catalog, link: Link, sock: socket.socket, call_id: int) -> None:
+        self._catalog, self._link, self._sock, self._call_id = catalog, link, sock, call_id
         self.asked_at = self._spoke_at = time.monotonic()
         self._has_replied = False
 
@@ -106,6 +108,7 @@ class _Answer(Read):
             is_spilled = [extent.offset is None for extent, _, _ in run]
             views = await space.map(lambda piece: space.view(*piece), run, is_spilled, self)
             self._has_replied, size = True, sum(map(len, views))
+            self._link.sent_bytes += size
             await self._say([head + RUN.pack(size) if size else head, *views])
             head = b""
 
@@ -114,14 +117,20 @@ class _Answer(Read):
         self._spoke_at = time.monotonic()
 
 
-async def serve_reader(catalog: Catalog, await_arrival: AwaitArrival, sock: socket.socket) -> None:
+async def serve_reader(
+    catalog: Catalog, link: Link, await_arrival: AwaitArrival, sock: socket.socket
+) -> None:
     sock.setblocking(False)
     with sock:
         try:
             while True:
                 header, body = await receive_frame_async(sock)
-                request = frames.decode_request(header, body, (ReadRanges, ReadBuckets))
-                answer = _Answer(catalog, sock, header.call_id)
+                request = frames.decode_request(header, body, (ReadRanges, ReadBuckets, Swallow))
+                if isinstance(request, Swallow):
+                    await swallow(sock, header.call_id, request)
+                    continue
+                link.sample(sock)
+                answer = _Answer(catalog, link, sock, header.call_id)
                 limit_rate(sock, request.bytes_per_s if isinstance(request, ReadRanges) else 0)
                 try:
                     if isinstance(request, ReadBuckets):

@@ -16,12 +16,13 @@ from drumline.node.store.catalog import Catalog
 from drumline.node.store.fetcher import Fetcher, part_of
 from drumline.node.store.indexes import sum_buckets
 from drumline.node.store.lanes import Read
+from drumline.node.store.link import Link
 from drumline.node.store.pacing import Pace
 from drumline.node.store.replicas import Replicas
 from drumline.node.store.sender import serve_reader
 from drumline.node.store.shortages import Shortages
 from drumline.protocol import store_messages as m
-from drumline.protocol.health_messages import HasRoom
+from drumline.protocol.health_messages import HasRoom, TimeLink
 from drumline.protocol.types import Caller
 from drumline.rpc.auth import Gate
 from drumline.rpc.connection import Connection, Routes, Server
@@ -62,12 +63,12 @@ class StoreService:
     ) -> None:
         gate = Gate(key, host, advertise=advertise)
         self.address = gate.address
-        self.shortages = Shortages()
+        self.shortages, self.link = Shortages(), Link(key)
         self._check_caller, self._capacity = check_caller, capacity
         self._catalog = Catalog(dir / "spill", capacity, self.address)
         self._space = self._catalog.space
         self._fetcher = Fetcher(self._catalog, key)
-        self._server = Server(gate, partial(serve_reader, self._catalog, self._await_arrival))
+        self._server = Server(gate, partial(serve_reader, self._catalog, self.link, self._await_arrival))
         self._clients: dict[int, _Client] = {}
         self._ids = itertools.count(1)
         self._arriving: dict[str, asyncio.Event] = {}
@@ -94,6 +95,7 @@ class StoreService:
         routes.add(m.SumBuckets, self._sum_buckets)
         routes.add(m.CopyObjects, self._copy_objects)
         routes.add(HasRoom, lambda _, request: self._space.has_room(request.size))
+        routes.add(TimeLink, lambda _, request: self.link.time_to(request.store))
         routes.add(m.DeleteObjects, self._delete)
         routes.add(m.ListObjects, lambda _, request: self._catalog.list(request.prefix))
         routes.add(m.Annotate, lambda _, request: self._catalog.annotate(request.name, request.note))

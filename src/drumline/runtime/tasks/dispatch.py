@@ -1,10 +1,12 @@
 """Which task goes to which leased worker, how many leases to hold, and what a worker's end means. No I/O."""
 
 from collections import defaultdict, deque
+from collections.abc import Collection
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import NamedTuple
 
+from drumline.runtime.node_health import NodeHealth, Setback, Trouble, is_patient
 from drumline.runtime.tasks.references import TaskRecord
 
 BATCH_S = 0.002
@@ -14,6 +16,8 @@ IDLE_S = 0.5
 MAX_TIMED_FUNCTIONS = 10_000
 MAX_MACHINE_LOSSES = 10
 MAX_FAILED_STARTS = 100
+# A task waits so many times longer for a busy worker on a better node. But that may be waiting for the task.
+WAITS_FOR_BUSY = 10
 
 
 class Fault(Enum):
@@ -43,11 +47,13 @@ class GiveUp(NamedTuple):
     why: str
 
 
-Instruction = Send | Want | ReleaseLease | Interrupt | GiveUp
+Instruction = Send | Want | ReleaseLease | Interrupt | GiveUp | Trouble
 
 
 @dataclass(eq=False)
 class _WorkerState:
+    node: str
+    since: float = 0.0  # When it got its tasks.
     running: dict[int, TaskRecord] = field(default_factory=dict)
     revoked: bool = False
     interrupted: bool = False
@@ -64,7 +70,9 @@ class Dispatcher:
     longer, it hands back those that it has not started.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, health: NodeHealth | None = None) -> None:
+        self._health = health or NodeHealth()
+        self.retries: list[TaskRecord] = []  # Those with setbacks. Not every node suits them.
         self._queues: defaultdict[int, deque[TaskRecord]] = defaultdict(deque)  # By depth.
         self._queued = 0
         self._workers: dict[str, _WorkerState] = {}
@@ -86,8 +94,8 @@ class Dispatcher:
         self._queues[task.call.depth].append(task)
         self._queued += 1
 
-    def granted(self, lease: str) -> None:
-        self._workers[lease] = _WorkerState()
+    def granted(self, lease: str, node: str = "") -> None:
+        self._workers[lease] = _WorkerState(node)
 
     def started(self, lease: str, now: float) -> None:
         self._failed_starts = 0
@@ -98,8 +106,10 @@ class Dispatcher:
         self._workers.pop(lease, None)
         self._failed_starts += 1
         if self._failed_starts >= MAX_FAILED_STARTS and not self._busy:
-            self._instructions += [GiveUp(task, why) for queue in self._queues.values() for task in queue]
+            for queue in (*self._queues.values(), self.retries):
+                self._instructions += [GiveUp(task, why) for task in queue]
             self._queues.clear()
+            self.retries.clear()
             self._queued = self._failed_starts = 0
 
     def revoked(self, lease: str) -> None:
@@ -128,6 +138,8 @@ class Dispatcher:
             self._seconds.clear()
         if tasks:
             self._seconds[tasks[0].call.function] = seconds / len(tasks)
+            self._instructions += self._health.note_success(worker.node, tasks[0].setbacks)
+            tasks[0].setbacks = ()
         self._requeue([worker.running.pop(call) for call in unstarted])
         if not worker.running:
             self._busy -= 1
@@ -137,7 +149,7 @@ class Dispatcher:
                 self._idle_since[lease] = now
         return tasks
 
-    def ended(self, lease: str, fault: Fault, why: str) -> None:
+    def ended(self, lease: str, fault: Fault, why: str, now: float = 0.0) -> None:
         self._idle_since.pop(lease, None)
         worker = self._workers.pop(lease, None)
         if worker is None or not worker.running:
@@ -146,12 +158,15 @@ class Dispatcher:
         tasks = [task for task in worker.running.values() if task.pending]
         if worker.revoked and fault is Fault.MACHINE:
             return self._requeue(tasks)
+        if fault is Fault.CRASH:
+            self._health.note_setback(worker.node, worker.since, now)
         again = []
         for task in tasks:
             if fault is Fault.MACHINE:
                 task.losses += 1
             elif len(worker.running) == 1:
                 task.crashes += 1
+                task.setbacks += (Setback(worker.node, why, now),)
             else:
                 task.suspect = True
             retries = task.call.retries
@@ -164,24 +179,49 @@ class Dispatcher:
                 again.append(task)
         self._requeue(again)
 
-    def decide(self, now: float, capacity: int) -> list[Instruction]:
-        """`capacity` is the most leases that the cluster could grant."""
+    def decide(self, now: float, capacity: int, nodes: Collection[str] = ()) -> list[Instruction]:
+        """`capacity` is the most leases that the cluster could grant, and `nodes` could have one."""
         if self._cancelled:
             self._stop_cancelled()
+        seeks_other_node = bool(self.retries) and self._retry(now, nodes)
         while self._queued and self._idle_since:
             if tasks := self._take_batch():
                 lease, _ = self._idle_since.popitem()  # The most recently used, so that spare ones expire.
-                self._workers[lease].running = {task.call.id: task for task in tasks}
-                self._busy += 1
-                self._instructions.append(Send(lease, tasks))
-        while self._idle_since and now - self._idle_since[lease := next(iter(self._idle_since))] >= IDLE_S:
+                self._send(lease, tasks, now)
+        # If they were released, the next leases would be on the same nodes.
+        unsuited = len(self._idle_since) if seeks_other_node else 0
+        while len(self._idle_since) > unsuited:
+            if now - self._idle_since[lease := next(iter(self._idle_since))] < IDLE_S:
+                break
             self._release(lease)
         instructions, self._instructions = self._instructions, []
-        wanted = max(len(self._workers), min(self._busy + self._queued, capacity))
+        needed = self._busy + unsuited + self._queued + len(self.retries)
+        wanted = max(len(self._workers), min(needed, capacity))
         if wanted != self._wanted:
             self._wanted = wanted
             instructions.insert(0, Want(wanted))  # First, or a released lease would be granted again.
         return instructions
+
+    def _send(self, lease: str, tasks: list[TaskRecord], now: float) -> None:
+        worker = self._workers[lease]
+        worker.running, worker.since = {task.call.id: task for task in tasks}, now
+        self._busy += 1
+        self._instructions.append(Send(lease, tasks))
+
+    def _retry(self, now: float, nodes: Collection[str]) -> bool:
+        """Returns whether a task still waits."""
+        tasks, self.retries = self.retries, []
+        for task in (task for task in tasks if task.pending):
+            idle = {self._workers[lease].node: lease for lease in self._idle_since}
+            at_work = set(idle)
+            if idle and is_patient(task.setbacks, now, WAITS_FOR_BUSY):
+                at_work |= {each.node for each in self._workers.values() if not each.retiring}
+            if suited := idle and idle.keys() & self._health.next_for(task.setbacks, at_work, nodes, now):
+                del self._idle_since[lease := idle[min(suited)]]
+                self._send(lease, [task], now)
+            else:
+                self.retries.append(task)
+        return bool(self.retries)
 
     def _take_batch(self) -> list[TaskRecord]:
         # Deepest first: their parents are waiting, each in a process of its own.
@@ -208,8 +248,11 @@ class Dispatcher:
 
     def _requeue(self, tasks: list[TaskRecord]) -> None:
         for task in reversed(tasks):
-            self._queues[task.call.depth].appendleft(task)
-        self._queued += len(tasks)
+            if task.setbacks:
+                self.retries.append(task)
+            else:
+                self._queues[task.call.depth].appendleft(task)
+                self._queued += 1
 
     def _stop_cancelled(self) -> None:
         """A cancelled task is stopped once it is alone on its worker, so that no other is disturbed."""

@@ -9,9 +9,11 @@ from collections.abc import Callable, Hashable, Iterable
 
 from msgspec.structs import replace
 
-from drumline.errors import ActorDiedError, TaskError, WorkerCrashedError
+from drumline.errors import ActorDiedError, OutOfSpaceError, TaskError, WorkerCrashedError
 from drumline.protocol.types import PLAIN, Lease, Preload
+from drumline.rpc.failure import Failure
 from drumline.runtime.leases import LeasePool, LeasePools
+from drumline.runtime.node_health import Trouble
 from drumline.runtime.tasks import dispatch
 from drumline.runtime.tasks.actor_calls import ActorCalls
 from drumline.runtime.tasks.dispatch import Dispatcher, Fault
@@ -114,7 +116,8 @@ class WorkerPool:
 
     def __init__(self, job: JobState, slots: int) -> None:
         self._job, self._slots = job, slots
-        self.dispatcher = Dispatcher()
+        self.dispatcher = Dispatcher(job.pools.health)
+        job.pools.shunning.on_shun.append(self._on_shun)
         self._pool = job.pools.add(self._on_grant, self._on_revoke, slots)
         self._leases: dict[str, Lease] = {}
         self._workers: dict[str, _StartedWorker] = {}
@@ -133,7 +136,11 @@ class WorkerPool:
         if not tasks:
             return self._job.discard(report)
         for task, outcome in zip(tasks, report.outcomes, strict=True):
-            if task.call.retry_exceptions and self._retries(task, outcome.values[0]):
+            if (
+                outcome.values
+                and outcome.values[0].failure
+                and self._retries(task, outcome.values[0].failure, report.lease)
+            ):
                 self.dispatcher.add(task)
             else:
                 references.settle(task, outcome.values)
@@ -141,7 +148,9 @@ class WorkerPool:
     def act(self) -> None:
         job = self._job
         capacity = job.cluster_slots // max(self._slots, 1) + job.waiting_workers
-        for instruction in self.dispatcher.decide(self._loop.time(), max(capacity, 1)):
+        live = job.pools.cluster.nodes.values() if self.dispatcher.retries else ()
+        nodes = [node.id for node in live if node.slots >= self._slots]
+        for instruction in self.dispatcher.decide(self._loop.time(), max(capacity, 1), nodes):
             match instruction:
                 case dispatch.Send(lease, tasks):
                     self._workers[lease].send(tasks)
@@ -154,14 +163,25 @@ class WorkerPool:
                 case dispatch.GiveUp(task, why):
                     job.notes.give_up(task.call, task.notes)
                     job.references.settle(task, [failed(WorkerCrashedError, f"{task.name} failed: {why}")])
+                case Trouble():
+                    job.pools.shunning.rest(instruction)
         if self._idle_check is None and self.dispatcher.has_idle_workers:
             self._idle_check = self._loop.call_later(dispatch.IDLE_S / 4, self._check_idle)
 
-    def _retries(self, task: TaskRecord, value: Value) -> bool:
-        if value.failure is None or value.failure.kind != TaskError.__name__:
+    def _retries(self, task: TaskRecord, failure: Failure, lease: str) -> bool:
+        trouble = self._job.pools.health.shunned.get(self._leases[lease].node)
+        if failure.kind == OutOfSpaceError.__name__ and trouble and trouble.lacks_bytes is not None:
+            task.losses += 1
+            return task.call.retries != 0 and task.losses <= dispatch.MAX_MACHINE_LOSSES
+        if not task.call.retry_exceptions or failure.kind != TaskError.__name__:
             return False
         task.crashes, task.errors = task.crashes + 1, task.errors + 1
         return not task.is_out_of_retries
+
+    def _on_shun(self, trouble: Trouble) -> None:
+        for lease in self._leases.values():
+            if lease.node == trouble.node:
+                self._loop.call_soon(self._on_revoke, lease)
 
     def _check_idle(self) -> None:
         self._idle_check = None
@@ -169,7 +189,7 @@ class WorkerPool:
 
     def _on_grant(self, lease: Lease) -> None:
         self._leases[lease.id] = lease
-        self.dispatcher.granted(lease.id)
+        self.dispatcher.granted(lease.id, lease.node)
         self._job.pools.cluster.spawn(self._employ(lease))
 
     def _on_revoke(self, lease: Lease) -> None:
@@ -183,7 +203,8 @@ class WorkerPool:
 
         end = await _run_worker(self._job, self, lease, on_started)
         if self._workers.pop(lease.id, None):
-            self.dispatcher.ended(lease.id, Fault.CRASH if end.is_crash else Fault.MACHINE, end.message)
+            fault = Fault.CRASH if end.is_crash else Fault.MACHINE
+            self.dispatcher.ended(lease.id, fault, end.message, self._loop.time())
         else:
             self.dispatcher.failed_to_start(lease.id, end.message)
         del self._leases[lease.id]

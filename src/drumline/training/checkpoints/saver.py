@@ -178,7 +178,9 @@ class Saver:
 
     async def _save(self, artifact: Artifact, parts: list[ArtifactPart]) -> Artifact:
         session = self._session
-        nodes, busy, offer = session.drains.checkpoint_holders(), set(self._member_nodes), self._records.offer
+        nodes, offer = session.drains.checkpoint_holders(), self._records.offer
+        busy = {*self._member_nodes, *session.health.shunned}
+        self._holders = [node for node in self._holders if node not in session.health.shunned]
         unsaved = self._first_unsaved = self._first_unsaved or artifact
         self._holders = await store_artifact(
             session.pool, nodes, session.caller, artifact, parts, self._holders, busy, offer, unsaved

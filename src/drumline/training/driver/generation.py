@@ -31,7 +31,7 @@ from drumline.training.checkpoints.saver import Saver
 from drumline.training.collectives.group import Peer
 from drumline.training.collectives.relay.layout import spans_machines
 from drumline.training.driver import generation_state as state
-from drumline.training.driver.copies.messages import Closing, SlotsWanted
+from drumline.training.driver.copies.messages import Closing, SlotsWanted, SpreadOut
 from drumline.training.driver.copies.performer import Copies
 from drumline.training.driver.run_state import RunState
 from drumline.training.driver.stalls import TICK_S
@@ -128,6 +128,11 @@ class Generation:
         member = self._progress.members[rank]
         self._nodes[rank], member.node, member.pid = node, node, pid
 
+    def spread_out(self, slow: SpreadOut) -> None:
+        end = partial(self._yielding.want_end, SpreadError(f"it leaves a node, because {slow.cause}"))
+        if self._owner.restarts.limit:
+            self.tasks.spawn(self._owner.spreading.leave(self._run, self.number, slow, end))
+
     def save(self, taken: SnapshotTaken) -> None:
         try:
             self.saver.add(taken)
@@ -181,7 +186,7 @@ class Generation:
             peer, self._progress.members[rank].pid = await member.introduce.remote()
             self.handle(state.MemberStarted(rank, peer))
         exit = await exit_of(member)
-        if not self._outcome.done() and (exit.is_crash or exit.cause == "not started"):
+        if not self._outcome.done() and (exit.is_crash or exit.cause in ("not started", "stopped")):
             self._session.health.note_crash(self._leases[rank].node, time.monotonic())
         self._copies.on_end(
             Sender(self._run, self.number, rank), exit.message, state.MemberExited(rank, exit)

@@ -16,6 +16,7 @@ SUSPICIONS = (2.0, 0.25, 1.8), (10.0, 0.06, 0)
 FEWEST_CALLS = 3  # In each half, and in a race.
 LEAST_LOSS_S = 1e-4  # Less is noise, however short the step.
 LEAST_SAVED_S, SHORTEST_REST_OF_RUN_S = 0.5, 3.0
+RESTART_SHARE, RESTART_SAVES_S = 0.1, 20.0  # The least, of a step and in all, for which a gang starts again.
 # A new copy fetches all its rows, which slows others and makes them suspects too. See journal/steps.md.
 SHARE_REPLACED_AT_ONCE = 1 / 16
 EPOCHS_TO_PAY = 2  # After the present one, for a mild case. The new node needs one to collect its rows.
@@ -165,6 +166,12 @@ def would_pay(suspicion: Suspicion, left_s: float | None, epochs_left: int | Non
     if suspicion.is_mild and epochs_left is not None and epochs_left < EPOCHS_TO_PAY:
         return False
     return left_s is None or (left_s > SHORTEST_REST_OF_RUN_S and left_s * suspicion.share > LEAST_SAVED_S)
+
+
+def restart_would_pay(suspicion: Suspicion, left_s: float | None) -> bool:
+    if left_s is None:
+        return not suspicion.is_mild
+    return suspicion.share > RESTART_SHARE and left_s * suspicion.share > RESTART_SAVES_S
 
 
 def race(old: Times, new: Times, seconds: float, is_hub: bool) -> tuple[bool, float, float] | None:

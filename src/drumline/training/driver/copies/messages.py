@@ -172,5 +172,14 @@ class Note(Instruction, frozen=True):
     slowness: dict[str, float] = {}
 
 
+class SpreadOut(Instruction, frozen=True):
+    """No one node has room for this slow team. Start the gang again without its node, if it would fit."""
+
+    node: str
+    ranks: tuple[int, ...]
+    cause: str
+    slowness: float
+
+
 class Escalate(Instruction, frozen=True):
     event: generation_state.Event

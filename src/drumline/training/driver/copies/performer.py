@@ -55,6 +55,7 @@ class Host(Protocol):
     def launch_for(self, sender: Sender, peers: list[Peer], relay: str | None) -> Launch: ...
     def save(self, taken: SnapshotTaken) -> None: ...
     def move(self, rank: int, node: str, pid: int | None) -> None: ...
+    def spread_out(self, slow: m.SpreadOut) -> None: ...
 
 
 @dataclass(eq=False)
@@ -251,6 +252,8 @@ class Copies:
                 self._drop(self._crews.pop(id), self._crews[leader], reason)
             case m.Note(kind, text, slowness):
                 self._note(kind, text, slowness)
+            case m.SpreadOut():
+                self._host.spread_out(instruction)
             case m.Escalate(event):
                 self._host.handle(event)
 

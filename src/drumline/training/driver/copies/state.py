@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from itertools import count
 
 from drumline.errors import GangFailedError
+from drumline.protocol.move_messages import TOO_FEW_SLOTS
 from drumline.training.collectives.relay import reports
 from drumline.training.collectives.relay.layout import Layout, RelayPeer
 from drumline.training.collectives.relay.team_end import CALLS_KEPT, MOST_BACKLOG_BYTES
@@ -169,6 +170,7 @@ class CopiesState:
             tried = sum(bool(each.second) and (suspicion.is_mild or not each.is_mild) for each in self.teams)
             if tried < most and choosing.would_pay(suspicion, tick.left_s, tick.epochs_left):
                 team.is_mild = suspicion.is_mild
+                team.is_worth_restart = choosing.restart_would_pay(suspicion, tick.left_s)
                 team.slowness = takes_s / usual_s if usual_s else 1
                 team.cause = (
                     f"node {team.leader.node} is slow, with turns of {_ms(takes_s)} against {_ms(usual_s)}"
@@ -215,6 +217,9 @@ class CopiesState:
             if other.is_mild and other.second and other.second.stage < Stage.RELIEVING:
                 self._drop(other, other.second, f"its new node is needed for {team}")
                 break
+        # Only the second time, since no race will show whether another node is faster.
+        if reason == team.refusal == TOO_FEW_SLOTS and team.is_worth_restart and not team.must_leave:
+            self._out.append(m.SpreadOut(team.leader.node, team.ranks, team.cause, team.slowness))
         self._no_room_until_s = self._now_s + choosing.NO_ROOM_WAIT_S
         self._drop(team, copy, reason)
 

@@ -94,6 +94,7 @@ class Team:
     cause: str = ""  # Why the leader is to be replaced.
     slowness: float = 1
     is_mild: bool = False  # Then a failure to replace it is not worth telling the user.
+    is_worth_restart: bool = False
     must_leave: bool = False
     refusal: str = ""  # Why its last new copy came to nothing.
     lost_replica: bool = False  # Two copies have agreed before, so a new one that differs shows a fault.
