@@ -61,6 +61,7 @@ async def answer(pipe, args) -> dict:
 
     server = serve(Gate(KEY, "127.0.0.1"), routes := Routes())
     session = SimpleNamespace(address=server.address, routes=routes, nodes={}, on_nodes=lambda _: None)
+    session.shunning = SimpleNamespace(on_shun=[])
     service = RowService(session, Stream(), Rules(args.workers, 0, True))
     await service.near(1, 0, 2048)
     pipe.send(service.ticket)

@@ -205,7 +205,7 @@ def test_a_gang_starts_again_without_a_slow_node_whose_ranks_fit_on_no_one_other
         .replace("workers=2", "workers=4")
         .replace("restarts=0", "restarts=1")
     )
-    job = cluster.start(program, "plain", released := cluster.work / "released")
+    job = cluster.start(program, "untimed", released := cluster.work / "released")
     cluster.wait_for_status(lambda status: [each for each in status["gangs"] if each["saved_step"]])
     for node in "n2", "n3":
         words = f"--id={node}", "--slots=1", "--memory=64MB", f"--dir={cluster.work / node}"
@@ -222,4 +222,4 @@ def test_a_gang_starts_again_without_a_slow_node_whose_ranks_fit_on_no_one_other
     released.touch()
     values, generations = json.loads(job.wait().stdout.splitlines()[-1])
     assert generations == 2 and "because node n1 is slow" in job.stderr
-    assert values == json.loads(cluster.run(program, "plain", released).stdout.splitlines()[-1])[0]
+    assert values == json.loads(cluster.run(program, "untimed", released).stdout.splitlines()[-1])[0]

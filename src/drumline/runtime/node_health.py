@@ -88,6 +88,10 @@ class NodeHealth:
         cut_off = {one for one, other in self.links_down if one == other}
         return self.unreachable | set(self.shunned) | cut_off
 
+    @property
+    def full(self) -> set[str]:
+        return {node for node, trouble in self.shunned.items() if trouble.lacks_bytes is not None}
+
     def is_unreadable(self, node: str) -> bool:
         return node in self.shunned and self.shunned[node].is_unreadable
 
@@ -220,8 +224,7 @@ class NodeHealth:
             return False
         if trouble.lacks_bytes is not None:  # The cap is for suspicions. A full node says so itself.
             return True
-        suspected = sum(each.lacks_bytes is None for each in self.shunned.values())
-        if suspected < max(FEW_SHUNNED, int(len(nodes) * SHUNNED_SHARE)):
+        if len(self.shunned) - len(self.full) < max(FEW_SHUNNED, int(len(nodes) * SHUNNED_SHARE)):
             return True
         since = self._at_cap.first_at if self._at_cap and now - self._at_cap.last_at < MEMORY_S else now
         self._at_cap = _Failures(since, now)

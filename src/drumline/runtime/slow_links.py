@@ -28,7 +28,7 @@ class SlowLinks:
         self.on_slow: Callable[[Trouble], None] | None = None  # Set by whoever can make its outputs again.
         self._busy: dict[str, float] = {}  # Bytes a second, by each node that has yet to be timed.
         self._passed_bytes_per_s, self._passed_at = 0.0, -math.inf
-        self._is_timing = False
+        self.is_timing = False
         cluster.routes.add(LinkIsBusy, lambda _, notice: self._on_busy(notice))
 
     async def fault_of(self, node: NodeInfo) -> str | None:
@@ -52,8 +52,8 @@ class SlowLinks:
     def _on_busy(self, notice: LinkIsBusy) -> None:
         if self.on_slow:
             self._busy[notice.node] = notice.bytes_per_s
-            if not self._is_timing:
-                self._is_timing = True
+            if not self.is_timing:
+                self.is_timing = True
                 self._cluster.spawn(self._time_all(self.on_slow))
 
     async def _time_all(self, on_slow: Callable[[Trouble], None]) -> None:
@@ -69,7 +69,7 @@ class SlowLinks:
                     on_slow(Trouble(id, cause, True, has_slow_link=True))
                 else:
                     self._passed_bytes_per_s, self._passed_at = sends, time.monotonic()
-        self._is_timing = False
+        self.is_timing = False
 
     async def _time(self, node: NodeInfo, to: NodeInfo) -> LinkTime:
         async with asyncio.timeout(TEST_TIMEOUT_S):

@@ -91,15 +91,15 @@ def test_one_full_disk_is_left_out_and_taken_back_when_it_has_room(small_disks):
 
 
 LARGE_STATE = """
-import pathlib, time
+import pathlib, sys, time
 import numpy as np, polars as pl
 import drumline as dl
 
 def fit(gang):
-    state = np.zeros(2**20)
+    state = np.zeros(STATE_MB * 2**17)
     gang.track(state=state)
     for epoch in gang.epochs(3):
-        for batch in epoch.batches(50_000):
+        for batch in epoch.batches(150_000 // WORKERS):
             state += np.random.default_rng(gang.rank).random(len(state)) * (epoch.index > 0)
             state[0] = gang.step
             if epoch.index:
@@ -108,15 +108,19 @@ def fit(gang):
                     time.sleep(0.05)
     return state[0]
 
+STATE_MB, WORKERS = map(int, sys.argv[1:])
 FILLED = str(pathlib.Path("filled").absolute())
 rows = dl.range(3_000_000, 100).with_columns(pl.col("id").hash(at).alias(f"x{at}") for at in range(8))
-result = dl.train(fit, rows, workers=3, checkpoint_every=10)
-print(result.generations, "generation and", result.steps, "steps")
+result = dl.train(fit, rows, workers=WORKERS, checkpoint_every=10)
+print(result.generations, "generations and", result.steps, "steps")
 """
 
 
-def test_a_disk_that_fills_under_a_member_costs_no_restart(small_disks):
-    program = small_disks.start(LARGE_STATE)
+@pytest.mark.parametrize(("state_mb", "workers", "generations"), [(3, 3, 1), (40, 1, 2)])
+def test_a_disk_that_fills_under_a_member_costs_a_restart_only_if_its_store_is_too_small(
+    small_disks, state_mb, workers, generations
+):
+    program = small_disks.start(LARGE_STATE, state_mb, workers)
     wait_for(lambda: "second epoch" in program.stdout, "the rows to be made")
     node = small_disks.status()["gangs"][-1]["members"][0]["node"]
     with open(disk_of(small_disks, node) / "ballast", "wb", buffering=0) as ballast:
@@ -129,5 +133,5 @@ def test_a_disk_that_fills_under_a_member_costs_no_restart(small_disks):
             return program.returncode is not None
 
         wait_for(has_ended, "the run", 180)
-    assert "1 generation and 60 steps" in program.wait().stdout
+    assert f"{generations} generations and 60 steps" in program.wait().stdout
     assert ("node shunned", node) in health_events(small_disks)

@@ -144,6 +144,7 @@ class Rig:
             session = SimpleNamespace(
                 address=server.address, routes=routes, nodes={"n": node}, on_nodes=lambda _: lambda: None
             )
+            session.shunning = SimpleNamespace(on_shun=[])
             return RowService(session, self.stream, rules)
 
         self.service = self.run(start())

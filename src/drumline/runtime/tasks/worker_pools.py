@@ -169,8 +169,10 @@ class WorkerPool:
             self._idle_check = self._loop.call_later(dispatch.IDLE_S / 4, self._check_idle)
 
     def _retries(self, task: TaskRecord, failure: Failure, lease: str) -> bool:
-        trouble = self._job.pools.health.shunned.get(self._leases[lease].node)
-        if failure.kind == OutOfSpaceError.__name__ and trouble and trouble.lacks_bytes is not None:
+        if (
+            failure.kind == OutOfSpaceError.__name__
+            and self._leases[lease].node in self._job.pools.health.full
+        ):
             task.losses += 1
             return task.call.retries != 0 and task.losses <= dispatch.MAX_MACHINE_LOSSES
         if not task.call.retry_exceptions or failure.kind != TaskError.__name__:

@@ -8,7 +8,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from drumline.errors import ActorDiedError, Error, GangFailedError
+from drumline.errors import ActorDiedError, Error, GangFailedError, OutOfSpaceError
 from drumline.protocol.control_messages import (
     AbortGeneration,
     GenerationAborted,
@@ -64,6 +64,7 @@ class Generation:
         self._start, self._spec = start, owner.member_spec(start)
         self._run, self._progress = placement.leases[0].pool, owner.progress
         self._nodes = nodes  # Of each rank's leading copy.
+        self._full_at_start = session.health.full  # It is on those only if it cannot do without them.
         self._state = state.GenerationState(nodes, owner.spec.step_timeout_s)
         self._snapshot_group = f"{session.caller.job}/snapshots-{self._run}-{self.number}"
         self._outcome: asyncio.Future[Artifact] = asyncio.get_running_loop().create_future()
@@ -255,6 +256,8 @@ class Generation:
                 message.sender
             ):
                 return self._copies.on_message(connection, message)
+            case messages.MemberFailed() if self._has_filled_up(message):
+                self.handle(state.DriverFailed(GenerationLostError(message.error.partition(": ")[2])))
             case StepSummary() if not self._outcome.done():
                 self._on_summary(message)
             case messages.SetUpDiffers(names=names, look=look):
@@ -273,6 +276,10 @@ class Generation:
                 self._copies.on_progress(message)
         self.handle(message)
         return None
+
+    def _has_filled_up(self, failed: messages.MemberFailed) -> bool:
+        is_full = self._nodes[failed.sender.rank] in self._session.health.full - self._full_at_start
+        return is_full and failed.error.startswith(OutOfSpaceError.__name__)
 
     async def _await_roll_call(self) -> None:
         await self._roll_called.wait()

@@ -15,6 +15,7 @@ from drumline.data.codes import Uses
 from drumline.errors import Error
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.connection import Connection
+from drumline.runtime.node_health import Trouble
 from drumline.runtime.session import Session
 from drumline.training.loader import chunks
 from drumline.training.loader.locator import Locator
@@ -101,6 +102,7 @@ class RowService:
         stream.failed.add_done_callback(lambda done: None if done.cancelled() else self._fail(done.result()))
         stream.on_change(self._on_change)
         self._stop_watching_nodes = session.on_nodes(self._on_nodes)
+        session.shunning.on_shun.append(self._on_shun)
         self._serve(rules, {})
 
     def _serve(self, rules: Rules, began_with: dict[int, int]) -> None:
@@ -194,6 +196,8 @@ class RowService:
 
     async def close(self) -> None:
         self._stop_watching_nodes()
+        if self._on_shun in (callbacks := self._session.shunning.on_shun):
+            callbacks.remove(self._on_shun)
         self._drop_copies()
         self._unsubscribe()
         if self._starting is not None:
@@ -255,15 +259,21 @@ class RowService:
         self._update_soon()
 
     def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
-        # Disconnect the readers, so that they ask again and do not wait for a dead node's reads to time out.
-        # Those that know of second copies in its place read on from those.
-        if died:
-            for reader in list(self._readers if self._stream.lacks_made_rows() else self._single_until):
-                if connection := self._readers.pop(reader, None):
-                    connection.close()
+        if died:  # Readers that know of second copies in its place read on from those.
+            self._disconnect(list(self._readers if self._stream.lacks_made_rows() else self._single_until))
         self._measure_stores()
         if self._starting is not None:
             self._update_soon()
+
+    def _on_shun(self, trouble: Trouble) -> None:
+        if trouble.has_slow_link:  # Its reads never fail, so no reader would ask again by itself.
+            self._disconnect(list(self._readers))
+
+    def _disconnect(self, readers: list[int]) -> None:
+        """They then ask again where their rows are, and do not wait for the reads that they have begun."""
+        for reader in readers:
+            if connection := self._readers.pop(reader, None):
+                connection.close()
 
     def _measure_stores(self) -> None:
         capacities = {id: node.store_capacity for id, node in self._session.nodes.items()}

@@ -266,7 +266,9 @@ class Copies:
             progress, epochs_left = self._run.progress, None
             if progress.epochs > 1:
                 epochs_left = 0 if self._run.inputs.is_making_rows else progress.epochs - progress.epoch - 1
-            self.handle(m.Ticked(progress.left_s, self._is_lent, rows_need_slots, epochs_left))
+            # A member that waits for rows from a slow link is not slow itself.
+            lacks_rows = self._is_lent or self._session.slow_links.is_timing
+            self.handle(m.Ticked(progress.left_s, lacks_rows, rows_need_slots, epochs_left))
             if self._state.is_calm:
                 self._forget_trouble()
 
