@@ -4,10 +4,12 @@ import contextlib
 import math
 import os
 from collections.abc import Iterator
+from itertools import pairwise
 from pathlib import Path
 
 MOUNT = Path("/sys/fs/cgroup")
 MEMBERSHIPS = Path("/proc/self/cgroup")
+MEMINFO = Path("/proc/meminfo")
 
 
 def usable_cores() -> int:
@@ -29,8 +31,25 @@ def usable_memory_bytes() -> int:
 
 def available_memory_bytes() -> int:
     """What the host could still give out, if it dropped its caches."""
-    words = _words(Path("/proc/meminfo"))
-    return 1024 * int(words[words.index("MemAvailable:") + 1]) if "MemAvailable:" in words else 0
+    return 1024 * _sum_of(MEMINFO, "MemAvailable:")
+
+
+def spare_memory_bytes() -> int:
+    """How much more this process and its children could take before the kernel would kill one."""
+    spares = [1024 * _sum_of(MEMINFO, "MemAvailable:", "SwapFree:")]
+    for group in _groups("memory"):
+        files = "memory.max", "memory.current", "memory.limit_in_bytes", "memory.usage_in_bytes"
+        match _words(*(group / file for file in files)):
+            case [limit, used] if limit.isdecimal() and int(limit) - int(used) < min(spares):
+                caches = "active_file", "inactive_file"
+                if not (cached := _sum_of(group / "memory.stat", *(f"total_{name}" for name in caches))):
+                    cached = _sum_of(group / "memory.stat", *caches)  # In version 2, these count subgroups.
+                spares.append(max(int(limit) - int(used) + cached, 0))
+    return min(spares)
+
+
+def _sum_of(file: Path, *names: str) -> int:
+    return sum(int(value) for name, value in pairwise(_words(file)) if name in names)
 
 
 def _groups(controller: str) -> Iterator[Path]:

@@ -112,11 +112,19 @@ def adopt_orphans() -> None:
     _libc.prctl(_PR_SET_CHILD_SUBREAPER, *map(ctypes.c_ulong, (1, 0, 0, 0)))
 
 
-def anonymous_bytes() -> int:
-    """This process's resident memory, without files and shared memory."""
-    with open("/proc/self/statm", "rb") as statm:
+def anonymous_bytes(pid: int | str = "self") -> int:
+    """A process's resident memory, without files and shared memory. It is 0 once the process has ended."""
+    with contextlib.suppress(OSError), open(f"/proc/{pid}/statm", "rb") as statm:
         _, resident, shared, *_ = statm.read().split()
-    return (int(resident) - int(shared)) * mmap.PAGESIZE
+        return (int(resident) - int(shared)) * mmap.PAGESIZE
+    return 0
+
+
+def anonymous_share(pid: int) -> int:
+    """The same, but pages that forks have in common are divided among them. It is far slower."""
+    with contextlib.suppress(OSError, IndexError):
+        return 1024 * int(Path(f"/proc/{pid}/smaps_rollup").read_text().partition("Pss_Anon:")[2].split()[0])
+    return anonymous_bytes(pid)
 
 
 def return_free_memory() -> None:
@@ -124,10 +132,10 @@ def return_free_memory() -> None:
         trim(0)
 
 
-def volunteer_for_oom_kill() -> None:
+def volunteer_for_oom_kill(score: int) -> None:
     """Have the kernel kill this process, which can be retried, before the node or the machine's others."""
     with contextlib.suppress(OSError):
-        Path("/proc/self/oom_score_adj").write_text("800")
+        Path("/proc/self/oom_score_adj").write_text(str(score))
 
 
 def oom_kills() -> int:

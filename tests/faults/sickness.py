@@ -9,12 +9,12 @@ from pathlib import Path
 
 import psutil
 
+from drumline.node.warm_parent import OOM_SCORES
 from tests.faults import outside
 from tests.faults.hosts import Hosts
 
 SPILL_BYTES = 256 * 2**20
 SLOW_MBIT = 4
-WORKERS_SCORE = 500  # Only workers offer themselves to the kernel's OOM killer with more.
 
 
 class SickHosts(Hosts):
@@ -50,7 +50,7 @@ def _signal_workers(cluster, node, number):
     for pid in outside.descendants(cluster.pid(node)):
         with contextlib.suppress(OSError, psutil.Error):
             process = psutil.Process(pid)
-            if int(Path(f"/proc/{pid}/oom_score_adj").read_text()) > WORKERS_SCORE:
+            if int(Path(f"/proc/{pid}/oom_score_adj").read_text()) in OOM_SCORES.values():
                 process.send_signal(number)
 
 

@@ -37,6 +37,12 @@ def node(
     ],
     slots: Slots = None,
     memory: Memory = None,
+    memory_limit: Annotated[
+        str | None,
+        Option(
+            metavar="SIZE", help="For its store and all its processes.  [default: its machine's or cgroup's]"
+        ),
+    ] = None,
     id: Annotated[str | None, Option(help="Its name, unique in the cluster.")] = None,
     host: Annotated[
         str | None, Option(help="Where others reach it.  [default: its address towards the controllers]")
@@ -45,7 +51,14 @@ def node(
     dir: Dir = None,
 ) -> None:
     """Run one node of a cluster that spans hosts, in the foreground."""
-    hosts.become_node(ClusterFolder(dir), controllers, Sizing(slots=slots, memory=memory), id, host, listen)
+    hosts.become_node(
+        ClusterFolder(dir),
+        controllers,
+        Sizing(slots=slots, memory=memory, memory_limit=memory_limit),
+        id,
+        host,
+        listen,
+    )
 
 
 def token(

@@ -105,6 +105,7 @@ def _show_nodes(nodes: Sequence[NodeStatus]) -> None:
             f"{node.slots_used}/{node.slots}",
             f"{size(node.store_bytes)} of {size(node.store_capacity)}",
             size(node.spilled_bytes),
+            None if node.spare_memory_bytes is None else size(max(node.spare_memory_bytes, 0)),
             node.slowness and f"{1 / node.slowness:.2f}",
             None if node.round_trip_s is None else f"{node.round_trip_s * 1000:.1f} ms",
             node.address,
@@ -113,7 +114,18 @@ def _show_nodes(nodes: Sequence[NodeStatus]) -> None:
         for node in nodes
     ]
     if rows:
-        columns = ["node", "state", "slots", "store", "spilled", "speed", "round trip", "address", "pid"]
+        columns = [
+            "node",
+            "state",
+            "slots",
+            "store",
+            "spilled",
+            "free memory",
+            "speed",
+            "round trip",
+            "address",
+            "pid",
+        ]
         print_table(columns, rows, title)
     for node in nodes:
         if node.trouble:

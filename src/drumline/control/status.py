@@ -102,6 +102,7 @@ class StatusBoard:
             store_capacity=info.store_capacity,
             store_bytes=member.store_bytes if member else 0,
             spilled_bytes=member.spilled_bytes if member else 0,
+            spare_memory_bytes=member.spare_memory_bytes if member else None,
             processor=measured.processor if measured else None,
             slowness=measured.slowness if measured else None,
             round_trip_s=median_high(map(measured.round_trip_s, measured.round_trips)) if measured else None,

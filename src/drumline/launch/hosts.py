@@ -67,12 +67,17 @@ def become_node(
         raise LaunchError(f"a node's id is up to 64 letters, digits, dots and dashes, unlike {id!r}")
     if (shape := folder.read_shape()) and id in shape.node_ids:
         raise LaunchError(f"{id} belongs to `drumline up`: give this node another --id")
+    limit = sizes.parse_memory(sizing.memory_limit) if sizing.memory_limit else None
+    capacity = sizes.parse_memory(sizing.memory or sizes.default_memory(1, limit))
+    if limit and limit < (least := capacity + sizes.LEAST_BESIDE_STORE_BYTES):
+        raise LaunchError(f"--memory-limit leaves no room for a worker: give at least {least // 2**20 + 1}MB")
     config = NodeConfig(
         id=id,
         dir=str(folder.path / "node"),
         controllers=addresses,
         slots=sizing.slots or sizes.default_slots(nodes=1),
-        store_capacity=sizes.parse_memory(sizing.memory or sizes.default_memory(nodes=1)),
+        store_capacity=capacity,
+        memory_limit=limit,
         host=listen or host,
         advertise=host,
     )

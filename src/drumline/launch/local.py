@@ -40,6 +40,7 @@ class Sizing:
     slots: int | None = None
     memory: str | int | None = None
     controllers: int | None = None
+    memory_limit: str | None = None  # Only for `drumline node`.
 
     def __post_init__(self) -> None:
         if self.nodes is not None and not 1 <= self.nodes <= MAX_NODES:

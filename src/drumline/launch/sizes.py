@@ -9,6 +9,7 @@ UNITS = {"": 1, "k": 2**10, "m": 2**20, "g": 2**30, "t": 2**40}
 MIN_STORE_BYTES = 16 * 2**20
 MAX_DEFAULT_STORE_BYTES = 32 * 2**30
 STORES_SHARE_OF_MEMORY = 0.3
+LEAST_BESIDE_STORE_BYTES = 400 * 2**20
 
 
 def parse_memory(memory: str | int) -> int:
@@ -31,6 +32,7 @@ def default_slots(nodes: int) -> int:
     return max(2 if nodes <= 2 else 1, usable_cores() // nodes)
 
 
-def default_memory(nodes: int) -> int:
-    share = int(usable_memory_bytes() * STORES_SHARE_OF_MEMORY / nodes) // 2**20 * 2**20
+def default_memory(nodes: int, limit_bytes: int | None = None) -> int:
+    usable = min(filter(None, (usable_memory_bytes(), limit_bytes)))
+    share = int(usable * STORES_SHARE_OF_MEMORY / nodes) // 2**20 * 2**20
     return max(MIN_STORE_BYTES, min(share, MAX_DEFAULT_STORE_BYTES))

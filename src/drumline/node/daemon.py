@@ -15,6 +15,7 @@ from drumline.node.drivers import Drivers
 from drumline.node.folder import NodeFolder
 from drumline.node.forker import Forkers
 from drumline.node.membership import LeaderSession
+from drumline.node.memory_watch import MemoryWatch
 from drumline.node.paths import states_of
 from drumline.node.processes import Processes
 from drumline.node.sampler import Sampler
@@ -102,6 +103,8 @@ class NodeDaemon:
             NodeIsFull(config.id, size), job
         )
         self._store.link.on_busy = lambda rate: self._workers.tell_programs(LinkIsBusy(config.id, rate))
+        self._memory = MemoryWatch(config, self._store.touched_bytes)
+        self._workers.on_start = self._memory.worker_started.set
         pool = ConnectionPool(key)
         self._checkpoints = CheckpointStore(
             folder.checkpoints,
@@ -144,6 +147,7 @@ class NodeDaemon:
             slots=config.slots,
             store_capacity=config.store_capacity,
             cores=usable_cores(),
+            worker_bytes=self._memory.worker_bytes,
         )
 
     async def run(self) -> None:
@@ -155,6 +159,7 @@ class NodeDaemon:
             self._tasks.spawn(self._checkpoints.scrub_forever())
             self._tasks.spawn(self._checkpoints.recheck_forever())
             self._tasks.spawn(self._report_unnoted_copies())
+            self._tasks.spawn(self._memory.run(self._workers.processes))
             await self._membership.keep()
         finally:
             await self._processes.kill_all()
@@ -195,7 +200,11 @@ class NodeDaemon:
     def heartbeat(self) -> Heartbeat:
         store = self._store
         return Heartbeat(
-            store.stored_bytes, store.spilled_bytes, store.shortages.by_job(), self._sampler.collect()
+            store.stored_bytes,
+            store.spilled_bytes,
+            store.shortages.by_job(),
+            self._sampler.collect(),
+            self._memory.spare_bytes,
         )
 
     def on_heartbeat_answered(self, heard: Heard) -> None:

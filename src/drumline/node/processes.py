@@ -8,7 +8,7 @@ import subprocess
 from typing import Any, NamedTuple
 
 from drumline import linux
-from drumline.protocol.node_messages import EndCause
+from drumline.protocol.node_messages import EndCause, Overuse
 
 STOP_CHECK_INTERVAL_S = 0.25
 STOP_CHECKS_BEFORE_KILL = 3
@@ -17,6 +17,7 @@ STOP_CHECKS_BEFORE_KILL = 3
 class Exit(NamedTuple):
     cause: EndCause
     code: int  # Negative for a signal.
+    overuse: Overuse | None = None
 
     def describe(self) -> str:
         if self.cause == "lease ended":
@@ -24,7 +25,7 @@ class Exit(NamedTuple):
         if self.cause == "stopped":
             return "its process was stopped by a signal, so its node killed it"
         if self.cause == "memory":
-            return "its process was killed because the machine ran out of memory"
+            return str(self.overuse or "its process was killed because the machine ran out of memory")
         if self.code < 0:
             return f"its process was ended by signal {-self.code} ({signal.strsignal(-self.code)})"
         return f"its process exited with code {self.code}"
@@ -37,6 +38,7 @@ class Process:
         self.pid = pid
         self.ended: asyncio.Future[Exit] = asyncio.get_running_loop().create_future()
         self._cause: EndCause | None = None
+        self._overuse: Overuse | None = None
         self._checks_found_stopped = 0
         self._oom_kills_before = linux.oom_kills()
 
@@ -47,6 +49,10 @@ class Process:
     def kill(self, cause: EndCause = "lease ended") -> None:
         self._cause = self._cause or cause
         self.signal(signal.SIGKILL)
+
+    def kill_for(self, overuse: Overuse) -> None:
+        self._overuse = overuse
+        self.kill("memory")
 
     def kill_if_stopped(self) -> None:
         # Checks are counted, not timed: while the whole node is paused there are none.
@@ -60,7 +66,7 @@ class Process:
         cause: EndCause = "exited"
         if code == -signal.SIGKILL:
             cause = self._cause or ("memory" if linux.oom_kills() > self._oom_kills_before else "exited")
-        self.ended.set_result(Exit(cause, code))
+        self.ended.set_result(Exit(cause, code, self._overuse if cause == "memory" else None))
 
 
 class Processes:

@@ -45,6 +45,8 @@ AHEAD_MODULES = (
 )
 IDLE_S = 0.05
 MAX_MESSAGE_BYTES = 2**16
+# The kernel adds so many thousandths of all memory to a process's own when it looks for one to kill.
+OOM_SCORES = {"batch": 800, "actor": 400, "gang": 100}
 
 
 class Fork(Struct):
@@ -99,7 +101,7 @@ def serve(node: socket.socket, key: bytes, libraries: list[str], ahead: Sequence
             with contextlib.closing(Gate(key, site.host, advertise=site.advertise)) as gate:
                 if (pid := os.fork()) == 0:
                     node.close()
-                    _be_worker(partial(main, site, key, gate), outputs)
+                    _be_worker(partial(main, site, key, gate), outputs, OOM_SCORES[site.lease.kind])
                 answer = WorkerInfo(gate.address, pid)
         except OSError as error:
             answer = str(error)
@@ -108,14 +110,14 @@ def serve(node: socket.socket, key: bytes, libraries: list[str], ahead: Sequence
         node.send(msgspec.msgpack.encode(answer))
 
 
-def _be_worker(main: Callable[[], object], outputs: list[int]) -> NoReturn:
+def _be_worker(main: Callable[[], object], outputs: list[int], oom_score: int) -> NoReturn:
     code = 1
     try:
         for output, target in zip(outputs, (1, 2), strict=True):
             os.dup2(output, target)
             os.close(output)
         linux.adopt_orphans()
-        linux.volunteer_for_oom_kill()
+        linux.volunteer_for_oom_kill(oom_score)
         if numpy_random := sys.modules.get("numpy.random"):
             numpy_random.seed()  # Or every worker would draw the same numbers.
         if torch := sys.modules.get("torch"):

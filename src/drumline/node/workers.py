@@ -48,7 +48,9 @@ class _WorkerProcess:
         if outcome.cause == "lease ended" and self.abort_reason:
             self.listener.notify(WorkerEnded(self.lease.id, "aborted", self.abort_reason))
         else:
-            self.listener.notify(WorkerEnded(self.lease.id, outcome.cause, outcome.describe()))
+            self.listener.notify(
+                WorkerEnded(self.lease.id, outcome.cause, outcome.describe(), outcome.overuse)
+            )
 
     def open_output(self, stream: Stream, cleanup: contextlib.ExitStack) -> int:
         """Return the end that the worker writes."""
@@ -83,10 +85,16 @@ class Workers:
         self._assigned = asyncio.Event()
         self._expiry_timer: asyncio.TimerHandle | None = None
         self._guards_all = False
+        self.on_start: Callable[[], None] = lambda: None
 
     @property
     def leases(self) -> list[Lease]:
         return list(self._table.held.values())
+
+    def processes(self) -> dict[Lease, Process]:
+        """The oldest first."""
+        started = ((each.lease, each.process) for each in self._running.values())
+        return {lease: process for lease, process in started if process and not process.ended.done()}
 
     def add_routes(self, routes: Routes) -> None:
         routes.add(StartWorker, self._start)
@@ -215,6 +223,7 @@ class Workers:
             if self._guards_all or (worker.lease.kind == "gang" and not worker.lease.in_group):
                 await self._guard(worker)
             worker.started.set_result(info)
+            self.on_start()
             if worker.lease.id not in self._table.held:
                 worker.process.kill()
             return await worker.process.ended

@@ -113,6 +113,7 @@ class Heartbeat(Request[Heard], id=102):
     spilled_bytes: int
     shortages: dict[str, Shortage] = {}  # By job.
     sample: SpeedSample | None = None
+    spare_memory_bytes: int | None = None
 
 
 class LeaseEnded(Request[None], id=103):

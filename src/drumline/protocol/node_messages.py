@@ -1,5 +1,6 @@
 """Requests to a node, from the controller and from programs."""
 
+from collections.abc import Iterable
 from typing import Literal
 
 from msgspec import Struct
@@ -118,12 +119,33 @@ class WorkerOutput(Request[None], id=510):
 
 # With "aborted", its gang's generation ended, and the detail says why.
 EndCause = Literal["exited", "memory", "stopped", "lease ended", "aborted", "machine lost"]
+FITS_NOWHERE = "No node has more room for it"
+
+
+class Overuse(Struct, frozen=True):
+    """Why a node has ended a worker for lack of memory."""
+
+    peak_bytes: int
+    limit_bytes: int  # The node's, for its store and all its processes.
+    slots: int  # With so many, its task would have fewer neighbours. 0 if it had none that could make way.
+    is_past_share: bool  # Of its slots. If not, the node may be short of memory for other reasons.
+
+    def __str__(self) -> str:
+        peak, limit = (f"{size / 2**20:,.0f} MiB" for size in (self.peak_bytes, self.limit_bytes))
+        return f"its process had grown to {peak} when its node, whose limit is {limit}, ran out of memory"
+
+    def calls_for_slots(self, has_failed_before: bool) -> bool:
+        return bool(self.slots) and (self.is_past_share or has_failed_before)
+
+    def fits_nowhere(self, nodes: Iterable[NodeInfo]) -> bool:
+        return not self.slots and all(0 < node.worker_bytes <= self.peak_bytes for node in nodes)
 
 
 class WorkerEnded(Request[None], id=511):
     lease: str
     cause: EndCause
     detail: str
+    overuse: Overuse | None = None
 
 
 class ArtifactPart(Struct, frozen=True):

@@ -115,6 +115,7 @@ class NodeStatus(Struct):
     round_trip_s: float | None = None  # The median, to a sample of the other machines.
     draining: bool = False
     trouble: str | None = None  # Why work goes to other nodes while they have room.
+    spare_memory_bytes: int | None = None  # How much more its processes could take.
 
 
 class JobStatus(Struct):

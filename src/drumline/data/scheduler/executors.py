@@ -15,16 +15,18 @@ from drumline.data.operators.work import Output, Partition, SharedObject, Task
 from drumline.data.scheduler import scheduler as decisions
 from drumline.data.scheduler.capacity import ample_room, room_for_plain_rows, useful_slots
 from drumline.data.scheduler.evacuation import Evacuation
+from drumline.data.scheduler.executor_leases import ExecutorLeases
 from drumline.data.scheduler.full_nodes import FullNodes
 from drumline.data.scheduler.locations import ShuffleLocations
 from drumline.data.scheduler.stage import Span, Stage
 from drumline.data.scheduler.stores import Stores, object_names
-from drumline.errors import ActorDiedError, ClusterUnavailableError, Error
+from drumline.errors import ActorDiedError, ClusterUnavailableError, Error, WorkerCrashedError
+from drumline.protocol.node_messages import FITS_NOWHERE
 from drumline.protocol.status_messages import StageProgress
 from drumline.protocol.store_messages import UnreadableError
 from drumline.protocol.types import Lease, NodeInfo
 from drumline.rpc.frames import ConnectionLostError
-from drumline.runtime.api import ActorHandle, exit_of, lease_pool, remote
+from drumline.runtime.api import ActorExit, ActorHandle, exit_of, remote
 from drumline.runtime.failures import MachineError
 from drumline.runtime.node_health import Trouble
 from drumline.runtime.session import Session
@@ -101,7 +103,7 @@ class Engine:
         session.drains.movers.append(Evacuation(session, self.scheduler, self.stores).vacate)
         session.shunning.on_full.append(FullNodes(session, self.scheduler, self.stores).on_full)
         self._loop = asyncio.get_running_loop()
-        self._leases = lease_pool(self._on_grant, self._on_revoke)
+        self._leases = ExecutorLeases(session, self._on_grant, self._on_revoke)
         self._workers: dict[str, _Worker] = {}
         self._starting: dict[str, Lease] = {}
         self._failed_starts = 0
@@ -121,6 +123,7 @@ class Engine:
     def close(self, stages: Sequence[Stage]) -> None:
         for stage in stages:
             self.scheduler.close(stage)
+            self._leases.forget(stage)
             self._work.pop(stage.group).progress.ended = True
             del self._stages[stage.group]
         self._lineage_only.difference_update(stages)
@@ -214,10 +217,20 @@ class Engine:
         self.scheduler.executor_started(lease.id, lease.node, time.monotonic())
         self.wake()
         with contextlib.suppress(ClusterUnavailableError):  # The job has ended.
-            end = await exit_of(actor)
-            crash = end.detail or end.cause if end.is_crash else None
-            self.scheduler.executor_gone(lease.id, crash, time.monotonic())
-            self.wake()
+            self._on_end(lease.id, await exit_of(actor))
+
+    def _on_end(self, executor: str, end: ActorExit) -> None:
+        crash = end.detail or end.cause if end.is_crash else None
+        if end.overuse and (tasks := self.scheduler.needed_tasks_of(executor)):
+            stage, task = tasks[0]
+            if end.overuse.calls_for_slots(has_failed_before=task in stage.setbacks):
+                crash = None
+                self._leases.widen(stage, task, end.overuse.slots)
+            elif len(tasks) == 1 and end.overuse.fits_nowhere(self.session.nodes.values()):
+                text = f"task {task} of the stage {stage.name} was ended: {crash}. {FITS_NOWHERE}"
+                self.scheduler.fail(stage, WorkerCrashedError(text))
+        self.scheduler.executor_gone(executor, crash, time.monotonic())
+        self.wake()
 
     def _failed_to_start(self, lease: Lease, error: Error, began_at: float) -> None:
         health = self.session.health
@@ -312,6 +325,7 @@ class Engine:
 
     def _count(self, work: Work, task: int, output: Output) -> None:
         progress = work.progress
+        self._leases.note_finished(work.stage, task)
         if work.stage.outputs[task] is None:
             self.session.health.note_progress()
             progress.rows += output.rows

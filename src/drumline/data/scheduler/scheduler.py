@@ -191,6 +191,12 @@ class Scheduler:
         elif executor in self._executors:
             self._executors[executor].revoked = True
 
+    def needed_tasks_of(self, executor: str) -> list[TaskId]:
+        state = self._executors.get(executor)
+        return (
+            [task for task in state.tasks if _is_missing(task) and task[0] in self._stages] if state else []
+        )
+
     def executor_gone(self, executor: str, crash: str | None = None, now: float = 0.0) -> None:
         """Only a crash counts against the task. A lost lease or machine is no fault of its own."""
         if (state := self._executors.get(executor)) is None:

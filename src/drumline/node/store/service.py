@@ -67,6 +67,7 @@ class StoreService:
         self._check_caller, self._capacity = check_caller, capacity
         self._catalog = Catalog(dir / "spill", capacity, self.address)
         self._space = self._catalog.space
+        self.touched_bytes = self._space.touched_bytes
         self._fetcher = Fetcher(self._catalog, key)
         self._server = Server(gate, partial(serve_reader, self._catalog, self.link, self._await_arrival))
         self._clients: dict[int, _Client] = {}

@@ -61,6 +61,10 @@ class Space:
         self._disk = ThreadPoolExecutor(DISK_THREADS, "disk")  # Spills do not queue behind others' reads.
         self.in_memory, self._on_disk = Lane(), DiskLane(address)
 
+    def touched_bytes(self) -> int:
+        """The arena keeps each page that it has ever used."""
+        return os.fstat(self._fd).st_blocks * 512
+
     def close(self) -> None:
         self.tasks.cancel()
         self._on_disk.close()

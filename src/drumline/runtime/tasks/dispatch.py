@@ -1,7 +1,7 @@
 """Which task goes to which leased worker, how many leases to hold, and what a worker's end means. No I/O."""
 
 from collections import defaultdict, deque
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import NamedTuple
@@ -148,6 +148,20 @@ class Dispatcher:
             else:
                 self._idle_since[lease] = now
         return tasks
+
+    def take_back(self, lease: str, should: Callable[[bool], bool]) -> TaskRecord | None:
+        """Before `ended`: the worker's only task, if it may run again. `should` learns if it has failed."""
+        running = self._workers[lease].running if lease in self._workers else {}
+        match list(running.values()):
+            case [task] if task.pending and task.call.retries and should(bool(task.setbacks)):
+                self._busy -= 1
+                return running.pop(task.call.id)
+        return None
+
+    def give_up(self, lease: str, why: str) -> None:
+        """Likewise, but that task could run nowhere."""
+        if task := self.take_back(lease, lambda _: True):
+            self._instructions.append(GiveUp(task, why))
 
     def ended(self, lease: str, fault: Fault, why: str, now: float = 0.0) -> None:
         self._idle_since.pop(lease, None)

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from typing import Literal
 
-from drumline.protocol.node_messages import EndCause
+from drumline.protocol.node_messages import EndCause, Overuse
 
 
 @dataclass(frozen=True)
@@ -14,6 +14,7 @@ class ActorExit:
     message: str
     detail: str = ""
     is_confirmed: bool = False  # Its node saw the process end. On a silent machine it may still run.
+    overuse: Overuse | None = None
 
     @property
     def is_crash(self) -> bool:

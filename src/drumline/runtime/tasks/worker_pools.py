@@ -10,6 +10,7 @@ from collections.abc import Callable, Hashable, Iterable
 from msgspec.structs import replace
 
 from drumline.errors import ActorDiedError, OutOfSpaceError, TaskError, WorkerCrashedError
+from drumline.protocol.node_messages import FITS_NOWHERE, Overuse
 from drumline.protocol.types import PLAIN, Lease, Preload
 from drumline.rpc.failure import Failure
 from drumline.runtime.leases import LeasePool, LeasePools
@@ -108,7 +109,7 @@ async def _run_worker(
     may_commit = on_end and lease.node in job.pools.cluster.nodes
     if not link.is_end_confirmed and lease.kind != "gang" and (is_users or may_commit):
         await job.workers.give_up(lease)  # Before its calls run again.
-    return ActorExit(end.cause, link.death(), end.detail, link.is_end_confirmed)
+    return ActorExit(end.cause, link.death(), end.detail, link.is_end_confirmed, end.overuse)
 
 
 class WorkerPool:
@@ -180,6 +181,13 @@ class WorkerPool:
         task.crashes, task.errors = task.crashes + 1, task.errors + 1
         return not task.is_out_of_retries
 
+    def _on_overuse(self, lease: Lease, overuse: Overuse, why: str) -> None:
+        if overuse.fits_nowhere(self._job.pools.cluster.nodes.values()):
+            self.dispatcher.give_up(lease.id, f"{why}. {FITS_NOWHERE}")
+        elif task := self.dispatcher.take_back(lease.id, overuse.calls_for_slots):
+            task.call.slots = overuse.slots
+            self._job.references.ready.append(task)
+
     def _on_shun(self, trouble: Trouble) -> None:
         for lease in self._leases.values():
             if lease.node == trouble.node:
@@ -205,6 +213,8 @@ class WorkerPool:
 
         end = await _run_worker(self._job, self, lease, on_started)
         if self._workers.pop(lease.id, None):
+            if end.overuse:
+                self._on_overuse(lease, end.overuse, end.message)
             fault = Fault.CRASH if end.is_crash else Fault.MACHINE
             self.dispatcher.ended(lease.id, fault, end.message, self._loop.time())
         else:
