@@ -11,6 +11,7 @@ import sys
 import time
 from functools import partial
 from pathlib import Path
+from threading import main_thread
 
 STARTED = time.time()
 sys.path[:0] = [str(Path(__file__).resolve().parents[2] / "examples" / "nightly"), str(Path(__file__).parent)]
@@ -29,10 +30,6 @@ MARK_EVERY = 32
 STALL_S = 0.0005  # Gathering a batch takes far less, so a longer call was waiting.
 MIXER, SHIFT = np.uint64(0x9E3779B97F4A7C15), np.uint64(29)
 NIGHT_ROWS = 524_288  # In one of Fernhollow's steps.
-
-# Four times for each step. As a variable of the loop, they would make every checkpoint larger than the last.
-__per_process__ = ["times"]
-times = []
 
 
 class Audit:
@@ -64,6 +61,8 @@ def fit(gang: dl.Gang, epochs: int, batch_size: int, has_pieces: bool = False, t
     night_batch = NIGHT_ROWS // gang.size if then else 0
     model, audit = Model(), Audit(max(batch_size, night_batch))
     clock = time.time  # A rank may change machines.
+    # Four times for each step. In a variable, they would make every checkpoint larger than the last.
+    main_thread().step_times = []
     gang.track(weights=model.weights, velocity=model.velocity)
     gang.track(epochs=audit.epochs, now=audit.now, mixed_ids=audit.mixed_ids, x_sums=audit.x_sums)
     epoch_starts, generation, first_step, first_step_at = [], None, 0, None
@@ -71,7 +70,7 @@ def fit(gang: dl.Gang, epochs: int, batch_size: int, has_pieces: bool = False, t
         is_whole = epoch.index < epochs
         for batch in epoch.batches(batch_size) if is_whole else epoch.batches(night_batch, limit=then):
             if generation != gang.generation:
-                times.clear()
+                main_thread().step_times.clear()
                 epoch_starts, generation, first_step = [clock()], gang.generation, gang.step
                 first_step_at = first_step_at or time.time()
             given = clock()
@@ -89,11 +88,12 @@ def fit(gang: dl.Gang, epochs: int, batch_size: int, has_pieces: bool = False, t
             audit.add(batch, loss)
             if gang.rank == 0 and (gang.step - first_step) % MARK_EVERY == 0:
                 print("mark", gang.generation, gang.step, time.time(), flush=True)
-            times.extend((given, computed, reduced, clock()))
+            main_thread().step_times.extend((given, computed, reduced, clock()))
         audit.end_epoch()
         epoch_starts.append(clock())
     weights = hashlib.sha256(model.weights.tobytes()).hexdigest()[:16]
-    figures = step_figures(times, epoch_starts) | {"first_step_at": first_step_at or time.time()}
+    figures = step_figures(main_thread().step_times, epoch_starts)
+    figures |= {"first_step_at": first_step_at or time.time()}
     return {"weights": weights, "epochs": audit.epochs, "times": figures}
 
 

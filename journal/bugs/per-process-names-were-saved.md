@@ -1,9 +1,9 @@
-# Names in `__per_process__` were saved and compared
+# Names in `__per_process__` must be saved
 
 **How it showed.** A gang copied its ranks again, to see whether a listed list of timings differed every time.
 
-**Cause.** Only the record of set-up left those names out. Checkpoints and copies have the same walk, but did not.
+**The wrong fix.** 49668a92 left listed names out of checkpoints and copies. A resume then lost a listed counter, and gave another result than an uninterrupted run.
 
-**Fix.** `kinds.contents` leaves them out for all. `map_reduce` still digests those that its function can reach, since a helper's piece could depend on them.
+**Fix.** They are saved and compared again. The benchmark keeps its step times on the main thread's object, which no variable holds.
 
-**Test.** `test_a_variable_that_is_listed_per_process_is_not_saved`.
+**Tests.** `test_a_variable_that_is_listed_per_process_is_saved_too`, and those named `test_a_resume_keeps` in `test_settings_and_state.py`.

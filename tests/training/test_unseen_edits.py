@@ -133,7 +133,7 @@ def test_a_model_that_keeps_its_arguments_resumes_in_an_ordinary_loop(connected)
     assert train("ordinary model", True, above=above, step=step).steps == 4
 
 
-def test_a_variable_that_is_listed_per_process_is_not_saved(connected):
+def test_a_variable_that_is_listed_per_process_is_saved_too(connected):
     def fit(gang):
         class Log:
             __per_process__ = ("own",)
@@ -146,4 +146,4 @@ def test_a_variable_that_is_listed_per_process_is_not_saved(connected):
 
     for epochs in 1, 2:
         result = dl.train(fit, dl.range(10), workers=1, name="listed", resume=epochs > 1)
-    assert result.values == [(1, 2)]
+    assert result.values == [(2, 2)]

@@ -134,7 +134,7 @@ class _SetUps:
             # A second run could change a model or an array, which cannot be put back.
             is_safe = all(can_be_kept(self._space.get(name)) for name in guard.names)
             unset = {name for name in guard.assigned if has_gaps and is_gap(self._space.get(name))}
-            listed = (guard.filled | guard.added_to | guard.assigned) & self._listed()  # Those are not saved.
+            listed = (guard.filled | guard.added_to | guard.assigned) & self._listed() if has_gaps else ()
             is_needed = unset or guard.names & self._listed() or guard.logs or self._acts_on_a_library(guard)
             if guard.code and not guard.arguments and is_safe and is_needed:
                 seen.add(guard.flag)

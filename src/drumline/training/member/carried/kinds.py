@@ -26,7 +26,6 @@ import numpy as np
 import polars as pl
 
 from drumline.runtime.ownership import adopt, is_users
-from drumline.runtime.variables.places import PER_PROCESS
 from drumline.training.member.carried.bytecode import global_names
 
 Kind = Literal[
@@ -76,9 +75,6 @@ class Globals:
 
     namespace: dict[str, Any]
     code: types.CodeType
-
-
-_NAMESPACES = (Globals, type, types.ModuleType)
 
 
 def are_plain(values: Iterable[object]) -> bool:
@@ -275,25 +271,15 @@ def put_back(obj: Any, kind: Kind, wanted: Mapping[Any, Any], natively: bool = F
 _DELETE = object()
 
 
-def per_process(obj: Any) -> dict[str, Any]:
-    """The variables that a module or a class lists as each process's own. `contents` leaves them out."""
-    return _variables(obj, are_listed=True) if issubclass(type(obj), _NAMESPACES) else {}
-
-
-def _variables(obj: Any, are_listed: bool) -> dict[str, Any]:
-    namespace = obj.namespace if type(obj) is Globals else vars(obj)
-    if not (listed := namespace.get(PER_PROCESS, ())) and are_listed:
-        return {}
-    if type(obj) is Globals:
-        found = [(name, _imported(namespace[name])) for name in global_names(obj.code) if name in namespace]
-    else:
-        found = [item for item in namespace.items() if not item[0].startswith(("__", "_abc_", "@"))]
-    return {name: each for name, each in found if type(each) is not _LAZY and (name in listed) == are_listed}
-
-
 def _attributes(obj: Any) -> dict[str, Any]:
-    if isinstance(obj, _NAMESPACES):
-        return _variables(obj, are_listed=False)
+    if isinstance(obj, Globals):
+        used = {
+            name: _imported(obj.namespace[name]) for name in global_names(obj.code) if name in obj.namespace
+        }
+        return {name: each for name, each in used.items() if type(each) is not _LAZY}
+    if isinstance(obj, type | types.ModuleType):
+        named = (item for item in vars(obj).items() if not item[0].startswith(("__", "_abc_", "@")))
+        return {name: each for name, each in named if type(each) is not _LAZY}
     if _is_script_module(obj):
         inner = sys.modules["torch"]._C._jit_debug_module_iterators(obj)["named_attributes"]
         return {name: each for name, each in inner if type(each) in PLAIN or kind_of(each) == "array"}

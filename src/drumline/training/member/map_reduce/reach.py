@@ -13,7 +13,7 @@ from xxhash import xxh3_64
 
 from drumline.training.member.carried import arrays
 from drumline.training.member.carried.digests import array_digest
-from drumline.training.member.carried.kinds import CACHE, PLAIN, Kind, contents, extras, kind_of, per_process
+from drumline.training.member.carried.kinds import CACHE, PLAIN, Kind, contents, extras, kind_of
 from drumline.training.member.carried.marks import is_flat
 from drumline.training.member.carried.walk import Path, walk
 from drumline.training.member.map_reduce.inputs import dotted
@@ -57,7 +57,7 @@ class Reach:
         for obj, each in (fn, kind), *self._holders:
             held = contents(obj, each)
             parts += type(obj), *held, *held.values()
-            if more := extras(obj) or per_process(obj):
+            if more := extras(obj):
                 parts += *more, *more.values()
             if type(obj) is FunctionType:
                 parts += obj.__code__, obj.__defaults__, obj.__kwdefaults__, *(obj.__closure__ or ())
@@ -83,7 +83,6 @@ class Reach:
                 self._values.append([held[key] for key in plain if f"{name}.{key}" not in self._scratch])
                 self._values.append([key if type(key) in PLAIN else None for key in held])
                 edges.update({("<key>", at): key for at, key in enumerate(held) if type(key) not in PLAIN})
-                edges.update(per_process(obj).items())
             order[id(obj)] = len(order)
             children += edges.values()
         # The walk yields an object once, so this shows which one each further name means.

@@ -56,7 +56,8 @@ class SetUpCheck:
         self._lost: list[Pair] = []  # Not put back, so the checkpoint must overwrite them.
         self._taken: list[Pair] = []  # The named edits.
         self._new_arrays: dict[Path, Any] = {}  # Of those, the tracked constants.
-        self._unsteady: set[str] = set(self._first.get("unsteady", ()))  # Lost, and other at every start.
+        # Lost, and other at every start. Digests of their names, since a dict's key may be a secret.
+        self._unsteady: set[str] = set(self._first.get("unsteady", ()))
         self._has_edited_value = False
         self._tracked_memory: set[Hashable] = set()
         self._settings: dict[str, Any] = {}
@@ -194,7 +195,7 @@ class SetUpCheck:
                 self._look.setdefault(pair.name, self._summary(pair))
         # After a resize, no repeated step would show that a new value matters.
         may_stay = self._differs_only_now if self._is_resized else self._differs_again
-        self._unsteady |= {pair.name for pair in self._lost if may_stay(pair.name)}
+        self._unsteady |= {sealed_record.digest(pair.name) for pair in self._lost if may_stay(pair.name)}
 
     def _stays_new(
         self, pair: Pair, first: Record, process: own_values.Process, is_same_program: bool
@@ -311,7 +312,7 @@ class SetUpCheck:
         return False
 
     def _judge_restore(self, lost: list[str], overruled: list[str]) -> None:
-        lost = [name for name in lost if name not in self._unsteady]
+        lost = [name for name in lost if sealed_record.digest(name) not in self._unsteady]
         overruled = [] if self._is_resized else overruled
         found = self._group.all_gather((lost, overruled, self._has_edited_value), "epochs")
         if names := {name for each in found for name in each[0]}:

@@ -63,6 +63,10 @@ def is_masked(first: Record, index: int | None, partners: dict[int, int]) -> boo
     return any(first.nodes[each].kept is False for each in needed)
 
 
+def digest(text: str | bytes) -> str:
+    return xxh3_128_hexdigest(ascii(text).encode())
+
+
 def _may_hold_text(node: Node, obj: object) -> bool:
     if node.kind == "array":
         return getattr(getattr(obj, "dtype", None), "kind", None) in ("S", "U", "V")
@@ -77,9 +81,8 @@ def _keys_in(record: Record) -> dict[Any, Any]:
 
 
 def _masked_key(key: Any) -> Any:
-    return f"{_SEALED_KEY} #{xxh3_128_hexdigest(ascii(key).encode())}>" if type(key) in (str, bytes) else key
+    return f"{_SEALED_KEY} #{digest(key)}>" if type(key) in (str, bytes) else key
 
 
 def _masked(node: Node) -> Node:
-    digest = xxh3_128_hexdigest(ascii(node.summary).encode())
-    return node._replace(summary=f"a value that another token has sealed #{digest}", kept=False)
+    return node._replace(summary=f"a value that another token has sealed #{digest(node.summary)}", kept=False)
