@@ -42,6 +42,12 @@ def is_exempt(obj: Any) -> bool:
     return not _EXEMPT.isdisjoint(_names_of(type(obj)))  # type: ignore[arg-type]
 
 
+def is_unwritten_database(obj: Any) -> bool:
+    if "sqlite3.Connection" not in _names_of(type(obj)):  # type: ignore[arg-type]
+        return False
+    return not (obj.total_changes or obj.execute("pragma page_count").fetchone()[0])
+
+
 def is_progress_bar(obj: object) -> bool:
     return not _names_of(type(obj)).isdisjoint(_PROGRESS_BARS.split())  # type: ignore[arg-type]
 

@@ -13,13 +13,14 @@ import pickle
 import warnings
 from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Mapping
-from types import CellType, FrameType, FunctionType
+from types import CellType, FrameType, FunctionType, ModuleType
 from typing import Any
 
 import numpy as np
 
 from drumline.runtime.serialization import ModulePickler
 from drumline.runtime.variables.api import Unsent, is_connection
+from drumline.runtime.variables.places import PER_PROCESS
 from drumline.training.checkpoints import set_layouts
 from drumline.training.member.carried import (
     arrays,
@@ -46,6 +47,7 @@ from drumline.training.member.carried.exempt import (
     is_constant,
     is_exempt,
     is_progress_bar,
+    is_unwritten_database,
     read_position,
 )
 from drumline.training.member.carried.frames import variable_of
@@ -67,6 +69,7 @@ Change = tuple[Any, ...]  # A path, a kind, and then what that kind needs.
 VARIABLE, SETS, EXTRAS, OVERLAPS, HOOKS = "variable", "<sets>", "<extras>", "<overlaps>", "<hooks>"
 CONNECTION = "<connection>"  # Says where the loop has put one.
 _DICT_ITERATORS = frozenset(map(type, (iter({0: 0}.values()), iter({0: 0}.items()), iter(OrderedDict()))))
+_NAMESPACES = Globals, ModuleType, type
 _EMPTY_IF_FALSE = frozenset({dict, list, set, OrderedDict})
 
 
@@ -433,7 +436,7 @@ class ChangeWriter(ModulePickler):
 
     def _leave_out(self, name: Hashable, obj: Any) -> None:
         is_iterator, what = hasattr(type(obj), "__next__"), type(obj).__name__
-        if not is_exempt(obj):
+        if not (is_exempt(obj) or (is_unwritten_database(obj) and self._is_listed(obj))):
             if is_iterator and self._is_the_loops(obj):
                 return
             # The user's `state_dict` answers for what cannot be seen, but not for what is seen to move.
@@ -443,6 +446,11 @@ class ChangeWriter(ModulePickler):
             self._obstruct(name, f"a {what}, whose {lost}")
         if not is_progress_bar(obj):
             self.unsaved[f"{name} ({what})"] = None
+
+    def _is_listed(self, obj: object) -> bool:
+        holders = (each.obj for each in self._nodes.values() if issubclass(each.cls, _NAMESPACES))
+        spaces = (each.namespace if type(each) is Globals else vars(each) for each in holders)
+        return any(space.get(name) is obj for space in spaces for name in space.get(PER_PROCESS, ()))
 
     def _obstruct(self, name: Hashable, what: str) -> None:
         self.obstacle = self.obstacle or f"{name} holds {what} cannot be saved"
