@@ -87,7 +87,9 @@ def main() -> None:
     parser.add_argument("--slots", type=int, default=1)
     parser.add_argument("--memory", default="1GB")
     parser.add_argument("--lose", action="store_true", help="kill a node in mid-shuffle")
+    parser.add_argument("--merged", type=int, default=48, help="maps. 1 merges none")
     args = parser.parse_args()
+    sizes.merged_maps = lambda _: args.merged
     count = int(args.gb * 1e9) // ROW_BYTES // KEY_ROWS * KEY_ROWS
     sizes.bucket_count, sizes.first_pass_buckets = lambda *_: sizes.MAX_BUCKETS, lambda *_: args.buckets
     Engine._should_compress = lambda _: True  # As between machines.

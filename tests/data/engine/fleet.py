@@ -7,12 +7,19 @@ from collections import Counter
 
 from drumline.data.operators.work import Output, Part
 from drumline.data.planner.shuffles import maps_in_a_run
-from drumline.data.planner.sizes import ceil_div, even_runs
+from drumline.data.planner.sizes import WIDEST_FAN_OUT, ceil_div, even_runs, merged_maps
 from drumline.data.scheduler import scheduler as s
 from drumline.data.scheduler.stage import Needs, Site, Span, Stage
 
 OUTPUT = Output((Part(1, 8, "same", b""),))
-WORK = {"scan": 2.8, "split": 1.0, "reduce": 1.3, "after": 0.5}  # Core-seconds for a GB of the nightly logs.
+MERGED = merged_maps(WIDEST_FAN_OUT)
+WORK = {
+    "scan": 2.8,
+    "merge": 0.08,
+    "split": 1.0,
+    "reduce": 1.3,
+    "after": 0.5,
+}  # Core-seconds for a GB of logs.
 
 
 class Fleet:
@@ -25,10 +32,14 @@ class Fleet:
         self._pace = {node: self._draw.uniform(1, 1.3) for node in self.slots}
         self._gb, self._ends = maps / 4, []
         self.scan = scan = self._stage("scan", [Needs()] * maps)
-        scan.keep_in_runs(maps_in_a_run(maps, sum(slots)))
+        scan.keep_in_runs(maps_in_a_run(maps, sum(slots), MERGED))
+        scan.is_lazy = True
+        runs = [range(maps)[at : at + MERGED] for at in range(0, maps, MERGED)]
+        needs = [Needs([scan], (), scan.needs[run.start].site, [Span(scan, run)]) for run in runs]
+        self.merge = merge = self._stage("merge", needs)
         sites = [Site() for _ in range(buckets)]
-        spans = [Span(scan, run) for run in even_runs(range(maps), ceil_div(maps, shares))]
-        needs = [Needs([scan], (), site, [span]) for site in sites for span in spans]
+        spans = [Span(merge, run) for run in even_runs(range(len(runs)), ceil_div(len(runs), shares))]
+        needs = [Needs([merge], (), site, [span]) for site in sites for span in spans]
         self.split = split = self._stage("split", needs)
         split.is_lazy = True
         spans = [Span(split, run) for run in even_runs(range(len(needs)), len(spans))]
@@ -61,7 +72,7 @@ class Fleet:
 
     def maps_for_a_request(self, at_once):
         """For a reader that fetches the pieces of so many neighbouring maps at once."""
-        holders = self.scan.holders
+        holders = [holder for holder in self.merge.holders for _ in range(MERGED)]
         return len(holders) / sum(
             len(set(holders[at : at + at_once])) for at in range(0, len(holders), at_once)
         )

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from tests.data.engine.fleet import Fleet
+from tests.data.engine.fleet import MERGED, Fleet
 from tests.data.engine.test_recovery import COLLECTED, PRELUDE, TRAINED, go, scans
 from tests.data.engine.test_shuffles import scans_when_held
 from tests.support.waiting import wait_for
@@ -13,7 +13,8 @@ from tests.support.waiting import wait_for
 def quarter_of_full():
     """A quarter of the machines of the 40 TB night, each with as many tasks and buckets as there."""
     fleet = Fleet([8] * 8 + [4] * 67, maps=38_048, buckets=250, shares=27, reducers=33)
-    assert fleet.run(fleet.scan) < 0.02
+    assert fleet.run(fleet.merge) < 0.02 and fleet.remote_share(fleet.merge) < 0.04
+    assert len(fleet.scan.missing) == len(fleet.scan.needs)
     return fleet
 
 
@@ -34,7 +35,7 @@ def test_a_fleet_sends_its_rows_once_in_large_requests_and_holds_one_copy():
 def test_a_loss_after_the_second_pass_has_gone_splits_only_a_few_buckets_again():
     fleet = quarter_of_full()
     fleet.run(fleet.reduce)
-    lost, began = fleet.scan.holders.count("n20"), fleet.now
+    lost, began = fleet.merge.holders.count("n20") * MERGED, fleet.now
     fleet.runs.clear()
     fleet.scheduler.node_lost("n20")
     fleet.run(fleet.reduce)
@@ -118,6 +119,67 @@ def test_only_the_first_pass_stays_and_lost_blocks_come_back_the_same(make_clust
     go(cluster)
     program.wait()
     assert 0 < scans(cluster) - before <= 1.5 * MAPS / 4
+
+
+MERGED_MAPS = """
+from drumline.data.planner import sizes
+
+sizes.bucket_count, sizes.first_pass_buckets = lambda *_: 100, lambda *_: 12
+sizes.merged_maps = lambda _: 3
+
+def check(rows, table):
+    before = len(session.progress.stages)
+    stored = rows.repartition(by="k").materialize()
+    assert any("merge maps" in stage.name for stage in session.progress.stages[before:])
+    assert_frame_equal(stored.collect().sort("k", maintain_order=True), table.sort("k", maintain_order=True))
+    return stored
+
+def check_range(count, change, blocks=48):
+    return check(change(dl.range(count, blocks)), change(pl.select(id=pl.int_range(count))))
+"""
+KINDS = """
+from drumline.data.scheduler.executors import Engine
+
+for compresses in False, True:
+    Engine._should_compress = lambda *_: compresses
+    text = pl.when(c("id") % 7 > 0).then(c("id").cast(pl.String))
+    check_range(100_000, lambda rows: rows.with_columns(k=c("id") % 5, text=text))
+    check_range(100_000, lambda rows: rows.filter(c("id") % 40_000 < 3).with_columns(k="id"))
+    check_range(100_000, lambda rows: rows.filter(c("id") % 2 > 1).with_columns(k="id"))
+    check_range(3_000_000, lambda rows: rows.with_columns(k=c("id") * (c("id") % 9 == 0)), blocks=6)
+for at in range(7):
+    (HERE / f"{at}.csv").write_text(f"k\\n{at}\\nbad\\n")
+logs = dl.read_csv(f"{HERE}/*.csv", schema={"k": pl.Int64}, ignore_errors=True)
+check(logs.drop_nulls(), pl.DataFrame({"k": range(7)}))
+"""
+
+
+def test_merged_maps_keep_their_rows_in_order_and_their_count_of_bad_records(make_cluster):
+    cluster = make_cluster(nodes=2, slots=1)
+    (program := cluster.start(PRELUDE + MERGED_MAPS + KINDS, cluster.work)).wait()
+    assert program.output.count("bad records") == 1 and "7 bad records" in program.output
+
+
+LOST = """
+stored = check_range(480_000, lambda rows: rows.with_columns(k=c("id") % 5000))
+before, maps = signature(stored.collect()), session.progress.stages[0]
+from drumline.data.scheduler.executors import engine_of
+[merge] = [stage for stage in engine_of(session)._stages.values() if "merge maps" in stage.name]
+(HERE / "victim").write_text(victim := merge.holders[0])
+lost = 3 * merge.holders.count(victim)
+wait_for_fault()
+assert signature(stored.collect()) == before
+assert maps.redone_tasks == lost
+"""
+
+
+def test_a_lost_nodes_maps_are_read_and_merged_again(make_cluster):
+    cluster = make_cluster(nodes=3, slots=1)
+    program = cluster.start(PRELUDE + MERGED_MAPS + LOST, cluster.work)
+    program.wait_for_output("ready")
+    cluster.wipe((cluster.work / "victim").read_text())
+    go(cluster)
+    program.wait()
 
 
 LARGE = """

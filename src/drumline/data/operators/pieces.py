@@ -19,6 +19,7 @@ from drumline.storage.object_client import Store
 from drumline.storage.pieces import unpack
 
 Pieces = list[tuple[bytes, list[memoryview]]]  # Runs of one schema.
+ENTRY = np.dtype([(name, np.uint32) for name in ("bucket", "size", "offset", "length")])  # Of an index.
 
 
 class MapOutput(NamedTuple):
@@ -34,12 +35,13 @@ class Locations:
     group: str
     outputs: Sequence[MapOutput]
     first: int = 0  # The position of the first among all of the stage's.
+    bad_records: int = 0
 
     @classmethod
     def load(cls, group: str, data: memoryview) -> Self:
         table = msgspec.msgpack.decode(data, type=Table)
         outputs = [MapOutput(key, table.sources[s], table.schemas[t]) for key, s, t in table.objects]
-        return cls(group, outputs, table.first)
+        return cls(group, outputs, table.first, table.bad_records)
 
     def cut(self, start: int, stop: int) -> Self:
         assert start == stop or self.first <= start < stop <= self.first + len(self.outputs)
@@ -47,9 +49,9 @@ class Locations:
 
     def measure(self, store: Store, start: int, stop: int) -> list[int]:
         """The bytes in each of these buckets."""
-        index = store.find_buckets(self.group, self._keys_by_source(), start, stop)
-        numbers, piece_bytes, _, _ = np.frombuffer(b"".join(index.values()), np.uint32).reshape(-1, 4).T
-        return list(map(int, np.bincount(numbers - start, piece_bytes, stop - start)))
+        index = self.find(store, start, stop)
+        entries = np.frombuffer(b"".join(index.values()), ENTRY)
+        return list(map(int, np.bincount(entries["bucket"] - start, entries["size"], stop - start)))
 
     def read(self, store: Store, start: int, stop: int, size: int | None) -> Pieces:
         """These buckets, with one request to each node. They hold `size` bytes, if that is known."""
@@ -62,7 +64,7 @@ class Locations:
 
     def stream(self, store: Store, start: int, stop: int, size: int | None) -> Iterator[Pieces]:
         """The same, about a block at a time."""
-        index = store.find_buckets(self.group, self._keys_by_source(), start, stop)
+        index = self.find(store, start, stop)
         outputs = [output for output in self.outputs if index[output.key]]
         entries = [index[output.key] for output in outputs]
         piece_bytes = list(map(buckets.total_size, entries))
@@ -73,7 +75,13 @@ class Locations:
         ]
         data = _read_ahead(store, ranges)
         for run in sizes.runs(piece_bytes, sizes.BLOCK_BYTES):
-            yield _by_schema((outputs[at].schema, unpack(entries[at], next(data))) for at in run)
+            yield _by_schema((outputs[at].schema, self._unpack(entries[at], next(data))) for at in run)
+
+    def find(self, store: Store, start: int, stop: int) -> dict[str, bytes]:
+        return store.find_buckets(self.group, self._keys_by_source(), start, stop)
+
+    def _unpack(self, entries: bytes, data: memoryview) -> list[memoryview]:
+        return unpack(entries, data)
 
     def _keys_by_source(self) -> dict[str, list[str]]:
         return by_source((source, key) for key, source, _ in self.outputs)

@@ -71,6 +71,7 @@ class Table(Struct, frozen=True, array_like=True):
     schemas: list[bytes]
     # In map order: a key, a position in `sources`, and a position in `schemas`.
     objects: list[tuple[str, int, int]]
+    bad_records: int  # That those maps met.
 
 
 class Partition(Struct, frozen=True, array_like=True, gc=False):

@@ -133,7 +133,9 @@ class Flow:
 def schema_of(stage: Stage) -> pl.Schema | None:
     """From what the stage has made so far. Empty frames count only if there are no others."""
     parts = [part for part in stage.parts if part.schema]
-    ids = dict.fromkeys(part.schema for part in [part for part in parts if part.rows] or parts[:1])
+    ids = dict.fromkeys(
+        part.schema for part in [part for part in parts if part.rows or part.size] or parts[:1]
+    )
     return codec.common_schema([codec.codec_of(id).schema for id in ids], stage.name) if ids else None
 
 

@@ -6,7 +6,7 @@ from typing import Self, TypeVar
 
 import polars as pl
 
-from drumline.data.logical.fingerprint import calls_function
+from drumline.data.logical.fingerprint import calls_function, calls_functions
 from drumline.data.logical.lowered import Read
 from drumline.data.logical.plan import Plan
 from drumline.data.operators import blocks
@@ -46,7 +46,7 @@ class NodePlanner(ABC):
 
     @property
     def shuffles(self) -> ShufflePlanner:
-        return ShufflePlanner(self.query, self.key, self.is_coarse)
+        return ShufflePlanner(self.query, self.key, self.is_coarse, calls_functions(self.node))
 
     def choose(self, name: str, value: T) -> T:
         return self.query.choose(f"{self.key}.{name}", value)

@@ -5,7 +5,7 @@ each task of the second pass splits one bucket of a run of maps. Rows keep their
 
 One node splits a bucket and reduces it, so the rows cross the network once. Where the reducers can be planned
 from the first pass alone, the second is lazy: a bucket is split when its reducers are due, and deleted after
-them. See journal/shuffle-by-bucket.md.
+them. The widest first passes are also merged on the maps' nodes. See journal/shuffle-by-bucket.md.
 """
 
 import bisect
@@ -19,8 +19,10 @@ from typing import Any
 import polars as pl
 
 from drumline.data.operators import exchange
+from drumline.data.operators.blocks import count_rows
 from drumline.data.operators.context import Reader, Step
 from drumline.data.operators.exchange import BucketRange, Route, Shuffled
+from drumline.data.operators.merging import Merged, MergeMaps
 from drumline.data.planner import sizes
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks, schema_of
 from drumline.data.planner.query import Query, together
@@ -43,6 +45,7 @@ class Shuffle:
     map_bounds: list[int]
     span: int
     sites: Sequence[Site | None] = ()  # With two passes: where each bucket of the first is split.
+    kind: type[Shuffled] = Shuffled
 
     @property
     def size(self) -> int:
@@ -85,7 +88,8 @@ class ShufflePlanner:
 
     query: Query
     key: str  # Of the node that shuffles.
-    is_coarse: bool = False
+    is_coarse: bool
+    follows_function: bool
     combine: Step | None = None  # For the maps of both passes.
 
     async def by_key(self, flow: Flow, route: exchange.ByHash, reader_of: Any) -> Flow:
@@ -93,7 +97,7 @@ class ShufflePlanner:
         # How far a second pass combines the rows is known only once it has run.
         is_lazy = self.query.version.splits_lazily and self.combine is None
         [shuffle], factor = await self._first_passes({"shuffle": (flow, route)}, is_lazy)
-        if factor > 1 and is_lazy and shuffle.size:
+        if is_lazy and shuffle.sites and shuffle.size:
             return await self._split_lazily(shuffle, route, factor, reader_of)
         if factor > 1:
             shuffle = await self._second_pass("shuffle", shuffle, route, factor)
@@ -144,16 +148,18 @@ class ShufflePlanner:
         guess = sizes.bucket_count(estimate, maps, any(flow.may_grow for flow in flows), self.is_coarse)
         count = self._first_pass_buckets(guess, maps, estimate)
         count = self._choose("buckets", max(count, sizes.node_buckets(estimate)) if is_lazy else count)
-        firsts = await together(
-            [self._first_pass(role, *side, count, in_runs=count < guess) for role, side in sides.items()]
-        )
+        first_pass = partial(self._first_pass, in_runs=count < guess)
+        if is_lazy and count < guess and (length := self._merged_maps(flows[0], count)) > 1:
+            first_pass = partial(self._merged_pass, length)
+        firsts = await together([first_pass(role, *side, count) for role, side in sides.items()])
         totals = total_sizes(firsts)
         usual_bytes = statistics.median_low(totals)  # Not the mean, since no pass splits a hot key.
         factor = 1 if self.query.version.is_old else sizes.split_factor(usual_bytes, sum(totals))
         if is_lazy and factor > 1:  # A large partition has several buckets, so that no third pass splits it.
             factor = max(factor, sizes.ceil_div(usual_bytes, sizes.BLOCK_BYTES))
         factor = self._choose("split factor", factor)
-        return firsts if factor == 1 else _with_sites(firsts), factor
+        is_split = factor > 1 or firsts[0].kind is Merged
+        return _with_sites(firsts) if is_split else firsts, factor
 
     async def _first_pass(
         self,
@@ -169,6 +175,29 @@ class ShufflePlanner:
         if in_runs:
             stage.keep_in_runs(maps_in_a_run(len(stage.needs), self.query.engine.scheduler.slots))
         return await self._run(key, stage, [len(stage.needs)], count, is_last_read)
+
+    def _merged_maps(self, flow: Flow, count: int) -> int:
+        """Only a scan's maps can all run on one node. A successor would not learn what a function loaded."""
+        is_scan = all(branch.is_raw for branch in flow.branches) and not self.follows_function
+        return self._choose("merged maps", sizes.merged_maps(count) if is_scan else 1)
+
+    async def _merged_pass(self, length: int, role: str, flow: Flow, route: Route, count: int) -> Shuffle:
+        """The maps are lazy: a node merges each run of them while the scan goes on, and deletes it."""
+        key = f"{self.key}.{role}"
+        maps = await self.query.add_stage(
+            key, flow, exchange.WriteBuckets(count, route, None, Keep.PASSING), "shuffle"
+        )
+        maps.is_lazy = True
+        tasks = range(len(maps.needs))
+        maps.keep_in_runs(maps_in_a_run(len(tasks), self.query.engine.scheduler.slots, length))
+        inputs = [
+            Input(None, 0, (), maps.needs[at].site, [Span(maps, tasks[at : at + length])])
+            for at in tasks[::length]
+        ]
+        flow = Flow((Branch(MergeMaps(maps.group, count), inputs, whole=(maps,)),), flow.labels[:1], 0)
+        stage = await self.query.add_stage(f"{key}.merge", flow, count_rows, "merge maps", pack=False)
+        merged = replace(await self._run(key, stage, [len(inputs)], count), kind=Merged)
+        return merged if merged.size else replace(merged, schema=schema_of(maps))
 
     async def _second_pass(self, role: str, first: Shuffle, route: Route, factor: int) -> Shuffle:
         if first.schema is None or not first.size:
@@ -210,7 +239,7 @@ class ShufflePlanner:
             for bucket, shares in enumerate(tasks)
             for part in first.range_of(range(bucket, bucket + 1)).shared_out(shares)
         ]
-        reader = Shuffled(first.stage.group, first.schema, None).read
+        reader = first.kind(first.stage.group, first.schema, None).read
         flow = Flow((Branch(reader, inputs, whole=(first.stage,)),), ("split buckets",), first.size)
         keep = Keep.PASSING if is_lazy else Keep.INTERMEDIATE
         sink = exchange.WriteBuckets(len(tasks) * factor, route, self.combine, keep)
@@ -235,9 +264,9 @@ class ShufflePlanner:
         return Shuffle(stage, schema_of(stage), bucket_sizes, bounds, span)
 
 
-def maps_in_a_run(maps: int, slots: int) -> int:
+def maps_in_a_run(maps: int, slots: int, merged: int = 1) -> int:
     """It may depend on the cluster, since it decides only where outputs lie."""
-    return min(max(maps // slots, 1), MAPS_IN_A_RUN)
+    return max(min(maps // slots, MAPS_IN_A_RUN) // merged, 1) * merged
 
 
 def _with_sites(firsts: list[Shuffle]) -> list[Shuffle]:

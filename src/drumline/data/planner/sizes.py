@@ -88,6 +88,11 @@ def node_buckets(estimated_bytes: int) -> int:
     return min(estimated_bytes // NODE_BUCKET_BYTES, WIDEST_FAN_OUT)
 
 
+def merged_maps(buckets: int) -> int:
+    """How many maps one task merges. With fewer buckets, a store can serve the pieces as they are."""
+    return 16 if buckets > 2 * MAX_FAN_OUT else 1
+
+
 def split_factor(bucket_bytes: int, total_bytes: int) -> int:
     """How many buckets a second pass makes of each. 1 if a reducer can hold a bucket as it is."""
     return ceil_div(bucket_bytes, partition_bytes(total_bytes)) if bucket_bytes > FRAME_BYTES * 7 // 8 else 1

@@ -116,7 +116,8 @@ class ShuffleLocations:
         ]
         addresses = [self._stores.address(holder) if holder else "" for holder in sources]
         first = stage.object_bounds[tasks.start] if stage.object_bounds else 0
-        return msgspec.msgpack.encode(Table(first, addresses, list(schemas), objects))
+        bad_records = sum(output.bad_records for output in stage.outputs[tasks.start : tasks.stop] if output)
+        return msgspec.msgpack.encode(Table(first, addresses, list(schemas), objects, bad_records))
 
 
 def _has_moved(span: Span, version: int) -> bool:

@@ -50,13 +50,15 @@ class ReadyQueue:
         self._cursors = deque((owner, stage, iter(tasks)) for owner, (stage, tasks) in demands.items())
         self._seen: set[TaskId | Span] = set()
         self._blocked: dict[TaskId | Span, list[_Entry]] = defaultdict(list)
-        self._gaps: dict[Stage, dict[Span, int]] = defaultdict(dict)  # How many outputs each blocker lacks.
+        self._gaps: Counter[Span] = Counter()  # How many outputs each blocker lacks.
+        self._lacked_by: dict[TaskId, list[Span]] = defaultdict(list)
         self._readers: dict[TaskId, list[TaskId]] = defaultdict(list)  # Of stored blocks.
         self._ranks = itertools.count()
         self._ready_count = 0
         self._ready: list[_Entry] = []
         self._ready_near: dict[str | None, list[_Entry]] = defaultdict(list)
         self._backlogs: Counter[str | None] = Counter()  # How many of those have not been taken.
+        self._helped: dict[str, str | None] = {}  # By node: the one whose tasks it last took.
         self._lazy_reads: Counter[Span] = Counter()  # By the tasks that have not started.
 
     @property
@@ -79,7 +81,7 @@ class ReadyQueue:
         if (first := self._first(self._ready)) is None:
             return None
         if entry is None:
-            entry = self._to_steal(first) if may_steal else None
+            entry = self._to_steal(node, first) if may_steal else None
         elif self._has_waited_enough(first, entry.rank - first.rank):
             entry = first
         if entry is None or only not in (None, entry.task[0]):
@@ -111,11 +113,9 @@ class ReadyQueue:
 
     def made(self, stage: Stage, task: int) -> None:
         unblocked = self._blocked.pop((stage, task), [])
-        gaps = self._gaps.get(stage, {})
-        for span in [span for span in gaps if task in span.tasks]:
-            gaps[span] -= 1
-            if not gaps[span]:
-                del gaps[span]
+        for span in self._lacked_by.pop((stage, task), ()):
+            self._gaps[span] -= 1
+            if not self._gaps[span]:
                 self._seen.discard(span)
                 unblocked += self._blocked.pop(span)
         for entry in unblocked:
@@ -147,11 +147,19 @@ class ReadyQueue:
         is_far_behind, is_stranded = lead > 2 * self._window, first.near not in self._staffed
         return is_far_behind or is_stranded if self._is_urgent else is_far_behind and is_stranded
 
-    def _to_steal(self, first: _Entry) -> _Entry | None:
-        """From the node that is furthest behind. If all took the first, one store would serve them all."""
+    def _to_steal(self, node: str, first: _Entry) -> _Entry | None:
+        """From the node that is furthest behind. If all took the first, one store would serve them all.
+
+        A node stays with the one that it helps, since its loss has each bucket that it touched split again.
+        """
         if self._is_urgent or first.near not in self._staffed:
             return first
-        return self._first(self._ready_near[max(self._backlogs, key=self._backlogs.__getitem__)])
+        if not self._backlogs[self._helped.get(node, node)]:
+            helpers = Counter(self._helped.values())
+            self._helped[node] = max(
+                self._backlogs, key=lambda each: self._backlogs[each] / (1 + helpers[each])
+            )
+        return self._first(self._ready_near[self._helped[node]])
 
     def forget_output(self, output: TaskId) -> bool:
         """Whether none of the queue's tasks still needs it. If so, it may go, and the queue stays valid."""
@@ -201,7 +209,9 @@ class ReadyQueue:
             self._lazy_reads[span] += 1
         for blocker in blockers:
             if isinstance(blocker, Span) and blocker not in self._blocked:
-                self._gaps[blocker.stage][blocker] = len(list(blocker.missing()))
+                for index in blocker.missing():
+                    self._gaps[blocker] += 1
+                    self._lacked_by[blocker.stage, index].append(blocker)
             self._blocked[blocker].append(entry)
         for source in task[0].needs[task[1]].tasks:
             self._readers[source].append(task)
