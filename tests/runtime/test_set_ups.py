@@ -361,7 +361,8 @@ def resumed(cluster, module, **others):
             result = dl.train(lambda gang: fit(gang, n), workers=1, name="run-%d" % os.getpid(), resume=n > 1)
         print(result.values[0])
     except dl.Error as error:
-        print(("m.flag without db" in str(error) or "db has a connection" in str(error)) and "refused")
+        reasons = "m.flag without db", "db has a connection", "db and left it empty"
+        print(any(each in str(error) for each in reasons) and "refused")
     """
     return run(cluster, program, m=TOP + module, **others)[-1]
 
@@ -419,11 +420,36 @@ def test_no_flag_hides_that_a_resume_lacks_a_connection(shared_cluster):
     assert resumed(shared_cluster, module) == "refused"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a cache that is still empty")
-def test_no_flag_hides_that_a_listed_variable_is_empty(shared_cluster):
+LAZY = ONCE.replace("db = sqlite3", "if db is None: db = sqlite3")
+IN_A_CLASS = "    C.it = 2\nclass C: __per_process__, it = ['it'], None\n"
+
+
+@pytest.mark.parametrize(
+    ("module", "question", "expected"),
+    [
+        (ONCE + "    OWN[0] = 2\n", "len(OWN)", "m.OWN"),
+        (ONCE + IN_A_CLASS, "C.it", "m.C.it"),
+        (LAZY, "two(db) if db else 0", "m.db"),
+        (ONCE + "    OWN[0] = 2\n", "2", "2"),
+        (ONCE + "    OWN[0] = 2\n", "OWN.setdefault(0, 2) and OWN.pop(0)", "2"),
+        (LAZY, "db and db.close() or 2", "2"),
+    ],
+    ids=["listed", "in_a_class", "connection", "unread", "emptied_again", "only_closed"],
+)
+def test_no_flag_hides_that_a_variable_is_empty(shared_cluster, module, question, expected):
     program = """
     import drumline as dl, m
     m.up()
-    print(dl.get(dl.remote(lambda: m.up() and len(m.OWN)).remote()))
+    for _ in range(3):
+        try:
+            print(dl.get(dl.remote(m.ask).remote()))
+        except dl.Error as error:
+            print(str(error).rpartition("this call read ")[2].split()[0])
     """
-    assert run(shared_cluster, program, m=TOP + ONCE + "    OWN[0] = 2") == ["1"]
+    assert (
+        run(shared_cluster, program, m=f"{TOP}{module}def ask(): up(); return {question}") == [expected] * 3
+    )
+
+
+def test_no_flag_hides_that_a_resume_has_not_reopened_a_connection(shared_cluster):
+    assert resumed(shared_cluster, LAZY + "def ask(): up(); return two(db) if db else 0") == "refused"

@@ -8,7 +8,7 @@ from typing import Any
 from drumline.errors import PicklingError
 from drumline.runtime.tasks.messages import Definition, TaskSpec
 from drumline.runtime.tasks.setting import folders, received
-from drumline.runtime.variables import library_settings, parted
+from drumline.runtime.variables import library_settings, parted, unfilled
 from drumline.runtime.variables.blanks import Blanks, Fills, emptied, may_stay
 from drumline.runtime.variables.copies import Copy
 from drumline.runtime.variables.following import follower
@@ -73,7 +73,9 @@ class FreshStart:
             self._queries.add(call.setting)
         parted.guards.clear()
         if is_other:
-            self._folder, libraries, self._variables = received(self._definitions[call.setting[0]].code)
+            outline = self._definitions[call.setting[0]].code
+            self._folder, libraries, filled, self._variables = received(outline)
+            unfilled.expect(filled)
             library_settings.follow(libraries)
             self._key = call.setting[0]
         folders.enter(self._folder)

@@ -11,7 +11,9 @@ from drumline.runtime.session_calls import call_patiently
 from drumline.runtime.tasks.client import Client
 from drumline.runtime.tasks.messages import Definition, FetchPart
 from drumline.runtime.tasks.refs import ObjectRef
+from drumline.runtime.variables import unfilled
 from drumline.runtime.variables.api import capture, capture_settings
+from drumline.runtime.variables.capturing import Place
 from drumline.runtime.variables.copies import Copy
 from drumline.runtime.variables.library_settings import Values
 from drumline.runtime.variables.pickling import digest_of
@@ -27,7 +29,7 @@ class SentSetting:
         self, client: Client, folder: str | None, variables: Copy, earlier: "SentSetting | None"
     ) -> None:
         self._client, self._folder, self._variables = client, folder, variables
-        self._libraries = capture_settings()
+        self._beside = capture_settings(), unfilled.filled()
         self._parts: dict[str, ObjectRef[None]] = {}
         for key in (key for keys in variables.modules.values() for key in keys if key not in self._parts):
             if (
@@ -41,7 +43,7 @@ class SentSetting:
         # A sheet that has just changed may do so at every call, and then a fetch would take longest.
         new = [keys[0] for keys in variables.modules.values() if earlier and keys[0] not in earlier._parts]
         sheets = {key: variables.parts[key] for key in new if key in variables.parts and len(new) == 1}
-        outline = pickle.dumps((folder, variables.modules, sheets, variables.importing, self._libraries), 5)
+        outline = pickle.dumps((folder, variables.modules, sheets, variables.importing, *self._beside), 5)
         self._outline = self._define(key := digest_of(outline), outline, tuple(self._parts))
         self.keys: tuple[str, ...] = (key,)
 
@@ -67,7 +69,7 @@ class SentSetting:
         return cls.present(client)
 
     def _is_for(self, folder: str | None) -> bool:
-        return self._folder == folder and self._libraries == capture_settings()
+        return self._folder == folder and self._beside == (capture_settings(), unfilled.filled())
 
     def for_one_query(self) -> "SentSetting":
         """An executor starts afresh at the first method that it is called for with this."""
@@ -80,10 +82,10 @@ class SentSetting:
 _newest: SentSetting | None = None
 
 
-def received(outline: bytes) -> tuple[str | None, Values, Copy]:
-    folder, modules, sheets, importing, libraries = pickle.loads(outline)
+def received(outline: bytes) -> tuple[str | None, Values, list[Place], Copy]:
+    folder, modules, sheets, importing, libraries, filled = pickle.loads(outline)
     variables = Copy(modules, sheets, importing, lambda key: call_patiently(None, FetchPart(key)) or None)
-    return folder, libraries, variables
+    return folder, libraries, filled, variables
 
 
 class Folders:

@@ -15,7 +15,7 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 from drumline.errors import Error
-from drumline.runtime.variables import library_settings, set_ups
+from drumline.runtime.variables import library_settings, set_ups, unfilled
 from drumline.runtime.variables.blanks import Blank, Blanks, blanks_in
 from drumline.runtime.variables.capturing import Place, capturer
 from drumline.runtime.variables.copies import Copy, Entry, Sheet
@@ -218,6 +218,7 @@ class Follower:
                     groups[entry.group][name, path] = entry
         for key, group in groups.items():
             self._settle_group(key, group, is_in_call)
+        unfilled.watch_modules()
         set_ups.note_flags(names if is_in_call else None)  # A call may have set others' flags itself.
         own = capturer.look(Look.QUICK)
         self._settled |= {place: (key, _item(place)) for key, group in groups.items() for place in group}

@@ -65,7 +65,7 @@ class Places:
                     self._add((*path, key), code, name)
 
     def _attributes(self, holder: Any) -> dict[str, Any]:
-        attributes = {key: value for key, value in vars(holder).copy().items() if type(key) is str}
+        attributes = {str(key): value for key, value in vars(holder).copy().items() if isinstance(key, str)}
         if issubclass(type(holder), enum.EnumType):  # Its members are constants.
             return {key: value for key, value in attributes.items() if type(value) is FunctionType}
         return {

@@ -146,7 +146,7 @@ class _SetUps:
                         FunctionType(guard.code, self._space)()
                     made = {name: self._space.get(name) for name in unset}
                 self._space.update({name: each for name, each in made.items() if is_connection(each)})
-            elif empty := sorted(name for name in listed if _is_empty(self._space.get(name))):
+            elif empty := sorted(name for name in listed if is_empty(self._space.get(name))):
                 raise ResumeError(
                     f"the checkpoint has the flag {self.name}.{guard.flag} without {empty[0]}, which its "
                     "set-up fills. List the flag in __per_process__ too, and start a new run with init_from"
@@ -194,13 +194,13 @@ class _SetUps:
             holder.__dict__ = self._space
             places = Places(holder)
             # The script's listed variables begin as they were at its first call, so perhaps filled.
-            filled = {at: each for at, each in places.per_process.items() if not _is_empty(each)}
+            filled = {at: each for at, each in places.per_process.items() if not is_empty(each)}
             for at, value in (places.values | filled).items():
                 if at not in places.definitions:
                     yield places.holders[at[:-1]], "", at, self._watched(at, value)
         else:
             for name in listed:
-                if not _is_empty(value := self._space.get(name)):
+                if not is_empty(value := self._space.get(name)):
                     yield sys.modules[self.name], "", (name,), self._watched((name,), value)
 
     def _watched(self, path: tuple[str, ...], value: Any) -> Watched:
@@ -298,7 +298,7 @@ def _says_done(guard: Guard, value: Any) -> bool:
     return type(value) is type(guard.done) and bool(value == guard.done)
 
 
-def _is_empty(value: Any) -> bool:
+def is_empty(value: Any) -> bool:
     return value is None or value is ABSENT or (type(value) in (dict, list, set, int, bool) and not value)
 
 

@@ -279,7 +279,7 @@ def _attributes(obj: Any) -> dict[str, Any]:
         return {name: each for name, each in used.items() if type(each) is not _LAZY}
     if isinstance(obj, type | types.ModuleType):
         named = (item for item in vars(obj).items() if not item[0].startswith(("__", "_abc_", "@")))
-        return {name: each for name, each in named if type(each) is not _LAZY}
+        return {str(name): each for name, each in named if type(each) is not _LAZY}
     if _is_script_module(obj):
         inner = sys.modules["torch"]._C._jit_debug_module_iterators(obj)["named_attributes"]
         return {name: each for name, each in inner if type(each) in PLAIN or kind_of(each) == "array"}

@@ -4,13 +4,14 @@ import contextlib
 import io
 import pickle
 from collections.abc import Callable, Iterable, Mapping
-from types import FrameType, FunctionType
+from types import FrameType, FunctionType, ModuleType
 from typing import Any
 
 import numpy as np
 
 from drumline.errors import ResumeError
 from drumline.pickled import StoredUnpickler
+from drumline.runtime.variables import unfilled
 from drumline.runtime.variables.api import is_opened_when_missing, unopened
 from drumline.training.checkpoints import set_layouts
 from drumline.training.member.carried import (
@@ -34,6 +35,7 @@ from drumline.training.member.carried.frames import cell_of
 from drumline.training.member.carried.kinds import (
     CACHE,
     CONTAINERS,
+    Globals,
     contents,
     extras,
     kind_of,
@@ -112,9 +114,12 @@ class ChangeReader(StoredUnpickler):
         """A flag may say that the connection is open, so None must not pass for "there is none"."""
         scripts = tuple(frame.f_code.co_filename for frame in self._frames.values())
         names = [path[0].rpartition(".")[2], *path[1:], *([] if key is None else [key])]
+        label = ".".join(each for each in names if type(each) is str and each[:1] != "<")
         if any(is_opened_when_missing(name, scripts) for name in names):
+            if key and isinstance(holder := self._baseline.find(path), Globals | ModuleType | type):
+                unfilled.watch(holder.namespace if isinstance(holder, Globals) else holder, key, label)
             return
-        stand_in = unopened(".".join(each for each in names if type(each) is str and each[:1] != "<"))
+        stand_in = unopened(label)
         if key is None:
             if values.get(path[0], MISSING) is None:
                 values[path[0]] = stand_in
