@@ -12,4 +12,6 @@
 
 **Wrong guesses.** Counting equal lists in a set's order found another member's list, so the outermost hidden object is the one that is named. A function's key must cover its second pickle too, or workers keep a stale copy.
 
-**Open.** A listed variable behind an unknown flag is empty on a worker, which looks the same as a cache that is yet to be filled.
+**Empty variables.** One behind an unknown flag looks like a cache that is yet to be filled, until the call ends without filling it. So that call is refused. `None` cannot report a read, so the variable's key in its namespace becomes a subclass of `str` that does. Rejected on paper: judging by the names in code refuses paths that never run, and tracing slows every call.
+
+**Open.** Entries, attributes, cells, aliases and the script's listed names have no such key, and a partly filled value is not empty.

@@ -453,3 +453,9 @@ def test_no_flag_hides_that_a_variable_is_empty(shared_cluster, module, question
 
 def test_no_flag_hides_that_a_resume_has_not_reopened_a_connection(shared_cluster):
     assert resumed(shared_cluster, LAZY + "def ask(): up(); return two(db) if db else 0") == "refused"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only reads of whole variables are seen")
+def test_no_flag_hides_that_a_dict_lacks_its_connection(shared_cluster):
+    module = ONCE.replace("db = sqlite3", "if STATE['db'] is None: STATE['db'] = sqlite3")
+    assert resumed(shared_cluster, module + "def ask(): up(); return bool(STATE['db'])") == "refused"
