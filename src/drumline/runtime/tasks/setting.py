@@ -29,7 +29,7 @@ class SentSetting:
         self, client: Client, folder: str | None, variables: Copy, earlier: "SentSetting | None"
     ) -> None:
         self._client, self._folder, self._variables = client, folder, variables
-        self._beside = capture_settings(), unfilled.filled()
+        self._libraries, self._filled = capture_settings(), unfilled.filled()
         self._parts: dict[str, ObjectRef[None]] = {}
         for key in (key for keys in variables.modules.values() for key in keys if key not in self._parts):
             if (
@@ -43,7 +43,8 @@ class SentSetting:
         # A sheet that has just changed may do so at every call, and then a fetch would take longest.
         new = [keys[0] for keys in variables.modules.values() if earlier and keys[0] not in earlier._parts]
         sheets = {key: variables.parts[key] for key in new if key in variables.parts and len(new) == 1}
-        outline = pickle.dumps((folder, variables.modules, sheets, variables.importing, *self._beside), 5)
+        beside = self._libraries, self._filled
+        outline = pickle.dumps((folder, variables.modules, sheets, variables.importing, *beside), 5)
         self._outline = self._define(key := digest_of(outline), outline, tuple(self._parts))
         self.keys: tuple[str, ...] = (key,)
 
@@ -56,7 +57,8 @@ class SentSetting:
         global _newest
         folder, variables = folders.present(), capture()
         newest = newest if (newest := _newest) and newest._client is client else None
-        if not (newest and newest._variables is variables and newest._is_for(folder)):
+        is_same = newest and newest._variables is variables and newest._filled == unfilled.filled()
+        if not (newest and is_same and newest._is_for(folder)):
             newest = _newest = cls(client, folder, variables, newest)
         return newest
 
@@ -69,7 +71,7 @@ class SentSetting:
         return cls.present(client)
 
     def _is_for(self, folder: str | None) -> bool:
-        return self._folder == folder and self._beside == (capture_settings(), unfilled.filled())
+        return self._folder == folder and self._libraries == capture_settings()
 
     def for_one_query(self) -> "SentSetting":
         """An executor starts afresh at the first method that it is called for with this."""

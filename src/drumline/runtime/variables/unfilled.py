@@ -72,7 +72,7 @@ def watch_modules() -> None:
 def watch(holder: Any, name: str, label: str, place: Place | None = None) -> None:
     """`holder` is a module, a class, or a function's globals."""
     space = _space(holder)
-    if name not in space or not is_empty(space[name]):
+    if name not in space or not is_empty(space[name]) or isinstance(space[name], int):  # 0 is a count.
         return
     if not any(type(each) is _Key and str(each) == name for each in space.copy()):
         key = _Key(name)
