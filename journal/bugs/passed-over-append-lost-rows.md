@@ -27,4 +27,8 @@ It was built later, for an append that is its table's last write. The second wri
 - Files that an attempt has fetched count by their bytes, up to 256 MiB, and by their times beyond that. S3's count by their ETags.
 - An append with a time in a filter notes a digest of the rows that pass it, which costs one more scan of that input.
 
-Above an unfinished run the new files are still left out. Adding them would replace the files that the run reads, and refusing would stop each nightly program that lists a growing folder. That stays open.
+Above an unfinished run the new files are still left out. Adding them would replace the files that the run reads, and refusing would stop each nightly program that lists a growing folder.
+
+Such a job now ends with an error that names them, if it had a means to mark them (`runtime/reruns/own_marks.py`). Committing their rows after the run was rejected, since that serves only appends that work row by row. The names are in the job's log, because an attempt can be lost between its mark and its end. The price is an error, after all the work is done, for a program whose child or connection marks nothing.
+
+Times of access now count only on local disks. Under `relatime` a first read does move the time, and under `noatime` our own read shows that none does. But NFS does not hear of a read from another host's cache.

@@ -9,6 +9,7 @@ from drumline.data.io.written_names import WriteId
 from drumline.data.reruns.clock_readings import Interval, Reading
 from drumline.data.reruns.early_reads import Answer, AnswersNote
 from drumline.data.reruns.write_rules import Place, Step, WriteNote
+from drumline.runtime.reruns.own_marks import LeftOutNote
 from drumline.runtime.reruns.places import Round
 
 PLACE = Place(("clean",), Step(7, 0, 12, 1, 1), Round("values", "counts", True), "lines")
@@ -65,6 +66,11 @@ def test_the_notes_of_writes_open_whole():
 def test_what_tells_a_repeat_from_another_write_opens_whole():
     stored = Path(__file__).with_name("write-notes-2-proofs.bin").read_bytes()
     assert msgspec.msgpack.decode(stored, type=WriteNote) == WITH_PROOFS
+
+
+def test_the_note_of_files_that_were_left_out_opens_whole():
+    stored = Path(__file__).with_name("left-out-note-1.bin").read_bytes()
+    assert msgspec.msgpack.decode(stored, type=LeftOutNote) == LeftOutNote("/table", ["/in/b.parquet"])
 
 
 def test_a_gangs_receipt_is_read_from_its_name():

@@ -217,7 +217,7 @@ point("written")
 dl.train(lose, workers=1)
 {}
 """
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="not every mark can be seen")
+DATABASE = "import sqlite3; sqlite3.connect(HERE / 'marks.db').close()"
 
 
 @pytest.mark.parametrize(
@@ -226,9 +226,18 @@ UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="not every
         ("", "", "", ""),
         ("", "(HERE / 'in/b.parquet').unlink()", "", "was left in place"),
         ("new = os.listdir(HERE / 'in')", "seen['done'] = new", "", "has now listed that file"),
-        pytest.param("", "os.system(f'rm {HERE}/in/b.parquet')", "", "dl.once", marks=UNSEEN),
+        ("", "os.system('true')", "", "in/b.parquet. It may have marked that as done"),
+        (DATABASE, "", "", "opened a database"),
+        (
+            "import socket as s",
+            "s.create_connection((own := s.create_server(('127.0.0.1', 0))).getsockname())",
+            "",
+            "made a connection",
+        ),
+        ("(HERE / 'mark').exists()", "(HERE / 'mark').write_text('now')", "", "after looking at it"),
+        ("", "dl.range(1).map_batches(lambda rows: os.system('true') or rows).collect()", "", "a child"),
     ],
-    ids=["no marks", "deleted", "listed", "deleted by a child"],
+    ids=["no marks", "deleted", "listed", "child", "database", "connection", "file", "child of a worker"],
 )
 def test_a_file_that_an_append_leaves_out_is_not_marked(
     shared_cluster, tmp_path, above, below, stop, refusal
@@ -239,6 +248,33 @@ def test_a_file_that_an_append_leaves_out_is_not_marked(
     assert bool(job.returncode) == bool(refusal) and refusal in job.output, job.output
     assert "leaves out files" in job.output and (tmp_path / "in/b.parquet").exists()
     assert rows_in(tmp_path) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("stop", ["", "marked"])
+def test_a_left_out_file_that_has_gone_is_named(shared_cluster, tmp_path, stop):
+    arrive(tmp_path, a=[1, 2])
+    program = GROWN.format("", "os.system(f'rm {HERE}/in/b.parquet'); point('marked')")
+    job = run(shared_cluster, tmp_path, program, "loss", stop)
+    assert job.returncode and "in/b.parquet. It may" in job.output and "has gone" in job.output, job.output
+
+
+@pytest.mark.parametrize(
+    "how, gap_ms, refusal",
+    [("append", 0, ""), ("append", 1, "new time brings other rows"), ("write", 1, "lacks any rows up to")],
+)
+def test_a_later_cutoff_above_an_unfinished_run(shared_cluster, tmp_path, how, gap_ms, refusal):
+    pl.DataFrame({"v": [0]}).write_parquet(tmp_path / "out/first.parquet", mkdir=True)
+    program = f"""
+now, PROGRAM = dt.datetime.now(), os.getpid()
+if is_first("began"):
+    times = [now, now + dt.timedelta(milliseconds={gap_ms})]
+    pl.DataFrame(dict(v=[1, 2], at=times)).write_parquet(HERE / "in/a.parquet", mkdir=True)
+{how}(read("in").filter(c("at") <= now).select("v"), "out")
+dl.train(lambda gang: is_first("lost") and (os.kill(PROGRAM, signal.SIGKILL), wait("never")), workers=1)
+{DATABASE}
+"""
+    job = run(shared_cluster, tmp_path, program, "loss", "")
+    assert bool(job.returncode) == bool(refusal) and refusal in job.output, job.output
 
 
 @pytest.mark.parametrize(

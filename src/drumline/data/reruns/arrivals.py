@@ -1,6 +1,7 @@
 """What a write brings into its folder, so that a repeat that brings more is not passed over."""
 
 import contextlib
+import ctypes
 import functools
 import os
 import sys
@@ -20,6 +21,8 @@ from drumline.runtime.reruns import fresh, glances
 
 _MOST_FILES, _MOST_BYTES = 64, 1 << 20  # So many, of that size each, are known by their bytes.
 _MOST_FETCHED_BYTES = 256 << 20  # So are an attempt's new files, up to this much in all.
+# ext4, XFS, Btrfs, tmpfs and ZFS. A network's file system does not hear of reads from a host's cache.
+_LOCAL_KINDS = 0xEF53, 0x58465342, 0x9123683E, 0x01021994, 0x2FC12FC1
 
 _left_out: set[str] = set()  # Without links.
 
@@ -99,13 +102,21 @@ def were_never_read(paths: Iterable[str]) -> bool:
     """By their times of access. Reading each shows whether its file system keeps those."""
     with contextlib.suppress(OSError):
         for path in (each for each in paths if each.endswith(".parquet")):
-            with open(path, "rb") as file:  # NFS asks its server for the times now.
+            with open(path, "rb") as file:
+                if not _is_on_local_disk(file.fileno()):
+                    return False
                 before = os.fstat(file.fileno())
                 file.read(1)
-                if not before.st_atime_ns <= before.st_mtime_ns < os.fstat(file.fileno()).st_atime_ns:
+                written_ns = min(before.st_mtime_ns, before.st_ctime_ns)
+                if not before.st_atime_ns <= written_ns < os.fstat(file.fileno()).st_atime_ns:
                     return False
         return True
     return False
+
+
+def _is_on_local_disk(fd: int) -> bool:
+    status = (ctypes.c_ulong * 32)()  # A `struct statfs` begins with the kind.
+    return ctypes.CDLL(None).fstatfs(fd, status) == 0 and status[0] in _LOCAL_KINDS
 
 
 def check_same_choice(name: str, kept: list[str], present: list[str]) -> None:
@@ -116,9 +127,8 @@ def check_same_choice(name: str, kept: list[str], present: list[str]) -> None:
         )
 
 
-def keep_unread(listed: Iterable[File], read: Iterable[File]) -> list[str]:
+def keep_unread(listed: Iterable[File], paths: set[str]) -> list[str]:
     """The program can no longer delete or move those that a write leaves out, until another reads them."""
-    paths = {file.path for file in read}
     if _left_out:
         _left_out.difference_update(map(_real, paths))
     if unread := [file.path for file in listed if file.path not in paths]:

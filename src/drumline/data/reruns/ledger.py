@@ -27,6 +27,7 @@ from drumline.data.reruns.write_rules import (
 )
 from drumline.errors import ResumeError
 from drumline.runtime.context import in_worker
+from drumline.runtime.reruns import own_marks
 from drumline.runtime.reruns.job_log import JobLog, job_log_of
 from drumline.runtime.reruns.retries import checks_at_end
 from drumline.runtime.session import Session
@@ -100,6 +101,13 @@ class Ledger:
             self._log.add_written(note.folder)
         if self._log.is_kept:
             self._log.note(*self._history.notes[tag])
+
+    def leave_out(
+        self, table: str, names: list[str], written: set[str], are_gone: Callable[[], bool] | None
+    ) -> None:
+        if self._log.is_kept:
+            with self._lock:
+                own_marks.note_left_out(self._log, table, names, written, are_gone)
 
     def own_tags(self, tags: Iterable[str]) -> set[str]:
         return {tag for tag in tags if tag in self._history.notes}

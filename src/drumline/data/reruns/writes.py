@@ -78,10 +78,12 @@ def write_once(
     reads, whole, forms = reads_of(sources), folder.whole_writes(), arrivals.file_forms(chain(*others))
     note = replace(note, newest_ns=max((file.modified_ns for file in chain(*others)), default=0))
     note, brought = replace(note, chosen=_chosen_by_time(session, pinned.plan, folder, note)), ""
-    if (
-        note.chosen and note.kind == "rewrite" and log.is_kept and log.unfinished
-    ):  # It may have its first times.
-        arrivals.check_same_choice(name, note.chosen, _chosen_by_time(session, plan, folder, note))
+    if note.chosen and log.is_kept and log.unfinished:  # It may have its first times.
+        present = _chosen_by_time(session, plan, folder, note)
+        if note.kind == "rewrite":
+            arrivals.check_same_choice(name, note.chosen, present)
+        elif present != note.chosen:
+            ledger_of(log).leave_out(folder.name, ["any rows up to its filter's new time"], set(), None)
     if caller.step:
         brought = f"{note.height}x{digest_of([note.rows, arrivals.made_by_hand(chain(*others))])[:16]}"
         if any(each.mark.moment == caller.mark.partition("_")[0] != "" for each in folder.receipts):
@@ -98,7 +100,8 @@ def write_once(
         call = call._replace(note=replace(note, completes=first.tag))
     verdict = ask(session, Ledger.begin, call)
     if verdict.first_files is not None:
-        _leave_out(session, folder, chain(*others), arrivals.among(chain(*others), verdict.first_files))
+        kept = arrivals.among(chain(*others), verdict.first_files)
+        _leave_out(session, plan, folder, chain(*others), kept)
     elif verdict.may_differ:
         session.print("stderr", f"write_parquet: {name} keeps what this call first wrote, which may differ")
     if verdict.is_made:
@@ -128,12 +131,24 @@ def _pinned(log: JobLog, plan: Plan, folder: Folder) -> Pinned:
             present = pin(with_fixed_files(plan))
     if any(_unread(listings_of(settled), folder)):
         settled = present = pin(with_fixed_files(plan))
-    _leave_out(log.session, folder, _files_of(present), _files_of(settled))
+    _leave_out(log.session, plan, folder, _files_of(present), _files_of(settled))
     return settled
 
 
-def _leave_out(session: Session, folder: Folder, listed: Iterable[File], read: Iterable[File]) -> None:
-    if arrivals.keep_unread(listed, read):
+def _leave_out(
+    session: Session, plan: Plan, folder: Folder, listed: Iterable[File], read: Iterable[File]
+) -> None:
+    def are_gone() -> bool:
+        with contextlib.suppress(InputError):
+            return not remote <= {file.path for file in _files_of(pin(with_fixed_files(plan)))}
+        return True
+
+    written = {file.path for file in read}
+    unread = arrivals.keep_unread(listed, written)
+    remote = {path for path in unread if not path.startswith("/")}
+    test = are_gone if remote and not in_worker() else None
+    ask(session, Ledger.leave_out, folder.name, unread, written, test)
+    if unread:
         session.print(
             "stderr", f"write_parquet: {folder.name} leaves out files that came after its first write"
         )

@@ -36,7 +36,7 @@ def watch_tests(tell: Callable[[str], None]) -> None:
 
         @functools.wraps(test)
         def watched(path: Any, *arguments: Any, **options: Any) -> Any:
-            if options.get("dir_fd") is None and (found := _users_path(path, sys._getframe().f_back)):
+            if options.get("dir_fd") is None and (found := users_path(path, sys._getframe().f_back)):
                 tell(found)
             return test(path, *arguments, **options)
 
@@ -59,7 +59,7 @@ def watch_program() -> None:
 
     def on_event(event: str, arguments: tuple[Any, ...]) -> None:
         is_listing = event in ("os.listdir", "os.scandir")
-        if is_listing and (path := _users_path(arguments[0] or ".", sys._getframe().f_back)):
+        if is_listing and (path := users_path(arguments[0] or ".", sys._getframe().f_back)):
             _add(_listed, path)
 
     sys.addaudithook(on_event)
@@ -85,7 +85,7 @@ def _add(paths: set[str], path: str) -> None:
         paths.add(path)
 
 
-def _is_for_user(frame: FrameType | None) -> bool:
+def is_for_user(frame: FrameType | None) -> bool:
     while frame:
         module = frame.f_globals.get("__name__") or "__main__"
         if (package := module.partition(".")[0]) in _NOT_FOR_THE_USER:
@@ -96,9 +96,9 @@ def _is_for_user(frame: FrameType | None) -> bool:
     return True
 
 
-def _users_path(name: object, frame: FrameType | None) -> str:
+def users_path(name: object, frame: FrameType | None) -> str:
     """Empty unless it may be data, and that frame works for the user's code."""
-    if not (isinstance(name, str | bytes | os.PathLike) and _is_for_user(frame)):
+    if not (isinstance(name, str | bytes | os.PathLike) and is_for_user(frame)):
         return ""
     with contextlib.suppress(OSError, UnicodeError):  # The working folder is gone, or the name is no text.
         path = os.path.abspath(os.fsdecode(name))

@@ -16,6 +16,7 @@ from drumline.runtime.on_import import on_import
 from drumline.runtime.reruns.draws import record_draws
 from drumline.runtime.reruns.glances import watch_program
 from drumline.runtime.reruns.opened_folders import watch_written_folders
+from drumline.runtime.reruns.own_marks import watch_marks
 from drumline.runtime.reruns.retries import checks_at_end, digest_included_files
 from drumline.runtime.reruns.tries import note_last_end
 
@@ -59,6 +60,7 @@ if __name__ == "__main__":
     record_draws()
     note_last_end()
     watch_program()
+    watch_marks()
     try:
         run_as_main(sys.argv[0])
     except SystemExit as ending:
