@@ -10,6 +10,7 @@ import polars as pl
 import pytest
 
 from drumline.data.reruns import arrivals
+from drumline.errors import ResumeError
 from tests.data.engine.test_stopped_programs import run
 from tests.support.waiting import wait_for
 
@@ -59,6 +60,13 @@ def test_a_file_without_times_of_access_counts_as_read(table):
 def test_a_file_on_another_kind_of_file_system_counts_as_read(table, monkeypatch):
     monkeypatch.setattr(arrivals, "_LOCAL_KINDS", ())
     assert not arrivals.were_never_read([table])
+
+
+def test_a_new_time_must_choose_the_same_rows():
+    arrivals.check_same_choice("out", ["then", "rows"], ["now", "rows"])
+    for present in ["now", "other rows"], ["now"]:
+        with pytest.raises(ResumeError, match="new time brings other rows"):
+            arrivals.check_same_choice("out", ["then", "rows"], present)
 
 
 def parquet(value):

@@ -253,6 +253,7 @@ def test_a_file_that_an_append_leaves_out_is_not_marked(
 @pytest.mark.parametrize("stop", ["", "marked"])
 def test_a_left_out_file_that_has_gone_is_named(shared_cluster, tmp_path, stop):
     arrive(tmp_path, a=[1, 2])
+    pl.DataFrame({"v": [0]}).write_parquet(tmp_path / "out/first.parquet", mkdir=True)
     program = GROWN.format("", "os.system(f'rm {HERE}/in/b.parquet'); point('marked')")
     job = run(shared_cluster, tmp_path, program, "loss", stop)
     assert job.returncode and "in/b.parquet. It may" in job.output and "has gone" in job.output, job.output
@@ -260,7 +261,7 @@ def test_a_left_out_file_that_has_gone_is_named(shared_cluster, tmp_path, stop):
 
 @pytest.mark.parametrize(
     "how, gap_ms, refusal",
-    [("append", 0, ""), ("append", 1, "new time brings other rows"), ("write", 1, "lacks any rows up to")],
+    [("append", 0, ""), ("append", 1, "brings other files or rows"), ("write", 1, "lacks any rows up to")],
 )
 def test_a_later_cutoff_above_an_unfinished_run(shared_cluster, tmp_path, how, gap_ms, refusal):
     pl.DataFrame({"v": [0]}).write_parquet(tmp_path / "out/first.parquet", mkdir=True)
