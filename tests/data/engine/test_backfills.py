@@ -255,6 +255,7 @@ def test_a_left_out_file_that_has_gone_is_named(shared_cluster, tmp_path, stop):
     arrive(tmp_path, a=[1, 2])
     pl.DataFrame({"v": [0]}).write_parquet(tmp_path / "out/first.parquet", mkdir=True)
     program = GROWN.format("", "os.system(f'rm {HERE}/in/b.parquet'); point('marked')")
+    program = program.replace('is_first("began")', 'is_first("began") or not is_first("came")')
     job = run(shared_cluster, tmp_path, program, "loss", stop)
     assert job.returncode and "in/b.parquet. It may" in job.output and "has gone" in job.output, job.output
 

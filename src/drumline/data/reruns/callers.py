@@ -140,7 +140,7 @@ def inputs_of(sources: Iterable[list[File]]) -> list[InputFiles]:
         InputFiles(
             tag,
             quick_digest([(os.path.dirname(file.path), file.size) for file in own]) if tag else "",
-            quick_digest([file[:3] for file in own]),
+            quick_digest([file[: 4 if isinstance(file.version, str) else 3] for file in own]),
         )
         for (_, tag), own in groups.items()
     ]

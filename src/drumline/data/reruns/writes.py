@@ -65,7 +65,7 @@ def write_once(
         own = ledger_of(log).own_tags(each.write.tag for each in folder.receipts)
         return _write(session, pin(plan), folder, tag, overwrite, publish.OwnTags((), own))
     pinned = _pinned(log, plan, folder)
-    caller, sources = current_caller(is_writing=True), [files for _, files in listings_of(pinned)]
+    caller, sources = current_caller(is_writing=True), _with_etags(pinned)
     own_ns = [file.modified_ns for files in sources for file in files if folder.replaces(file.path)]
     note = _note_of(pinned, folder, tag, caller, reads_folder=bool(own_ns))
     if log.is_kept and old_writes.was_made(log, pinned.plan, folder, note):
@@ -75,8 +75,9 @@ def write_once(
     note = replace(note, is_input_old=min(own_ns, default=0) < note.interval.start * 1e9)
     unopened = is_unopened(note.folder)
     others = [[file for file in own if not folder.replaces(file.path)] for own in sources]
-    reads, whole, forms = reads_of(sources), folder.whole_writes(), arrivals.file_forms(chain(*others))
-    note = replace(note, newest_ns=max((file.modified_ns for file in chain(*others)), default=0))
+    outside = list(chain(*others))
+    reads, whole, forms = reads_of(sources), folder.whole_writes(), arrivals.file_forms(outside)
+    note = replace(note, newest_ns=max((file.modified_ns for file in outside), default=0))
     note, brought = replace(note, chosen=_chosen_by_time(session, pinned.plan, folder, note)), ""
     if note.chosen and log.is_kept and log.unfinished:  # It may have its first times.
         present = _chosen_by_time(session, plan, folder, note)
@@ -85,7 +86,7 @@ def write_once(
         elif present != note.chosen:
             ledger_of(log).leave_out(folder.name, ["any rows up to its filter's new time"], set(), None)
     if caller.step:
-        brought = f"{note.height}x{digest_of([note.rows, arrivals.made_by_hand(chain(*others))])[:16]}"
+        brought = f"{note.height}x{digest_of([note.rows, arrivals.made_by_hand(outside)])[:16]}"
         if any(each.mark.moment == caller.mark.partition("_")[0] != "" for each in folder.receipts):
             is_unread = not folder.destination.s3 and arrivals.were_never_read(folder.files())
             note = replace(note, is_table_unread=is_unread)
@@ -95,18 +96,18 @@ def write_once(
         caller, note, reads, inputs_of(others), folder.receipts, whole, overwrite, unopened, forms, brought
     )
     first = ask(session, Ledger.to_complete, call) if note.by_row and note.kind == "rewrite" else None
-    if first and (written := arrivals.before_growth(list(chain(*others)), first.outside, first.newest_ns)):
+    if first and (written := arrivals.before_growth(list(outside), first.outside, first.newest_ns)):
         pinned = growth.without_files(pinned, written)
         call = call._replace(note=replace(note, completes=first.tag))
     verdict = ask(session, Ledger.begin, call)
     if verdict.first_files is not None:
-        kept = arrivals.among(chain(*others), verdict.first_files)
-        _leave_out(session, plan, folder, chain(*others), kept)
+        kept = arrivals.among(outside, verdict.first_files)
+        _leave_out(session, plan, folder, outside, kept)
     elif verdict.may_differ:
         session.print("stderr", f"write_parquet: {name} keeps what this call first wrote, which may differ")
     if verdict.is_made:
         if note.kind == "rewrite":
-            arrivals.check_not_listed(chain(*others))
+            arrivals.check_not_listed(outside)
         return None
     lost_tags = [*verdict.lost_tags, *old_writes.tags_of(log)]
     own_tags = publish.OwnTags(lost_tags, verdict.own_tags, verdict.mark)
@@ -156,6 +157,13 @@ def _leave_out(
 
 def _files_of(pinned: Pinned) -> Iterator[File]:
     return (file for _, files in listings_of(pinned) for file in files)
+
+
+def _with_etags(pinned: Pinned) -> list[list[File]]:
+    """Each source's files. A pin holds only their sizes and times."""
+    remote = (each for each in pinned.pins if isinstance(each, FixedFiles) and not each.storage.is_local)
+    listed = {file[:3]: file for each in remote for file in each.files()}
+    return [[listed.get(file[:3], file) for file in files] for _, files in listings_of(pinned)]
 
 
 def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller, reads_folder: bool) -> WriteNote:
