@@ -61,7 +61,17 @@ The snapshot's time is from the kernel's coarse clock, so a write in the few mil
 
 Lines with no stamp are no longer moved on any file system. That refuses some runs on an older NFS, but moving lines needs evidence of whose they are.
 
+## Any file of the lost time
+
+That rule missed a file that the reader never writes, so we took the second option after all. Watching from the start would give every member a supervisor, end `sudo` and let signals interrupt opens in runs that lose nothing, and its notes would still need extended attributes.
+The price is that a native cache in a visible folder is refused. These keep other programs clear:
+
+- The lost time runs from the snapshot, or the end of that rank's set-up, to the next generation. Before a resume it ends a second after each earlier run did, so a mended input is read. After a lost program it ends as the next begins, and with no checkpoint it includes the first set-up.
+- The snapshot's time is now that of a file which it touches until the time moves, so a model saved just before is not lost. Before Linux 6.13 that waits for a tick. This was not timed.
+- A checkpoint carries the lost times, since it may be from amid repeated steps. That also tells a copy, whose guard then leaves its trail.
+- `torch.compile` keeps its cache in a visible folder, but names that in a variable.
+
 ## What stays open
 
-A file with no note that the reading rank never writes again looks like a cache. A copy has no trail, since its guard is its supervisor. A copy of a rank lags behind its twin's lines, and so saves only sizes.
+A copy of a rank lags behind its twin's lines, and so saves only sizes.
 The cost was not timed. It is one call to the program for each new file, and one read of the logs for each snapshot and epoch.

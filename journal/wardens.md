@@ -26,3 +26,6 @@ That [cost a node its workers](bugs/short-stall-without-a-leader.md) for a stall
 
 The tests in which a zombie must wake and be refused by number now hold the pipes open (`Cluster.freeze`), as on a virtual machine whose clock stops. Otherwise they would pass without a zombie.
 The simulator's programs did not tell `OpenRun` of their `min_workers`, as real ones do. With the wait, one seed opened its run after a node had been removed, and was rightly refused. They now tell it.
+
+An independent check (a model) judged which late writes are limits. A cut-off node, a frozen clock and a dataset's function are. Two are bugs, since a pause may cost only time and the kernel offers a way.
+On a lone host another node could kill the stopped node's workers before their successors start. A process group for each worker would take a new child along. Neither is built.

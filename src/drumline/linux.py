@@ -224,6 +224,12 @@ def stat_of(pid: int | str) -> ProcessStat:
 
 
 @cache
+def process_began_ns() -> int:
+    ticks = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[19])
+    return time.time_ns() - int((boot_s() - ticks / os.sysconf("SC_CLK_TCK")) * 1e9)
+
+
+@cache
 def boot_id() -> str:
     return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
 

@@ -95,7 +95,19 @@ class Runs:
         )
         if restored := self.all.get(gang.checkpoint_owner, gang).record.restored:
             run = replace(run, backed_up_at=restored.copied_at)
+        run = replace(run, lives=self._lives_before(gang))
         self._generations.reply_with_saved(call, gang, lambda saved: replace(run, saved=saved))
+
+    def _lives_before(self, gang: GangRun) -> tuple[tuple[float, float | None], ...]:
+        """A backup does not know when its run ended."""
+        kin = [gang]
+        if gang.record.saved and not gang.owns_checkpoint:
+            kin = [each for each in self.all.values() if each.checkpoint_owner == gang.checkpoint_owner]
+        return tuple(
+            (record.started_at or 0, None if record.restored else record.ended_at)
+            for record in (each.record for each in kin)
+            if record.generations or record.restored
+        )
 
     def reply_checkpoint(self, call: RequestId, request: FindCheckpoint) -> None:
         self._outbox.confirm_term()

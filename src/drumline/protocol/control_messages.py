@@ -270,6 +270,8 @@ class Run(Struct, frozen=True):
     error: str | None = None
     backed_up_at: float | None = None  # Set if `saved` has come from the backup.
     cause: bytes | None = None  # As in `FailRun`.
+    # When it, or another run, may have trained past `saved`. An end that is not known is None.
+    lives: tuple[tuple[float, float | None], ...] = ()
 
 
 class OpenRun(Request[Run], id=115):

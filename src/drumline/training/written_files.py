@@ -6,11 +6,16 @@ A checkpoint cannot know a file that was begun after it, and one rank may read w
 import math
 import threading
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from time import monotonic, time_ns
 from typing import NamedTuple
 
+from drumline import linux
+
 MOST_NOTES = 4096
+_ENDING_S = 1  # Members outlive their run by a moment.
+Span = tuple[int, int]  # In nanoseconds since 1970.
 
 
 class Note(NamedTuple):
@@ -41,6 +46,9 @@ class _Run:
     saved_by: str = ""  # The run whose checkpoint it went on from.
     read_natively: dict[str, int] = field(default_factory=dict)  # The generation that first did, by log.
     began_ns: int | None = None
+    lives: list[Span] = field(default_factory=list)  # Before this call of `train`.
+    loops: dict[int, int] = field(default_factory=dict)  # When each rank of this generation ended set-up.
+    lost: list[tuple[dict[int, int], int]] = field(default_factory=list)  # Earlier ones, with their ends.
     wrong: dict[str, tuple[int, int]] = field(
         default_factory=dict
     )  # Time of change and size, until repaired.
@@ -60,9 +68,34 @@ def add_note(run: str, note: Note) -> None:
             _runs[run].logs.setdefault(note.name, monotonic())
 
 
-def begin(run: str) -> None:
+def begin(run: str, lives: Iterable[tuple[float, float | None]]) -> None:
+    """A life with no known end was an earlier program's."""
     with _lock:
         _runs[run].began_ns = time_ns()
+        _runs[run].lives = [
+            (int(start * 1e9), int((end + _ENDING_S) * 1e9) if end else linux.process_began_ns())
+            for start, end in lives
+        ]
+
+
+def begin_generation(run: str) -> None:
+    with _lock:
+        if (known := _runs[run]).loops:
+            known.lost.append((known.loops, time_ns()))
+            known.loops = {}
+
+
+def begin_loop(run: str, rank: int, at_ns: int) -> list[Span]:
+    """Returns the times at which earlier generations' loops ran."""
+    with _lock:
+        (known := _runs[run]).loops.setdefault(rank, at_ns)
+        return known.lives + [(loops.get(rank) or min(loops.values()), end) for loops, end in known.lost]
+
+
+def is_noted(run: str, name: str) -> bool:
+    with _lock:
+        known = _runs[run]
+        return name in known.logs or any(note.name == name for note in known.notes)
 
 
 def began_ns(run: str) -> int | None:
@@ -74,6 +107,7 @@ def end(run: str) -> None:
     with _lock:
         if known := _runs.get(run):
             known.ended, known.notes, known.splices, known.wrong = monotonic(), [], {}, {}
+            known.loops, known.lost = {}, []
 
 
 def notes_since(run: str, step: int) -> list[Note]:

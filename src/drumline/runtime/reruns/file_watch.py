@@ -53,7 +53,7 @@ class FileWatch:
         self._own: list[Event] = []  # Tests, and reads in /etc, where only those of the user's code count.
         self._socket: socket.socket | None = None
         job = file_watcher.short_id(current_worker().environment.variables.get(NONCE_VARIABLE, ""))
-        settings = _outside(), leftovers, call is None, 0 if call is None else job
+        settings = outside(), leftovers, call is None, 0 if call is None else job
         self._files = file_watcher.Files(*settings)  # Without a filter, Python's own opens feed it.
         self._is_judging = False
         bell, self._rope = os.pipe()
@@ -116,7 +116,7 @@ class FileWatch:
                 self._on_variable(uses.ALL_VARIABLES)
         elif event in ("open", "os.rename", "sqlite3.connect") and not isinstance(arguments[0], int):
             path = os.fsdecode(arguments[event == "os.rename"])
-            if not glances.TRACKERS.isdisjoint(sys.modules) and _is_in_tracker(sys._getframe()):
+            if not glances.TRACKERS.isdisjoint(sys.modules) and is_in_tracker(sys._getframe()):
                 self.ignore(path.removeprefix("file:").partition("?")[0])
             elif path.startswith("/etc/") and _is_asked_by_user(sys._getframe().f_back, _OPENING_MODULES):
                 if path not in self._seen and os.getpid() == self._pid:
@@ -177,7 +177,7 @@ def any_watcher() -> socket.socket | None:
     """The link to this process's watcher. One that is started for this reports nothing. Raises `OSError`."""
     if current:
         return current._socket
-    return _start_watcher(marshal.dumps((_outside(), {}, True)), subprocess.DEVNULL)
+    return _start_watcher(marshal.dumps((outside(), {}, True)), subprocess.DEVNULL)
 
 
 def _start_watcher(settings: bytes, rope: int) -> socket.socket:
@@ -232,7 +232,7 @@ def _watch_task(call: int, leftovers: dict[str, Leftover]) -> Callable[[], None]
     return end
 
 
-def _outside() -> str:
+def outside() -> str:
     """A pattern for the folders that hold no data of the user's. The node's has only the program's files."""
     folders = [
         *_SYSTEM.split(),
@@ -246,7 +246,7 @@ def _outside() -> str:
     return "|".join([*patterns, _INSTALLED, rf"{node}/(?!scratch/[^/]+/program\.)"])
 
 
-def _is_in_tracker(frame: FrameType | None) -> bool:
+def is_in_tracker(frame: FrameType | None) -> bool:
     """And not in the user's code that a tracker has called, as its patches of `fit` do."""
     while frame and not is_users(module := frame.f_globals.get("__name__") or "drumline"):
         if module.partition(".")[0] in glances.TRACKERS or module.startswith("torch.utils.tensorboard"):

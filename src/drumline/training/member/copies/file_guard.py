@@ -7,6 +7,7 @@ It runs this module's `main`, without installed libraries.
 
 import contextlib
 import ctypes
+import marshal
 import os
 import select
 import socket
@@ -17,6 +18,7 @@ import tempfile
 from pathlib import Path
 
 from drumline import seccomp
+from drumline.runtime.reruns import file_watcher
 
 _WRITES = os.O_WRONLY | os.O_RDWR | os.O_TRUNC
 # These are asked about only if that argument has any of those bits. For `sendto`, it is an address's length.
@@ -40,7 +42,7 @@ class FileGuard:
     `OSError` if the kernel gives none. If the supervisor ends, this process is killed, as a lost member.
     """
 
-    def __init__(self, overseer: socket.socket) -> None:
+    def __init__(self, overseer: socket.socket, sees_reads: bool = False) -> None:
         from drumline.linux import kill_when_closed  # The supervisor cannot import this.
 
         self._is_lifted = False
@@ -51,15 +53,21 @@ class FileGuard:
             command = seccomp.command(__name__)
             self._supervisor = subprocess.Popen(command, stdin=theirs.fileno(), stdout=unused_output)
         # It stays open. Otherwise calls would fail once the supervisor ends, and the function might see that.
-        listener = seccomp.install(
-            self._supervisor.pid, {call: _ASKED_IF.get(call) for call in seccomp.CALLS}
-        )
+        calls = {
+            call: None if sees_reads and "open" in call else _ASKED_IF.get(call) for call in seccomp.CALLS
+        }
+        listener = seccomp.install(self._supervisor.pid, calls)
         kill_when_closed(lifeline, os.getpid())
         try:
             socket.send_fds(self._socket, [temporary], [listener, overseer.fileno()])
         except OSError:  # The supervisor has already ended.
             os.close(listener)
             raise
+
+    def as_watcher(self, outside: str) -> socket.socket:
+        """The link on which it takes a `Trail`'s orders. Paths that match `outside` leave no trail."""
+        self._socket.send(b"outside " + os.fsencode(outside))
+        return self._socket
 
     def keep_pace(self) -> None:
         """From now on the twin may be about to make the same file, so only temporary ones may be made."""
@@ -137,6 +145,8 @@ class _Judge:
         return "" if family in (socket.AF_UNSPEC, socket.AF_NETLINK) else "contact another process"
 
     def _opening(self, path: str, flags: int) -> str:
+        if not flags & _WRITES:
+            return ""
         file = Path(os.path.realpath(path))
         if os.path.exists(path) and not os.path.lexists(file):  # Memory, a pipe or a file with no name.
             return ""
@@ -180,6 +190,7 @@ def _supervise(member: socket.socket) -> None:
     listener, overseer = received
     judge, is_lifted, waiting = _Judge(os.fsdecode(temporary)), False, 0
     held: list[int] = []
+    files: file_watcher.Files | None = None
     events = select.poll()
     for source in listener, member, overseer:
         events.register(source, select.POLLIN)
@@ -191,8 +202,14 @@ def _supervise(member: socket.socket) -> None:
             elif ready.get(member.fileno(), 0) & select.POLLHUP:
                 events.unregister(member)
             elif member.fileno() in ready:  # Before any question, which may be about a socket named here.
-                verb, _, rest = member.recv(_PATH_MAX).partition(b" ")
-                if verb == b"allow":
+                verb, _, rest = (message := member.recv(file_watcher.MESSAGE_BYTES)).partition(b" ")
+                if verb == b"outside":
+                    files = file_watcher.Files(os.fsdecode(rest), {}, only_reads=True)
+                elif files and message.startswith(b">"):
+                    files.leave_trail(*marshal.loads(message[1:]))
+                elif files and message.startswith(b"<"):
+                    files.trailed.add(os.fsdecode(message[1:]))
+                elif verb == b"allow":
                     judge.allowed.add(int(rest))
                 elif verb == b"pace":
                     judge.keep_pace()
@@ -203,6 +220,9 @@ def _supervise(member: socket.socket) -> None:
                         os.write(overseer, rest)
             elif listener in ready:
                 question = seccomp.receive(listener)
+                if files and "open" in question.call:
+                    with contextlib.suppress(OSError, ValueError):
+                        files.on_question(question._replace(arguments=[*question.arguments]))
                 try:
                     harm = "" if is_lifted else judge.harm_of(question)
                 except (OSError, ValueError) as error:

@@ -67,6 +67,11 @@ def is_by(stamp: Lines | Notes, writer: str) -> bool:
     return not set(stamp.writer.split("+")).isdisjoint(writer.split("+"))
 
 
+def is_by_gang_of(stamp: Notes, writer: str) -> bool:
+    gangs = [{name.rpartition("/")[0] for name in each.split("+")} for each in (stamp.writer, writer)]
+    return not gangs[0].isdisjoint(gangs[1])
+
+
 def notes_on(path: str, writer: str) -> list[Note]:
     return stamp.notes[-_NOTES_KEPT:] if (stamp := stamp_of(path, Notes)) and is_by(stamp, writer) else []
 

@@ -1,7 +1,6 @@
 """After a loss: the opens of this process and its children, as the kernel tells them to a watcher.
 
-Nothing notes a native write. But a file that changed between the checkpoint and the restart, and that the
-loop then writes too, is one that lost steps wrote.
+Nothing notes a native write. So any file that changed while lost steps ran may be theirs.
 """
 
 import contextlib
@@ -13,9 +12,12 @@ import time
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from drumline import linux
 from drumline.runtime.reruns import file_watch
+from drumline.training.written_files import Span
 
-_FILE_CLOCK, _PUNCH_HOLE = 5, 3  # From the kernel's time.h and falloc.h.
+_PUNCH_HOLE = 3  # From the kernel's falloc.h.
+_MOST_SPANS = 64
 _libc = ctypes.CDLL(None)
 
 
@@ -31,28 +33,47 @@ class Opening(NamedTuple):
 
 
 def now_ns() -> int:
-    """No file that changes from now on gets an earlier time."""
-    return time.clock_gettime_ns(_FILE_CLOCK)
+    """Parts files that have changed from those that will. Before Linux 6.13 it waits for a clock tick."""
+    with contextlib.ExitStack() as stack:
+        stack.callback(os.close, fd := linux.memfd_create("drumline-clock"))
+        before = os.fstat(fd).st_ctime_ns
+        while True:
+            os.utime(fd)
+            if (now := os.fstat(fd).st_ctime_ns) != before:
+                return now
+            time.sleep(0.0002)
 
 
 class Trail:
     """It stays empty until `follow`, and where the kernel gives no filter."""
 
-    def __init__(self, is_needed: bool) -> None:
-        self._watcher: socket.socket | None = None
+    def __init__(self, is_needed: bool, guard: socket.socket | None = None) -> None:
+        """A copy's guard is its watcher."""
+        self._watcher = guard
+        self.spans: list[Span] = []  # When lost steps ran.
         self._lost = range(now := now_ns(), now)
         self._fd, self._taken = -1, 0
         self._read: set[str] = set()  # With what lost steps may have left in them.
         self._appended: set[str] = set()
         with contextlib.suppress(OSError):  # Before set-up, whose children get the filter too.
-            self._watcher = file_watch.any_watcher() if is_needed else None
+            self._watcher = file_watch.any_watcher() if is_needed else guard
+
+    def set_spans(self, spans: list[Span]) -> None:
+        """The oldest are joined if there are many."""
+        self.spans = spans = sorted({(start, end) for start, end in spans if start < end})
+        if oldest := spans[:-_MOST_SPANS]:
+            spans[:-_MOST_SPANS] = [(oldest[0][0], max(end for _, end in oldest))]
+
+    def is_of_lost_steps(self, opening: Opening) -> bool:
+        return bool(opening.size) and any(start <= opening.changed_ns < end for start, end in self.spans)
 
     def follow(self, lost_from_ns: int | None) -> None:
         if self._watcher and self._fd < 0:
             self._fd = os.memfd_create("drumline-trail")
             self._lost = range(lost_from_ns or self._lost.stop, self._lost.stop)
-            order = f"/proc/{os.getpid()}/fd/{self._fd}", self._lost.start
-            self._watcher.send(b">" + marshal.dumps(order))
+        if self._watcher:
+            since_ns = min([self._lost.start, *(start for start, _ in self.spans)])
+            self._watcher.send(b">" + marshal.dumps((f"/proc/{os.getpid()}/fd/{self._fd}", since_ns)))
 
     def watch(self, path: str) -> None:
         """Its reads count however old it is."""

@@ -17,7 +17,6 @@ from drumline.training.member.carried.carrier import Capture, Carrier
 from drumline.training.member.carried.marks import Leaf, leaves_of, marks_below
 from drumline.training.member.determinism.generators import generator_states, restore_generators
 from drumline.training.member.files.own_files import OwnFiles
-from drumline.training.member.files.trail import now_ns
 from drumline.training.member.loop.gradient_weights import GradientWeights
 from drumline.training.member.loop.table_use import TableUse
 from drumline.training.member.set_up import old_integers
@@ -110,6 +109,11 @@ class Tracker:
     def is_of_old_run(self) -> bool:
         """True if 0.3.0 or an earlier release began the run, or it has had no loop."""
         return self._fills_at_track
+
+    @property
+    def follows_a_loss(self) -> bool:
+        """Whether steps were lost before the checkpoint. Call before that has been restored for good."""
+        return bool(self._saved and "files lost" in unpack(self._saved.generators, self._pieces))
 
     @property
     def saved_pieces(self) -> Mapping[str, bytes]:
@@ -281,7 +285,7 @@ class Tracker:
             if self._settings and "settings" in states:
                 self._settings.restore(states["settings"], self._is_resumed)
             self.files.restore(states.get("files", {}))
-            self.files.lost_from_ns = states.get("files at", self.files.lost_from_ns)
+            self.files.restore_times(states)
             self.files.restore_logs(states.get("logs", {}), self.has_lost_steps)
             self.gradient_weights.restore(states.get("gradient weights"))
             if self.table_use:
@@ -338,7 +342,7 @@ class Tracker:
             return generator_states()
         files: dict[str, Any] = {"logs": self.files.saved_logs(), "files": self.files.digests()}
         if not self.has_left_loop:  # Equal runs end with equal checkpoints.
-            files["files at"] = now_ns()
+            files |= self.files.times()
         return generator_states() | {"settings": self._settings.changes()} | files
 
     def _find_anchors(self, point: Point) -> None:
