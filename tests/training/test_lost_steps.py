@@ -47,9 +47,11 @@ def test_hidden_state_that_matters_only_in_a_late_step_stops_the_run(connected):
 
 
 def test_a_file_that_lost_steps_wrote_in_native_code_stops_the_run(connected, tmp_path):
+    (tmp_path / ".hidden").mkdir()  # Elsewhere, the read itself is refused.
+
     def in_step(gang, weights):
         if gang.step % 10 == 5 and not gang.rank:
-            if os.path.exists(path := tmp_path / "weights"):
+            if os.path.exists(path := tmp_path / ".hidden" / "weights"):
                 weights += pl.read_parquet(path).item()
             pl.DataFrame({"w": weights}).write_parquet(path)
 
