@@ -1,6 +1,5 @@
 """Drumline: preprocess huge data and train on it with a lockstep gang, on one cluster runtime."""
 
-import gc
 import sys
 from importlib import import_module
 from importlib.util import find_spec
@@ -22,15 +21,10 @@ _PUBLIC_MODULES = ("errors", "runtime.api", "data.api", "training.api")
 def _load(path: str) -> ModuleType:
     """Imports make many objects that all live on, so looking for garbage among them is wasted time."""
     name = f"drumline.{path}"
-    if name in sys.modules or not gc.isenabled() or gc.get_freeze_count():
+    if name in sys.modules:
         return import_module(name)
-    gc.disable()
-    try:
+    with import_module("drumline.garbage").making_lasting_objects():
         return import_module(name)
-    finally:
-        gc.freeze()
-        gc.unfreeze()  # All are now in the oldest generation, so the work is not merely put off.
-        gc.enable()
 
 
 def _public_names() -> list[str]:

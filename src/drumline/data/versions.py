@@ -73,6 +73,11 @@ class Version(IntEnum):
         return self >= Version.V0_6
 
     @property
+    def has_long_splits(self) -> bool:
+        """Whether a partition of terabytes of text is as large as a task."""
+        return self >= Version.V0_6
+
+    @property
     def reads_by_task(self) -> bool:
         """Whether a partition of large stored rows is all that one task made. Earlier, it was a block."""
         return self >= Version.V0_6

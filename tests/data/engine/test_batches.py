@@ -135,3 +135,35 @@ def test_executors_run_batches_and_keep_the_order_of_rows(connected, monkeypatch
     assert rows.collect()["id"].to_list() == list(range(3000))
     assert rows.group_by("key").agg(pl.col("id").sum()).collect()["id"].sum() == sum(range(3000))
     assert max(sizes) > 1
+
+
+def large_scheduler(tasks):
+    scheduler, stage = s.Scheduler(), Stage("stage", "stage", [Needs()] * tasks)
+    scheduler.slots = 1600
+    scheduler.open(stage)
+    scheduler.demand("query", stage, range(tasks))
+    for number in range(scheduler.slots):
+        scheduler.executor_started(f"e{number}", f"n{number % 100}", 100)
+    scheduler.decide(100)
+    return scheduler
+
+
+def test_the_more_executors_the_longer_their_batches():
+    scheduler = large_scheduler(50_000)
+    scheduler.finished("e0", Output(()), 101)
+    assert sum(isinstance(effect, s.RunTask) for effect in scheduler.decide(101)) == 1600 // s.CALLS_PER_S
+
+
+def test_a_large_clusters_executors_outlast_a_stages_tail(monkeypatch):
+    def stopped_at(now):
+        scheduler.tick(now)
+        return sum(isinstance(effect, s.Stop) for effect in scheduler.decide(now))
+
+    monkeypatch.setattr(s, "patience_s", lambda stage: 60)
+    scheduler = large_scheduler(1600)
+    for number in range(1, 1600):
+        scheduler.finished(f"e{number}", Output(()), 101)
+    assert stopped_at(115) == 0
+    scheduler.finished("e0", Output(()), 115)
+    assert stopped_at(118) == 0
+    assert stopped_at(120) == 1600

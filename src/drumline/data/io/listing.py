@@ -2,7 +2,7 @@
 
 import contextlib
 import os
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from typing import Any, NamedTuple, get_args
 
@@ -28,6 +28,7 @@ from drumline.data.io.staging import (
 from drumline.data.io.storage import File, Inode, Storage, absolute_path
 from drumline.data.io.written_names import incomplete_writes, marked_by, shortfalls, written_by
 from drumline.errors import InputError, PlanError, ResumeError
+from drumline.garbage import making_lasting_objects
 from drumline.runtime.context import in_worker
 
 Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
@@ -86,6 +87,7 @@ class Listing:
     def __getstate__(self) -> dict[str, Any]:
         return {**self.__dict__, "_latest": None}
 
+    @making_lasting_objects()
     def files(self) -> tuple[list[File], set[str]]:
         """The files in reading order, and the folders in which they were searched for."""
         last: object = None
@@ -197,6 +199,7 @@ class Listing:
         """Those of this process's last pin."""
         return decode_pins(self._latest[0]) if self._latest else None
 
+    @making_lasting_objects()
     def pinned_files(self, pinned: bytes) -> list[File]:
         """With the versions that this process last listed, also for pins that an earlier one saved."""
         files = decode_pins(pinned)
@@ -236,23 +239,28 @@ def decode_pins(pinned: bytes) -> list[File]:
 
 
 def cut(files: list[File], target_bytes: int) -> list[Split]:
-    """Large files in even parts, and runs of small ones together."""
+    return cut_pieces((Piece(file, 0, file.size) for file in files), target_bytes)
+
+
+def cut_pieces(pieces: Iterable[Piece], target_bytes: int) -> list[Split]:
+    """Large ones in even parts, and runs of small ones together."""
     splits: list[Split] = []
     run: list[Piece] = []
     run_bytes = 0
-    for file in files:
+    for piece in pieces:
+        file, size = piece.file, piece.stop - piece.start
         is_compressed = file.path.lower().endswith(_COMPRESSED)
-        weight = max(file.size * _EXPANSION if is_compressed else file.size, _OPENING_BYTES)
+        weight = max(size * _EXPANSION if is_compressed else size, _OPENING_BYTES)
         if run and run_bytes + weight > target_bytes:
             splits.append(Split(run_bytes, run))
             run, run_bytes = [], 0
-        if is_compressed or file.size <= target_bytes:
-            run.append(Piece(file, 0, file.size))
+        if is_compressed or size <= target_bytes:
+            run.append(piece)
             run_bytes += weight
             continue
-        parts = -(-file.size // target_bytes)
+        parts = -(-size // target_bytes)
         for part in range(parts):
-            start, stop = file.size * part // parts, file.size * (part + 1) // parts
+            start, stop = piece.start + size * part // parts, piece.start + size * (part + 1) // parts
             splits.append(Split(stop - start, [Piece(file, start, stop)]))
     return [*splits, Split(run_bytes, run)] if run else splits
 

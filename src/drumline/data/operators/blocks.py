@@ -12,6 +12,7 @@ import xxhash
 from msgspec import Struct
 
 from drumline.data.io.files import FileSource
+from drumline.data.io.listing import cut_pieces
 from drumline.data.io.read_ahead import ReadAhead
 from drumline.data.io.source import PLAIN_SCAN, KeyRange, ScanOptions, Source, Split
 from drumline.data.operators import codec
@@ -44,7 +45,9 @@ class ReadSplit:
         return ReadSplit, (self.source.for_executors(), self.columns, self.predicate, self.joins)
 
     def __call__(self, context: Context, split: Split) -> Frames:
-        return self.source.read([split], self.columns, self.predicate, context.tally, self._options(context))
+        options = self._options(context)
+        for each in self._in_parts(split):
+            yield from self.source.read([each], self.columns, self.predicate, context.tally, options)
 
     @contextmanager
     def reading_ahead(self, context: Context, splits: Sequence[Split]) -> Iterator["ReadSplit"]:
@@ -52,14 +55,24 @@ class ReadSplit:
         if not isinstance(source := self.source, FileSource):
             yield self
             return
-        pieces = source.pieces_to_fetch(splits, self.predicate, self._options(context))
+        parts = [each for split in splits for each in self._in_parts(split)]
+        pieces = source.pieces_to_fetch(parts, self.predicate, self._options(context))
         with closing(ReadAhead(source.storage, pieces)) as storage:
             yield replace(self, source=source.through(storage))
+
+    def _in_parts(self, split: Split) -> list[Split]:
+        """The driver leaves the finer cuts of a huge text input to the executors."""
+        is_long = is_text(self.source) and split.bytes > sizes.MAX_SPLIT_BYTES
+        return cut_pieces(split.place, sizes.MAX_SPLIT_BYTES) if is_long else [split]
 
     def _options(self, context: Context) -> ScanOptions:
         tests = [join.key_tests(context, self.source.schema) for join in self.joins]
         ranges, key_test = [each for each, _ in tests if each], _all([each for _, each in tests])
         return PLAIN_SCAN if context.version.is_old else ScanOptions(True, True, key_test, ranges)
+
+
+def is_text(source: Source) -> bool:
+    return isinstance(source, FileSource) and not source.is_columnar
 
 
 def _all(tests: Sequence[pl.Expr | None]) -> pl.Expr | None:
@@ -95,8 +108,7 @@ class BlockRef(Struct, frozen=True, array_like=True, gc=False):
     rows: tuple[int, int] | None = None  # Only this many rows from this offset: (offset, length).
 
 
-@dataclass(frozen=True, slots=True)
-class TaskBlocks:
+class TaskBlocks(Struct, frozen=True, gc=False):
     """A run of one task's blocks. There are millions in all, so only their reader makes the refs."""
 
     task: int

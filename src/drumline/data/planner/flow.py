@@ -17,6 +17,7 @@ from drumline.data.operators.expansion import Expand
 from drumline.data.operators.steps import Fused, Operation
 from drumline.data.planner import sizes
 from drumline.data.scheduler.stage import Site, Span, Stage, TaskId
+from drumline.garbage import making_lasting_objects
 
 WIDENING = 8  # Times a block's own size.
 
@@ -132,10 +133,10 @@ class Flow:
 
 def schema_of(stage: Stage) -> pl.Schema | None:
     """From what the stage has made so far. Empty frames count only if there are no others."""
-    parts = [part for part in stage.parts if part.schema]
-    ids = dict.fromkeys(
-        part.schema for part in [part for part in parts if part.rows or part.size] or parts[:1]
-    )
+    if len(ids := list(filter(None, stage.schemas))) > 1:
+        parts = [part for part in stage.parts if part.schema]
+        filled = [part for part in parts if part.rows or part.size]
+        ids = list(dict.fromkeys(part.schema for part in filled or parts[:1]))
     return codec.common_schema([codec.codec_of(id).schema for id in ids], stage.name) if ids else None
 
 
@@ -144,8 +145,7 @@ class StoredBlocks:
 
     def __init__(self, stage: Stage, schema: pl.Schema | None, keep_frames: bool) -> None:
         self.stage, self.schema, self.keep_frames = stage, schema, keep_frames
-        parts = [part for part in stage.parts if part.size]
-        self.size, self.rows = sum(part.size for part in parts), sum(part.rows for part in parts)
+        self.size, self.rows = stage.size, stage.stored_rows
 
     @cached_property
     def refs(self) -> list[BlockRef]:
@@ -153,13 +153,9 @@ class StoredBlocks:
 
     def flow(self, partition_bytes: int, task_bytes: int = 0) -> Flow:
         """With `task_bytes`, a partition is all that one task stored, up to that size."""
-        labels = steps.WHOLE_BLOCKS, steps.CUT_BLOCK
-        notes = (
-            [part.layout for part in self.stage.parts if part.layout.startswith(labels)]
-            if self.keep_frames
-            else []
-        )
-        if any(note.startswith(steps.CUT_BLOCK) for note in notes):
+        if self.keep_frames and any(note.startswith(steps.CUT_BLOCK) for note in self.stage.layouts):
+            labels = steps.WHOLE_BLOCKS, steps.CUT_BLOCK
+            notes = (part.layout for part in self.stage.parts if part.layout.startswith(labels))
             heights = (int(rows) for note in notes for rows in note.partition(b":")[2].split())
             bounds = list(itertools.pairwise(itertools.accumulate(heights, initial=0)))
             return replace(self.between(bounds).as_blocks(True), stored=self)
@@ -194,6 +190,7 @@ class StoredBlocks:
                 start += taken
         return self._flow(partitions, keep_frames=False)
 
+    @making_lasting_objects()
     def _by_task(self, limit_bytes: int) -> Flow:
         inputs = []
         for task, output in enumerate(self.stage.outputs):

@@ -47,6 +47,7 @@ from drumline.data.planner.record import KEYS_BY_VALUE
 from drumline.data.planner.schemas import learn_schema, likely_schema
 from drumline.data.planner.windows import WindowPlanner
 from drumline.errors import PlanError
+from drumline.garbage import making_lasting_objects
 
 T = TypeVar("T")
 
@@ -248,15 +249,19 @@ class _Operators(NodePlanner):
     async def _read(self, node: Read) -> Flow:
         source, pinned = node.source, self.query.pinned.pins[node.source]
 
+        @making_lasting_objects()
         def cut() -> list[Input]:
-            splits = source.splits(pinned, sizes.MAX_SPLIT_BYTES)
-            target = sizes.split_bytes(total := sum(split.bytes for split in splits))
+            may_be_long = self.query.version.has_long_splits and blocks.is_text(source)
+            longest = sizes.LONG_SPLIT_BYTES if may_be_long else sizes.MAX_SPLIT_BYTES
+            splits = source.splits(pinned, longest)
+            total = sum(split.bytes for split in splits)
+            target = longest if may_be_long and total >= sizes.HUGE_INPUT_BYTES else sizes.split_bytes(total)
             if self.is_coarse and source.is_columnar:
                 target = sizes.columnar_split_bytes(
                     total, len(node.columns or source.schema), len(source.schema)
                 )
             target = self.choose("split bytes", target)
-            if target != sizes.MAX_SPLIT_BYTES and not source.fixed_blocks:
+            if target != longest and not source.fixed_blocks:
                 splits = source.splits(pinned, target)
             return [Input(split, split.bytes) for split in splits]
 

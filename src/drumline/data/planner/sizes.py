@@ -37,6 +37,8 @@ TINY_TASKS = 1024
 MANY_TASKS, TASK_BYTES = 2048, 128 * MIB
 # The most input for a task whose rows are stored, even past `MAX_TASKS`. After a loss, one core redoes it.
 REDONE_BYTES = 256 * MIB
+# Tasks of so much text are that large anyway, so each gets one split. Even cuts make most of them shorter.
+HUGE_INPUT_BYTES, LONG_SPLIT_BYTES = MAX_TASKS * REDONE_BYTES, REDONE_BYTES * 5 // 4
 
 
 def ceil_div(a: int, b: int) -> int:

@@ -33,7 +33,7 @@ from drumline.runtime.session import Session
 from drumline.runtime.tasks.remote import SentSetting
 from drumline.storage.object_reader import ObjectReader
 
-TICK_S = 0.1
+TICK_S, SLOTS_PER_TICK = 0.1, 500
 RETRY_S = 0.05
 MAX_FAILED_STARTS = 8  # In a row, for each slot of the cluster.
 STAGES_SHOWN = 64
@@ -173,7 +173,12 @@ class Engine:
             self.keep_only_lineage(remade)
         if self.scheduler.has_executors and not self._ticking:
             self._ticking = True
-            self._loop.call_later(TICK_S, self._tick)
+            self._loop.call_later(self.tick_s, self._tick)
+
+    @property
+    def tick_s(self) -> float:
+        """A tick looks at every executor."""
+        return TICK_S * max(self.scheduler.slots / SLOTS_PER_TICK, 1)
 
     def _tick(self) -> None:
         self._ticking = False

@@ -18,6 +18,7 @@ IDLE_S = 1.0  # An executor waits this long for the next stage or query.
 # In a large cluster, a stage's last tasks and the next one's planning take longer than that, and a new
 # executor must shake hands with every node. So it waits up to this many times as long.
 MOST_IDLE_SPELLS = 4
+MOST_SPELLS_IN_A_TAIL = 30  # While a stage's last tasks run, unless they make a gang's rows.
 NEEDLESS_S = 0.25  # An attempt that nobody waits for may take this long to end by itself.
 MAX_CRASHES = 4
 RACING_SHARE = 8  # Up to one slot in this many runs backup attempts ahead of tasks that have not started.
@@ -26,6 +27,7 @@ MAX_COPIES = 8
 # A driver can hand single short tasks to about this many executors. More of them get several in one call.
 EXECUTORS_FED_SINGLY = 64
 LONGEST_BATCH_S = 1.5
+CALLS_PER_S = 400  # About a quarter of a core. Batches grow longer than that to stay below this.
 
 
 class RunTask(NamedTuple):
@@ -96,6 +98,7 @@ class Scheduler:
         self._staffed: Counter[str] = Counter()  # Executors, by each node that has any.
         self._held_back = 0  # Idle executors whose nodes have no room.
         self._seeks_other_node = False  # A task waits for an executor on a node that has none.
+        self._measured_at = 0.0  # When a stage last ran that others may follow.
         self._overdue: list[TaskId] = []
         self._stalled: set[str] = set()  # Nodes with an attempt that is overdue, or has been given a backup.
         self._awaited: dict[str, set[TaskId]] = {}  # By lost node: the outputs that it may bring back.
@@ -372,7 +375,7 @@ class Scheduler:
         """Call several times a second while there are executors."""
         # One that waiting tasks call for would only be started again. A backup may need one on another node.
         wanted = self._queue.waiting if self._queue and not self._overdue else 0
-        idle_s = IDLE_S * min(self.slots // EXECUTORS_FED_SINGLY + 1, MOST_IDLE_SPELLS)
+        idle_s = self._longest_idle_s(running := {stage for stage, _ in self._attempts}, now)
         may_stop = not (self._held_back or self._seeks_other_node)
         for executor, state in list(self._executors.items()):
             if not state.tasks:
@@ -385,7 +388,7 @@ class Scheduler:
                     self._stop(executor)
         for policy in self._policies.values():
             policy.tick(self._held_back > 0 and not self._attempts, now)
-        patience = {each: patience_s(each) for each in {each for each, _ in self._attempts}}
+        patience = {each: patience_s(each) for each in running}
         self._overdue = [
             task
             for task, attempts in self._attempts.items()
@@ -395,6 +398,13 @@ class Scheduler:
         late = [self._attempts[task][-1] for task in self._overdue]
         late += [each for attempts in self._attempts.values() if len(attempts) > 1 for each in attempts[:-1]]
         self._stalled = {self._executors[each].node for each in late}
+
+    def _longest_idle_s(self, running: set[Stage], now: float) -> float:
+        if any(stage.unknown and not stage.is_urgent for stage in running & self._stages):
+            self._measured_at = now
+        spells = self.slots // EXECUTORS_FED_SINGLY + 1
+        is_between_stages = now - self._measured_at <= IDLE_S * MOST_IDLE_SPELLS
+        return IDLE_S * min(spells, MOST_SPELLS_IN_A_TAIL if is_between_stages else MOST_IDLE_SPELLS)
 
     def decide(self, now: float) -> list[Effect]:
         queue, self._seeks_other_node = self._current_queue(), False
@@ -442,7 +452,8 @@ class Scheduler:
         if wanted < 2 or not stage.durations or stage.runs_singly:
             return
         state, usual_s = self._executors[executor], statistics.median(stage.durations)
-        while len(state.tasks) < wanted and (len(state.tasks) + 1) * usual_s <= LONGEST_BATCH_S:
+        longest_s = max(LONGEST_BATCH_S, len(self._executors) / CALLS_PER_S)
+        while len(state.tasks) < wanted and (len(state.tasks) + 1) * usual_s <= longest_s:
             if not queue.is_full or (policy and self._lacks_room(executor, policy)):
                 return
             if (task := queue.take(state.node, may_steal=False, only=stage)) is None:

@@ -7,6 +7,8 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
 
+import xxhash
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from drumline.data.operators.work import Output, Part
@@ -71,7 +73,6 @@ class Stage:
         self.missing = set(range(len(needs)))  # The tasks that have no holder.
         self.is_missing = bytearray([True]) * len(needs)  # The same, by task.
         self.bytes_on: Counter[str] = Counter()  # By holder.
-        self._recorded_bytes = 0
         self.copies: list[str] = []  # Nodes that have fetched a broadcast side.
         self.seconds: dict[int, str] = {}  # By task: another node that has its objects.
         self.visited: set[str] = set()  # Nodes that may hold objects of the group.
@@ -87,20 +88,20 @@ class Stage:
         self.setbacks: dict[int, list[Setback]] = {}
         self.runs_singly = False  # Since a setback, as a batch does not show which task is the culprit.
         self.is_spare = False  # Its outputs are read again only if something is lost.
-        self._texts: dict[bytes, bytes] = {}
+        # Summaries of the outputs. A pass over millions of parts would keep the cluster waiting for seconds.
+        self.digest = self.rows = self.stored_rows = self.size = 0
+        self.schemas: dict[bytes, bytes] = {}  # Each is its own value, so that the parts can share it.
+        self.layouts: dict[bytes, bytes] = {}
+        self._sizes = array("q", [0]) * len(needs)  # By task.
 
     @property
     def usual_bytes(self) -> int:
-        return self._recorded_bytes // max(len(self.needs) - self.unknown, 1)
+        return self.size // max(len(self.needs) - self.unknown, 1)
 
     @property
     def parts(self) -> list[Part]:
         """Of the tasks that have run, in their order."""
         return [part for output in self.outputs if output for part in output.parts]
-
-    @property
-    def rows(self) -> int:
-        return sum(part.rows for part in self.parts)
 
     @cached_property
     def lazy_readers(self) -> dict[Span, list[int]]:
@@ -133,7 +134,12 @@ class Stage:
         if (first := self.outputs[task]) is None:
             self.unknown -= 1
             self.recorded.append(task)
-            self._recorded_bytes += output.size
+            self._sizes[task] = output.size
+            self.size += self._sizes[task]
+            self.rows += output.rows
+            self.stored_rows += sum([part.rows for part in output.parts if part.size])
+            contents = task, [(part.digest, part.schema) for part in output.parts]
+            self.digest ^= xxhash.xxh3_128_intdigest(msgpack.encode(contents))
         elif first != output and _contents(first) != _contents(output):
             return False
         self.outputs[task] = Output(tuple(map(self._share, output.parts)), output.bad_records)
@@ -141,13 +147,13 @@ class Stage:
 
     def _share(self, part: Part) -> Part:
         """Nearly all parts have the same schema and layout, which are most of their bytes."""
-        schema, layout = (self._texts.setdefault(text, text) for text in (part.schema, part.layout))
-        return replace(part, schema=schema, layout=layout)
+        schema = self.schemas.setdefault(part.schema, part.schema)
+        return replace(part, schema=schema, layout=self.layouts.setdefault(part.layout, part.layout))
 
     def move(self, task: int, holder: str | None) -> None:
-        if output := self.outputs[task]:
-            self.bytes_on[self.holders[task] or NOWHERE] -= output.size
-            self.bytes_on[holder or NOWHERE] += output.size
+        if self.outputs[task]:
+            self.bytes_on[self.holders[task] or NOWHERE] -= self._sizes[task]
+            self.bytes_on[holder or NOWHERE] += self._sizes[task]
         self.holders[task], self.is_missing[task] = holder, holder is None
         self.version = self.moved_at[task] = self.version + 1
         if holder is None:

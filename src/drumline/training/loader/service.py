@@ -149,9 +149,9 @@ class RowService:
             self._unsubscribe()
             for question in self._waiting.take_all():
                 question.answer.cancel()
-            partitions = self._prefetch.partitions
+            partitions, keeps_all = self._prefetch.partitions, self._prefetch.keeps_all
             self._serve(replace(self._rules, workers=workers), {epoch: began_with})
-            self._prefetch.partitions = partitions
+            self._prefetch.partitions, self._prefetch.keeps_all = partitions, keeps_all
 
     @property
     def fingerprint(self) -> str:

@@ -1,0 +1,46 @@
+# Freeing what is spent
+
+**The problem.** Half of `share` peaked at 1.9 times its plain rows, so neither `share` nor `full` fitted on its disks ([the runs](forty-terabytes.md)).
+In multiples of the plain rows, the first pass is 0.47, the second 0.4, the segments 0.27 and the training blocks 0.58. Materialized rows were 0.75.
+The second pass now goes bucket by bucket. This entry is about the rest.
+
+**What must stay.** Without the first pass, any loss reads all input again, since every map has a piece of every bucket. That and the rows make 1.05.
+
+## The rule
+
+A stored output goes once all that the last stage made of it lies on its own node (`data/scheduler/spent.py`).
+Only the loss of that node would call for it again, and that loss would have taken it too. So freeing adds nothing to a machine's loss.
+`tests/data/engine/test_spent_inputs.py` loses one to three nodes in turn, and the same tasks are made again with and without freeing.
+
+| Option | Peak | Why not |
+|---|---|---|
+| Keep the segments | 1.32, by the sum above | Too much |
+| Free each as soon as its rows exist, wherever those are | 1.05, by the sum | A gang's machines run no tasks, so their segments' rows lie on all the others. Any loss would then split many buckets again. An earlier prototype, without locality, redid 44 to 81% of the second pass |
+| Free by the rule, with a row task for each block as before | Near 1.32, by reasoning | An epoch takes blocks from all over the dataset, so a task's 30 blocks are all used only at its end |
+| **Free by the rule, with [one row task for each reducer task](after-the-shuffle.md)** | **1.15,** measured | |
+
+The measured run had 21 GB on four nodes of two slots and 256 MB stores, two members and two epochs. 84% of its row tasks ran beside their segments.
+
+Three cases free nothing.
+
+- **Rows that are read once** are released behind the gang, and a restart makes some again from all over the dataset. Their segments stay, which is 0.74 and the rows in flight.
+- **Stores with ample room** gain nothing, and a successor of the driver adopts whatever is left.
+- **`collect` and writes** keep no rows in the stores.
+
+Freeing does cost something when rows are lost and their node is not, as with a damaged spill file, and when a node is lost after a drain moved rows to it. Their buckets are then split again.
+
+## Materialized rows
+
+They were compressed as 8-byte numbers, but most of their bytes are arrays of 16 floats. On 6.6 MB of rows, widths of 4, 8 and 64 bytes gave 0.77, 0.78 and 0.54.
+The segments want 8: 0.15 against 0.28. So a block goes by the width of a column that has most of its bytes.
+
+With `materialize()` and one epoch, the same 21 GB stood at 1.20 when the rows were ready, and peaked at 1.25 with the blocks in flight, an eighth of the rows in each window.
+That run still kept the history's partial sums, which are now freed too.
+
+**With several epochs, materialized rows are still stored twice,** about 1.6 in all. We did not free them for their blocks, since the program may read them again and its functions need not repeat.
+The cure is one form for both. The blocks' form does not keep nulls or every type, so that needs a new format.
+
+## Who gets the memory
+
+Materialized rows were values, which push intermediates to disk. So they would spill the very segments that were about to be read and freed. They are now intermediates themselves.
+Segments that outlast the last stage are marked as kept for recovery, so they spill first and a full disk drops them first.
