@@ -15,6 +15,18 @@
 
 The new figures are from one to three runs each, on a loaded host.
 
+One job on ten nodes, with one node sick from early in the scan, against the same job on nine healthy nodes. Its tasks sleep for 3 s. Each is one run, at a load of 150 to 190, and all ended with the same bits.
+
+| The node | Seconds | Pace over the whole job |
+|---|---|---|
+| Is left out | 64.8 | 100% |
+| Has a full disk | 68.2 | 95% |
+| Kills workers that grow | 71.0 | 91% |
+| Stalls | 71.5 | 91% |
+| Has a link of 4 Mbit/s | 75.4 | 86% |
+
+A slow link shows only when the shuffle reads that node, and its share of the scan is then done again.
+
 ## A bad task or a bad node
 
 | Option | Result |
@@ -37,10 +49,13 @@ And letting backups return to a node where the task had failed used up a good ta
 The node knows, so it says so at the first refused write, and no trial is needed. Waiting for the producer's error would cost 20 s. The cap on shunned nodes does not apply, since it guards against wrong suspicions.
 So all full nodes but the last are shunned, and that one's error is the cluster's.
 
+At first a node was taken back as soon as it had room for eight objects. With 1 TB on eight real machines, one of them lost, dropping spare outputs gave that room at once,
+and nodes were shunned and taken back each second. A node now waits 4 to 10 s, and while most others have room it needs half its store's size free on disk.
+
 The store could drop `Keep.RECOVERY` objects by itself. But a second copy that has taken a lost holder's place has that mark too, and only the program knows it.
 
 For a member, restarting the gang needs idle slots and loses steps. Moving a few rows away leaves room for the snapshot in memory, so that comes first.
-With snapshots of 8 MB in a store of 32 MB, one run in six still found no room. We did not find out why, and suspect holes between pinned reads. The restart covers that.
+With snapshots of 8 MB in a store of 32 MB, one run in six still found no room. We did not find out why, and suspect holes between pinned reads. The test uses 3 MB, and 40 MB for the restart.
 
 ## A slow link
 

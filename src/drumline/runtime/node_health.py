@@ -34,7 +34,7 @@ class Trouble(NamedTuple):
     is_silent: bool = False  # It is taken back as soon as it answers.
     source: str | None = None  # The node that it could not read.
     has_slow_link: bool = False
-    lacks_bytes: int | None = None  # It has no room for these, and is taken back as soon as it has.
+    lacks_bytes: int | None = None  # It has no room for these, and is taken back early if it gets some.
 
 
 class Setback(NamedTuple):

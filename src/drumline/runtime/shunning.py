@@ -7,7 +7,7 @@ from typing import Literal
 
 from drumline.errors import Error
 from drumline.protocol.health_messages import HasRoom, NodeIsFull, NoteHealth
-from drumline.protocol.store_messages import SILENT_SOURCE_S
+from drumline.protocol.store_messages import FULL_DISK_TIMEOUT_S, SILENT_SOURCE_S
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.retry import attempts_async
 from drumline.runtime.cluster_link import ClusterLink
@@ -15,6 +15,10 @@ from drumline.runtime.drains import Drains
 from drumline.runtime.node_health import NodeHealth, Trouble
 
 LOOK_S = 1.0
+# Each time that a node fills up, its running tasks are lost. So it returns later each time, but before the
+# last node's producers would give up.
+SOONEST_SHARE, SOONEST_AT_MOST_S = 1 / 8, FULL_DISK_TIMEOUT_S / 2
+AMPLE_SHARE = 1 / 16  # While most nodes have room, it needs room for many objects of this share of its store.
 
 
 class Shunning:
@@ -53,19 +57,24 @@ class Shunning:
 
     async def _end_rest(self, node: NodeInfo, trouble: Trouble, for_s: float) -> None:
         why = "it gets another trial"
+        soonest = time.monotonic() + min(for_s * SOONEST_SHARE, SOONEST_AT_MOST_S)
         async for _ in attempts_async(for_s, LOOK_S):
             if self._health.shunned.get(node.id) is not trouble:
                 return
             if all(each.id in self._health.avoided for each in self._drains.staying() if each.slots):
                 why = "no other node is left"
                 break
-            if trouble.lacks_bytes is not None and await self._has_room(node, trouble.lacks_bytes):
+            if trouble.lacks_bytes is None or time.monotonic() < soonest:
+                continue
+            if await self._has_room(node, trouble.lacks_bytes):
                 why = "it has room again"
                 break
         if self._health.shunned.get(node.id) is trouble:
             self.take_back(node.id, why)
 
     async def _has_room(self, node: NodeInfo, size: int) -> bool:
+        if 2 * len(self._health.shunned) < sum(bool(each.slots) for each in self._drains.staying()):
+            size = max(size, int(node.store_capacity * AMPLE_SHARE))
         with contextlib.suppress(Error):
             return await self._cluster.pool.ask(node.address, HasRoom(size), SILENT_SOURCE_S)
         return False
