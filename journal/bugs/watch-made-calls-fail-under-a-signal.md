@@ -5,3 +5,7 @@ loader has, 87 of 300 children's ends failed a call in a loop of listings.
 
 Under the filter, handlers of `SIGCHLD`, `SIGWINCH` and the profilers' signals now restart calls. Doing so for `SIGALRM` would break timeouts on reads and locks.
 The kernel's `WAIT_KILLABLE_RECV` covers only the time after the supervisor has taken the question.
+
+An independent check (a model) found that children have the filter too, but set their own handlers. In `sh` with background jobs, `d/*` silently matched nothing 155 times in 3,000,
+against 0 without the watch. The watcher is now asked about `rt_sigaction` for those four signals, and adds `SA_RESTART`, which gave 0 in 3,000. It needs Linux 5.19, and access to the child's memory.
+Not asking about a child's listings would need neither, but would hide them from retries. This is probably also why asking about `stat` failed `test -e`, so that is worth another try.

@@ -27,6 +27,8 @@ _X86_CALLS |= {"unlinkat": 263, "renameat": 264, "linkat": 265, "renameat2": 316
 _ARM_CALLS = {"mkdirat": 34, "unlinkat": 35, "linkat": 37, "renameat": 38, "truncate": 45, "ftruncate": 46}
 _ARM_CALLS |= {"openat": 56, "connect": 203, "sendto": 206, "renameat2": 276, "openat2": 437}
 CALLS = tuple(_X86_CALLS)
+SET_HANDLER = "rt_sigaction"  # Asked about only for the routine signals.
+_X86_CALLS[SET_HANDLER], _ARM_CALLS[SET_HANDLER] = 13, 134
 # By machine: its number in seccomp, that of the call `seccomp`, and those of the calls to ask about.
 _MACHINES = {"x86_64": (0xC000003E, 317, _X86_CALLS), "aarch64": (0xC00000B7, 277, _ARM_CALLS)}
 
@@ -35,10 +37,12 @@ _LOAD, _JUMP_IF_EQUAL, _JUMP_IF_ANY, _RETURN = 0x20, 0x15, 0x45, 0x06
 _NUMBER_AT, _MACHINE_AT, _ARGUMENTS_AT = 0, 4, 16
 _ALLOW, _ASK = 0x7FFF0000, 0x7FC00000
 _SET_MODE_FILTER, _FILTER_FLAGS = 1, 0b11101  # TSYNC, SPEC_ALLOW, NEW_LISTENER and TSYNC_ESRCH.
+_WAIT_KILLABLE = 0b100000
 _RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
 _QUESTION, _ANSWER = struct.Struct("QI4xi12x6Q"), struct.Struct("QqiI")
 _PR_SET_NO_NEW_PRIVS, _PR_SET_PTRACER = 38, 0x59616D61
 _AT_FDCWD, _PATH_MAX = -100, 4096
+_ACTION, _SA_RESTART = struct.Struct("QQ"), 0x10000000  # A signal's handler and flags.
 _ROUTINE_SIGNALS = signal.SIGCHLD, signal.SIGPROF, signal.SIGVTALRM, signal.SIGWINCH
 
 
@@ -61,6 +65,15 @@ class Question(NamedTuple):
         with open(f"/proc/{self.pid}/mem", "rb", buffering=0) as memory:
             return os.pread(memory.fileno(), size, address)
 
+    def make_handler_restart(self) -> None:
+        """Of `SET_HANDLER`. Otherwise the end of a shell's child fails a listing, and `*` matches nothing."""
+        if address := self.arguments[1]:
+            with open(f"/proc/{self.pid}/mem", "r+b", buffering=0) as memory:
+                action = os.pread(memory.fileno(), _ACTION.size, address)
+                handler, flags = _ACTION.unpack(action.ljust(_ACTION.size, b"\0"))  # It may have ended.
+                if handler > signal.SIG_IGN and not flags & _SA_RESTART:
+                    os.pwrite(memory.fileno(), _ACTION.pack(handler, flags | _SA_RESTART), address)
+
 
 def install(supervisor: int, calls: Mapping[str, tuple[int, int] | None]) -> int:
     """Filter this process and its children for good, and return the descriptor that the supervisor needs.
@@ -78,6 +91,9 @@ def install(supervisor: int, calls: Mapping[str, tuple[int, int] | None]) -> int
         if condition := calls[call]:
             load = _LOAD, 0, 0, _ARGUMENTS_AT + 8 * condition[0]
             verdict = [load, (_JUMP_IF_ANY, 0, 1, condition[1]), ask, allow]
+        elif call == SET_HANDLER:
+            tests = [step for each in _ROUTINE_SIGNALS for step in ((_JUMP_IF_EQUAL, 0, 1, int(each)), ask)]
+            verdict = [(_LOAD, 0, 0, _ARGUMENTS_AT), *tests, allow]
         code += [(_JUMP_IF_EQUAL, 0, len(verdict), numbers[call]), *verdict]
     code.append(allow)
     packed = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *each) for each in code))
@@ -86,10 +102,14 @@ def install(supervisor: int, calls: Mapping[str, tuple[int, int] | None]) -> int
     # The supervisor reads paths from this process's memory.
     for option, value in (_PR_SET_PTRACER, supervisor), (_PR_SET_NO_NEW_PRIVS, 1):
         libc.prctl(option, *map(ctypes.c_ulong, (value, 0, 0, 0)))
-    listener: int = libc.syscall(*map(ctypes.c_long, (seccomp, _SET_MODE_FILTER, _FILTER_FLAGS)), program)
+    _restart_calls_after_signals()
+    # A caller whose memory the supervisor writes must not leave its call meanwhile. That needs Linux 5.19.
+    flags = _FILTER_FLAGS | _WAIT_KILLABLE * (SET_HANDLER in calls)
+    listener: int = libc.syscall(*map(ctypes.c_long, (seccomp, _SET_MODE_FILTER, flags)), program)
+    if listener < 0 and SET_HANDLER in calls:
+        return install(supervisor, {call: calls[call] for call in calls.keys() - {SET_HANDLER}})
     if listener < 0:
         raise OSError(f"seccomp: {os.strerror(ctypes.get_errno())}")
-    _restart_calls_after_signals()
     return listener
 
 

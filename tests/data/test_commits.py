@@ -420,7 +420,7 @@ def test_other_libraries_never_show_other_rows_than_drumline(new_table, monkeypa
         assert writer.result
 
 
-@pytest.mark.parametrize("markers", [1, 3])
+@pytest.mark.parametrize("markers", [0, 1, 3])
 def test_a_write_that_died_among_its_markers_has_not_happened(new_table, monkeypatch, markers):
     killed_after(markers, table := new_table(), monkeypatch)
     assert table.read() == ["a0"] * 2

@@ -138,6 +138,17 @@ def test_a_query_that_a_worker_runs_is_held_to_the_programs_files(shared_cluster
     assert printed.split() == [result for *_, result in CASES.values()]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new time is taken for the task's own write")
+def test_a_workers_stale_copy_is_refused_after_another_has_touched_it(shared_cluster, tmp_path):
+    for host, value in ("program", 1), ("nodes", 7):
+        (tmp_path / host).mkdir()
+        (tmp_path / host / "a.csv").write_text(f"n\n{value}\n")
+    touch = "dl.get(dl.remote(lambda: 0).remote()), pathlib.Path(nodes, 'a.csv').touch()"
+    program = IN_WORKERS.replace("os.chdir(program)", f"os.chdir(program), {touch}")
+    result = shared_cluster.run(program, "task", tmp_path / "nodes", tmp_path / "program", "a.csv")
+    assert result.stdout.strip() == "refused"
+
+
 def test_a_report_that_comes_as_the_program_exits_prints_no_traceback(shared_cluster):
     program = """
         import asyncio, atexit, concurrent.futures.thread

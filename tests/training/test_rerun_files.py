@@ -179,6 +179,15 @@ answer(*dl.train(fit, workers=1).values)
     assert submit(program) == ["done"]
 
 
+def test_nor_does_that_of_a_shell_make_its_pattern_match_nothing(submit):  # noqa: F811
+    program = """
+(top / "d").mkdir(), (top / "d/a").touch()
+script = f"cd {top}; for i in $(seq 100); do sleep 0.001 & for j in 1 2 3 4 5 6 7 8; do echo d/*; done; done"
+answer(*dl.train(lambda gang: os.popen(script).read().count("d/a"), workers=1).values)
+"""
+    assert submit(program) == [800]
+
+
 def open_as_ranks(path, content, aside):
     """Returns the error that each got."""
     leftovers, errors = {str(path): (file_watcher.stamp_of(str(path)), content, str(aside), None)}, []

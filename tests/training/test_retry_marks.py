@@ -69,6 +69,17 @@ pl.DataFrame({'day': [day]}).write_parquet(top / f'done/{day}.parquet'), answer(
     assert "may follow that run" in [night(f"EDIT = {edit}\n{program}") for edit in (1, 2)][1][0]
 
 
+@open_bug("other rows may be the next round's, so it is refused")
+def test_input_that_came_after_a_try_is_no_mark(cluster, night):
+    (inbox := cluster.work / "in").mkdir()
+    program = """dl.once('base', lambda: stage('m', 50))
+dl.read_parquet(top / 'in').write_parquet(top / 'rows', overwrite=True)
+stage('m', RATE, init_from='m', data=dl.read_parquet(top / 'rows')), answer(weight('m'))"""
+    for rate in 1, 2:
+        pl.DataFrame({"id": [rate]}).write_parquet(inbox / f"{rate}.parquet")
+        assert night(program.replace("RATE", str(rate))) == [100 + 2 * rate]
+
+
 def test_a_warm_start_is_replaced_only_while_its_input_is_all_there(cluster, night):
     (inbox := cluster.work / "in").mkdir()
     program = """dl.once('base', lambda: stage('m', 50))

@@ -189,7 +189,7 @@ def _start_watcher(settings: bytes, rope: int) -> socket.socket:
         _watcher = subprocess.Popen(command, stdin=theirs.fileno(), stdout=rope, pass_fds=[their_end])
     try:
         # It stays open, or calls would fail once the watcher ends, and the user's code might see that.
-        listener = seccomp.install(_watcher.pid, dict.fromkeys(file_watcher.CALLS))
+        listener = seccomp.install(_watcher.pid, dict.fromkeys([*file_watcher.CALLS, seccomp.SET_HANDLER]))
     except OSError:
         ours.close()
         raise

@@ -127,6 +127,9 @@ class Files:
 
     def on_question(self, question: seccomp.Question) -> int:
         """Returns the error with which the call is to fail, or 0."""
+        if question.call == seccomp.SET_HANDLER:
+            question.make_handler_restart()
+            return 0
         path = _take_path(question)
         if question.call.startswith("unlink"):
             return self._on_removal(path)
