@@ -40,3 +40,8 @@ It ran once, on e497fa07, with 12 GB stores on the large machines and 3 GB on th
 | From 399 | The first epoch | 400,384 tasks for the rows, at 700 a second, with the driver at 0.8 of a core. A step took 100 ms, of which a member's own work was 34 |
 
 We had expected `share`'s 8 core-seconds a GB to hold, which would have met the target. It was 28. The scan's cost held, and every stage that reads from other nodes did not.
+
+## `share`, and whether maps must be merged
+
+**Questions.** Does the whole of `share` now fit on its disks, and what do losses cost there? And can a node serve `full`'s 1.4 million spilled pieces of 6 KB from a real disk, or must its maps be merged first?
+Three clusters of eight machines ran side by side, one for the first question and one for each design.
