@@ -46,7 +46,7 @@ We had expected `share`'s 8 core-seconds a GB to hold, which would have met the 
 **Questions.** Does the whole of `share` now fit on its disks, and what do losses cost there? And can a node serve `full`'s 1.4 million spilled pieces of 6 KB from a real disk, or must its maps be merged first?
 Three clusters of eight machines ran side by side, one for the first question and one for each design.
 
-[The shuffle's entry](README.md) has the comparison. On 099d238f, with `materialize()`, `share` had all rows after 286 s, and its peak was 171 GB, or 1.03 times the plain rows.
+[The shuffle's entry](shuffle-by-bucket.md) has the comparison. On 099d238f, with `materialize()`, `share` had all rows after 286 s, and its peak was 171 GB, or 1.03 times the plain rows.
 
 We then destroyed a machine with members at step 2,796. **Training stood still for 50 s, and then thrashed.** The seven disks filled, and dropped outputs of the scan as spare, although the recovery needed them.
 After 150 s, 6,544 of the 8,144 scans had been made again, for 18 tasks of rows. We stopped the run. Neither the freeing nor the dropping had shown this alone.
