@@ -17,6 +17,7 @@ from xxhash import xxh3_64_hexdigest
 
 from drumline.runtime.ownership import is_users
 from drumline.runtime.serialization import ModulePickler
+from drumline.runtime.variables.places import PER_PROCESS
 from drumline.training.member.carried import arrays, instances
 from drumline.training.member.carried.exempt import is_exempt
 from drumline.training.member.carried.kinds import PLAIN, Globals, Kind, are_plain, kind_of
@@ -180,6 +181,10 @@ class _Recorder:
             own_names = (getattr(obj, each, None) for each in ("__qualname__", "__name__"))
             name += f" {next((each for each in own_names if isinstance(each, str)), '')}"
         summary, kept, count = "", None, len(held)
+        if kind == "attributes":
+            for own in held.keys() & _per_process(obj):
+                del edges[own]
+                count -= 1
         if cls is Globals and obj.namespace.get("__name__") and is_users(obj.namespace["__name__"]):
             edges |= late_imports.modules_of(obj).items()
         if kind == "array":
@@ -252,6 +257,14 @@ class _Bounded(io.BytesIO):
 
 def _classify(_: Path, obj: Any) -> Kind:
     return "whole" if is_flat(obj) else kind_of(obj)
+
+
+def _per_process(obj: Any) -> Collection[str]:
+    """The names that a module or a class declares to be each process's own."""
+    if not issubclass(type(obj), Globals | ModuleType | type):
+        return ()
+    names: Collection[str] = (obj.namespace if type(obj) is Globals else vars(obj)).get(PER_PROCESS, ())
+    return names
 
 
 def _is_plain(flat: Any) -> bool:
