@@ -44,3 +44,17 @@ The cure is one form for both. The blocks' form does not keep nulls or every typ
 
 Materialized rows were values, which push intermediates to disk. So they would spill the very segments that were about to be read and freed. They are now intermediates themselves.
 Segments that outlast the last stage are marked as kept for recovery, so they spill first and a full disk drops them first.
+
+## A loss on nearly full disks
+
+All of `share` then fitted: its rows were ready after 286 s, and the peak was 171 GB, or 1.03. But after one machine of eight was destroyed, the recovery thrashed.
+In 150 s it redid 6,544 of 8,144 scans for 29 segment tasks. We had tested losses only with ample disks. There were four causes.
+
+| Cause | Change |
+|---|---|
+| A node that had its fill of the gang's rows was kept from every task. The three machines that filled their disks were the gang's, and the cluster was 60% idle | The limit holds back only row tasks |
+| A full disk dropped the first pass unless a running task read it. The next window then needed it again | It keeps whatever any unmade task of a demanded stage would read, through lineage. It drops leftovers of a second pass first |
+| Lost materialized rows came back a window at a time, and a freed segment counted as a reader still to come. So the recovery's second pass never went | Once one is remade, all follow, in their order. Used segments do not count |
+| A recovery's tasks went anywhere until a disk was full | Nodes that take part are asked each second whether they have room, and those that lack it leave the work to others |
+
+`tests/data/engine/test_recovery_room.py` has the scheduler's side of each, on a simulated cluster.

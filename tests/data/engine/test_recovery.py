@@ -335,3 +335,25 @@ assert rows.select("block", "f").n_unique() == 48, "two versions of a block were
     go(cluster)
     submit.wait()
     assert scans(cluster) - before <= 48 * 2 / 4 if use is TRAINED else scans(cluster) - before >= 48
+
+
+def test_one_remade_block_of_materialized_rows_brings_back_the_others(make_cluster):
+    cluster = make_cluster(nodes=3, slots=1)
+    program = start(
+        cluster,
+        """
+        rows = dl.range(48_000, 48).map_batches(scanned).materialize()
+        stage = rows.plan.result.stored.stage
+        first, *others = [task for task, node in enumerate(stage.holders) if node == "n2"]
+        wait_for_fault()
+        while not stage.missing:
+            time.sleep(0.02)
+        assert rows.head(1000 * first + 1)["id"][-1] == 1000 * first and others
+        while stage.missing:
+            time.sleep(0.02)
+        """,
+    )
+    program.wait_for_output("ready")
+    cluster.wipe("n2")
+    go(cluster)
+    program.wait()

@@ -50,7 +50,7 @@ class World:
                     # Only a large cluster's executors get several tasks in one call.
                     assert executor not in self.running or (batches[executor] and len(self.node_of) >= 64)
                     self.batch_sizes[executor] = batches[executor] = batches[executor] + 1
-                    assert not any(whole.missing for whole in needs.whole)
+                    assert not any(list(span.missing()) for span in needs.all_spans())
                     assert all(source.holders[at] for source, at in needs.tasks)
                     assert self.running.setdefault(executor, (stage, task))[0] is stage
                     self.runs.append((stage.name, task))

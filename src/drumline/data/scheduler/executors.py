@@ -14,6 +14,7 @@ from drumline.data.operators.executor import Executor
 from drumline.data.operators.work import Output, Partition, SharedObject, Task
 from drumline.data.scheduler import scheduler as decisions
 from drumline.data.scheduler.capacity import ample_room, room_for_plain_rows, useful_slots
+from drumline.data.scheduler.cramped import CrampedNodes
 from drumline.data.scheduler.evacuation import Evacuation
 from drumline.data.scheduler.executor_leases import ExecutorLeases
 from drumline.data.scheduler.full_nodes import FullNodes
@@ -102,6 +103,7 @@ class Engine:
         self.stores = Stores(session, self.scheduler, self._stages, self.wake)
         session.drains.movers.append(Evacuation(session, self.scheduler, self.stores).vacate)
         session.shunning.on_full.append(FullNodes(session, self.scheduler, self.stores).on_full)
+        self._cramped = CrampedNodes(session, self.scheduler, self.wake)
         self._loop = asyncio.get_running_loop()
         self._leases = ExecutorLeases(session, self._on_grant, self._on_revoke)
         self._workers: dict[str, _Worker] = {}
@@ -254,6 +256,8 @@ class Engine:
     def _run(self, executor: str, work: Work, indexes: list[int]) -> None:
         worker = self._workers[executor]
         work.first_run_at = work.first_run_at or time.monotonic()
+        if (first := work.stage.outputs[indexes[0]]) and self.is_short_of_room():
+            self._cramped.note_remaking(worker.node.id, first.size)
         tasks = [self._locate_inputs(worker, work, index) for index in indexes]
         self.session.spawn(self._attempt(executor, worker, work, tasks))
 

@@ -86,6 +86,15 @@ class ReadyQueue:
             entry = first
         if entry is None or only not in (None, entry.task[0]):
             return None
+        return self._give(entry, node)
+
+    def take_other_than(self, stage: Stage, node: str, may_steal: bool) -> TaskId | None:
+        heaps = self._ready_near[node], self._ready_near[None], self._ready if may_steal else []
+        entries = self._suited(node), *map(self._first, heaps)
+        entry = next((each for each in entries if each and each.task[0] is not stage), None)
+        return self._give(entry, node) if entry else None
+
+    def _give(self, entry: _Entry, node: str) -> TaskId:
         entry.taken = True
         if entry.site:
             entry.site.node = entry.site.node or node
@@ -233,6 +242,23 @@ class ReadyQueue:
         entry.near = near
         self._backlogs[near] += 1
         heapq.heappush(self._ready_near[near], entry)
+
+
+def stages_read_by(tasks: list[TaskId]) -> set[Stage]:
+    """By these tasks, or by any that must run before them."""
+    read: set[Stage] = set()
+    seen: set[TaskId | Span] = set(tasks)
+    pending = list(seen)
+    while pending:
+        found: list[TaskId | Span]
+        if isinstance(each := pending.pop(), Span):
+            found = [(each.stage, task) for task in each.missing()]
+        else:
+            needs, found = each[0].needs[each[1]], blockers_of(each)
+            read.update(needs.whole, (stage for stage, _ in needs.tasks))
+        pending += (new := set(found) - seen)
+        seen |= new
+    return read
 
 
 def blockers_of(task: TaskId) -> list[TaskId | Span]:

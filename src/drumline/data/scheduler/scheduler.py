@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from drumline.data.operators.work import Output
 from drumline.data.scheduler.placement import PlacementPolicy
-from drumline.data.scheduler.ready_queue import ReadyQueue, blockers_of
+from drumline.data.scheduler.ready_queue import ReadyQueue, blockers_of, stages_read_by
 from drumline.data.scheduler.stage import NOWHERE, Span, Stage, TaskId
 from drumline.data.scheduler.stragglers import OVERDUE_FACTOR, Stragglers, patience_s
 from drumline.errors import DataLostError, WorkerCrashedError
@@ -86,6 +86,7 @@ class Scheduler:
         self._health = health or NodeHealth()
         self.nodes: Collection[str] = ()  # Those with slots.
         self.slots = 1  # In the whole cluster. It bounds the look-ahead, and never changes a result.
+        self.cramped: set[str] = set()  # Nearly full nodes, which leave a recovery to the others.
         self._demands: dict[Hashable, tuple[Stage, Sequence[int]]] = {}
         self._queue: ReadyQueue | None = None
         self._executors: dict[str, _Executor] = {}
@@ -166,13 +167,23 @@ class Scheduler:
 
     def drop_spares(self, node: str, leaving: Collection[str]) -> None:
         """Delete what the node keeps only in case of a loss, but for its copies from `leaving` nodes."""
-        being_read = {shuffle for stage, task in self._attempts for shuffle in stage.needs[task].whole}
-        for stage, task in self.held_by(node):
-            if stage.is_spare and stage not in being_read:
-                self.release(stage, task)
+        to_be_read = stages_read_by(self._to_be_made())
+        held = [(stage, task) for stage, task in self.held_by(node) if stage not in to_be_read]
+        # What is left of a second pass is far cheaper to make again than the first.
+        leftovers = [each for each in held if each[0].is_lazy]
+        for stage, task in leftovers or [each for each in held if each[0].is_spare]:
+            self.release(stage, task)
         for stage, task in self.seconds_lost(node, leaving):
             if output := stage.outputs[task]:
                 self._effects.append(Discard(node, stage, task, output))
+
+    def _to_be_made(self) -> list[TaskId]:
+        """A gang demands its rows a few at a time, so the rest of a demanded stage counts too."""
+        found = list(self._attempts)
+        for stage, tasks in self._demands.values():
+            unmade = (task for task in stage.missing if stage.outputs[task] is None)
+            found += ((stage, task) for task in stage.missing.intersection(tasks).union(unmade))
+        return found
 
     def hand_over(self, node: str, stage: Stage, task: int) -> None:
         """If the node's output has a second copy, that takes its place."""
@@ -368,6 +379,10 @@ class Scheduler:
         return not (self._attempts or self._awaited) and self._queue is not None and not self._queue.waiting
 
     @property
+    def is_remaking(self) -> bool:
+        return any(stage.outputs[task] for stage, task in self._attempts)
+
+    @property
     def has_executors(self) -> bool:
         return bool(self._executors)
 
@@ -422,11 +437,7 @@ class Scheduler:
                 node = self._executors[executor].node
                 if queue.retries and self._health.keeps_failing(node):
                     self._held_back += 1  # Failing is quick, so it would take one task after another.
-                elif policy and (
-                    self._lacks_room(executor, policy) or policy.has_its_share(node, self._running, at_work)
-                ):
-                    self._held_back += 1
-                elif task := queue.take(node, may_steal):
+                elif task := self._take(executor, queue, may_steal, policy, at_work):
                     self._start(executor, task, now)
                     queue.fill()
                     self._add_to_batch(executor, task[0], queue, policy, now)
@@ -443,6 +454,28 @@ class Scheduler:
         effects = [*self._effects, *(Changed(*change) for change in self._changed.items())]
         self._changed, self._effects = defaultdict(list), []
         return effects
+
+    def _take(
+        self,
+        executor: str,
+        queue: ReadyQueue,
+        may_steal: bool,
+        policy: PlacementPolicy | None,
+        at_work: set[str],
+    ) -> TaskId | None:
+        """A policy limits only its own stage. Otherwise a few nodes would do a whole recovery."""
+        node = self._executors[executor].node
+        is_cramped = node in self.cramped and not self._staffed.keys() <= self.cramped
+        if policy and (
+            self._lacks_room(executor, policy) or policy.has_its_share(node, self._running, at_work)
+        ):
+            task = None if is_cramped else queue.take_other_than(policy.stage, node, may_steal)
+        elif is_cramped:
+            task = queue.take(node, may_steal, only=policy.stage) if policy else None
+        else:
+            return queue.take(node, may_steal)
+        self._held_back += task is None
+        return task
 
     def _add_to_batch(
         self, executor: str, stage: Stage, queue: ReadyQueue, policy: PlacementPolicy | None, now: float
@@ -595,7 +628,7 @@ class Scheduler:
             readers = stage.lazy_readers.get(span, ())
             if readers and stage.is_urgent:  # A gang's lost rows would need some of every bucket.
                 return False
-            for task in stage.missing.intersection(readers):
+            for task in stage.missing.intersection(readers) - stage.used_up:
                 if not (is_first and stage.outputs[task]) or (stage, task) in self._attempts:
                     return False
         return any(span in stage.lazy_readers for stage in self._stages)

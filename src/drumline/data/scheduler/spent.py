@@ -21,6 +21,12 @@ class SpentInputs:
                     self._readers[source].append(task)
         self.stages = {stage for stage, _ in self._readers}
 
+    def note_changed(self, tasks: list[int]) -> None:
+        for source in {source for task in tasks for source in self._last.needs[task].tasks}:
+            if readers := self._readers.get(source):
+                stage, task = source
+                (stage.used_up.add if self._last.missing.isdisjoint(readers) else stage.used_up.discard)(task)
+
     def after(self, task: int) -> Iterator[TaskId]:
         """Those of this task's inputs that are spent."""
         for source in self._last.needs[task].tasks:

@@ -1,0 +1,87 @@
+"""A machine is lost under a gang that reads materialized rows once, while the disks are nearly full."""
+
+from collections import Counter
+
+from drumline.data.scheduler.spent import SpentInputs
+from drumline.data.scheduler.stage import Needs, Site, Span
+from tests.data.engine.test_scheduler import World
+
+NODES, SCANS, BUCKETS, SHARES = 8, 800, 64, 8
+TASKS = BUCKETS * SHARES
+
+
+class Night(World):
+    def __init__(self):
+        super().__init__(NODES, 4)
+        self.maps, sites = self.stage("maps", [Needs()] * SCANS), [Site() for _ in range(BUCKETS)]
+        self.split = self.stage(
+            "split", [Needs([self.maps], site=sites[at // SHARES]) for at in range(TASKS)]
+        )
+        self.split.is_lazy = True
+        spans = [[Span(self.split, range(at * SHARES, (at + 1) * SHARES))] for at in range(BUCKETS)]
+        reading = [Needs([self.split], (), sites[at // SHARES], spans[at // SHARES]) for at in range(TASKS)]
+        self.segments = self.stage("segments", reading)
+        self.kept = self.stage("kept", [Needs((), [(self.segments, at)]) for at in range(TASKS)])
+        self.rows = self.stage("rows", [Needs((), [(self.kept, at)]) for at in range(TASKS)])
+        self.spent, self.rows.is_urgent = SpentInputs(self.kept, {self.segments}), True
+        for stage in self.maps, self.segments, self.kept:
+            self.make(stage, range(len(stage.needs)))
+        self.make(self.rows, [0])
+        self.maps.is_spare = self.segments.is_spare = True
+        self.lost = Counter(stage.name for stage, _ in self.scheduler.held_by("n0"))
+        self.scheduler.node_lost("n0")
+        self.runs.clear()
+
+    def make(self, stage, tasks, after_each_turn=lambda: None):
+        self.scheduler.demand("reader", stage, tasks)
+        while True:
+            self.spent.note_changed(list(range(TASKS)))
+            for source in [source for task in range(TASKS) for source in self.spent.after(task)]:
+                self.scheduler.release_unless_needed(source)
+            after_each_turn()
+            self.decide()
+            if not self.running:
+                break
+            for executor in list(self.running):
+                self.finish(executor)
+        assert stage.missing.isdisjoint(tasks)
+
+    def read(self, after_each_turn=lambda: None):
+        for window in range(16):
+            self.make(self.rows, range(window, TASKS, 16), after_each_turn)
+
+
+def test_a_full_disk_keeps_what_the_recovery_will_read():
+    night = Night()
+    night.read(lambda: night.scheduler.drop_spares("n1", ()))
+    redone = Counter(name for name, _ in night.runs)
+    assert redone["maps"] == night.lost["maps"]
+    assert redone["split"] <= 1.5 * night.lost["kept"]
+    assert "n1" not in night.maps.holders, "they may go once the recovery is over"
+
+
+def test_nodes_that_have_their_fill_of_rows_share_the_recovery():
+    night = Night()
+    night.scheduler.confine(night.rows, {f"n{at}": 10**6 * (at > 4) for at in range(1, NODES)}, True)
+    night.read()
+    assert max(Counter(night.maps.holders).values()) <= 1.05 * SCANS / (NODES - 1)
+    assert night.rows.holders.count("n1") <= 1
+
+
+def test_the_second_pass_of_a_recovery_goes_too():
+    night = Night()
+    night.read()
+    assert not any(night.split.holders)
+
+
+def test_nearly_full_nodes_leave_the_recovery_to_others():
+    night = Night()
+    night.scheduler.cramped, before = {"n1"}, night.scheduler.held_by("n1")
+    night.read()
+    assert set(night.scheduler.held_by("n1")) <= set(before)
+
+
+def test_a_recovery_ends_though_all_nodes_are_nearly_full():
+    night = Night()
+    night.scheduler.cramped = {f"n{at}" for at in range(NODES)}
+    night.read()
