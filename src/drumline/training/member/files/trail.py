@@ -69,7 +69,7 @@ class Trail:
 
     def follow(self, lost_from_ns: int | None) -> None:
         if self._watcher and self._fd < 0:
-            self._fd = os.memfd_create("drumline-trail")
+            self._fd = linux.memfd_create("drumline-trail")
             self._lost = range(lost_from_ns or self._lost.stop, self._lost.stop)
         if self._watcher:
             since_ns = min([self._lost.start, *(start for start, _ in self.spans)])
