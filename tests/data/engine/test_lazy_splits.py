@@ -160,6 +160,24 @@ def test_merged_maps_keep_their_rows_in_order_and_their_count_of_bad_records(mak
     assert program.output.count("bad records") == 1 and "7 bad records" in program.output
 
 
+AFTER_A_FUNCTION = """
+def merges(rows):
+    before = len(session.progress.stages)
+    assert rows.select(c("id").median(), last=c("id").sort_by(-c("id")).last()).collect()["last"][0] == 0
+    return any("merge maps" in stage.name for stage in session.progress.stages[before:])
+
+rows = dl.range(100_000, 48)
+assert merges(rows)
+assert not merges(rows.map_batches(lambda frame: frame, schema=rows.schema))
+"""
+
+
+def test_a_functions_maps_are_not_merged_for_a_total_either(make_cluster):
+    """A successor would adopt what was merged, and never learn which vocabularies the function loaded."""
+    cluster = make_cluster(nodes=1, slots=1)
+    cluster.run(PRELUDE + MERGED_MAPS + AFTER_A_FUNCTION, cluster.work)
+
+
 LOST = """
 stored = check_range(480_000, lambda rows: rows.with_columns(k=c("id") % 5000))
 before, maps = signature(stored.collect()), session.progress.stages[0]

@@ -39,6 +39,7 @@ class NodePlanner(ABC):
     node: Plan
     limit: int | None
     is_coarse: bool
+    part_of: Plan | None = None  # The plan's own node. A part's inputs only stand for flows.
 
     @abstractmethod
     async def build(self, inputs: list[Flow], schema: pl.Schema | None) -> Flow:
@@ -46,14 +47,18 @@ class NodePlanner(ABC):
 
     @property
     def shuffles(self) -> ShufflePlanner:
-        return ShufflePlanner(self.query, self.key, self.is_coarse, calls_functions(self.node))
+        return ShufflePlanner(
+            self.query, self.key, self.is_coarse, calls_functions(self.part_of or self.node)
+        )
 
     def choose(self, name: str, value: T) -> T:
         return self.query.choose(f"{self.key}.{name}", value)
 
     def part(self, role: str, node: Plan) -> Self:
         """For a node that is run as a step of this one."""
-        return replace(self, key=f"{self.key}.{role}", node=node, limit=None)
+        return replace(
+            self, key=f"{self.key}.{role}", node=node, limit=None, part_of=self.part_of or self.node
+        )
 
     def partition_bytes(self, role: str, total_bytes: int) -> int:
         return self.choose(f"{role}.partition bytes", sizes.partition_bytes(total_bytes, self.is_coarse))
