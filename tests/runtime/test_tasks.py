@@ -36,7 +36,12 @@ def hold_until(path):
     """Runs until the file exists, and says that it has begun. With no path, it returns at once."""
     if path:
         path.with_suffix(".begun").touch()
-        wait_for(path.exists, timeout=300)
+        # With `wait_for`, each call would compare the variables of every test file that pytest has imported.
+        deadline = time.monotonic() + 300
+        while not path.exists():
+            if time.monotonic() > deadline:
+                raise TimeoutError(path)
+            time.sleep(0.01)
     return os.getpid()
 
 

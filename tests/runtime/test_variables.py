@@ -306,6 +306,8 @@ def test_every_change_to_a_large_value_in_a_burst_arrives(shared_cluster, table,
         ("pickle.loads(x)()", "pickle.dumps(m.read)"),
         ("x[0]['f']()", "[{'f': m.read}]"),
         ("x()", "dl.put(m.read)"),
+        ("x()", "dl.remote(lambda: m.read).remote()"),
+        ("x()", "dl.remote(lambda f: f).remote(dl.put(m.read))"),
         ("TABLE[7]", "0"),
     ],
 )
@@ -332,8 +334,11 @@ def test_tasks_that_cannot_reach_a_module_do_not_compare_its_values(shared_clust
     task = dl.remote(lambda rows: time.sleep(0) or int(np.dot(rows, weights)))
     dl.get(task.remote([0, 0, 0])), m.READS.clear()
     print(*dl.get([task.remote([n, 1, 1]) for n in range(3)]), m.READS)
+    double = dl.remote(lambda rows: 2 * rows)
+    first, _ = double.remote(dl.put(weights)), m.READS.clear()
+    print(dl.get(task.remote(rows=double.remote(first))), m.READS)
     """
-    assert run(shared_cluster, program, m=module) == ["2 3 4 []"]
+    assert run(shared_cluster, program, m=module) == ["2 3 4 []", "12 []"]
 
 
 def test_a_change_behind_a_read_only_array_arrives(shared_cluster):

@@ -16,11 +16,12 @@ T = TypeVar("T", covariant=True)
 class ObjectRef(Generic[T]):
     """Stands for a value that may not be ready. The value is kept while any process has a ref to it."""
 
-    __slots__ = ("client", "id")
+    __slots__ = ("client", "id", "is_self_contained")
 
-    def __init__(self, client: Client, ref: int) -> None:
+    def __init__(self, client: Client, ref: int, is_self_contained: bool = False) -> None:
         """Take over a hold that the task manager has been told of."""
         self.client, self.id = client, ref
+        self.is_self_contained = is_self_contained  # Its value is known not to lead to the user's modules.
 
     def __del__(self) -> None:
         self.client.post(self.id)

@@ -3,7 +3,7 @@
 import functools
 import inspect
 import pickle
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, replace
 from typing import Any, Literal, NoReturn, Self, overload
 
@@ -161,8 +161,14 @@ def _submit(client: Client, call: TaskSpec) -> Any:
     first, count = call.id, call.returns
     client.post(call)
     if count == 1:
-        return ObjectRef(client, first)
-    return [ObjectRef(client, ref) for ref in range(first, first + count)]
+        return ObjectRef(client, first, call.is_self_contained)
+    return [ObjectRef(client, ref, call.is_self_contained) for ref in range(first, first + count)]
+
+
+def _are_self_contained(arguments: Collection[Any]) -> bool:
+    return is_plain(arguments) or is_data(
+        [each for each in arguments if not (type(each) is ObjectRef and each.is_self_contained)]
+    )
 
 
 class _RemoteCode:
@@ -187,11 +193,14 @@ class RemoteFunction(_RemoteCode):
     def remote(self, /, *args: Any, **kwargs: Any) -> Any:
         """Start a task, and return a ref to its result at once; with `num_returns`, a list of refs."""
         client, code, options = current_client(), self._code, self._options
-        known = code.self_contained(client) if is_data(args) and is_data(kwargs.values()) else None
+        may_skip = _are_self_contained(args) and _are_self_contained(kwargs.values())
+        known = code.self_contained(client) if may_skip else None
         setting = SentSetting.of_folder(client) if known else SentSetting.present(client)
-        key, _hold = known or code.define(client)
+        key, _hold = defined = known or code.define(client)
         call, _refs = _new_call(client, key, "task", options, args, kwargs)
-        call.setting, call.is_self_contained = setting.keys, bool(known)
+        call.setting = setting.keys
+        # A function's first call counts too, since a chain of calls may rest on its result.
+        call.is_self_contained = bool(known) or (may_skip and code.self_contained(client) == defined)
         call.retry_exceptions, call.name = bool(options.retry_exceptions), options.name or ""
         return _submit(client, call)
 

@@ -11,6 +11,7 @@ from drumline.runtime.tasks.messages import Cancel, FindActor, Kill, Put, TaskSp
 from drumline.runtime.tasks.refs import ObjectRef, foreign_ref
 from drumline.runtime.tasks.remote import ActorHandle
 from drumline.runtime.tasks.writing import write_value
+from drumline.runtime.variables.reach import is_data
 
 T = TypeVar("T")
 
@@ -22,7 +23,7 @@ def put(value: T) -> ObjectRef[T]:
     if any(ref.client is not client for ref in inside):
         raise foreign_ref()
     client.post(Put(ref := client.new_ids(1), written))
-    return ObjectRef(client, ref)
+    return ObjectRef(client, ref, is_data([value]))
 
 
 @overload
