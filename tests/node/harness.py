@@ -19,6 +19,8 @@ from drumline.node.config import NodeConfig
 from drumline.protocol import control_messages as control
 from drumline.protocol import node_messages as messages
 from drumline.protocol.build import BUILD
+from drumline.protocol.call_messages import ListCalls
+from drumline.protocol.control_messages import ListNodes
 from drumline.protocol.types import Artifact, Caller, Lease
 from drumline.rpc.auth import Gate
 from drumline.rpc.connection import Routes, connect, may_go_unread, serve
@@ -71,6 +73,8 @@ class Rig:
         for kind in (control.Heartbeat, control.LeaseEnded, control.DriverEnded, control.CopyLost):
             routes.add(kind, self._hear)
         routes.add(messages.UnnotedCopies, self._hear)
+        for kind in control.Attach, ListNodes, ListCalls:  # A later attempt first reads its job's log.
+            routes.add(kind, lambda *_: [])
         self.server = serve(Gate(KEY, "127.0.0.1"), routes)
 
     def _hear(self, link, request):
