@@ -135,6 +135,8 @@ def on_gang(gang, options, at_step=lambda: None):
             at_step()
         return gang.all_gather(ids)
 
+    # A run takes along its caller's default, which is float64 while `alone` runs "doubles" on another thread.
+    torch.set_default_dtype(torch.float32)
     model = Model(gather, **options.pop("model", {}))
     Trainer(gang, BATCH, **{"max_epochs": 3} | options).fit(model)
     return model.outcome()
