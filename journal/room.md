@@ -58,3 +58,17 @@ In 150 s it redid 6,544 of 8,144 scans for 29 segment tasks. We had tested losse
 | A recovery's tasks went anywhere until a disk was full | Nodes that take part are asked each second whether they have room, and those that lack it leave the work to others |
 
 `tests/data/engine/test_recovery_room.py` has the scheduler's side of each, on a simulated cluster.
+We also ran 21 GB on eight nodes with 128 MB stores and 450 MB disks, and killed one under the gang. Before, 1,755 scans had been redone, of 480, with the epoch under half done.
+Now 61 were, and the whole job took 24 s, exactly, with a peak of 1.17. With ample disks, two losses in turn redid 129 scans and 80 of 299 segment tasks, which are their shares.
+
+## Small jobs
+
+We ran 8.4 GB on eight nodes with 16 workers for two epochs, in alternate turns on a loaded host. The figures are seconds to the first step, and then in all.
+
+| Stores | Against | That | After this work |
+|---|---|---|---|
+| 2 GB | 0.5.0 | 3.5, 4.7, 3.8; 10.5, 14.2, 10.9 | 5.3, 4.3, 3.3; 13.3, 14.7, 8.2 |
+| 256 MB | 0.5.0 | 4.1, 4.5, 3.2; 10.1, 15.1, 9.3 | 4.4, 5.2, 4.4; 13.7, 15.3, 11.1 |
+| 256 MB | 76d40d03, just before it | 4.6, 4.1, 3.5; 11.9, 10.2, 8.4 | 4.4, 3.8, 3.6; 20.9, 11.2, 8.7 |
+
+The noise is larger than most differences, and the last column has other changes too. But all six runs with small stores took longer in all, so this needs a quiet host.
