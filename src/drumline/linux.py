@@ -74,10 +74,10 @@ def end_group_with_this_process() -> None:
         kill_when_closed(end, -os.getpid())
 
 
-def kill_when_closed(end: int, pid: int) -> None:
+def kill_when_closed(end: int, pid: int, number: int = signal.SIGKILL) -> None:
     """Have the kernel kill a process, or a group if `pid` is negative, when the pipe's other end closes."""
     fcntl.fcntl(end, fcntl.F_SETOWN, pid)
-    fcntl.fcntl(end, fcntl.F_SETSIG, signal.SIGKILL)
+    fcntl.fcntl(end, fcntl.F_SETSIG, number)
     fcntl.fcntl(end, fcntl.F_SETFL, os.O_ASYNC)
 
 
@@ -237,3 +237,8 @@ def boot_id() -> str:
 def machine_name() -> str:
     """The same for all processes of one running kernel. Containers have host names of their own."""
     return boot_id()[:13]
+
+
+def signal_reach() -> str:
+    """The same for processes that can signal each other by their pids."""
+    return f"{machine_name()}-{os.stat('/proc/self/ns/pid').st_ino}-{os.geteuid()}"

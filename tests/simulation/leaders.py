@@ -4,6 +4,7 @@ from drumline.control.controller import MAX_TICK_S, Controller
 from drumline.control.effects import (
     Answered,
     Disconnected,
+    EndProcesses,
     HangUp,
     Notify,
     Order,
@@ -70,6 +71,8 @@ class Leader(Process):
             kind = type(effect)
             if kind is Write:
                 self.after(self.world.latency(), self._write, effect.changes)
+            elif kind is EndProcesses:  # As if the node were out of reach, so that its workers wake.
+                continue
             elif link := self._by_peer.get(effect.call.peer if kind in (Reply, Refuse) else effect.peer):
                 if kind is HangUp:
                     link.cut()

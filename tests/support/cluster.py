@@ -114,6 +114,8 @@ class Cluster:
     def freeze(self, id):
         """Pause a node as a virtual machine whose clock stops too, so that all of its processes wake."""
         self._lifelines.enter_context(hold_lifelines(self.pid(id)))
+        for mark in self.disk(id).glob("process-*"):  # Nor can the leader reach into it.
+            mark.unlink()
         self.pause(id)
 
     def resume(self, *ids):

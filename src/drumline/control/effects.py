@@ -69,13 +69,20 @@ class HangUp(Struct):
     peer: int
 
 
+class EndProcesses(Struct):
+    """Kill all that a dead node has started, if it is on this host."""
+
+    dir: str
+    pid: int
+
+
 class Write(Struct):
     """Store these records atomically, and report `Written`. What depends on them is held back until then."""
 
     changes: dict[str, bytes | None]
 
 
-Effect = Reply | Refuse | Notify | Order | HangUp | Write
+Effect = Reply | Refuse | Notify | Order | HangUp | EndProcesses | Write
 
 
 class NotYet(Exception):

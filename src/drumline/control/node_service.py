@@ -5,7 +5,7 @@ from functools import partial
 from typing import Any, NoReturn
 
 from drumline.control import staleness
-from drumline.control.effects import HangUp, Notify, Order, RequestId
+from drumline.control.effects import EndProcesses, HangUp, Notify, Order, RequestId
 from drumline.control.membership import MemberNode
 from drumline.control.schema import is_run_id
 from drumline.control.slots import HeldLease, Machine
@@ -88,10 +88,14 @@ class NodeService:
         for job in self._jobs.running.values():
             if job.record.node == id:
                 job.starts_after = quiet_at
-        self.node_died(id, "it fell silent")
+        is_on_lone_host = self._membership.hosts.keys() <= {self._membership.records[id].info.host}
+        self.node_died(id, "it fell silent", ends_processes=is_on_lone_host)  # There, tasks have no lease.
 
-    def node_died(self, id: str, cause: str, was_stopped: bool = False) -> None:
+    def node_died(self, id: str, cause: str, was_stopped: bool = False, ends_processes: bool = False) -> None:
         self._membership.declare_dead(id, cause, was_stopped)
+        if ends_processes:  # Before anyone hears of it, and never by a leader that has been replaced.
+            record = self._membership.records[id]
+            self._outbox.when_durable(partial(self._outbox.at_once, EndProcesses(record.dir, record.pid)))
         self.unwritten_deaths.append(id)
         self._outbox.when_durable(self.unwritten_deaths.pop)
         self._jobs.tell_all(NodesChanged([], [id]))

@@ -59,6 +59,7 @@ class NodeRecord(Record):
     drain: DrainMode | None = None  # It lasts as long as the node's process.
     rebooted_as: str | None = None  # The name of its host, if that has booted again since.
     follows_reboots: bool = False  # Not if it last joined under 0.4.0 or earlier, which noted none.
+    reach: str = ""  # Its `signal_reach`.
 
 
 class JobRecord(Record):

@@ -10,6 +10,7 @@ import time
 from collections import deque
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 from typing import Any
 from weakref import WeakKeyDictionary
 
@@ -34,6 +35,7 @@ from drumline.protocol import (
 )
 from drumline.protocol.build import BUILD, build_mismatch
 from drumline.protocol.control_messages import FindLeader, NotLeaderError
+from drumline.protocol.neighbours import end_processes_of
 from drumline.protocol.status_messages import ControllerStatus
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection, Routes
@@ -166,6 +168,9 @@ class ControllerServer:
         for effect in decided:
             if isinstance(effect, Write):
                 self._writes.put_nowait(effect)
+                continue
+            if isinstance(effect, effects.EndProcesses):
+                end_processes_of(Path(effect.dir), effect.pid)
                 continue
             peer = effect.call.peer if isinstance(effect, Reply | Refuse) else effect.peer
             if link := self._links.get(peer):

@@ -135,7 +135,8 @@ class ProgramService:
         table, node = self._allocator.table, self._membership.records.get(request.lease.node)
         if held := table.leases.get(request.lease.id):
             self._allocator.pools.end(held)
-        if not self._membership.ward_leases.is_quiet(request.lease.node) and self._membership.spans_hosts:
+        has_lease = self._membership.spans_hosts or self._membership.is_out_of_reach(request.lease.node)
+        if has_lease and not self._membership.ward_leases.is_quiet(request.lease.node):
             return False
         return request.lease.node in table.machines or not node or node.state != "alive"
 

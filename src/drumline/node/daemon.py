@@ -186,6 +186,7 @@ class NodeDaemon:
             processor=Processor(linux.processor_kind(), linux.has_hyperthreads()),
             was_stopped=self._folder.was_stopped,
             term_id=self._folder.allegiance.term_id,
+            reach=linux.signal_reach(),
         )
 
     def on_registered(self, request: Register, incarnation: int) -> None:

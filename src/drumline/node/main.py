@@ -16,6 +16,7 @@ from drumline.errors import Error
 from drumline.node.config import NodeConfig
 from drumline.node.daemon import NodeDaemon
 from drumline.node.folder import NodeFolder
+from drumline.protocol.neighbours import mark_as_node
 
 log = logging.getLogger(__name__)
 
@@ -56,6 +57,7 @@ async def _serve(config: NodeConfig, key: bytes, versions: dict[str, str]) -> No
     call_on_stop(stop, config.lifeline_fd, on_sigterm=lambda: stop(may_drain=True))
     keep_log_short(config.log_file)
     folder = NodeFolder(Path(config.dir).resolve())
+    mark_as_node(folder.path)
     node = NodeDaemon(config, folder, key, versions, stopping)
     running = asyncio.create_task(node.run())
     running.add_done_callback(lambda _: stop())

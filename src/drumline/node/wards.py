@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import signal
 import socket
 import sys
 import threading
@@ -16,6 +17,9 @@ from drumline.protocol.control_messages import MIN_WARD_LEASE_S, WARD_RENEWAL_S
 IDLE_WARDEN_S = 10.0
 DOUBT_S = 2.5  # With less of its lease left, a node may have been silent for long enough to be declared dead.
 REJOIN_S = 0.5  # A node that runs promptly for this long learns of its death, if it can reach a leader.
+# For the node's whole process group, which has the children that the warden has yet to find. Only the node
+# handles it. Any other process ends of it, and a paused one does so before it runs again.
+_GROUP_SIGNAL = signal.SIGRTMAX - 1
 _WARDEN = "drumline.node.warden"
 
 
@@ -30,6 +34,9 @@ class Wards:
         self.lease_s = MIN_WARD_LEASE_S  # The leader makes it longer on a busy host.
         self._processes, self._loop = processes, asyncio.get_running_loop()
         self._warden: tuple[Process, socket.socket] | None = None
+        self.guards_all = False  # Tasks and actors too, so nothing in the group is to outlive the warden.
+        self._group_line: int | None = None
+        self._loop.add_signal_handler(_GROUP_SIGNAL, lambda: None)
         self._wards: set[Process] = set()
         self._needed_at, self._turn = 0.0, asyncio.Lock()
         self._alive_at = 0.0  # From when the lease counts.
@@ -44,9 +51,13 @@ class Wards:
                 return
             ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
             ours.setblocking(False)
-            with theirs:
+            if self._group_line is not None:
+                os.close(self._group_line)
+                self._group_line = None
+            self._group_line, held = os.pipe()
+            with theirs, open(held, "wb"):
                 command = [sys.executable, "-P", "-m", _WARDEN, str(theirs.fileno()), str(self.lease_s)]
-                warden = self._processes.start(command, pass_fds=[theirs.fileno()])
+                warden = self._processes.start(command, pass_fds=[theirs.fileno(), held])
             if not await self._loop.sock_recv(ours, MAX_MESSAGE_BYTES):
                 raise OSError("its warden did not start; see the node's log")
             self._warden, self._needed_at = (warden, ours), self._loop.time()
@@ -59,6 +70,7 @@ class Wards:
         ours, theirs = os.pipe()
         process.ended.add_done_callback(lambda _: self._release(process, ours))
         self._wards.add(process)
+        self._tie_group()
         try:
             with contextlib.suppress(ProcessLookupError):
                 linux.kill_when_closed(ours, process.pid)
@@ -73,12 +85,21 @@ class Wards:
             if warden := self._warden:
                 self._renew(warden[1])
 
+    def _tie_group(self) -> None:
+        if self._group_line is None:
+            return
+        if self.guards_all and self._wards:
+            linux.kill_when_closed(self._group_line, -os.getpid(), _GROUP_SIGNAL)
+        else:
+            linux.spare_when_closed(self._group_line)
+
     def _release(self, process: Process, lifeline: int) -> None:
         os.close(lifeline)
         self._wards.discard(process)
         self._needed_at = self._loop.time()
 
     def _keep(self, warden: Process, link: socket.socket) -> None:
+        self._tie_group()
         if warden.ended.done() or (not self._wards and self._loop.time() > self._needed_at + IDLE_WARDEN_S):
             if self._warden == (warden, link):
                 self._warden = None

@@ -84,7 +84,6 @@ class Workers:
         self._programs: dict[Connection, str] = {}  # The job of each session that has had a worker here.
         self._assigned = asyncio.Event()
         self._expiry_timer: asyncio.TimerHandle | None = None
-        self._guards_all = False
         self.on_start: Callable[[], None] = lambda: None
 
     @property
@@ -119,10 +118,10 @@ class Workers:
 
     def guard_all(self, is_wanted: bool) -> None:
         """Not on a lone host: nothing is replaced while that stands still, so its actors keep their state."""
-        if is_wanted and not self._guards_all:
+        if is_wanted and not self._wards.guards_all:
             for worker in self._running.values():
                 self._tasks.spawn(self._guard_late(worker))
-        self._guards_all = is_wanted
+        self._wards.guards_all = is_wanted
 
     async def _guard(self, worker: _WorkerProcess) -> None:
         if (process := worker.process) and not worker.is_guarded:
@@ -220,7 +219,7 @@ class Workers:
             finally:
                 for output in outputs:
                     os.close(output)
-            if self._guards_all or (worker.lease.kind == "gang" and not worker.lease.in_group):
+            if self._wards.guards_all or (worker.lease.kind == "gang" and not worker.lease.in_group):
                 await self._guard(worker)
             worker.started.set_result(info)
             self.on_start()

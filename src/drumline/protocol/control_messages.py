@@ -77,6 +77,7 @@ class Register(Request[int], id=101):
     processor: Processor = Processor()
     was_stopped: bool = False  # The node's last process was told to end, and did not crash.
     term_id: str = ""  # Of `highest_term`.
+    reach: str = ""  # Its `signal_reach`.
 
 
 # What a producer waits for: a disk that takes its object, or spills that are making room in the store.
@@ -103,7 +104,7 @@ class Heard(Struct, array_like=True):
     wanted: TakeSpeedSample | None = None  # To come with a later heartbeat.
     epoch: int = 0  # For the `Witness` too.
     ward_lease_s: float = MIN_WARD_LEASE_S
-    has_other_hosts: bool = False  # Then the node's host may stand still while the cluster goes on.
+    has_other_hosts: bool = False  # Or containers. Then the node's may stand still while others go on.
 
 
 class Heartbeat(Request[Heard], id=102):

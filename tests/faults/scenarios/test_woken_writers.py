@@ -168,14 +168,13 @@ def warden_of(node):
 @pytest.mark.parametrize("who", ["member's child", "program's child"])
 def test_a_child_process_has_ended_before_its_successor_runs(cluster, who):
     job, node = start(cluster, who)
-    wait_for(lambda: pipes_of(warden_of(cluster.pid(node))) >= 5, "a lifeline, and both ends of two more")
+    wait_for(lambda: pipes_of(warden_of(cluster.pid(node))) >= 6, "two lifelines, and both ends of two more")
     cluster.pause(node)
     job.wait()
     cluster.resume(node)
     assert (cluster.work / "seen").read_text() == "zombie"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the warden has yet to find it")
 def test_a_child_process_that_has_just_begun_has_ended_before_its_successor_runs(cluster):
     job, first = (
         cluster.start_cli("submit", cluster.write(LATE_CHILD), "--", cluster.work),
@@ -204,7 +203,6 @@ def test_a_program_whose_node_is_cut_off_does_not_write_after_its_successor(make
     assert not (cluster.work / "saved").exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lone host's tasks and actors have no lease")
 @pytest.mark.parametrize("who", ["task", "actor"])
 def test_a_task_or_actor_on_the_only_host_has_ended_before_its_successor_runs(cluster, who):
     job, node = start(cluster, who)
@@ -230,9 +228,35 @@ def test_a_task_or_actor_of_a_paused_machine_is_ended_before_that_wakes(make_clu
     cluster.resume(node)
 
 
-@pytest.mark.parametrize("who", ["task", "actor"])
-def test_a_task_or_actor_has_ended_before_its_successor_runs(make_cluster, tmp_path, who):
+@pytest.mark.parametrize("who", ["task", "actor", "member", "program"])
+def test_a_process_of_another_machine_has_ended_before_its_successor_runs(make_cluster, tmp_path, who):
     job, node = start(cluster := on_own_machines(make_cluster, tmp_path), who)
+    cluster.pause(node)
+    job.wait()
+    cluster.resume(node)
+    assert (cluster.work / "seen").read_text() == "zombie"
+
+
+def test_a_child_that_has_just_begun_on_another_machine_never_runs_again(make_cluster, tmp_path):
+    first = (cluster := on_own_machines(make_cluster, tmp_path)).work / "first"
+    job = cluster.start_cli("submit", cluster.write(LATE_CHILD), "--", cluster.work)
+    program = int(wait_for(lambda: first.exists() and first.read_text(), "the program"))
+    node = next(node for node in cluster.status()["nodes"] if node["pid"] == os.getpgid(program))
+    stop_all(lambda: [node["pid"], warden_of(node["pid"])])
+    (cluster.work / "go").touch()
+    [child] = wait_for(psutil.Process(program).children, "its child")
+    cluster.pause(node["id"])
+    job.wait()
+    child.resume()  # Before its node, which would end it too.
+    wait_for(lambda: not is_running(child.pid), "the child to end")
+    cluster.resume(node["id"])
+    cluster.wait_for_node(node["id"], "alive")
+
+
+@pytest.mark.parametrize("who", ["task", "actor"])
+def test_it_has_ended_on_the_only_host_though_the_leader_cannot_signal_it(make_cluster, who):
+    cluster = with_hook(make_cluster, EACH_NODE_A_MACHINE.replace("machine_name", "signal_reach"))
+    job, node = start(cluster, who)
     cluster.pause(node)
     job.wait()
     cluster.resume(node)

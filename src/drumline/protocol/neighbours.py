@@ -1,0 +1,31 @@
+"""Lets the leader end the processes of a silent node on its own host. See journal/wardens.md."""
+
+import contextlib
+import os
+import signal
+from pathlib import Path
+
+from drumline import linux
+
+
+def _mark_of(folder: Path, pid: int) -> Path:
+    """It is empty, so a full disk takes it."""
+    return folder / f"process-{linux.signal_reach()}-{pid}-{linux.stat_of(pid).started_ticks}"
+
+
+def mark_as_node(folder: Path) -> None:
+    for earlier in folder.glob("process-*"):
+        earlier.unlink()
+    _mark_of(folder, os.getpid()).touch(0o600)
+
+
+def end_processes_of(folder: Path, node_pid: int) -> None:
+    """Does nothing unless that pid is the folder's node here too. The node itself lives, and can rejoin."""
+    killed: set[int] = set()
+    with contextlib.suppress(OSError):
+        _mark_of(folder, node_pid).stat()
+        while found := set(linux.descendants([node_pid])) - killed:
+            killed |= found
+            for pid in found:
+                with contextlib.suppress(OSError):
+                    os.kill(pid, signal.SIGKILL)
