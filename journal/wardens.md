@@ -28,4 +28,13 @@ The tests in which a zombie must wake and be refused by number now hold the pipe
 The simulator's programs did not tell `OpenRun` of their `min_workers`, as real ones do. With the wait, one seed opened its run after a node had been removed, and was rightly refused. They now tell it.
 
 An independent check (a model) judged which late writes are limits. A cut-off node, a frozen clock and a dataset's function are. Two are bugs, since a pause may cost only time and the kernel offers a way.
-On a lone host another node could kill the stopped node's workers before their successors start. A process group for each worker would take a new child along. Neither is built.
+
+## A lone host, and a child that has just begun
+
+On a lone host, the leader kills all descendants of a node that it declares dead, once that is durable and before it tells anyone. Asking another node would add a message that can be late.
+An empty file in the node's folder names its kernel, pid namespace, user, pid and start, so no other process is taken for it. A node that the leader cannot signal guards all of its workers, as on several hosts.
+The price is that such containers lose their actors when their whole host is suspended.
+
+A process group for each worker would take a new child along, but the manual promises that a node's group holds all of its processes. So where all workers are guarded, the warden's end
+also sends that group a real-time signal, which only the node handles. A stopped child dies of it as it wakes, before it runs. Warm parents die too and are started again, and so would a `tee` in the node's pipeline, for good.
+The search stays for children that leave the group. One that does so within half a second of a pause runs until its woken node kills it. A pid namespace would hold it, but needs a privilege and changes pids.

@@ -114,9 +114,13 @@ class Cluster:
     def freeze(self, id):
         """Pause a node as a virtual machine whose clock stops too, so that all of its processes wake."""
         self._lifelines.enter_context(hold_lifelines(self.pid(id)))
-        for mark in self.disk(id).glob("process-*"):  # Nor can the leader reach into it.
-            mark.unlink()
+        self.hide_from_leader(id)
         self.pause(id)
+
+    def hide_from_leader(self, id):
+        """So that it cannot end the node's processes, as if they were on another host."""
+        for mark in self.disk(id).glob("process-*"):
+            mark.unlink()
 
     def resume(self, *ids):
         for id in ids:

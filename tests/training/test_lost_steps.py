@@ -46,16 +46,20 @@ def test_hidden_state_that_matters_only_in_a_late_step_stops_the_run(connected):
     assert dl.load_checkpoint("late").step == 20
 
 
-def test_a_file_that_lost_steps_wrote_in_native_code_stops_the_run(connected, tmp_path):
-    (tmp_path / ".hidden").mkdir()  # Elsewhere, the read itself is refused.
+@pytest.mark.parametrize(
+    ("folder", "cause"),
+    [("", r"reads back \S*weights"), (".hidden", "tracked 'weights' came out differently")],
+)
+def test_a_file_that_lost_steps_wrote_in_native_code_stops_the_run(connected, tmp_path, folder, cause):
+    (tmp_path / folder).mkdir(exist_ok=True)
 
     def in_step(gang, weights):
         if gang.step % 10 == 5 and not gang.rank:
-            if os.path.exists(path := tmp_path / ".hidden" / "weights"):
+            if os.path.exists(path := tmp_path / folder / "weights"):
                 weights += pl.read_parquet(path).item()
             pl.DataFrame({"w": weights}).write_parquet(path)
 
-    with pytest.raises(dl.GangFailedError, match="tracked 'weights' came out differently"):
+    with pytest.raises(dl.GangFailedError, match=cause):
         train("native", in_step)
 
 

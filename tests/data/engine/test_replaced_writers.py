@@ -87,6 +87,7 @@ def column(folder, name):
 def test_a_task_whose_node_was_declared_dead_cannot_commit(cluster):
     program = cluster.start(HEAD + REPLACED_TASK, cluster.work)
     node = wait_for(lambda: (path := cluster.work / "node").exists() and path.read_text(), "the task")
+    cluster.hide_from_leader(node)
     os.kill(cluster.pid(node), signal.SIGSTOP)
     try:
         program.wait()

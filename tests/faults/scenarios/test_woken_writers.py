@@ -131,6 +131,7 @@ def with_hook(make_cluster, hook):
 @pytest.mark.parametrize("who", ["member", "program"])
 def test_it_has_ended_although_its_node_wakes_too_busy_to_learn_of_its_death(make_cluster, who):
     job, node = start(cluster := with_hook(make_cluster, SPINS_ON_A_SIGNAL), who)
+    cluster.hide_from_leader(node)
     os.kill(cluster.pid(node), signal.SIGUSR2)
     wait_for(lambda: "spinning" in cluster.log(node), "the long turn")
     cluster.pause(node)
@@ -149,6 +150,7 @@ signal.signal(signal.SIGUSR2, lambda *_: asyncio.get_running_loop().call_later(0
 
 def test_it_has_ended_although_its_node_wakes_for_a_moment_and_stalls_again(make_cluster):
     job, node = start(cluster := with_hook(make_cluster, SPINS_ON_A_SIGNAL + SPINS_AFTER_A_TURN), "member")
+    cluster.hide_from_leader(node)
     cluster.pause(node)
     os.kill(cluster.pid(node), signal.SIGUSR2)
     cluster.wait_for_node(node, "dead")
@@ -169,6 +171,7 @@ def warden_of(node):
 def test_a_child_process_has_ended_before_its_successor_runs(cluster, who):
     job, node = start(cluster, who)
     wait_for(lambda: pipes_of(warden_of(cluster.pid(node))) >= 6, "two lifelines, and both ends of two more")
+    cluster.hide_from_leader(node)
     cluster.pause(node)
     job.wait()
     cluster.resume(node)

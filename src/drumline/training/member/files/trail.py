@@ -31,6 +31,10 @@ class Opening(NamedTuple):
     def is_read(self) -> bool:
         return self.flags & os.O_ACCMODE == os.O_RDONLY
 
+    @property
+    def is_of_database(self) -> bool:
+        return self.flags & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC | os.O_APPEND) == os.O_RDWR
+
 
 def now_ns() -> int:
     """Parts files that have changed from those that will. Before Linux 6.13 it waits for a clock tick."""
@@ -85,8 +89,11 @@ class Trail:
             *records, unfinished = os.pread(self._fd, count, self._taken).split(b"\0")
             self._taken += count - len(unfinished)
             _libc.fallocate(self._fd, _PUNCH_HOLE, ctypes.c_int64(0), ctypes.c_int64(self._taken))
-            for *numbers, path in (each.split(b" ", 3) for each in records):
-                yield Opening(os.fsdecode(path), *map(int, numbers))
+            fields = (each.split(b" ", 3) for each in records)
+            openings = [Opening(os.fsdecode(path), *map(int, numbers)) for *numbers, path in fields]
+            # An engine may look at its database's header before it opens it.
+            databases = {each.path for each in openings if each.is_of_database}
+            yield from (each for each in openings if not (each.is_read and each.path in databases))
 
     def shows_read_back(self, opening: Opening) -> bool:
         """Whether the loop has now both read a file as the lost time left it, and written it."""
