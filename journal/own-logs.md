@@ -71,6 +71,10 @@ The price is that a native cache in a visible folder is refused. These keep othe
 - A checkpoint carries the lost times, since it may be from amid repeated steps. That also tells a copy, whose guard then leaves its trail.
 - `torch.compile` keeps its cache in a visible folder, but names that in a variable.
 
+An independent check (a model) killed a member, and a program, under `torch.compile`, numba's cache, HDF5, SQLite and DuckDB. DuckDB was refused, since it reads its header first. Such a read no longer counts.
+A cache that Polars writes now gets the attribute `user.drumline.made`, with its step and time. Comparing that with the present step let an early read pass, since the trail is read late, so after a loss it is read before each step.
+Other native caches would need the time of every lost step, which nothing keeps.
+
 ## What stays open
 
 A copy of a rank lags behind its twin's lines, and so saves only sizes.
