@@ -28,12 +28,12 @@ assert dl.train(fit, dl.range(120), workers=1, name="run", checkpoint_every=4).v
 """
 LOOPS = {
     "sqlite": (
-        "import sqlite3; db = sqlite3.connect(top / 'log.db'); db.execute('create table if not exists log(a)')",
+        "import sqlite3; db = sqlite3.connect(top / 'db'); db.execute('create table if not exists log(a)')",
         "db.execute('insert into log values (1)'); db.commit(); total += 2",
     ),
     "duckdb": (
         "import duckdb",
-        "with duckdb.connect(top / 'log.db') as db: db.sql('create or replace table t as select 1'); total += 2",
+        "with duckdb.connect(top / 'db') as db: db.sql('create or replace table t as select 1'); total += 2",
     ),
     "a native log": ("pass", "pl.DataFrame({'a': total}).write_csv(str(top / 'log')); total += 2"),
     "a command's log": ("pass", "os.system(f'echo a >> {top}/log'); total += 2"),
