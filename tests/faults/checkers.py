@@ -176,8 +176,10 @@ def all_or_nothing(evidence):
 def _members_without_the_rest(evidence):
     """A rank is there while any of its copies is."""
     record, members, partial_s = evidence.record, defaultdict(dict), Counter()
+    began_at = {}
     for began in record[Began] + record[Copied]:
         members[began.generation][began.pid] = began.rank
+        began_at[began.generation, began.pid] = began.at
     totals = {trained.steps for trained in record[Trained]}
     done_at = {entry.generation: entry.at for entry in record[Stepped] if entry.step + 1 in totals}
     # A process may have been forked ahead of time, and holds no slot until its generation is admitted.
@@ -196,8 +198,9 @@ def _members_without_the_rest(evidence):
         in_reach = running.difference(*(pids for node, pids in sample.running.items() if node in away))
         is_led = not any(start < sample.at < end for start, end in leaderless)
         for generation, rank_of in members.items():
+            own = {pid for pid in rank_of if sample.born_at.get(pid, 0) <= began_at[generation, pid]}
             reached, working, alive = (
-                {rank_of[pid] for pid in rank_of.keys() & pids}
+                {rank_of[pid] for pid in own & pids}
                 for pids in (in_reach, running, running.union(sample.stopped))
             )
             # Only a leader can tell silence from slowness, or settle a final commit. A death needs none.

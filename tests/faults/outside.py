@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import struct
+import time
 from pathlib import Path
 from typing import NamedTuple
 
@@ -77,6 +78,14 @@ def state_of(pid):
     return "gone"
 
 
+def born_at(pid):
+    """On the monotonic clock, and never too late. It is 0 for a process that is gone."""
+    with contextlib.suppress(*_VANISHED):
+        ticks = int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19])
+        return time.monotonic() - time.clock_gettime(time.CLOCK_BOOTTIME) + ticks / os.sysconf("SC_CLK_TCK")
+    return 0
+
+
 def is_submitted_driver(pid):
     with contextlib.suppress(*_VANISHED):
         return b"DRUMLINE_ATTEMPT=" in Path(f"/proc/{pid}/environ").read_bytes()
@@ -90,6 +99,7 @@ def sample(pids, disks, exact_above=0):
         states = {each: state_of(each) for each in [pid, *descendants(pid)]}
         seen.running[node] = [each for each, state in states.items() if state == "running"]
         seen.stopped += [each for each, state in states.items() if state == "stopped"]
+        seen.born_at |= {each: born_at(each) for each in states}
         seen.stopped_nodes += [node] * (states[pid] == "stopped")
         seen.shared_bytes[node] = _shared_bytes(pid)
         own = [each for each in states if not is_submitted_driver(each)]

@@ -123,6 +123,7 @@ class Sampled(Entry):
     private_bytes: dict[str, int]  # Without a submitted driver's.
     spilled_bytes: dict[str, int]
     stopped_nodes: list[str] = []  # Those whose own daemon is stopped.
+    born_at: dict[int, float] = {}  # By pid, since a busy host soon gives a dead process's pid to another.
 
 
 class Injected(Entry):

@@ -1,10 +1,13 @@
 """The checkers' finer rules, on written records. The `test_planted` files try them on the real system."""
 
+import subprocess
+import sys
+import time
 from collections import defaultdict
 
 import pytest
 
-from tests.faults import checkers
+from tests.faults import checkers, outside
 from tests.faults.record import (
     Began,
     Computed,
@@ -74,6 +77,12 @@ def test_a_wiped_disk_counts_only_for_a_step_that_it_could_have_held(wiped_at, i
     assert (not complaints) == is_excused
 
 
+@pytest.mark.parametrize(("born_at", "is_member"), [(-1, True), (0.5, False)])
+def test_a_later_process_with_a_members_pid_is_no_member(born_at, is_member):
+    seen = [Sampled({"n0": [10]}, [], {}, {}, {}, born_at={10: born_at}, at=at) for at in SECONDS]
+    assert bool(found(checkers.all_or_nothing, *GANG, *seen)) == is_member
+
+
 def test_a_reservation_may_not_last():
     waiting = [shown(at, "reserving", held=1) for at in SECONDS]
     assert found(checkers.all_or_nothing, *waiting[:10]) == []
@@ -131,3 +140,9 @@ def test_a_recovery_counts_from_the_last_repair_to_the_next_step():
     record[Healed] = [Healed(["n0", "n2"], at=-35), Healed(["n1", "n2"], at=-30)]
     record[Stepped] = [stepped(0)]
     assert checkers.recoveries_s(record) == [30.5]
+
+
+def test_a_process_is_born_between_its_start_and_its_first_entry():
+    before, source = time.monotonic(), "import time; print(time.monotonic())"
+    with subprocess.Popen([sys.executable, "-c", source], stdout=subprocess.PIPE) as child:
+        assert before - 1 < outside.born_at(child.pid) <= float(child.stdout.read())
