@@ -6,6 +6,7 @@ A supervisor is a process, since native code may wait with the GIL held. It star
 import contextlib
 import ctypes
 import fcntl
+import functools
 import os
 import signal
 import struct
@@ -27,22 +28,20 @@ _X86_CALLS |= {"unlinkat": 263, "renameat": 264, "linkat": 265, "renameat2": 316
 _ARM_CALLS = {"mkdirat": 34, "unlinkat": 35, "linkat": 37, "renameat": 38, "truncate": 45, "ftruncate": 46}
 _ARM_CALLS |= {"openat": 56, "connect": 203, "sendto": 206, "renameat2": 276, "openat2": 437}
 CALLS = tuple(_X86_CALLS)
-SET_HANDLER = "rt_sigaction"  # Asked about only for the routine signals.
-_X86_CALLS[SET_HANDLER], _ARM_CALLS[SET_HANDLER] = 13, 134
 # By machine: its number in seccomp, that of the call `seccomp`, and those of the calls to ask about.
 _MACHINES = {"x86_64": (0xC000003E, 317, _X86_CALLS), "aarch64": (0xC00000B7, 277, _ARM_CALLS)}
 
 # From the kernel's seccomp.h, filter.h and prctl.h.
 _LOAD, _JUMP_IF_EQUAL, _JUMP_IF_ANY, _RETURN = 0x20, 0x15, 0x45, 0x06
-_NUMBER_AT, _MACHINE_AT, _ARGUMENTS_AT = 0, 4, 16
+_SUBTRACT, _JUMP_IF_AT_LEAST = 0x14, 0x35
+_NUMBER_AT, _MACHINE_AT, _ADDRESS_AT, _ARGUMENTS_AT = 0, 4, 8, 16
+_FLAGS_AT = {"open": _ARGUMENTS_AT + 8, "openat": _ARGUMENTS_AT + 16}
 _ALLOW, _ASK = 0x7FFF0000, 0x7FC00000
 _SET_MODE_FILTER, _FILTER_FLAGS = 1, 0b11101  # TSYNC, SPEC_ALLOW, NEW_LISTENER and TSYNC_ESRCH.
-_WAIT_KILLABLE = 0b100000
 _RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
-_QUESTION, _ANSWER = struct.Struct("QI4xi12x6Q"), struct.Struct("QqiI")
+_QUESTION, _ANSWER = struct.Struct("QI4xi4xQ6Q"), struct.Struct("QqiI")
 _PR_SET_NO_NEW_PRIVS, _PR_SET_PTRACER = 38, 0x59616D61
 _AT_FDCWD, _PATH_MAX = -100, 4096
-_ACTION, _SA_RESTART = struct.Struct("QQ"), 0x10000000  # A signal's handler and flags.
 _ROUTINE_SIGNALS = signal.SIGCHLD, signal.SIGPROF, signal.SIGVTALRM, signal.SIGWINCH
 
 
@@ -53,6 +52,7 @@ class Question(NamedTuple):
     pid: int
     call: str
     arguments: list[int]  # Those that have not been taken yet.
+    address: int = 0  # Of the instruction that made the call.
 
     def take_path(self) -> str:
         """The next path among the arguments, by which the supervisor reaches the same file."""
@@ -64,15 +64,6 @@ class Question(NamedTuple):
     def read(self, address: int, size: int) -> bytes:
         with open(f"/proc/{self.pid}/mem", "rb", buffering=0) as memory:
             return os.pread(memory.fileno(), size, address)
-
-    def make_handler_restart(self) -> None:
-        """Of `SET_HANDLER`. Otherwise the end of a shell's child fails a listing, and `*` matches nothing."""
-        if address := self.arguments[1]:
-            with open(f"/proc/{self.pid}/mem", "r+b", buffering=0) as memory:
-                action = os.pread(memory.fileno(), _ACTION.size, address)
-                handler, flags = _ACTION.unpack(action.ljust(_ACTION.size, b"\0"))  # It may have ended.
-                if handler > signal.SIG_IGN and not flags & _SA_RESTART:
-                    os.pwrite(memory.fileno(), _ACTION.pack(handler, flags | _SA_RESTART), address)
 
 
 def install(supervisor: int, calls: Mapping[str, tuple[int, int] | None]) -> int:
@@ -91,9 +82,8 @@ def install(supervisor: int, calls: Mapping[str, tuple[int, int] | None]) -> int
         if condition := calls[call]:
             load = _LOAD, 0, 0, _ARGUMENTS_AT + 8 * condition[0]
             verdict = [load, (_JUMP_IF_ANY, 0, 1, condition[1]), ask, allow]
-        elif call == SET_HANDLER:
-            tests = [step for each in _ROUTINE_SIGNALS for step in ((_JUMP_IF_EQUAL, 0, 1, int(each)), ask)]
-            verdict = [(_LOAD, 0, 0, _ARGUMENTS_AT), *tests, allow]
+        if call in _FLAGS_AT:
+            verdict = [*_passing_childrens_listings(_FLAGS_AT[call]), *verdict]
         code += [(_JUMP_IF_EQUAL, 0, len(verdict), numbers[call]), *verdict]
     code.append(allow)
     packed = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *each) for each in code))
@@ -102,15 +92,36 @@ def install(supervisor: int, calls: Mapping[str, tuple[int, int] | None]) -> int
     # The supervisor reads paths from this process's memory.
     for option, value in (_PR_SET_PTRACER, supervisor), (_PR_SET_NO_NEW_PRIVS, 1):
         libc.prctl(option, *map(ctypes.c_ulong, (value, 0, 0, 0)))
-    _restart_calls_after_signals()
-    # A caller whose memory the supervisor writes must not leave its call meanwhile. That needs Linux 5.19.
-    flags = _FILTER_FLAGS | _WAIT_KILLABLE * (SET_HANDLER in calls)
-    listener: int = libc.syscall(*map(ctypes.c_long, (seccomp, _SET_MODE_FILTER, flags)), program)
-    if listener < 0 and SET_HANDLER in calls:
-        return install(supervisor, {call: calls[call] for call in calls.keys() - {SET_HANDLER}})
+    listener: int = libc.syscall(*map(ctypes.c_long, (seccomp, _SET_MODE_FILTER, _FILTER_FLAGS)), program)
     if listener < 0:
         raise OSError(f"seccomp: {os.strerror(ctypes.get_errno())}")
+    _restart_calls_after_signals()
     return listener
+
+
+@functools.cache
+def libc_span() -> tuple[int, int]:
+    """The addresses from which this process and its forks make calls. Another program gets others."""
+    address = ctypes.cast(ctypes.CDLL(None).getppid, ctypes.c_void_p).value or 0
+    with open("/proc/self/maps", "rb") as maps:
+        spans = ([int(each, 16) for each in line.split()[0].split(b"-")] for line in maps)
+        return next((start, end) for start, end in spans if start <= address < end)
+
+
+def _passing_childrens_listings(flags_at: int) -> list[tuple[int, int, int, int]]:
+    """A child's signal can fail a call that waits, and a shell takes a failed listing for an empty one."""
+    start, end = libc_span()
+    return [
+        (_LOAD, 0, 0, flags_at),
+        (_JUMP_IF_ANY, 0, 7, os.O_DIRECTORY),
+        (_LOAD, 0, 0, _ADDRESS_AT + 4),
+        (_JUMP_IF_EQUAL, 1, 0, start >> 32),
+        (_JUMP_IF_EQUAL, 0, 3, end >> 32),
+        (_LOAD, 0, 0, _ADDRESS_AT),
+        (_SUBTRACT, 0, 0, start & 0xFFFFFFFF),
+        (_JUMP_IF_AT_LEAST, 0, 1, end - start),
+        (_RETURN, 0, 0, _ALLOW),
+    ]
 
 
 def _restart_calls_after_signals() -> None:
@@ -141,9 +152,9 @@ def command(module: str) -> list[str]:
 def receive(listener: int) -> Question:
     """Raises `OSError` if the caller was interrupted, or has ended."""
     fcntl.ioctl(listener, _RECEIVE, packed := bytearray(_QUESTION.size))
-    id, pid, number, *arguments = _QUESTION.unpack(packed)
+    id, pid, number, address, *arguments = _QUESTION.unpack(packed)
     call = next(name for name, each in _MACHINES[os.uname().machine][2].items() if each == number)
-    return Question(id, pid, call, arguments)
+    return Question(id, pid, call, arguments, address)
 
 
 def answer(listener: int, id: int, errno: int = 0) -> None:

@@ -138,7 +138,6 @@ def test_a_query_that_a_worker_runs_is_held_to_the_programs_files(shared_cluster
     assert printed.split() == [result for *_, result in CASES.values()]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new time is taken for the task's own write")
 def test_a_workers_stale_copy_is_refused_after_another_has_touched_it(shared_cluster, tmp_path):
     for host, value in ("program", 1), ("nodes", 7):
         (tmp_path / host).mkdir()

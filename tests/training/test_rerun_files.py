@@ -120,10 +120,6 @@ def test_a_retry_with_no_edit_does_not_take_the_next_round_for_the_last(submit):
     assert [submit(ONE_ROUND), submit(ONE_ROUND)] == [[102], [True]]
 
 
-def unseen(*values):
-    return pytest.param(*values, marks=open_bug("the watch does not count it as read"))
-
-
 READERS = {
     "a script": ("rate.py", "__import__('runpy').run_path(f'{top}/rate.py')['RATE']"),
     "a child's script": ("rate.py", "int(os.popen(f'{sys.executable} {top}/rate.py').read())"),
@@ -131,7 +127,7 @@ READERS = {
     "a wide space": ("a\u3000b", "(top / 'a\\u3000b').read_text()[6]"),
     "opened to append": ("rate", "((file := open(top / 'rate', 'a+')).seek(0), file.read())[1][6]"),
     "only its size": ("rate", "(top / 'rate').stat().st_size"),
-    "its size, by a child": unseen("rate", "os.popen(f'stat -c %s {top}/rate').read()"),
+    "its size, by a child": ("rate", "os.popen(f'stat -c %s {top}/rate').read()"),
 }
 
 
@@ -179,13 +175,15 @@ answer(*dl.train(fit, workers=1).values)
     assert submit(program) == ["done"]
 
 
-def test_nor_does_that_of_a_shell_make_its_pattern_match_nothing(submit):  # noqa: F811
+@pytest.mark.parametrize("job", ["sleep 0.001", "kill -USR1 $$"])
+def test_nor_does_that_of_a_shell_make_its_pattern_match_nothing(submit, job):  # noqa: F811
     program = """
 (top / "d").mkdir(), (top / "d/a").touch()
-script = f"cd {top}; for i in $(seq 100); do sleep 0.001 & for j in 1 2 3 4 5 6 7 8; do echo d/*; done; done"
+script = f"cd {top}; trap : USR1; "
+script += "for i in $(seq 100); do JOB & for j in 1 2 3 4 5 6 7 8; do echo d/*; done; done"
 answer(*dl.train(lambda gang: os.popen(script).read().count("d/a"), workers=1).values)
 """
-    assert submit(program) == [800]
+    assert submit(program.replace("JOB", job)) == [800]
 
 
 def open_as_ranks(path, content, aside):

@@ -258,7 +258,32 @@ def test_nor_one_that_a_write_above_an_unfinished_run_read(cluster, night):
     assert night(program)[:2] == [2, 2]
 
 
+@pytest.mark.parametrize("look", ["test -e w && cat w", "cat w*"])
+def test_a_child_does_not_find_what_the_program_saved_below_its_run(night, look):
+    start = f"lambda: float(subprocess.check_output(f'cd {{top}}; {look} || echo 0', shell=True))"
+    program = f"import subprocess\nstage('m', 1, {start}), save(weight('m')), answer(load())"
+    assert night(program) == [2]
+    assert "may build on that result" in night(program)[0]
+
+
+def test_the_listing_of_a_librarys_child_is_noticed(cluster, night):
+    program = """import asyncio
+async def count():
+    return await (await asyncio.create_subprocess_shell(f'exit $(echo {top}/*.in | wc -w)')).wait()
+stage('m', 0, lambda: asyncio.run(count())), answer(weight('m'))"""
+    for count in 1, 2:
+        (cluster.work / f"{count}.in").write_text("x")
+        assert night(program) == [count]
+
+
 @open_bug("a signal can fail a call about which the kernel asks, so it is not asked about tests")
+def test_a_native_test_for_a_file_is_noticed(cluster, night):
+    test = "__import__('ctypes').CDLL(None).access(bytes(top / 'w'), 0)"
+    program = f"stage('m', 0, lambda: 1 + {test}), answer(weight('m'))"
+    night(program), (cluster.work / "w").touch()
+    assert night(program) == [1]
+
+
 def test_a_childs_test_for_a_file_is_noticed(cluster, night):
     program = "stage('m', 0, lambda: not os.system(f'test -e {top}/w')), answer(weight('m'))"
     night(program), (cluster.work / "w").touch()

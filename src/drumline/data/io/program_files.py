@@ -1,14 +1,16 @@
 """Holds a query that a task or an actor runs to the program's files, though it lists its own host's.
 
 The program has no say about a path at which it has nothing. If the task itself made the reader, it has none
-either about a file that was written on this host since the program began. See journal/input-digests.md.
+either about a file that its process has written since the program began. See journal/input-digests.md.
 """
 
 import contextlib
+import functools
 import os
 import stat
 import time
 from collections.abc import Callable, Sequence
+from pathlib import Path
 
 from drumline.data.io import ledger
 from drumline.data.io.ledger import Reading
@@ -18,6 +20,7 @@ from drumline.errors import DataLostError, InputError
 from drumline.linux import birth_ns, boot_s, stat_of
 from drumline.runtime.context import current_worker, in_worker
 from drumline.runtime.session_calls import call_in_session
+from drumline.runtime.tasks import own_writes
 
 Search = Callable[[], tuple[list[File], object]]
 
@@ -26,10 +29,8 @@ def first_wrong(readings: Sequence[Reading], is_programs: bool) -> File | None:
     """As `ledger.first_wrong`. In a worker, it raises if this host's own file is a stale copy."""
     if (wrong := ledger.first_wrong(readings)) is None and in_worker():
         paths, age_ns = call_in_session(None, _with_other_bytes, readings)
-        began_ns = time.time_ns() - age_ns
-        for path in paths:
-            if is_programs or not _was_written(path, began_ns):
-                raise stale(path, current_worker().node.id)
+        for path in filter(_test_for_copies(is_programs, age_ns), paths):
+            raise stale(path, current_worker().node.id)
     return wrong
 
 
@@ -37,11 +38,7 @@ def check_names(search: Search, files: Sequence[File], is_programs: bool) -> Non
     """In a worker. Raises if the program's host finds other files than these, which this host found."""
     own = {file.path for file in files}
     lacking, extra, age_ns = call_in_session(None, _other_names, search, own)
-    began_ns = time.time_ns() - age_ns
-
-    def is_copy(path: str) -> bool:
-        return is_programs or not _was_written(path, began_ns)
-
+    is_copy = _test_for_copies(is_programs, age_ns)
     odd = [path for path in extra if is_copy(path) and _exists(path)]
     if lacking and any(map(is_copy, own)):
         # On a shared disk, another writer's file may have come and gone between the two looks.
@@ -54,7 +51,8 @@ def check_names(search: Search, files: Sequence[File], is_programs: bool) -> Non
 def stale(path: str, node: str, detail: str = "") -> DataLostError:
     return DataLostError(
         f"The copy of {path} on node {node} differs from the program's{detail}. "
-        "Every host must have the same input: copy it again, with `rsync -a --checksum`."
+        "Every host must have the same input: copy it again, with `rsync -a --checksum`. "
+        "Give a file that is meant to differ a path for each host."
     )
 
 
@@ -62,6 +60,18 @@ def _exists(path: str) -> bool:
     with contextlib.suppress(OSError):  # Opening the folder renews what NFS has cached of its names.
         os.close(os.open(os.path.dirname(path), os.O_RDONLY))
     return os.path.lexists(path)
+
+
+def _test_for_copies(is_programs: bool, age_ns: int) -> Callable[[str], bool]:
+    began_ns, written = time.time_ns() - age_ns, functools.cache(own_writes.paths)
+
+    def is_copy(path: str) -> bool:
+        if is_programs or not _was_written(path, began_ns):
+            return True
+        real = Path(os.path.realpath(path))
+        return os.path.exists(real) and written().isdisjoint(map(str, (real, *real.parents)))
+
+    return is_copy
 
 
 def _was_written(path: str, since_ns: int) -> bool:

@@ -53,9 +53,9 @@ class FileWatch:
         self._own: list[Event] = []  # Tests, and reads in /etc, where only those of the user's code count.
         self._socket: socket.socket | None = None
         job = file_watcher.short_id(current_worker().environment.variables.get(NONCE_VARIABLE, ""))
-        settings = outside(), leftovers, call is None, 0 if call is None else job
+        settings = outside(), leftovers, call is None, 0 if call is None else job, seccomp.libc_span()
         self._files = file_watcher.Files(*settings)  # Without a filter, Python's own opens feed it.
-        self._is_judging = False
+        self._is_judging = self._has_child = False
         bell, self._rope = os.pipe()
         try:
             if asks_kernel:
@@ -77,6 +77,7 @@ class FileWatch:
         """For another run, which has yet to hear of any file."""
         self._seen.clear()
         self._tested.clear()
+        self._has_child = False
         if self._socket:
             self._socket.send(b"+" + marshal.dumps(leftovers))
         self._files.begin_again(leftovers)
@@ -114,6 +115,11 @@ class FileWatch:
         elif event in ("os.system", "os.posix_spawn", "subprocess.Popen"):
             if _is_asked_by_user(sys._getframe().f_back, ("os", "subprocess")):
                 self._on_variable(uses.ALL_VARIABLES)
+                self._on_child()
+            elif re.search(
+                "[/*]", str(arguments[0] if event == "os.system" else arguments[1][1:])
+            ) and glances.is_for_user(sys._getframe().f_back):
+                self._on_child()  # A library's, which is given a path.
         elif event in ("open", "os.rename", "sqlite3.connect") and not isinstance(arguments[0], int):
             path = os.fsdecode(arguments[event == "os.rename"])
             if not glances.TRACKERS.isdisjoint(sys.modules) and is_in_tracker(sys._getframe()):
@@ -143,6 +149,12 @@ class FileWatch:
         if os.getpid() == self._pid:
             tested.add(path)
             self._own.append((file_watcher.TESTED, path, file_watcher.version_of(path)))
+            os.write(self._rope, b".")
+
+    def _on_child(self) -> None:
+        if not self._has_child and os.getpid() == self._pid:
+            self._has_child = True
+            self._own.append((file_watcher.CHILD, "", None))
             os.write(self._rope, b".")
 
     def _on_variable(self, name: str) -> None:
@@ -189,7 +201,7 @@ def _start_watcher(settings: bytes, rope: int) -> socket.socket:
         _watcher = subprocess.Popen(command, stdin=theirs.fileno(), stdout=rope, pass_fds=[their_end])
     try:
         # It stays open, or calls would fail once the watcher ends, and the user's code might see that.
-        listener = seccomp.install(_watcher.pid, dict.fromkeys([*file_watcher.CALLS, seccomp.SET_HANDLER]))
+        listener = seccomp.install(_watcher.pid, dict.fromkeys(file_watcher.CALLS))
     except OSError:
         ours.close()
         raise

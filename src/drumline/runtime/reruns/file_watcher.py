@@ -23,7 +23,7 @@ CALLS = "open openat openat2 creat truncate rename renameat renameat2 unlink unl
 MOST_FILES = 1024  # Any more are data.
 MOST_KEPT_BYTES = 64 << 10  # Of a file's content before its first write.
 MESSAGE_BYTES, _ORDER_BYTES = 1 << 17, 1 << 18
-READ, LISTED, WRITTEN, CREATED, REMOVED, APPENDED, PARTIAL, SET_ASIDE, BARRED, TESTED = range(10)
+READ, LISTED, WRITTEN, CREATED, REMOVED, APPENDED, PARTIAL, SET_ASIDE, BARRED, TESTED, CHILD = range(11)
 _NOTICE = struct.Struct("<IId")  # Of a write: the ids of its job and path, and its time.
 _NOTICE_LISTS, _MOST_NOTICES = 8, 4  # A folder has little room for attributes.
 _COMPILED = re.compile(r"/__pycache__/([^/.]+)\.[^/]+\.pyc$")
@@ -36,6 +36,7 @@ Event = tuple[int, str, bytes | None]
 # Last come the stamp that the program sees, and the times between which a file with another is that run's.
 Leftover = tuple[Stamp, bytes | None, str, tuple[Stamp, float, float] | None]
 ANY_FILE = "?"  # With a run's id, in a leftover's path: any that the run wrote too late to report.
+LATER_FILE = "!"  # As a leftover's path: any that changed between its times, whoever wrote it.
 
 
 def stamp_of(path: str) -> Stamp:
@@ -99,7 +100,15 @@ def _list_for(path: str) -> tuple[str, str]:
 class Files:
     """Turns opens into events, each path once. A file counts as written only once it has changed."""
 
-    def __init__(self, outside: str, leftovers: dict[str, Leftover], only_reads: bool, job: int = 0) -> None:
+    def __init__(
+        self,
+        outside: str,
+        leftovers: dict[str, Leftover],
+        only_reads: bool,
+        job: int = 0,
+        libc: tuple[int, int] = (0, 1 << 64),
+    ) -> None:
+        self._libc = range(*libc)  # The worker's.
         self.events: list[Event] = []
         self.unchanged: dict[str, tuple[Stamp, bytes | None]] = {}  # Opened for writing.
         self._outside, self._only_reads, self._job = re.compile(outside), only_reads, job
@@ -111,6 +120,8 @@ class Files:
     def begin_again(self, leftovers: dict[str, Leftover]) -> None:
         self._leftovers, self._read, self._written = dict(leftovers), set[str](), set[str]()
         self._lives = [each[3][1:] for path, each in leftovers.items() if path[0] == ANY_FILE and each[3]]
+        self._later = [each[3][1:] for path, each in leftovers.items() if path == LATER_FILE and each[3]]
+        self._has_child = False
 
     def ignore(self, path: str) -> None:
         """With all that is below it."""
@@ -127,10 +138,15 @@ class Files:
 
     def on_question(self, question: seccomp.Question) -> int:
         """Returns the error with which the call is to fail, or 0."""
-        if question.call == seccomp.SET_HANDLER:
-            question.make_handler_restart()
-            return 0
         path = _take_path(question)
+        # A library's child counts once it uses the user's files, other than hidden ones such as Git's.
+        if (
+            not (self._has_child or question.address in self._libc or "/." in os.path.normpath(path))
+            and self.path_of(path)
+            and stamp_of(path)
+        ):
+            self._has_child = True
+            self.events.append((CHILD, "", None))
         if question.call.startswith("unlink"):
             return self._on_removal(path)
         if question.call.startswith("rename"):
@@ -190,6 +206,10 @@ class Files:
         if path not in self._leftovers:
             lives = [] if path in self._read else self._lives
             is_barred = any(_may_have_written(self._job, path, *life) for life in lives)
+            if path not in self._read:
+                is_barred |= any(
+                    start <= int(version_of(path) or 0) / 1e9 < end for start, end in self._later
+                )
             self.events += [(BARRED, path, None)] * is_barred
             return is_barred
         stamp, content, aside, elsewhere = self._leftovers[path]

@@ -38,6 +38,7 @@ class Uses(Struct, frozen=True):
     logs: set[str] = set()  # Those that it appended to, or removed.
     glances: dict[str, str] = {}  # At its end, of what it tested for, listed, or read and then appended to.
     foreign: set[str] = set()  # The files that it read or tested, and that this host does not share.
+    has_child: bool = False  # It ran another program, which may have listed or tested for any path.
 
     def changed_glances(self) -> list[str]:
         own = {*self.outputs, *self.logs}
@@ -60,7 +61,7 @@ class Watch:
         self._read, self._written = dict(earlier.inputs), set(earlier.outputs)
         self._created, self._updated = set(earlier.created), set(earlier.updated)
         self._variables = earlier.variables | (variable_digests().keys() & set(texts))
-        self._has_run = False
+        self._has_run, self._has_child = False, earlier.has_child
         self._listed: set[str] = set()
         self._logs = set(earlier.logs)
         self._written |= earlier.unseen
@@ -78,6 +79,7 @@ class Watch:
     def add_glances_of(self, other: "Watch") -> None:
         """An executor reports each path once, so a later query hears of it only from an earlier one."""
         with other.lock, self.lock:
+            self._has_child |= other._has_child
             self._glanced |= other._glanced | (other._logs & other._read.keys())
             self._foreign |= other._foreign - other._written - other._logs
 
@@ -88,6 +90,8 @@ class Watch:
             self._foreign.update([name] * (not is_sent(name)))
         if kind == file_watcher.BARRED:
             self.barred = name
+        elif kind == file_watcher.CHILD:
+            self._has_child = True
         elif kind == file_watcher.PARTIAL or len(self._read) + len(self._written) > MOST_FILES:
             self._is_partial = True
         elif kind == file_watcher.TESTED:
@@ -152,12 +156,14 @@ class Watch:
                 dict(self.loads),
                 self._is_partial or is_too_long,
                 self._earlier.is_out_of_sight
+                or self._has_child
                 or bool(has_ended and self._foreign - own)
                 or len(self._glanced) >= MOST_FILES,
                 unseen,
                 logs,
                 glances,
                 (self._foreign | self._earlier.foreign) & {*inputs, *glances},
+                self._has_child,
             )
 
     def _glances(self, own: set[str], has_ended: bool) -> dict[str, str]:

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 from drumline.rpc.frames import ConnectionLostError
 from drumline.runtime.modules import compare_preloaded
 from drumline.runtime.serialization import unpack
-from drumline.runtime.tasks import values
+from drumline.runtime.tasks import own_writes, values
 from drumline.runtime.tasks.client import joined_client, worker_client
 from drumline.runtime.tasks.driver_channel import DriverChannel
 from drumline.runtime.tasks.fresh_start import FreshStart
@@ -46,6 +46,7 @@ class Runner:
     """
 
     def __init__(self, channel: DriverChannel, lease: str) -> None:
+        own_writes.listen()
         self._channel, self._lease = channel, lease
         self._has_compared = False
         self.start = FreshStart()

@@ -3,7 +3,7 @@
 import os
 
 from drumline.runtime.reruns import files
-from drumline.runtime.reruns.file_watcher import ANY_FILE, Leftover, stamp_of
+from drumline.runtime.reruns.file_watcher import ANY_FILE, LATER_FILE, Leftover, stamp_of
 from drumline.runtime.reruns.job_log import JobLog
 from drumline.runtime.reruns.tries import end_after
 from drumline.training.reruns.notes import CallNote
@@ -36,6 +36,12 @@ def leftovers_of(log: JobLog, old: Stored, attempt_began: float) -> dict[str, Le
         found[path] = stamp if is_own else None, contents.get(name), aside, (stamp, began, until)
     for path in _saved_below(old, min(ended, attempt_began))[: _MOST_LEFTOVERS - len(found)]:
         found.setdefault(path, (stamp_of(path), None, "", None))
+    if uses.has_child and old.note.ended_at:  # It may have looked anywhere.
+        start, end = old.note.ended_at - files.TICK_S, min(ended, attempt_began)
+        known = [name for name in [*uses.inputs, *uses.logs] if start <= files.changed_at(name) < end]
+        for name in known[: _MOST_LEFTOVERS - len(found)]:
+            found.setdefault(files.path_of(name), (None, None, "", None))
+        found[LATER_FILE] = None, None, "", (None, start, end)
     if old.call.state != "finished":
         starts = [note.rows.interval.start for _, note in log.notes(CallNote)]
         last = min(

@@ -102,7 +102,7 @@ class _Judge:
         self._made = {path for path in self._made if path.parent in self._temporary}
 
     def harm_of(self, question: seccomp.Question) -> str:
-        (_, pid, call, arguments), next_path = question, question.take_path
+        (_, pid, call, arguments, _), next_path = question, question.take_path
         match call:
             case "connect" | "sendto":
                 at, length = arguments[1:3] if call == "connect" else arguments[4:6]
