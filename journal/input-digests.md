@@ -47,7 +47,8 @@ and has the program repeat each listing, since the likeliest stale copy is a fol
 | Note which files tasks open for writing | Native code and child processes would be missed |
 | Compare unless the file's ctime, or for a name its folder's, is later than the program's start | Built first. A `chmod`, or a lock file in the folder, excused a stale copy |
 | Go by the time of modification alone | A task that unpacks an archive would be refused |
-| **Compare unless the task made the reader, and the file was born or modified after the program's start** | The program sends its age, so clocks need not agree. A missing name is excused only if all listed files are such. A `touch` or a new copy of stale bytes still looks like the task's write |
+| Compare unless the task made the reader, and the file was born or modified after the program's start | The program sends its age, so clocks need not agree. A missing name is excused only if all listed files are such. A `touch` or a new copy of stale bytes still looks like the task's write |
+| **The same, if an audit hook also saw this process write or rename it** | A write that the hook misses costs a refusal, and only if the program's host has something else at that path |
 
 The program does as much for such a query as for one of its own: one listing, and a `stat` for each file that is read.
 
