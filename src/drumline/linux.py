@@ -115,9 +115,14 @@ def adopt_orphans() -> None:
 def anonymous_bytes(pid: int | str = "self") -> int:
     """A process's resident memory, without files and shared memory. It is 0 once the process has ended."""
     with contextlib.suppress(OSError), open(f"/proc/{pid}/statm", "rb") as statm:
-        _, resident, shared, *_ = statm.read().split()
-        return (int(resident) - int(shared)) * mmap.PAGESIZE
+        return anonymous_bytes_in(statm.fileno())
     return 0
+
+
+def anonymous_bytes_in(statm: int) -> int:
+    """The same from a process's open `statm`, which can be asked again and again."""
+    _, resident, shared, *_ = os.pread(statm, 256, 0).split()
+    return (int(resident) - int(shared)) * mmap.PAGESIZE
 
 
 def anonymous_share(pid: int) -> int:

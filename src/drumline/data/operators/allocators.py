@@ -6,6 +6,7 @@ slow, so together they hold the sum of their peaks. See journal/executor-memory.
 
 import ctypes
 import mmap
+import os
 import struct
 import time
 from collections.abc import Callable
@@ -66,12 +67,13 @@ def allowed_growth(slots: int) -> int:
 
 def keep_within(limit_bytes: int) -> None:
     """Runs for good. Below the limit nothing is given back, so a small executor reuses all its pages."""
+    statm = os.open("/proc/self/statm", os.O_RDONLY)  # Once, since another process may vet each open.
     while True:
-        used_bytes = linux.anonymous_bytes()
+        used_bytes = linux.anonymous_bytes_in(statm)
         for give_back in (linux.return_free_memory, return_polars_memory):
             if used_bytes > limit_bytes:
                 give_back()
-                used_bytes = linux.anonymous_bytes()
+                used_bytes = linux.anonymous_bytes_in(statm)
         # Far below the limit, it takes time to get there. Far above, the memory is in use, as by a model.
         distance_s = abs(used_bytes - limit_bytes) / GROWTH_BYTES_PER_S
         time.sleep(min(max(distance_s, SHORTEST_PAUSE_S), LONGEST_PAUSE_S))
