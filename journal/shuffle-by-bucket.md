@@ -35,7 +35,7 @@ Links and disks are paid for in cores, and the scan keeps the cores 89% busy. So
 | Design | Verdict |
 |---|---|
 | **By bucket** (7a7078f3). One node splits a bucket, reduces it and deletes it | Chosen |
-| **Merging on the maps' nodes,** before that. A task copies the compressed pieces of 16 maps into one piece for each bucket while the scan goes on, and the maps' objects are deleted | Chosen above 512 buckets, where going by bucket alone lost |
+| **Merging on the maps' nodes** (93f4343f), before that. A task copies the compressed pieces of 16 maps into one piece for each bucket while the scan goes on, and the maps' objects are deleted | Chosen above 512 buckets, where going by bucket alone lost |
 | Both scatters on the maps' nodes | Not built. A reducer of 80 MB would ask all 300 nodes: 27 million requests at `full`. Lineage would depend on placement |
 | Pushing to the reducers' nodes during the scan | Not built. With the maps' copy, the rows are held twice when the scan ends, and both copies spill. Without it, one loss reads all input again |
 | One task fetches, splits and reduces a bucket | Not built. It needs several buckets for each slot, so pieces of 1.5 KB, and still one core takes 20 s for a task, also after a loss |
@@ -80,6 +80,34 @@ That decided it. I had expected the extra copy to cost more than it saved. It do
 
 It has three costs. A loss has one more step, in which a task fetches 270 MB. Maps that another node helps with cross the network once more. And only a scan without functions is merged,
 since a successor that adopts merged outputs would not learn what a function had loaded.
+
+Small jobs did not change. Preprocessing at `host` took 3.8, 3.2 and 3.5 s against 4.1, 3.6 and 3.5 before, and at `tight` 3.5, 3.0 and 2.9 against 4.2, 3.0 and 3.0.
+TPC-H at scale 3 took 8.9, 8.7 and 7.3 s against 7.5, 8.3 and 8.5. These are of fb3db198.
+
+## On `share`'s machines
+
+**Question.** Can a real node serve `full`'s small pieces, or must they be merged? Each row is one run of 1.07 TB, on eight machines of its own. The merging was a first form, with 32 maps to a task.
+
+| | Scan, s | Splitting and pairing, s | The node process then, of a core |
+|---|---|---|---|
+| 256 buckets, as `share` has | 99 | 117 | 35% |
+| 1,000 buckets | 107 | About 149, extrapolated | 60% |
+| 1,000 buckets, merged | 119 | About 107 | 27% |
+
+So merging gains about 30 s at `full`'s piece size. **But going by bucket gained no time on `share`:** the two stages had taken 46 s for half of it.
+The kernel had 36% of the cores, of which the links explain about 8 points.
+
+One cause is the executors' [memory limit](executor-memory.md). The stacks show them giving pages back throughout. On one host with two slots a node, single runs of 8.4 GB gave:
+
+| Thousands of page faults, and the kernel's seconds | Splitting | Joins and features |
+|---|---|---|
+| As it is | 233, 1.5 | 1,154, 3.7 |
+| With no limit | 32, 1.1 | |
+| Dropping each piece once it is read | 256, 2.1 | 854, 2.9 |
+| That, with `MALLOC_ARENA_MAX=1` | 271, 1.9 | 178, 1.0 |
+| That, with no limit | 20, 0.9 | 43, 0.7 |
+
+None of these was adopted. How much of the real machines' kernel time the limit explains is not known.
 
 ## Counted with the real scheduler
 
