@@ -48,6 +48,9 @@ def node(
         str | None, Option(help="Where others reach it.  [default: its address towards the controllers]")
     ] = None,
     listen: Listen = None,
+    zone: Annotated[
+        str | None, Option(metavar="NAME", help="Its rack or zone. Copies are kept in different ones.")
+    ] = None,
     dir: Dir = None,
 ) -> None:
     """Run one node of a cluster that spans hosts, in the foreground."""
@@ -58,6 +61,7 @@ def node(
         id,
         host,
         listen,
+        zone,
     )
 
 

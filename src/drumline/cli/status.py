@@ -94,7 +94,7 @@ def _show(current: Status) -> None:
 
 
 def _show_nodes(nodes: Sequence[NodeStatus]) -> None:
-    title = "Nodes"
+    title, has_zones = "Nodes", any(node.zone for node in nodes)
     if len(nodes) > MAX_ROWS:
         title += f" ({MAX_ROWS} of {len(nodes):,}, the dead and the fullest first; --json has all)"
         nodes = sorted(nodes, key=lambda n: (n.state == "alive", -n.store_bytes - n.spilled_bytes))[:MAX_ROWS]
@@ -110,6 +110,7 @@ def _show_nodes(nodes: Sequence[NodeStatus]) -> None:
             None if node.round_trip_s is None else f"{node.round_trip_s * 1000:.1f} ms",
             node.address,
             node.pid,
+            *([node.zone] if has_zones else []),
         )
         for node in nodes
     ]
@@ -125,6 +126,7 @@ def _show_nodes(nodes: Sequence[NodeStatus]) -> None:
             "round trip",
             "address",
             "pid",
+            *(["zone"] if has_zones else []),
         ]
         print_table(columns, rows, title)
     for node in nodes:

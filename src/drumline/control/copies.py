@@ -1,4 +1,4 @@
-"""Keeps each saved artifact on three machines, and has older ones pruned once it is acknowledged."""
+"""Keeps each saved artifact on three machines, in three zones if it can, and has older ones pruned."""
 
 import itertools
 from collections.abc import Callable, Collection
@@ -12,6 +12,7 @@ from drumline.control.slots import SlotTable
 from drumline.errors import DataLostError
 from drumline.protocol.control_messages import Replica
 from drumline.protocol.node_messages import CopyArtifact, DropCopies, NoteCommit, PruneArtifacts
+from drumline.protocol.separation import separation
 from drumline.protocol.types import Artifact, NodeInfo
 from drumline.rpc.frames import FencedError
 
@@ -30,7 +31,7 @@ class ReplicaSet:
     artifact: Artifact
     revision: int
     holders: dict[str, MemberNode] = field(default_factory=dict)  # Live ones.
-    noted: dict[str, str] = field(default_factory=dict)  # The host of each holder that has noted the commit.
+    noted: dict[str, NodeInfo] = field(default_factory=dict)  # The holders that have noted the commit.
     is_confirmed: bool = False
     acknowledged: bool = False  # The record of its confirmation is durable.
     waiters: list[tuple[Reply, float]] = field(default_factory=list)  # Each with the time to give up.
@@ -51,6 +52,7 @@ class Copies:
     def __init__(self, outbox: Outbox, membership: Membership, table: SlotTable, term: int) -> None:
         # Records that an artifact has been noted by enough holders. False means that it is too late.
         self.confirm: Callable[[Artifact], bool] = lambda _: True
+        self.runner_of: Callable[[str], str | None] = lambda owner: None  # The node that runs a program.
         self._machines = table.machines
         self._outbox, self._membership, self.term = outbox, membership, term
         self._replica_sets: dict[str, ReplicaSet] = {}
@@ -59,6 +61,7 @@ class Copies:
         self._stranded: dict[str, None] = {}  # Owners for which nothing can be done until a node joins.
         self._copying: dict[str, tuple[MemberNode, float]] = {}  # By owner, with the time to try elsewhere.
         self._failed_at: dict[str, float] = {}  # By node: its last copy, if that failed.
+        self._zones: set[str] = set()  # When a node last came or went.
         self._may_prune = False
         self._spared: tuple[Artifact, list[str]] | None = None  # With the nodes that held it.
 
@@ -87,7 +90,7 @@ class Copies:
 
     def are_enough(self, nodes: Collection[str], for_program: bool = False) -> bool:
         live = self._membership.live
-        return self._will_do({node: live[node].info.host for node in nodes if node in live}, for_program)
+        return self._will_do({node: live[node].info for node in nodes if node in live}, for_program)
 
     def depending_on(self, node: str) -> list[str]:
         """The owners whose artifacts would lack a copy without this draining node. Has those copied."""
@@ -95,7 +98,7 @@ class Copies:
         for owner in self._owners_on.get(node, ()):
             replicas = self._replica_sets[owner]
             staying = self._staying(replicas)
-            noted = {id: host for id, host in replicas.noted.items() if id in staying}
+            noted = {id: info for id, info in replicas.noted.items() if id in staying}
             # A running gang's third copy may never catch up with its commits.
             if not (is_safe := self._will_do(noted, not is_run_id(owner))):
                 owners.append(owner)
@@ -149,6 +152,11 @@ class Copies:
         else:
             self.drop(owner)
 
+    def note_runner(self, owner: str) -> None:
+        """A program's own node gets a copy too, so that one is left for as long as the program runs."""
+        if owner in self._replica_sets:
+            self._unfinished[owner] = None
+
     def reopen(self, owner: str) -> None:
         if replicas := self._replica_sets.get(owner):
             replicas.ended = False
@@ -182,7 +190,7 @@ class Copies:
         newest = [each for each in artifacts if self.recorded(each.owner) == each]
         for artifact in newest:
             self.copy_lost(member.info.id, artifact)
-        spare = [each for each in newest if self._are_apart(self._replica_sets[each.owner].noted)]
+        spare = [each for each in newest if self._will_do(self._replica_sets[each.owner].noted)]
         self.drop_unsound(member, spare)
         return [each for each in artifacts if each not in newest]
 
@@ -200,6 +208,11 @@ class Copies:
         self.node_died(member.info.id)
         self._unfinished |= self._stranded
         self._stranded.clear()
+        if (zones := self._membership.zones) != self._zones:
+            self._zones = zones
+            self._unfinished |= {
+                id: None for id, each in self._replica_sets.items() if self._lacking_zones(each)
+            }
         return self.found(member, copies)
 
     def found(self, member: MemberNode, copies: list[Replica]) -> list[Replica]:
@@ -216,6 +229,7 @@ class Copies:
         return [copy for copy in copies if copy.artifact.owner not in self._replica_sets]
 
     def node_died(self, node: str) -> None:
+        self._zones &= self._membership.zones
         if self._owners_on.get(node):  # Copies from it have failed through no fault of their targets.
             self._failed_at.clear()
         for owner in self._owners_on.pop(node, ()):
@@ -280,7 +294,7 @@ class Copies:
                 self._prune(replicas)
                 del self._unfinished[owner]
                 is_safe = len(replicas.holders) >= COPIES_WANTED and len(self._hosts(replicas)) >= 2
-                if not (replicas.is_confirmed and is_safe):
+                if not (replicas.is_confirmed and is_safe and not self._lacking_zones(replicas)):
                     self._stranded[owner] = None
 
     def _target(self, replicas: ReplicaSet) -> MemberNode | None:
@@ -291,25 +305,46 @@ class Copies:
             all_hosts = {member.info.host for id, member in live.items() if id not in draining}
         new_host = len(hosts) < min(COPIES_WANTED, len(all_hosts))
         is_short = len(self._staying(replicas)) < min(COPIES_WANTED, len(live) - len(draining))
-        wanted = is_short or (new_host and len(hosts) < 2)
-        if not replicas.holders or not wanted:
+        if not replicas.holders:
             return None
+        if not (is_short or (new_host and len(hosts) < 2) or self._lacking_zones(replicas)):
+            return self._runner_without_copy(replicas)
+        new_zones = self._membership.zones - self._zones_of(replicas)
+        needed_zones = self._lacking_zones(replicas)
         preferred = (
             [live[replicas.third]] if replicas.third in live and replicas.third not in draining else []
         )
         failed_at, best = self._failed_at, None
         for member in itertools.chain(preferred, self._membership.rotate()):
-            id, host = member.info.id, member.info.host
+            id, host, zone = member.info.id, member.info.host, member.info.zone
+            is_near = new_host and host in hosts and zone not in new_zones
+            if needed_zones and not is_short:
+                is_near = zone not in needed_zones
             # A node that learnt a revision before its return was durable could make the records seem old.
-            if id in replicas.holders or (new_host and host in hosts) or not member.is_ready:
+            if id in replicas.holders or is_near or not member.is_ready:
                 continue
-            has_failed = id in failed_at and self._outbox.now - failed_at[id] < SHUNNED_S
-            cost = failed_at[id] if has_failed else -1, self._machines[id].has_members
-            if cost == (-1, False):
+            shares_zone = bool(new_zones) and zone not in new_zones
+            cost = failed_at[id] if self._has_failed(id) else -1, shares_zone, self._machines[id].has_members
+            if cost == (-1, False, False):
                 return member
             if not best or cost < best[0]:
                 best = cost, member
         return best[1] if best else None
+
+    def _has_failed(self, node: str) -> bool:
+        return node in self._failed_at and self._outbox.now - self._failed_at[node] < SHUNNED_S
+
+    def _runner_without_copy(self, replicas: ReplicaSet) -> MemberNode | None:
+        member = self._membership.live.get(id := self.runner_of(replicas.artifact.owner) or "")
+        is_spared = id in replicas.holders or id in self._membership.draining or self._has_failed(id)
+        return member if member and member.is_ready and not is_spared else None
+
+    def _zones_of(self, replicas: ReplicaSet) -> set[str]:
+        return {replicas.holders[node].info.zone for node in self._staying(replicas)}
+
+    def _lacking_zones(self, replicas: ReplicaSet) -> set[str]:
+        """One of these must get a copy, since the loss of one zone would take all that there are."""
+        return self._membership.zones - zones if len(zones := self._zones_of(replicas)) < 2 else set()
 
     def _hosts(self, replicas: ReplicaSet) -> set[str]:
         return {replicas.holders[node].info.host for node in self._staying(replicas)}
@@ -317,23 +352,19 @@ class Copies:
     def _staying(self, replicas: ReplicaSet) -> set[str]:
         return replicas.holders.keys() - self._membership.draining
 
-    def _will_do(self, host_by_node: dict[str, str], for_program: bool) -> bool:
+    def _will_do(self, holders: dict[str, NodeInfo], for_program: bool = False) -> bool:
         """A program can be submitted again, so it does not wait for a host that is away."""
-        if for_program and len(self._membership.hosts) < 2:
-            return len(host_by_node) >= self._membership.copies_required
-        return self._are_apart(host_by_node)
-
-    def _are_apart(self, host_by_node: dict[str, str]) -> bool:
-        if len(host_by_node) < self._membership.copies_required:
+        membership, apart = self._membership, separation(holders.values())
+        if apart.nodes < membership.copies_required or apart.zones < min(2, len(membership.zones)):
             return False
-        return len(set(host_by_node.values())) > 1 or not self._membership.spans_hosts
+        return apart.hosts > 1 or not (len(membership.hosts) > 1 if for_program else membership.spans_hosts)
 
     def _add_holder(self, replicas: ReplicaSet, member: MemberNode, noted: bool) -> None:
         node = member.info.id
         replicas.holders[node] = member
         self._owners_on.setdefault(node, {})[replicas.artifact.owner] = None
         if noted:
-            replicas.noted[node] = member.info.host
+            replicas.noted[node] = member.info
             self._acknowledge(replicas)
         else:
             self._outbox.at_once(

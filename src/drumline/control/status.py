@@ -97,6 +97,7 @@ class StatusBoard:
             pid=record.pid,
             dir=record.dir,
             address=info.address,
+            zone=info.zone or None,
             slots=info.slots,
             slots_used=used,
             store_capacity=info.store_capacity,
@@ -134,6 +135,7 @@ class StatusBoard:
             key=record.user_key,
             priority=record.priority,
             timed_out=record.timed_out,
+            lacks_program=self._jobs.lacks_program(record),
             first_attempt=record.first_attempt,
         )
 

@@ -25,6 +25,7 @@ class Shape(Struct, frozen=True):
     store_capacity: int
     version: int = FORMAT_VERSION
     backup: str | None = None
+    zones: int = 1
 
     @property
     def controller_ids(self) -> list[str]:
@@ -33,6 +34,9 @@ class Shape(Struct, frozen=True):
     @property
     def node_ids(self) -> list[str]:
         return [f"n{index}" for index in range(self.nodes)]
+
+    def zone_of(self, node: str) -> str:
+        return f"z{int(node[1:]) % self.zones}" if self.zones > 1 else ""
 
 
 class ClusterFolder:

@@ -56,6 +56,7 @@ def become_node(
     id: str | None,
     host: str | None,
     listen: str | None,
+    zone: str | None = None,
 ) -> NoReturn:
     addresses = parse_addresses(controllers)
     if host == EVERY_INTERFACE:
@@ -63,8 +64,11 @@ def become_node(
     host = host or _own_address_towards(addresses)
     # Cloned machines often share a name, and nodes of one host share an address.
     id = id or f"{host}-{zlib.crc32(bytes(folder.path)) % 2**16:04x}"
-    if not re.fullmatch(r"\w[\w.-]{0,63}", id):
-        raise LaunchError(f"a node's id is up to 64 letters, digits, dots and dashes, unlike {id!r}")
+    for what, name in ("id", id), ("zone", zone):
+        if name is not None and not re.fullmatch(r"\w[\w.-]{0,63}", name):
+            raise LaunchError(
+                f"a node's {what} is up to 64 letters, digits, dots and dashes, unlike {name!r}"
+            )
     if (shape := folder.read_shape()) and id in shape.node_ids:
         raise LaunchError(f"{id} belongs to `drumline up`: give this node another --id")
     limit = sizes.parse_memory(sizing.memory_limit) if sizing.memory_limit else None
@@ -80,6 +84,7 @@ def become_node(
         memory_limit=limit,
         host=listen or host,
         advertise=host,
+        zone=zone or "",
     )
     _become(config, folder, addresses, may_make_token=False)
 

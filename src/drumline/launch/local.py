@@ -41,12 +41,15 @@ class Sizing:
     memory: str | int | None = None
     controllers: int | None = None
     memory_limit: str | None = None  # Only for `drumline node`.
+    zones: int | None = None
 
     def __post_init__(self) -> None:
         if self.nodes is not None and not 1 <= self.nodes <= MAX_NODES:
             raise LaunchError(f"a cluster on one host has 1 to {MAX_NODES:,} nodes, not {self.nodes}")
         if self.slots is not None and self.slots < 1:
             raise LaunchError(f"a node needs at least one slot, not {self.slots}")
+        if self.zones is not None and self.zones < 1:
+            raise LaunchError(f"a cluster has at least one zone, not {self.zones}")
         if self.memory is not None:
             sizes.parse_memory(self.memory)
         if self.controllers not in (None, *CONTROLLER_COUNTS):
@@ -137,7 +140,9 @@ class LocalCluster:
             addresses = ports.choose_addresses(1)  # No process remembers the old one.
         capacity = sizes.parse_memory(sizing.memory) if sizing.memory else before.store_capacity
         nodes, slots = sizing.nodes or before.nodes, sizing.slots or before.slots
-        shape = Shape(addresses, nodes, slots, capacity, backup=before.backup)
+        shape = Shape(
+            addresses, nodes, slots, capacity, backup=before.backup, zones=sizing.zones or before.zones
+        )
         only_grows = shape.nodes >= before.nodes and shape == replace(before, nodes=shape.nodes)
         if running and not only_grows:
             raise LaunchError(
@@ -193,6 +198,7 @@ class LocalCluster:
                 store_capacity=shape.store_capacity,
                 lifeline_fd=self.lifeline_fd,
                 log_file=str(self.folder.log_file(id)),
+                zone=shape.zone_of(id),
             )
             for id in shape.node_ids
         ]
@@ -233,6 +239,7 @@ def _new_shape(sizing: Sizing) -> Shape:
         nodes=nodes,
         slots=sizing.slots or sizes.default_slots(nodes),
         store_capacity=sizes.parse_memory(sizing.memory or sizes.default_memory(nodes)),
+        zones=sizing.zones or 1,
     )
 
 

@@ -17,3 +17,4 @@ class NodeConfig(Struct, frozen=True):
     lifeline_fd: int | None = None  # A pipe's read end. The node ends when the pipe closes.
     log_file: str | None = None  # Where its standard error goes, if it is to keep that file short.
     memory_limit: int | None = None  # For its store and all its processes.
+    zone: str = ""

@@ -147,6 +147,7 @@ class NodeDaemon:
             slots=config.slots,
             store_capacity=config.store_capacity,
             cores=usable_cores(),
+            zone=config.zone,
             worker_bytes=self._memory.worker_bytes,
         )
 

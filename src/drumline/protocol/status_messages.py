@@ -116,6 +116,7 @@ class NodeStatus(Struct):
     draining: bool = False
     trouble: str | None = None  # Why work goes to other nodes while they have room.
     spare_memory_bytes: int | None = None  # How much more its processes could take.
+    zone: str | None = None
 
 
 class JobStatus(Struct):
@@ -135,6 +136,7 @@ class JobStatus(Struct):
     priority: int = 0
     timed_out: bool = False  # Why it was cancelled.
     first_attempt: int = 0  # Of its last retry.
+    lacks_program: bool = False  # It is running, and no live node holds its program.
 
 
 class GangStatus(Struct):

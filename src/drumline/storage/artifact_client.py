@@ -10,6 +10,7 @@ import xxhash
 
 from drumline.errors import ClusterUnavailableError, DataLostError, Error, OutOfSpaceError
 from drumline.protocol.node_messages import ArtifactPart, CheckArtifact, HoldArtifact, Offer, ReadPart
+from drumline.protocol.separation import Separation, separation, to_separate
 from drumline.protocol.types import Artifact, Caller, NodeInfo
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.channel import Channel
@@ -61,40 +62,32 @@ async def store_artifact(
 ) -> list[str]:
     """Return the ids of two nodes that have fsynced the artifact, or of the only node.
 
-    They are on two hosts if `nodes` span hosts, and not `busy` if others will do. A node that fails is
-    replaced. If one is silent, another is asked too.
+    They are on two hosts and in two zones if `nodes` are, which may take a third if a host is in two zones.
+    They are not `busy` if others will do. A node that fails is replaced. If one is silent, another is
+    asked too.
 
     Raises `FencedError`; `DataLostError` if a part's sources cannot be read;
     `OutOfSpaceError`; or `ClusterUnavailableError` if too few nodes answer.
     """
-    spans_hosts = len({node.host for node in nodes}) > 1
-
-    def machine(node: NodeInfo) -> str:
-        return node.host if spans_hosts else node.id
-
     loop, size = asyncio.get_running_loop(), sum(part.size for part in parts)
     hedge_after_s = HEDGE_AFTER_S + size / HEDGE_BYTES_PER_S
     deadline = loop.time() + HOLD_LIMIT_S + size / HOLD_LIMIT_BYTES_PER_S
     request = HoldArtifact(caller, artifact, parts, offer, first_unsaved)
-    copies = 1 if len(nodes) == 1 else COPIES
+    goal = separation(nodes)
     untried = _in_order_of_choice(nodes, artifact.owner, prefer, busy)
     asked: dict[asyncio.Task[None], NodeInfo] = {}
     overdue: set[NodeInfo] = set()
-    holders: dict[str, str] = {}  # By machine.
+    holders: list[NodeInfo] = []
     failures: list[Error] = []
     unsent = math.inf
     with BackgroundTasks() as tasks:
-        while len(holders) < copies:
-            covered = set(holders) | {machine(node) for node in asked.values() if node not in overdue}
-            while len(covered) < copies and (
-                node := next((n for n in untried if machine(n) not in covered), None)
-            ):
+        while not holders or separation(holders) != goal:
+            for node in to_separate([*holders, *(set(asked.values()) - overdue)], untried):
                 untried.remove(node)
-                covered.add(machine(node))
                 asked[tasks.spawn(pool.call(node.address, request), is_awaited=True)] = node
             unreadable = sum(isinstance(failure, DataLostError) for failure in failures)
             if not asked or loop.time() >= deadline or unreadable >= MAX_SOURCE_FAILURES:
-                raise _first_cause(failures, copies)
+                raise _first_cause(failures, goal)
             timeout_s = min(hedge_after_s, deadline - loop.time())
             done, _ = await asyncio.wait(asked, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
             before, unsent = unsent, sum(pool.unsent_bytes(node.address) for node in asked.values())
@@ -107,20 +100,21 @@ async def store_artifact(
                 node = asked.pop(task)
                 try:
                     task.result()
-                    holders.setdefault(machine(node), node.id)
+                    holders.append(node)
                 except FencedError:
                     raise
                 except Error as error:
                     failures.append(error)
-    return list(holders.values())[:copies]
+    return [node.id for node in to_separate([], holders)]
 
 
-def _first_cause(failures: list[Error], copies: int) -> Error:
+def _first_cause(failures: list[Error], goal: Separation) -> Error:
     for failure in failures:
         if isinstance(failure, OutOfSpaceError | DataLostError):
             return failure
     cause = failures[0] if failures else "too few answered"
-    return ClusterUnavailableError(f"could not store copies on {copies} nodes: {cause}")
+    where = "in 2 zones" if goal.zones > 1 else f"on {goal.nodes or COPIES} nodes"
+    return ClusterUnavailableError(f"could not store copies {where}: {cause}")
 
 
 async def stream_part(

@@ -69,8 +69,9 @@ class SecondCopies:
         nodes = self._session.nodes
         self._waiting = {holder: line for holder, line in self._waiting.items() if holder in nodes}
         if node not in self._near:
-            near = {id for id, other in nodes.items() if machine_of(other) == machine_of(nodes[node])}
-            self._near[node] = near if len(near) < len(nodes) else {node}
+            zone = {id for id, other in nodes.items() if other.zone == nodes[node].zone}
+            machine = {id for id, other in nodes.items() if machine_of(other) == machine_of(nodes[node])}
+            self._near[node] = next((near for near in (zone, machine) if len(near) < len(nodes)), {node})
         far = self._waiting.keys() - self._near[node]
         if not far:
             return None
