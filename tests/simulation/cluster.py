@@ -27,10 +27,7 @@ class Cluster:
         self._may_lose_a_disk = True  # Once: two copies promise no more.
         self._elect()
         slots, hosts = random.choice((1, 2, 4)), random.choice((1, 1, 2, 5))
-        self._infos = {
-            f"n{i}": NodeInfo(f"n{i}", 0, f"host{i % hosts}:{i}", "", f"host{i % hosts}", slots, 0)
-            for i in range(random.choice((1, 2, 3, 3, 4, 4, 5)))
-        }
+        self._infos = {info.id: info for info in self._draw_nodes(slots, hosts)}
         for id, info in self._infos.items():
             self.nodes[id] = Node(self, info, NodeDisk())
         self.operator = Operator(self)
@@ -50,6 +47,12 @@ class Cluster:
             if self.leaders[-1].running:
                 self.checkers.watch_holds(self.leaders[-1])
             self.operator.start(self.operator.ask(FindCheckpoint(self.random.choice(list(self.workloads)))))
+
+    def _draw_nodes(self, slots, hosts):
+        return [
+            NodeInfo(f"n{i}", 0, f"host{i % hosts}:{i}", "", f"host{i % hosts}", slots, 0)
+            for i in range(self.random.choice((1, 2, 3, 3, 4, 4, 5)))
+        ]
 
     def _draw_workload(self, name, slots):
         random = self.random

@@ -33,7 +33,10 @@ def store_on_two(cluster, artifact):
     """As `store_artifact`: on one node only if no second one can be reached."""
     nodes = [node for node in cluster.nodes.values() if node.running]
     cluster.world.random.shuffle(nodes)
-    nodes[1:] = sorted(nodes[1:], key=lambda node: node.info.host == nodes[0].info.host)
+    nodes[1:] = sorted(
+        nodes[1:],
+        key=lambda node: (node.info.zone == nodes[0].info.zone, node.info.host == nodes[0].info.host),
+    )
     for node in nodes[:2]:
         node.disk.copies.setdefault(artifact, None)
     return [node.info.id for node in nodes[:2]]
