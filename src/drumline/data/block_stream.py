@@ -15,7 +15,7 @@ from drumline.data.operators.context import Sink
 from drumline.data.planner import record
 from drumline.data.planner.planner import plan_last_stage
 from drumline.data.planner.query import Query
-from drumline.data.scheduler.second_copies import SecondCopies, machine_of
+from drumline.data.scheduler.second_copies import SecondCopies, copies_pay, machine_of
 from drumline.data.scheduler.stage import Stage
 from drumline.data.stored_block import Block, Blocks
 from drumline.runtime.session import Session
@@ -133,6 +133,14 @@ class BlockStream(Query):
             return
         self._second_copies = SecondCopies(self.engine, self._stage)
         self.on_change(self._second_copies.on_change)
+
+    def consider_second_copies(self, has_lost_node: bool, training_s: float) -> None:
+        """Keeps them from now on, if they pay."""
+        if (stage := self._stage) is None or self._second_copies:
+            return
+        machines = {(node.zone, node.host) for node in self.engine.session.nodes.values()}
+        if copies_pay(len(machines), stage.usual_bytes * len(stage.needs), has_lost_node, training_s):
+            self.keep_second_copies()
 
     def lacks_made_rows(self) -> bool:
         """Whether a wanted partition that was made once is not stored now."""

@@ -12,10 +12,22 @@ from drumline.rpc.sockets import split_address
 
 RETRY_S = 1.0
 NO_ROOM_RETRY_S = 60.0
+COPY_BYTES_PER_S = 64 * 2**20  # The pace of a machine without members.
+SHARE_OF_CALM_RUN = 0.01
 
 
 def machine_of(node: NodeInfo) -> str:
     return split_address(node.store_address)[0]
+
+
+def copies_pay(machines: int, row_bytes: float, has_lost_node: bool, training_s: float) -> bool:
+    """For rows that will be read again. After a loss, the next may come before its rows have been made again.
+
+    A run without losses waits until copying would take a small share of the time that it has trained.
+    """
+    if machines < 2:
+        return False
+    return has_lost_node or row_bytes / machines / COPY_BYTES_PER_S <= SHARE_OF_CALM_RUN * training_s
 
 
 class SecondCopies:

@@ -15,6 +15,7 @@ from drumline.data.codes import Uses
 from drumline.errors import Error
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.connection import Connection
+from drumline.rpc.retry import every
 from drumline.runtime.node_health import Trouble
 from drumline.runtime.session import Session
 from drumline.training.loader import chunks
@@ -40,6 +41,7 @@ NODE_SHARE = 2 / 3  # Of one store. The free slots may all be on a few nodes.
 # From this many on, the garbage collector passes over what exists when the plan is made, until the call ends.
 # Searching the plan and the libraries would stop the loop for 0.1 s and more.
 MANY_PARTITIONS = 1000
+WEIGHING_INTERVAL_S = 1.0
 
 _ENDED = "the training call has ended"
 _REQUESTS = AskForRows, CountRows, RowsAwaited, RowsReached, RowsUnreadable
@@ -89,7 +91,8 @@ class RowService:
         self._starting: asyncio.Task[None] | None = None
         # Assigning a large window would hold up the loop, which serves checkpoints and tasks too.
         self._locating = ThreadPoolExecutor(1, "rows")
-        self._has_frozen = False
+        self._has_frozen = self._has_lost_node = False
+        self._weighing: asyncio.Task[None] | None = None
         self._readers: dict[int, Connection] = {}
         # By reader, the epoch and row up to which it was given ranges that had no second copy yet.
         self._single_until: dict[int, tuple[int, int]] = {}
@@ -200,8 +203,8 @@ class RowService:
             callbacks.remove(self._on_shun)
         self._drop_copies()
         self._unsubscribe()
-        if self._starting is not None:
-            self._starting.cancel()
+        for task in filter(None, [self._starting, self._weighing]):
+            task.cancel()
         self._stop(Error(_ENDED))
         self._locating.shutdown(wait=False, cancel_futures=True)
         self._stream.close()
@@ -259,6 +262,7 @@ class RowService:
         self._update_soon()
 
     def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
+        self._has_lost_node |= bool(died)
         if died:  # Readers that know of second copies in its place read on from those.
             self._disconnect(list(self._readers if self._stream.lacks_made_rows() else self._single_until))
         self._measure_stores()
@@ -314,12 +318,18 @@ class RowService:
         limits = {} if once is False else self._node_limits
         self._stream.confine(limits, self._prefetch.starved or once is None)
         self._stream.even_out(not (once or self._prefetch.starved))
-        # Without replicas, copying costs the steps more than it would save at a loss.
         if self.has_replicas:
             self._stream.keep_second_copies()
+        elif once is False and self._weighing is None:
+            self._weighing = asyncio.create_task(self._weigh_second_copies())
         if self._prefetch.starved != self._starved:
             self._starved = self._prefetch.starved
             self.on_starved(self._starved)
+
+    async def _weigh_second_copies(self) -> None:
+        began = self._loop.time()
+        async for _ in every(WEIGHING_INTERVAL_S):
+            self._stream.consider_second_copies(self._has_lost_node, self._loop.time() - began)
 
     def _answer(self) -> None:
         for (answer, reader, row, resizes), (epoch, _) in self._waiting.take_ready():
