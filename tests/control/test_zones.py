@@ -61,7 +61,7 @@ def test_saving_goes_on_without_a_lost_zone_which_gets_a_copy_when_it_is_back():
 def test_the_last_node_of_a_zone_can_be_drained():
     bench = add(Bench(nodes=0), "aab")
     program, run = start(bench, workers=1)
-    bench.send(Drain("n2", "drain"))
+    bench.send(Drain("n2", "asked"))
     program.commit(run, 1).result()
 
 

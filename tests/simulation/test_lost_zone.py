@@ -1,4 +1,4 @@
-"""The usual faults, in three zones. One zone then falls silent with all of its disks, and with the leader."""
+"""The usual faults, in three zones. The largest falls silent with all of its disks, and with the leader."""
 
 import pytest
 from msgspec.structs import replace
@@ -9,6 +9,7 @@ from tests.simulation.nodes import NodeDisk
 from tests.simulation.world import Violation
 
 SEEDS = range(40)
+ZONES = "aaaaaabbc"  # By node. Copies that are placed by chance often all lie in the first.
 
 
 class LostZoneCluster(Cluster):
@@ -19,11 +20,12 @@ class LostZoneCluster(Cluster):
 
     def _draw_nodes(self, slots, hosts):
         return [
-            NodeInfo(f"n{i}", 0, f"host{i}:1", "", f"host{i}", slots, 0, zone=f"z{i % 3}") for i in range(9)
+            NodeInfo(f"n{i}", 0, f"host{i}:1", "", f"host{i}", slots, 0, zone=zone)
+            for i, zone in enumerate(ZONES)
         ]
 
     def _lose_zone(self):
-        for node in list(self.nodes.values())[self.random.randrange(3) :: 3]:
+        for node in list(self.nodes.values())[: ZONES.count("a")]:
             self._restart_node(node, 5.0, silently=True, disk=NodeDisk())
         self._restart_leader(None, 1.0)
 
