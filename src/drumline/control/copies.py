@@ -190,7 +190,7 @@ class Copies:
         newest = [each for each in artifacts if self.recorded(each.owner) == each]
         for artifact in newest:
             self.copy_lost(member.info.id, artifact)
-        spare = [each for each in newest if self._will_do(self._replica_sets[each.owner].noted)]
+        spare = [each for each in newest if self._are_apart(self._replica_sets[each.owner].noted)]
         self.drop_unsound(member, spare)
         return [each for each in artifacts if each not in newest]
 
@@ -352,12 +352,18 @@ class Copies:
     def _staying(self, replicas: ReplicaSet) -> set[str]:
         return replicas.holders.keys() - self._membership.draining
 
-    def _will_do(self, holders: dict[str, NodeInfo], for_program: bool = False) -> bool:
+    def _will_do(self, holders: dict[str, NodeInfo], for_program: bool) -> bool:
         """A program can be submitted again, so it does not wait for a host that is away."""
-        membership, apart = self._membership, separation(holders.values())
-        if apart.nodes < membership.copies_required or apart.zones < min(2, len(membership.zones)):
+        if separation(holders.values()).zones < min(2, len(self._membership.zones)):
             return False
-        return apart.hosts > 1 or not (len(membership.hosts) > 1 if for_program else membership.spans_hosts)
+        if for_program and len(self._membership.hosts) < 2:
+            return len(holders) >= self._membership.copies_required
+        return self._are_apart(holders)
+
+    def _are_apart(self, holders: dict[str, NodeInfo]) -> bool:
+        if len(holders) < self._membership.copies_required:
+            return False
+        return separation(holders.values()).hosts > 1 or not self._membership.spans_hosts
 
     def _add_holder(self, replicas: ReplicaSet, member: MemberNode, noted: bool) -> None:
         node = member.info.id
