@@ -3,6 +3,7 @@ import sys
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from drumline.protocol.control_messages import Heartbeat, NotLeaderError
 from drumline.protocol.node_messages import Assign, HoldArtifact, PruneArtifacts, StartWorker
@@ -29,7 +30,8 @@ async def test_a_node_does_without_the_compressors_that_its_workers_have(rig):
 @with_rig
 async def test_workers_carry_on_under_a_new_leader(rig):
     node = await rig.start()
-    await node.hears(Heartbeat(0, 0))
+    await until(lambda: node.heard)
+    assert replace(node.heard[0], spare_memory_bytes=None) == Heartbeat(0, 0)
     worker = await node.new_worker()
     registration = await rig.change_leader(node, 2)
     assert (registration.node.incarnation, registration.leases) == (1, [worker.lease])
