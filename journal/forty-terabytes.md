@@ -50,3 +50,8 @@ Three clusters of eight machines ran side by side, one for the first question an
 
 We then destroyed a machine with members at step 2,796. **Training stood still for 50 s, and then thrashed.** The seven disks filled, and dropped outputs of the scan as spare, although the recovery needed them.
 After 150 s, 6,544 of the 8,144 scans had been made again, for 18 tasks of rows. We stopped the run. Neither the freeing nor the dropping had shown this alone.
+
+## `fleet` with the new shuffle, and `share` with a loss
+
+**Questions.** Does `fleet` now run from raw logs to a saved checkpoint, with an exact epoch, and what does a destroyed machine cost there? Is `share`'s thrashing gone?
+The simulator says that a fifth of `fleet`'s bytes still cross the network twice, but it cannot say what that costs.
