@@ -55,3 +55,26 @@ After 150 s, 6,544 of the 8,144 scans had been made again, for 18 tasks of rows.
 
 **Questions.** Does `fleet` now run from raw logs to a saved checkpoint, with an exact epoch, and what does a destroyed machine cost there? Is `share`'s thrashing gone?
 The simulator says that a fifth of `fleet`'s bytes still cross the network twice, but it cannot say what that costs.
+
+Both ran once, side by side, on 0c268f73, which has [the shuffle by bucket](shuffle-by-bucket.md), [the freeing](room.md) and [the larger tasks after it](after-the-shuffle.md). It lacks zones and the default second copies.
+**Both ended with a saved checkpoint and an exact epoch.** [Real machines](../docs/machines.md#eleven-terabytes-on-300-machines) has the figures. Neither had a clean run to compare its bits with.
+
+| `fleet`'s stage | Before, s | Now, s | What is left |
+|---|---|---|---|
+| Listing and the scan, now with merging | 54 | 57 | A tenth idle, and a fifth in the kernel |
+| Splitting and pairing stops | 296 | 74 | **45% of the cores are in the kernel,** also when the links carry only 20 MB/s |
+| The history | 40 | 21 | Half idle |
+| To the first step | 9 | 9 | |
+| All | 399 | 161 | The target is 150 |
+
+We did not run the three changes apart at this size, so the table says only which stage gained. It makes 11.1 core-seconds for a GB. At that rate `full` would reach its first step after 334 s, where the target is 300.
+
+What the run showed, in the order in which we would take it:
+
+1. **The kernel's share while splitting.** On one large machine, `allocators.keep_within`, its reading of `/proc` and the file watcher that this wakes were over a quarter of the samples. Executors give pages back and touch them again. One local run with `MALLOC_ARENA_MAX=1` had a fifth of the join's page faults.
+2. **The gang lay on 109 machines,** where 32 would hold it, and ranks were moved 96 times. A step of 524,288 rows took 21.4 ms, nearly nine tenths of it in the sum. We did not time bare sockets beside it.
+3. **A lost machine's rows stopped training for about 25 s,** with the machines over three quarters idle: 742 tasks ran in four stages, one after another. We meant that machine to hold members too, but they had just been moved off it. So we destroyed a second, with members. The gang stepped again about 10 s later and was past its old step after about 20 s. It then restarted once more to leave a slow machine, which cost 8 s.
+4. **The peak was 1.28 times the plain rows,** against a target of 1.2. It was 1.23 when the last rows were made, and grew during the epoch, probably by the rows that members' nodes keep.
+5. The driver used 0.3 to 0.7 of a core in preprocessing, and up to a whole one as the rows began.
+
+`share` read 124 GB again for a machine whose share is 134, where it had thrashed before. Its rows took 273 s, against 2 × 133 for half the size before the redesign: it now fits, and is no faster.
