@@ -194,7 +194,7 @@ RESUMES = """
     ("first", "value", "expected"),
     [
         ("m.up()", "2", "True (2, 2)"),
-        ("m.up()", "OWN.get(0, 0) + 2", "True (2, 2)"),
+        ("m.up()", "OWN.get(0, 0) + 2", "refused"),
         ("", "2", "True (2, 2)"),
         ("", "OWN.get(0, 0) + 2", "True (2, 2)"),
     ],
