@@ -7,7 +7,7 @@ import msgspec
 from drumline.control import schema
 from drumline.control.records.etcd.rejoin import Standing, can_follow
 from drumline.control.records.etcd.wal import LogEnd
-from drumline.protocol.types import Artifact
+from drumline.protocol.types import Artifact, NodeInfo
 
 STORED = Path(__file__).with_name("controller-records-2.bin")
 RECORDS = [
@@ -39,3 +39,10 @@ def test_an_unconfirmed_commit_opens_with_the_one_before_it():
         (Artifact, 0, 10),
         (Artifact, 1, 20),
     ]
+
+
+def test_a_node_opens_with_its_reach_its_memory_and_its_zone():
+    stored = {"node/n0": STORED.with_name("controller-records-2-node.bin").read_bytes()}
+    info = NodeInfo("n0", 2, "a:1", "a:2", "boot", 4, 100, worker_bytes=2**36, zone="east")
+    record = schema.NodeRecord("n0", info, 1, "/n0", {}, "alive", reach="boot-4026531836-1000")
+    assert schema.load(stored, schema.NodeRecord) == [record]
