@@ -38,3 +38,6 @@ The price is that such containers lose their actors when their whole host is sus
 A process group for each worker would take a new child along, but the manual promises that a node's group holds all of its processes. So where all workers are guarded, the warden's end
 also sends that group a real-time signal, which only the node handles. A stopped child dies of it as it wakes, before it runs. Warm parents die too and are started again, and so would a `tee` in the node's pipeline, for good.
 The search stays for children that leave the group. One that does so within half a second of a pause runs until its woken node kills it. A pid namespace would hold it, but needs a privilege and changes pids.
+An independent check (a model) judged that a bug, not a limit: `seccomp`, which already follows opens, could hold `setsid` and `setpgid` until the warden has tied the caller.
+
+The leader's kill also reached the tests' paused and cut-off machines, network namespaces included, so no zombie of theirs was left to fence. Pauses and cuts in tests now hide the node from the leader first.

@@ -53,6 +53,7 @@ class Hosts(Cluster):
 
     def cut(self, sender, receiver, harm="all"):
         """Packets vanish in this direction, with no error on either side unless `harm` is "reset"."""
+        self.hide_from_leader(sender, receiver)
         self.namespace(receiver).drop("input", [self._ip(sender)], harm)
 
     def mend(self, sender, receiver, harm="all"):
@@ -62,6 +63,7 @@ class Hosts(Cluster):
         return self._network.hosts[self._index[id]]
 
     def cut_off(self, id):
+        self.hide_from_leader(id)
         self._network.cut_off(self._index[id])
 
     def reconnect(self, id):

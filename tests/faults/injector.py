@@ -201,6 +201,7 @@ class Injector:
             )
             self._after(fault, sickness.close)
         elif fault.kind == "pause":
+            self._cluster.hide_from_leader(*victims)
             self._signal(victims, signal.SIGSTOP)
             if not self._note(fault, victims, self._may_go(fault, victims)):
                 self._after(fault, lambda: self._signal(victims, signal.SIGCONT))

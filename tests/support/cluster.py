@@ -98,7 +98,7 @@ class Cluster:
         """Raises `ProcessLookupError` for a machine that has ended by itself."""
         starts = {id: self._start_of(id) for id in ids}
         living = [id for id in ids if starts[id] not in self._killed]
-        self.pause(*living)  # So that none of them sees another die.
+        self.pause(*living, in_reach=True)  # So that none of them sees another die.
         for id in living:
             kill_group(self.pid(id))
             self._killed.add(starts[id])
@@ -107,20 +107,23 @@ class Cluster:
         """Differs each time that machine is started."""
         return (self.dir / "run" / f"{id}.pid").read_text()
 
-    def pause(self, *ids):
+    def pause(self, *ids, in_reach=False):
+        """Stop them as machines of their own, or with `in_reach` as nodes on the leader's host."""
+        if not in_reach:
+            self.hide_from_leader(*ids)
         for id in ids:
             os.killpg(self.pid(id), signal.SIGSTOP)
 
     def freeze(self, id):
         """Pause a node as a virtual machine whose clock stops too, so that all of its processes wake."""
         self._lifelines.enter_context(hold_lifelines(self.pid(id)))
-        self.hide_from_leader(id)
         self.pause(id)
 
-    def hide_from_leader(self, id):
-        """So that it cannot end the node's processes, as if they were on another host."""
-        for mark in self.disk(id).glob("process-*"):
-            mark.unlink()
+    def hide_from_leader(self, *ids):
+        """So that it cannot end the nodes' processes, as if they were on another host."""
+        for id in ids:
+            for mark in self.disk(id).glob("process-*"):
+                mark.unlink(missing_ok=True)
 
     def resume(self, *ids):
         for id in ids:

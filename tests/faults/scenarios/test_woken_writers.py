@@ -131,7 +131,6 @@ def with_hook(make_cluster, hook):
 @pytest.mark.parametrize("who", ["member", "program"])
 def test_it_has_ended_although_its_node_wakes_too_busy_to_learn_of_its_death(make_cluster, who):
     job, node = start(cluster := with_hook(make_cluster, SPINS_ON_A_SIGNAL), who)
-    cluster.hide_from_leader(node)
     os.kill(cluster.pid(node), signal.SIGUSR2)
     wait_for(lambda: "spinning" in cluster.log(node), "the long turn")
     cluster.pause(node)
@@ -150,7 +149,6 @@ signal.signal(signal.SIGUSR2, lambda *_: asyncio.get_running_loop().call_later(0
 
 def test_it_has_ended_although_its_node_wakes_for_a_moment_and_stalls_again(make_cluster):
     job, node = start(cluster := with_hook(make_cluster, SPINS_ON_A_SIGNAL + SPINS_AFTER_A_TURN), "member")
-    cluster.hide_from_leader(node)
     cluster.pause(node)
     os.kill(cluster.pid(node), signal.SIGUSR2)
     cluster.wait_for_node(node, "dead")
@@ -171,7 +169,6 @@ def warden_of(node):
 def test_a_child_process_has_ended_before_its_successor_runs(cluster, who):
     job, node = start(cluster, who)
     wait_for(lambda: pipes_of(warden_of(cluster.pid(node))) >= 6, "two lifelines, and both ends of two more")
-    cluster.hide_from_leader(node)
     cluster.pause(node)
     job.wait()
     cluster.resume(node)
@@ -188,7 +185,7 @@ def test_a_child_process_that_has_just_begun_has_ended_before_its_successor_runs
     stop_all(lambda: [node["pid"], warden_of(node["pid"])])
     (cluster.work / "go").touch()
     [child] = wait_for(psutil.Process(program).children, "its child")
-    cluster.pause(node["id"])
+    cluster.pause(node["id"], in_reach=True)
     job.wait()
     has_ended = not is_running(child.pid)
     cluster.resume(node["id"])
@@ -209,7 +206,7 @@ def test_a_program_whose_node_is_cut_off_does_not_write_after_its_successor(make
 @pytest.mark.parametrize("who", ["task", "actor"])
 def test_a_task_or_actor_on_the_only_host_has_ended_before_its_successor_runs(cluster, who):
     job, node = start(cluster, who)
-    cluster.pause(node)
+    cluster.pause(node, in_reach=True)
     job.wait()
     cluster.resume(node)
     assert (cluster.work / "seen").read_text() == "zombie"
@@ -260,7 +257,7 @@ def test_a_child_that_has_just_begun_on_another_machine_never_runs_again(make_cl
 def test_it_has_ended_on_the_only_host_though_the_leader_cannot_signal_it(make_cluster, who):
     cluster = with_hook(make_cluster, EACH_NODE_A_MACHINE.replace("machine_name", "signal_reach"))
     job, node = start(cluster, who)
-    cluster.pause(node)
+    cluster.pause(node, in_reach=True)
     job.wait()
     cluster.resume(node)
     assert (cluster.work / "seen").read_text() == "zombie"
