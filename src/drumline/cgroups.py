@@ -41,7 +41,7 @@ def spare_memory_bytes() -> int:
         files = "memory.max", "memory.current", "memory.limit_in_bytes", "memory.usage_in_bytes"
         match _words(*(group / file for file in files)):
             case [limit, used] if limit.isdecimal() and int(limit) - int(used) < min(spares):
-                caches = "active_file", "inactive_file"
+                caches = "active_file", "inactive_file", "slab_reclaimable"
                 if not (cached := _sum_of(group / "memory.stat", *(f"total_{name}" for name in caches))):
                     cached = _sum_of(group / "memory.stat", *caches)  # In version 2, these count subgroups.
                 spares.append(max(int(limit) - int(used) + cached, 0))

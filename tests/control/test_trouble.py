@@ -1,5 +1,7 @@
 """What the controller does about a node that gives trouble, and a program that it has not heard from."""
 
+import pytest
+
 from drumline.protocol import control_messages as messages
 from drumline.protocol.drain_messages import Drain
 from tests.control.harness import Bench
@@ -37,6 +39,19 @@ def test_a_gang_keeps_its_kind_of_processor_though_members_keep_dying_on_it():
     run = (program := bench.program()).open_run(2, terms={"seed": "0"})
     [node] = nodes_of(admit_past(program, 2, [], run))
     assert nodes_of(admit_past(program, 2, [node], run, after=0)) == {node}
+
+
+PREFERS_CRASHES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="shunned nodes come last")
+
+
+@pytest.mark.parametrize("workers", [6, pytest.param(4, marks=PREFERS_CRASHES)])
+def test_a_gang_leaves_a_node_on_which_members_keep_dying_though_others_are_shunned(workers):
+    bench = Bench(nodes=4, slots=2)
+    run = (program := bench.program()).open_run(workers, terms={"seed": "0"})
+    crashing, sound, *_ = sorted(nodes_of(admit_past(program, workers, [], run)))
+    shunned = sorted(bench.nodes.keys() - {crashing, sound})
+    request = messages.AdmitGang(program.caller, run.id, 0, None, avoid=shunned, crashing=[crashing])
+    assert crashing not in nodes_of(program.send(request))
 
 
 def test_a_drain_waits_for_a_busy_program_that_a_new_leader_has_not_heard_from():

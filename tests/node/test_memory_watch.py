@@ -63,6 +63,16 @@ def test_a_control_groups_cached_files_count_as_spare(
     assert cgroups.spare_memory_bytes() == 330
 
 
+def test_a_control_groups_cached_file_names_count_as_spare(tmp_path, monkeypatch):
+    (tmp_path / "memory.max").write_text("1000\n")
+    (tmp_path / "memory.current").write_text("990\n")
+    (tmp_path / "memory.stat").write_text("inactive_file 20\nslab_reclaimable 500\nslab_unreclaimable 7\n")
+    (tmp_path / "own").write_text("0::/")
+    monkeypatch.setattr(cgroups, "MOUNT", tmp_path)
+    monkeypatch.setattr(cgroups, "MEMBERSHIPS", tmp_path / "own")
+    assert cgroups.spare_memory_bytes() == 530
+
+
 @pytest.fixture(scope="module")
 def limited(tmp_path_factory):
     with contextlib.closing(Hosts(tmp_path_factory.mktemp("test"), nodes=2, slots=4, memory="32MB")) as hosts:
@@ -129,3 +139,11 @@ def test_a_gang_outlives_a_job_that_takes_ever_more(limited):
     assert "ran out of memory" in limited.run(PRELUDE + "as_tasks([1500] * 2)", check=False).stderr
     enough.touch()
     gang.wait()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a store keeps each page that it has used")
+def test_a_task_has_the_memory_that_an_earlier_jobs_objects_took(tmp_path):
+    with contextlib.closing(Hosts(tmp_path, nodes=1, slots=1, memory="500MB")) as hosts:
+        hosts._size += ("--memory-limit=1200MB",)
+        hosts.up().run(PRELUDE + "held = [dl.put(np.ones(20 * 2**17)) for _ in range(24)]")
+        hosts.run(PRELUDE + "as_tasks([700])")

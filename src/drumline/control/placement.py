@@ -57,7 +57,12 @@ def place(needs: GangNeeds, candidates: Sequence[Candidate]) -> list[Candidate]:
     own_kind = [node for node in reachable if node.processor == needs.processor]
     best = [node for node in sound if node.processor == needs.processor]
     fewest = needs.fewest or needs.workers
-    for usable in sound if _room(best) >= needs.workers else [], own_kind, sound, reachable, candidates:
+    first = sound if _room(best) >= needs.workers else []
+    # A gang that needs shunned nodes anyway still keeps off the troubled ones, if it can.
+    calm = [node for node in candidates if node.id not in needs.troubled]
+    if _room([node for node in calm if node.processor == needs.processor]) < needs.workers:
+        calm = []
+    for usable in first, own_kind, sound, reachable, calm, candidates:
         # Ranks rather share slots than round otherwise, or use a link that has failed.
         if fewest <= _room(usable) < needs.workers and usable is not sound:
             return _by_rank(_shared(needs, usable))

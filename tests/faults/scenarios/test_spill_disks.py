@@ -116,7 +116,12 @@ print(result.generations, "generations and", result.steps, "steps")
 """
 
 
-@pytest.mark.parametrize(("state_mb", "workers", "generations"), [(3, 3, 1), (40, 1, 2)])
+NO_ROOM_MADE = pytest.mark.xfail(strict=False, raises=AssertionError, reason="at times it finds no room")
+
+
+@pytest.mark.parametrize(
+    ("state_mb", "workers", "generations"), [(3, 3, 1), pytest.param(8, 3, 1, marks=NO_ROOM_MADE), (40, 1, 2)]
+)
 def test_a_disk_that_fills_under_a_member_costs_a_restart_only_if_its_store_is_too_small(
     small_disks, state_mb, workers, generations
 ):
@@ -135,3 +140,28 @@ def test_a_disk_that_fills_under_a_member_costs_a_restart_only_if_its_store_is_t
         wait_for(has_ended, "the run", 180)
     assert f"{generations} generations and 60 steps" in program.wait().stdout
     assert ("node shunned", node) in health_events(small_disks)
+
+
+SLOW_STEPS = """
+import time
+import numpy as np
+import drumline as dl
+
+def fit(gang):
+    gang.track(state=np.random.default_rng(0).random(2**18))
+    for epoch in gang.epochs(1):
+        for _ in epoch.batches(10):
+            time.sleep(0.1)
+
+dl.train(fit, dl.range(3000, 4), workers=1, checkpoint_every=5)
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a zone without room still counts")
+def test_checkpoints_are_saved_while_the_only_disk_of_one_zone_is_full(request, monkeypatch):
+    monkeypatch.setitem(SIZE, "zones", 2)
+    fill(cluster := request.getfixturevalue("small_disks"), "n1", leaving=10**6)
+    program = cluster.start(SLOW_STEPS)
+    wait_for(lambda: program.returncode is not None or "could not save" in program.stderr, "the run", 180)
+    assert "could not save" not in program.stderr
+    program.wait()
