@@ -87,7 +87,16 @@ async def census():
     engine = engine_of(session)
     [stored] = [stage for stage in engine._stages.values() if "map_batches" in stage.name]
     held = [await engine.stores.ask(node, ListObjects(stored.group)) for node in session.nodes]
-    return sum(map(len, held)), sum(1 for _ in stored.objects())
+    # Blocks rightly stay if their rows were made on the other node, which depends on the host's load.
+    last = [stage for stage in engine._stages.values() if "join" in stage.name][-1]
+    apart = {
+        source
+        for task, needs in enumerate(last.needs)
+        for stage, source in needs.tasks
+        if stage is stored and stored.holders[source] not in (None, last.holders[task])
+    }
+    staying = sum(task in apart for task, _, _ in stored.objects())
+    return sum(map(len, held)), sum(1 for _ in stored.objects()), staying
 
 def report(total):
     assert total == sum(range(2_000_000))
@@ -106,5 +115,5 @@ def report(total):
 )
 def test_the_stores_drop_spent_blocks(make_cluster, use, frees):
     cluster = make_cluster(nodes=2, slots=2, memory="32MB")
-    held, made = json.loads(cluster.run(PROGRAM + textwrap.dedent(use)).stdout.splitlines()[-1])
-    assert held < made / 2 if frees else held == made
+    held, made, staying = json.loads(cluster.run(PROGRAM + textwrap.dedent(use)).stdout.splitlines()[-1])
+    assert held - staying < (made - staying) / 2 if frees else held == made
