@@ -421,6 +421,23 @@ def test_no_flag_hides_that_a_resume_lacks_a_connection(shared_cluster):
 
 
 LAZY = ONCE.replace("db = sqlite3", "if db is None: db = sqlite3")
+IN_A_DICT = ONCE.replace("db = sqlite3", "if STATE['db'] is None: STATE['db'] = sqlite3") + "STATE['n'] = 2\n"
+IN_AN_OBJECT = ONCE.replace("db = sqlite3", "if one.db is None: one.db = sqlite3")
+IN_AN_OBJECT += "class C:\n    def __init__(self): self.db, self.n = None, 2\none = C()\n"
+GROWN = ONCE + "    OWN[0] = 2\nOWN['first'] = 2\n"
+MEMO = "def memo(k):\n    if k.lower() not in OWN: OWN[k.lower()] = 1\n    return OWN[k.lower()]\n"
+UNFILLED = {
+    "in_a_dict": (IN_A_DICT, "bool(STATE['db'])", "m.STATE.db"),
+    "in_an_object": (IN_AN_OBJECT, "bool(one.db)", "m.one.db"),
+    "first_entry": (GROWN, "OWN.get(0, 0)", "m.OWN"),
+    "defaultdict": (GROWN + "import collections\nOWN = collections.defaultdict(int)\n", "len(OWN)", "m.OWN"),
+    "other_entry": (IN_A_DICT, "STATE[list(STATE)[-1]]", "2"),
+    "other_attribute": (IN_AN_OBJECT, "one.n", "2"),
+    "opened_in_an_object": (IN_AN_OBJECT, "two(one.db or setattr(one, 'db', connect()) or one.db)", "2"),
+    "entry_that_is_there": (GROWN, "'first' in OWN and OWN.get('first') and OWN['first']", "2"),
+    "memo": (GROWN + MEMO, "memo('First')", "2"),
+    "never_grown": (ONCE + "OWN.update(a=1, b=1)\n", "len(OWN)", "2"),
+}
 IN_A_CLASS = "    C.it = 2\nclass C: __per_process__, it = ['it'], None\n"
 
 
@@ -433,8 +450,9 @@ IN_A_CLASS = "    C.it = 2\nclass C: __per_process__, it = ['it'], None\n"
         (ONCE + "    OWN[0] = 2\n", "2", "2"),
         (ONCE + "    OWN[0] = 2\n", "OWN.setdefault(0, 2) and OWN.pop(0)", "2"),
         (LAZY, "db and db.close() or 2", "2"),
+        *UNFILLED.values(),
     ],
-    ids=["listed", "in_a_class", "connection", "unread", "emptied_again", "only_closed"],
+    ids=["listed", "in_a_class", "connection", "unread", "emptied_again", "only_closed", *UNFILLED],
 )
 def test_no_flag_hides_that_a_variable_is_empty(shared_cluster, module, question, expected):
     program = """
@@ -451,11 +469,32 @@ def test_no_flag_hides_that_a_variable_is_empty(shared_cluster, module, question
     )
 
 
+@pytest.mark.parametrize(
+    ("module", "db"), [(IN_A_DICT, "STATE['db']"), (IN_AN_OBJECT, "one.db")], ids=["dict", "object"]
+)
+def test_a_connection_that_the_program_has_dropped_is_not_missed(shared_cluster, module, db):
+    program = f"""
+    import os, drumline as dl, m
+    def fit(gang, epochs):
+        gang.track(seen=(seen := []))
+        for epoch in gang.epochs(epochs):
+            seen.append(m.lazy())
+        return seen
+    m.lazy()
+    for n in 1, 2, 3:
+        result = dl.train(lambda gang: fit(gang, n), workers=1, name="run-%d" % os.getpid(), resume=n > 1)
+        print(result.values[0], *set(dl.get([dl.remote(m.ask).remote(n) for _ in range(9)])))
+        m.{db} = None
+    """
+    module += f"def lazy():\n    if {db} is None: {db} = sqlite3.connect('a.db')\n    return two({db})\n"
+    module += f"def ask(n): return n == 1 or {db} is None"
+    assert run(shared_cluster, program, m=TOP + module)[-1] == "[2, 2, 2] True"
+
+
 def test_no_flag_hides_that_a_resume_has_not_reopened_a_connection(shared_cluster):
     assert resumed(shared_cluster, LAZY + "def ask(): up(); return two(db) if db else 0") == "refused"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only reads of whole variables are seen")
 def test_no_flag_hides_that_a_dict_lacks_its_connection(shared_cluster):
     module = ONCE.replace("db = sqlite3", "if STATE['db'] is None: STATE['db'] = sqlite3")
     assert resumed(shared_cluster, module + "def ask(): up(); return bool(STATE['db'])") == "refused"

@@ -33,7 +33,7 @@ def blanks_in(holder: Any, names: Iterable[str], is_variable: bool = True) -> It
     """Among these variables of a class or a namespace, and the attributes of the user's objects in them."""
     for name in names:
         value = _namespace(holder).get(name, ABSENT)
-        if type(name) is not str or is_dunder(name):
+        if not isinstance(name, str) or is_dunder(name):
             continue
         if value is None or (type(value) is dict and not value):
             yield Blank(holder, name, value)

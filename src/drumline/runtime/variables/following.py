@@ -19,7 +19,7 @@ from drumline.runtime.variables import library_settings, set_ups, unfilled
 from drumline.runtime.variables.blanks import Blank, Blanks, blanks_in
 from drumline.runtime.variables.capturing import Place, capturer
 from drumline.runtime.variables.copies import Copy, Entry, Sheet
-from drumline.runtime.variables.own import Hole, Unsent
+from drumline.runtime.variables.own import Hole, Unsent, Why
 from drumline.runtime.variables.pickling import KeepOwn, unpickled
 from drumline.runtime.variables.places import ABSENT, Path, Places, put
 from drumline.runtime.variables.recording import record
@@ -36,6 +36,7 @@ class Follower:
         self._settled: dict[Place, tuple[str, Watched | None]] = {}  # With the group, and what it left there.
         self._sheets: dict[str, tuple[str, str]] = {}  # The keys of the caller's and its own, at that time.
         self._loaded: dict[str, Any] = {}  # By group.
+        self._left_none: dict[Hole, str] = {}  # Connections that it lacks, with the group that last had each.
         self._lent: set[str] = set()  # Modules of whose objects functions have been given some.
         self._unknown: dict[str, bool] = {}  # Modules that the caller lacks, and if they changed others.
         self._thread = threading.local()
@@ -218,7 +219,7 @@ class Follower:
                     groups[entry.group][name, path] = entry
         for key, group in groups.items():
             self._settle_group(key, group, is_in_call)
-        unfilled.watch_modules()
+        unfilled.watch_modules(filter(self._is_callers, self._left_none))
         set_ups.note_flags(names if is_in_call else None)  # A call may have set others' flags itself.
         own = capturer.look(Look.QUICK)
         self._settled |= {place: (key, _item(place)) for key, group in groups.items() for place in group}
@@ -259,13 +260,23 @@ class Follower:
     def _load(self, entry: Entry, name: str) -> Any:
         if entry.group not in self._loaded:
             try:
-                loaded = self._copy.load(entry, _fill)
+                loaded = self._copy.load(entry, functools.partial(self._fill, entry.group))
             except KeepOwn:
                 loaded = _KEEP
             except Exception as error:
                 loaded = Unsent(f"{name} cannot be made on this worker: {error}")
             self._loaded[entry.group] = loaded
         return self._loaded[entry.group]
+
+    def _fill(self, group: str, hole: Hole) -> Any:
+        value = _fill(hole)
+        if hole.why is Why.CONNECTION and (value is None or value is ABSENT):
+            self._left_none[hole] = group
+        return value
+
+    def _is_callers(self, hole: Hole) -> bool:
+        entries = self._copy.sheet(hole.module).entries if hole.module in self._copy.modules else {}
+        return hole.path in entries and entries[hole.path].group == self._left_none[hole]
 
 
 def _fill(hole: Hole) -> Any:

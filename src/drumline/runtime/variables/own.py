@@ -16,7 +16,6 @@ _LOCKS = {type(make()): make for make in (threading.Lock, threading.RLock, threa
 _SYSTEM = "_thread threading _queue socket ssl _ssl select sqlite3 _asyncio multiprocessing _multiprocessing"
 _GENERATORS = "Random", "SystemRandom", "RandomState", "Generator"
 _unopened: set[str] = set()  # Variables that have None on this worker, and a connection in its caller.
-left_none: set[tuple[str, tuple[str, ...]]] = set()  # The places of those.
 lacking: set[tuple[str, str]] = set()  # Modules' variables of which some part has not reached this worker.
 
 
@@ -59,7 +58,6 @@ class Hole(NamedTuple):
             if not self.is_reopened:
                 return unopened(name)
             _unopened.add(name)
-            left_none.add((self.module, self.path))
             return None if own is None else ABSENT
         return Unsent(f"{name} {self.problem}")
 

@@ -7,6 +7,7 @@ import contextlib
 import enum
 import functools
 import gc
+from collections import deque
 from types import FunctionType, GetSetDescriptorType, MemberDescriptorType, ModuleType
 from typing import Any
 
@@ -112,6 +113,12 @@ def attributes_of(value: Any) -> dict[str, Any]:
         if type(value).__dictoffset__ and type(found := object.__getattribute__(value, "__dict__")) is dict:
             return found
     return {}
+
+
+def size_of(value: Any) -> int | None:
+    """A container's, without running any of its own code."""
+    kinds = dict, list, set, deque
+    return next((kind.__len__(value) for kind in kinds if issubclass(type(value), kind)), None)
 
 
 def namespace_of(holder: Any) -> dict[str, Any]:

@@ -10,7 +10,7 @@ from types import FunctionType, ModuleType
 
 from drumline.runtime.notebooks import present_cell
 from drumline.runtime.ownership import is_installed
-from drumline.runtime.variables.places import Places
+from drumline.runtime.variables.places import Places, size_of
 
 
 class Imported:
@@ -20,6 +20,7 @@ class Imported:
         self.definitions = {path: places.values[path] for path in places.definitions}
         # Only ids, so that the program can free what it replaces.
         self.made = {path: (id(value), type(value)) for path, value in places.values.items()}
+        self.sizes = {path: size_of(value) for path, value in places.per_process.items()}
         self._codes = [
             (each, each.__code__) for each in places.holders.values() if type(each) is FunctionType
         ]

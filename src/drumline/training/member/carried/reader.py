@@ -4,7 +4,7 @@ import contextlib
 import io
 import pickle
 from collections.abc import Callable, Iterable, Mapping
-from types import FrameType, FunctionType, ModuleType
+from types import FrameType, FunctionType
 from typing import Any
 
 import numpy as np
@@ -116,7 +116,8 @@ class ChangeReader(StoredUnpickler):
         names = [path[0].rpartition(".")[2], *path[1:], *([] if key is None else [key])]
         label = ".".join(each for each in names if type(each) is str and each[:1] != "<")
         if any(is_opened_when_missing(name, scripts) for name in names):
-            if key and isinstance(holder := self._baseline.find(path), Globals | ModuleType | type):
+            if key:
+                holder = self._baseline.find(path)
                 unfilled.watch(holder.namespace if isinstance(holder, Globals) else holder, key, label)
             return
         stand_in = unopened(label)
