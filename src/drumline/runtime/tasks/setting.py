@@ -13,7 +13,6 @@ from drumline.runtime.tasks.messages import Definition, FetchPart
 from drumline.runtime.tasks.refs import ObjectRef
 from drumline.runtime.variables import unfilled
 from drumline.runtime.variables.api import capture, capture_settings
-from drumline.runtime.variables.capturing import Place
 from drumline.runtime.variables.copies import Copy
 from drumline.runtime.variables.library_settings import Values
 from drumline.runtime.variables.pickling import digest_of
@@ -84,7 +83,7 @@ class SentSetting:
 _newest: SentSetting | None = None
 
 
-def received(outline: bytes) -> tuple[str | None, Values, list[Place], Copy]:
+def received(outline: bytes) -> tuple[str | None, Values, unfilled.Filled, Copy]:
     folder, modules, sheets, importing, libraries, filled = pickle.loads(outline)
     variables = Copy(modules, sheets, importing, lambda key: call_patiently(None, FetchPart(key)) or None)
     return folder, libraries, filled, variables

@@ -12,7 +12,7 @@ _NO_RESULT = "__getstate__", "__reduce__", "__reduce_ex__", "__repr__"
 
 
 class _Use(NamedTuple):
-    is_read: bool  # Not an assignment, nor `if db is not None: db.close()`.
+    is_read: bool  # Not an assignment, `db or connect()`, or `if db is not None: db.close()`.
     adds_entries: bool = False  # The function does, as to a memo.
     is_indexed: bool = False
     key: dis.Instruction | None = None  # Gives that of `it.get(key)` or `key in it`.
@@ -43,6 +43,7 @@ def _use(code: CodeType, offset: int) -> _Use:
         code.co_name in _NO_RESULT
         or step.opname.startswith(("STORE_", "DELETE_"))
         or any(each.argval == "close" for each in following[:5])
+        or _calls_for_another(following)
     ):
         return _Use(is_read=False)
     if len(following) < 2:
@@ -55,6 +56,15 @@ def _use(code: CodeType, offset: int) -> _Use:
         is_indexed=_taker(following) in ("BINARY_SUBSCR", "[]"),
         key=steps[at - 1] if following[0].opname == "CONTAINS_OP" else key,
     )
+
+
+def _calls_for_another(following: list[dis.Instruction]) -> bool:
+    """As in `db or connect()`. From Python 3.12, `or` tests a copy."""
+    jump = next((each for each in following if each.opname not in ("COPY", "TO_BOOL")), None)
+    if not (jump and "IF_TRUE" in jump.opname and following[0].opname in ("COPY", "JUMP_IF_TRUE_OR_POP")):
+        return False
+    skipped = [each.opname for each in following if each.offset < jump.argval]
+    return bool(skipped) and skipped[-1].startswith("CALL")
 
 
 def _taker(following: list[dis.Instruction]) -> str:
