@@ -69,6 +69,7 @@ The price is that a native cache in a visible folder is refused. These keep othe
 - The lost time runs from the snapshot, or the end of that rank's set-up, to the next generation. Before a resume it ends a second after each earlier run did, so a mended input is read. After a lost program it ends as the next begins, and with no checkpoint it includes the first set-up.
 - The snapshot's time is now that of a file which it touches until the time moves, so a model saved just before is not lost. Before Linux 6.13 that waits for a tick. This was not timed.
 - A checkpoint carries the lost times, since it may be from amid repeated steps. That also tells a copy, whose guard then leaves its trail.
+- That second refused a file which the program rewrote just before it resumed (generated loop 153). No bound on time tells that from a late member's write, so between its runs a program notes the exact version that its own Python rewrite leaves. It does not listen before its first run.
 - `torch.compile` keeps its cache in a visible folder, but names that in a variable.
 
 An independent check (a model) killed a member, and a program, under `torch.compile`, numba's cache, HDF5, SQLite and DuckDB. DuckDB was refused, since it reads its header first. Such a read no longer counts.

@@ -16,8 +16,7 @@ from weakref import WeakSet
 
 from drumline.errors import GangFailedError
 from drumline.runtime.session_calls import call_in_session
-from drumline.training import written_files
-from drumline.training.member.files import stamps
+from drumline.training import stamps, written_files
 from drumline.training.member.files.native_reads import NativeReads
 from drumline.training.member.files.trail import Opening, Trail
 from drumline.training.messages import Sender

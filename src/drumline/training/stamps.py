@@ -84,13 +84,22 @@ def stamp_append(writer: str, fd: int, count: int) -> None:
 
 def before_writes(path: Any, action: _Action, may_have_aged: bool = True) -> None:
     """From the audit event of an `open`. The action gets that file's descriptor and each write's size."""
+    for each in _writes_of_opening_files(may_have_aged):
+        each.actions[os.fspath(path)] = action
+
+
+def after_writes(path: Any, action: Callable[[int], object]) -> None:
+    for each in _writes_of_opening_files(may_have_aged=True):
+        each.later_actions[os.fspath(path)] = action
+
+
+def _writes_of_opening_files(may_have_aged: bool) -> list["_Write"]:
     # The event does not give the file. It is new and has no name yet, like those that other threads open.
     for generations in (0, 1) if may_have_aged else (0,), (0, 1), (2,):
         files = [each for generation in generations for each in list(_files_in(generation))]
         if openings := [each for each in files if not hasattr(each, "name")]:
             break
-    for each in openings:
-        vars(each).setdefault("write", _Write(each)).actions[os.fspath(path)] = action
+    return [vars(each).setdefault("write", _Write(each)) for each in openings]
 
 
 class _Write:
@@ -98,15 +107,24 @@ class _Write:
 
     def __init__(self, file: io.FileIO) -> None:
         self.actions: dict[object, _Action] = {}  # For each name that the file may turn out to have.
+        self.later_actions: dict[object, Callable[[int], object]] = {}
+        self._attributes = vars(file)
         self._file: Any = weakref.ref(file)  # A cycle would put off the closing of a file that is dropped.
         # The collector clears that before it flushes a file, which must then have its own method back.
         weakref.finalize(file, vars(file).pop, "write", None)
 
     def __call__(self, data: Any) -> int:
-        name = (file := self._file()).name
-        if action := self.actions.get(os.fspath(name) if isinstance(name, os.PathLike) else name):
+        file, name = self._file(), self._attributes["name"]
+        name = os.fspath(name) if isinstance(name, os.PathLike) else name
+        if file is None and name in self.later_actions:  # As in `open(path, "wb", 0).write(data)`.
+            with open(name, "ab", buffering=0) as again:
+                return again.write(data)
+        if action := self.actions.get(name):
             action(file.fileno(), memoryview(data).nbytes)
-        return io.FileIO.write(file, data)
+        count = io.FileIO.write(file, data)
+        if later_action := self.later_actions.get(name):
+            later_action(file.fileno())
+        return count
 
 
 def _files_in(generation: int) -> Iterator[io.FileIO]:
