@@ -9,7 +9,7 @@ from tests.faults.record import Sampled
 
 def test_3_a_checkpoint_on_one_disk(planted, short_job):
     cluster = planted(
-        ("storage/artifact_client.py", "COPIES = 2", "COPIES = 1"),
+        ("protocol/separation.py", "min(2, len(nodes))", "min(1, len(nodes))"),
         ("control/membership.py", "COPIES_REQUIRED = 2", "COPIES_REQUIRED = 1"),
         ("control/copies.py", "COPIES_WANTED = 3", "COPIES_WANTED = 1"),
     )
