@@ -15,10 +15,13 @@ from drumline.training import stamps
 _MOST_FILES = 256
 _versions: dict[str, tuple[int, int]] = {}  # Time of change and size, just after the last write.
 _running: set[str] = set()  # What is written meanwhile may come of steps that will be lost.
+_begun = 0  # How many runs have.
 
 
 def begin(run: str) -> None:
+    global _begun
     _listen()
+    _begun += 1
     _running.add(run)
 
 
@@ -38,11 +41,13 @@ def _listen() -> None:
 def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
     is_rewrite = event == "open" and not _running and arguments[1] and arguments[2] & os.O_TRUNC
     if is_rewrite and (path := users_path(arguments[0], sys._getframe().f_back)) and os.path.isfile(path):
-        stamps.after_writes(arguments[0], functools.partial(_note, os.path.realpath(path)))
+        stamps.after_writes(arguments[0], functools.partial(_note, os.path.realpath(path), _begun))
 
 
-def _note(path: str, fd: int) -> None:
+def _note(path: str, begun_at_open: int, fd: int) -> None:
     _versions.pop(path, None)
+    if begun_at_open != _begun:  # A run may have added to the file since.
+        return
     with contextlib.suppress(OSError):
         _versions[path] = (found := os.fstat(fd)).st_ctime_ns, found.st_size
     for oldest in list(_versions)[:-_MOST_FILES]:
