@@ -54,6 +54,7 @@ class Outcome:
     takeovers: int = 0  # By a copy, with no restart.
     copies: int = 0  # Members that were added to a running generation.
     has_shared: bool = False  # Whether ranks took a step on shared slots.
+    has_had_own_slots: bool = False
     longest_stall_s: float = 0  # From a step, fault or cure to the next step.
     recoveries_s: list[float] = field(default_factory=list)
     spilled: bool = False
@@ -106,7 +107,8 @@ def _count(record, cured_at, job, outcome):
     outcome.generations = len({began.generation for began in record[Began]})
     outcome.copies = len(record[Copied])
     stepped = {entry.generation for entry in record[Stepped]}
-    outcome.has_shared = any(not b.has_slot and b.generation in stepped for b in record[Began])
+    shared = {began.generation for began in record[Began] if not began.has_slot}
+    outcome.has_shared, outcome.has_had_own_slots = bool(stepped & shared), bool(stepped - shared)
     outcome.spilled = any(any(sample.spilled_bytes.values()) for sample in record[Sampled])
     steps = {entry.at for entry in record[Stepped] + record[Trained][:1]}
     times = sorted([*steps, *cured_at, *(entry.at for entry in record[Called][:1] + record[Injected])])

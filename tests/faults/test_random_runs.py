@@ -72,4 +72,4 @@ def test_faults_that_crowd_a_gang_break_no_promise(small_logs, tmp_path):
     )
     outcome = run_seed(0, prepare(small_logs, tmp_path, epochs=3, **RESIZING), tmp_path, lambda *_: schedule)
     assert outcome.problems == {}
-    assert outcome.has_shared
+    assert outcome.has_shared and outcome.has_had_own_slots

@@ -238,3 +238,14 @@ def test_a_file_that_is_read_just_after_it_was_written_was_not_read_first(tmp_pa
     watcher, path = file_watcher.Files("(?!)", {}, False), tmp_path / "w"
     watcher.on_open(str(path), os.O_WRONLY), path.touch(), watcher.on_open(str(path), os.O_RDONLY)
     assert [kind for kind, *_ in watcher.events] == [file_watcher.CREATED]
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a signal can interrupt a watched open")
+def test_a_shell_that_traps_a_signal_opens_every_file(submit):  # noqa: F811
+    program = """
+(top / "a").touch()
+script = f"cd {top}; trap : USR1; for i in $(seq 100); do kill -USR1 $$ & "
+script += "for j in 1 2 3 4 5 6 7 8; do echo opened < a; done; done"
+answer(*dl.train(lambda gang: os.popen(script).read().count("opened"), workers=1).values)
+"""
+    assert submit(program) == [800]

@@ -317,3 +317,22 @@ def test_a_program_on_a_frozen_machine_does_not_write_after_its_successor(cluste
     wait_for(lambda: (cluster.work / "saved").exists() or not is_running(zombie), "it to save or end")
     cluster.resume(node)
     assert not (cluster.work / "saved").exists()
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the warden does not know the child yet")
+def test_a_child_that_has_just_left_the_group_on_another_machine_is_ended(make_cluster, tmp_path):
+    first = (cluster := on_own_machines(make_cluster, tmp_path)).work / "first"
+    source = LATE_CHILD.replace('"600"]', '"600"], start_new_session=True')
+    job = cluster.start_cli("submit", cluster.write(source), "--", cluster.work)
+    program = int(wait_for(lambda: first.exists() and first.read_text(), "the program"))
+    node = next(node for node in cluster.status()["nodes"] if node["pid"] == os.getpgid(program))
+    stop_all(lambda: [node["pid"], warden_of(node["pid"])])
+    (cluster.work / "go").touch()
+    [child] = wait_for(psutil.Process(program).children, "its child")
+    wait_for(lambda: os.getpgid(child.pid) == child.pid, "it to leave the group")
+    cluster.pause(node["id"])
+    job.wait()
+    if has_survived := is_running(child.pid):
+        child.kill()
+    cluster.resume(node["id"])
+    assert not has_survived
