@@ -389,8 +389,10 @@ def test_a_run_takes_a_functions_column_that_has_only_nulls_in_a_block(value, dt
     assert dl.train(fit, rows, workers=1, shuffle=shuffle).values == [({dtype}, 0.995)]
 
 
-@pytest.mark.xfail(raises=dl.PlanError, reason="only 32 blocks are looked at, and any that are made early")
-def test_a_run_takes_a_column_that_has_a_value_in_one_block_of_thousands():
+@pytest.mark.parametrize("room", [1, 0])
+def test_a_run_takes_a_column_that_has_a_value_in_one_block_of_thousands(monkeypatch, room):
+    monkeypatch.setattr("drumline.data.block_stream.RAW_SHARE", room)
+
     def tip(frame):
         return frame.with_columns(tip=1.5 if frame["id"][0] == 2998 else None)
 

@@ -24,7 +24,7 @@ __all__ = ["Block", "BlockStream", "Encoder", "Plan", "Retyper", "open_block_str
 
 LAST = "last"
 PARTITIONS_PER_CHECK = 256
-PARTITIONS_FOR_TYPES = 32  # Made early if a column has only nulls so far. It may have no value in any.
+PARTITIONS_FOR_TYPES = 32  # At a time, from all over the dataset, while a column has had only nulls.
 RAW_SHARE = 3 / 4  # Of one host's stores. Rows that take less stay uncompressed.
 
 
@@ -218,20 +218,32 @@ class BlockStream(Query):
         if self._nulls is None or stage is not self._stage:
             return
         self._nulls.note(stage.outputs[each] for each in made)
-        last, count = len(stage.outputs) - 1, PARTITIONS_FOR_TYPES
-        spread = {last * each // (count - 1) for each in range(count)} if self._nulls.lacks_types else ()
-        unmade = sorted(each for each in spread if stage.outputs[each] is None)
-        if bool(unmade) != bool(self._for_types):
-            self._for_types = unmade
-            asyncio.get_running_loop().call_soon(lambda: self.want(self._wanted))
+        searched, lacks_types = self._for_types, self._nulls.lacks_types
+        if lacks_types and any(stage.outputs[each] is None for each in reversed(searched)):
+            return
+        unmade = sorted(at for at in stage.missing if stage.outputs[at] is None) if lacks_types else []
+        count = PARTITIONS_FOR_TYPES + (4 * self.engine.scheduler.slots if searched else 0)
+        self._for_types = unmade[:: -(len(unmade) // count + 1)]
+        if searched or self._for_types:
+            asyncio.get_running_loop().call_soon(self._search_on, stage, searched)
+
+    def _search_on(self, stage: Stage, searched: Sequence[int]) -> None:
+        """Rows that were made early for their types stay only if all rows fit in the stores."""
+        if self._closed:
+            return
+        if not self._keeps_all and stage.usual_bytes * len(stage.needs) > self._capacity() * RAW_SHARE:
+            self.release(list(set(searched).difference(self._wanted, self._ahead)))
+        self.want(self._wanted)
+
+    def _capacity(self) -> int:
+        return sum(node.store_capacity for node in self.engine.session.nodes.values())
 
     def _is_on_one_machine(self) -> bool:
         return len(set(map(machine_of, self.engine.session.nodes.values()))) == 1
 
     def _raw_bytes(self) -> int:
         """Decompressing costs the consumer time, which only a network or a disk would repay."""
-        capacity = sum(node.store_capacity for node in self.engine.session.nodes.values())
-        return int(capacity * RAW_SHARE) if self._is_on_one_machine() else 0
+        return int(self._capacity() * RAW_SHARE) if self._is_on_one_machine() else 0
 
 
 def _materialized_plans(plan: Plan) -> record.MaterializedPlans:

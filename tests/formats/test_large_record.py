@@ -1,0 +1,57 @@
+"""Version 6's choices for terabytes: merged maps, a lazy second pass, reads by task, and early merges.
+
+`python -m tests.formats.test_large_record` wrote `dataset-record-6-large.bin`, with a planner that took these
+few rows for terabytes. Once 0.6.0 is released, never write it again.
+"""
+
+from pathlib import Path
+from unittest import mock
+
+import polars as pl
+
+import drumline as dl
+from drumline.data.planner import few_groups, record, sizes
+from tests.formats.test_dataset_record import record_of
+
+c = pl.col
+KEPT = Path(__file__).with_name("dataset-record-6-large.bin")
+LARGE = {
+    "first_pass_buckets": lambda count, maps, size: min(count, 2),
+    "merged_maps": lambda buckets: 4,
+    "split_factor": lambda bucket_bytes, total_bytes: 8,
+    "partition_bytes": lambda size, is_coarse=False: 2**17,
+    "rereading_bytes": lambda tasks, size: sizes.MIB if tasks >= 16 else 0,
+}
+
+
+def rows():
+    """The nightly job's shape. Sums of floats show the order in which they were merged."""
+    logs = dl.range(200_000, 24).with_columns(trip=c("id") % 9973, key=c("id") % 50, x=1 / (c("id") + 3))
+    paired = logs.repartition(by="trip").map_batches(lambda frame: frame.reverse(), schema=logs.schema)
+    history = paired.group_by("key").agg(total=c("x").sum())
+    return paired.join(history, on="key").select(id=c("id") + (c("total") * 2.0**55).cast(pl.Int64))
+
+
+def test_a_planner_that_would_make_none_of_them_follows_the_record(connected):
+    saved = record.decode(KEPT.read_bytes())
+    choices = {(name.rpartition(".")[2], str(value)) for name, value in saved.choices.items()}
+    assert saved.version == 6
+    assert choices >= {
+        ("merged maps", "4"),
+        ("split factor", "8"),
+        ("task bytes", str(sizes.MIB)),
+        ("merges early", "True"),
+        ("fan-in 1", "2"),
+        ("shrinks 1", "True"),
+    }
+    assert record.decode(record_of(rows().plan)).outputs["last"] != saved.outputs["last"]
+    assert record.decode(record_of(rows().plan, KEPT.read_bytes())).outputs == saved.outputs
+
+
+if __name__ == "__main__":
+    with (
+        dl.connect(nodes=1, slots=2),
+        mock.patch.multiple(sizes, **LARGE),
+        mock.patch.multiple(few_groups, FIRST_FAN_IN=2, FAN_IN=2),
+    ):
+        KEPT.write_bytes(record_of(rows().plan))
