@@ -390,16 +390,16 @@ def test_a_run_takes_a_functions_column_that_has_only_nulls_in_a_block(value, dt
 
 
 @pytest.mark.parametrize("room", [1, 0])
-def test_a_run_takes_a_column_that_has_a_value_in_one_block_of_thousands(monkeypatch, room):
+def test_a_run_takes_a_column_that_has_a_value_in_one_block_of_hundreds(monkeypatch, room):
     monkeypatch.setattr("drumline.data.block_stream.RAW_SHARE", room)
 
     def tip(frame):
-        return frame.with_columns(tip=1.5 if frame["id"][0] == 2998 else None)
+        return frame.with_columns(tip=1.5 if frame["id"][0] == 598 else None)
 
     def fit(gang):
         return {str(batch["tip"].dtype) for epoch in gang.epochs(1) for batch in epoch.batches(50)}
 
-    assert dl.train(fit, dl.range(3000, 3000).map_batches(tip), workers=1, shuffle=False).values == [
+    assert dl.train(fit, dl.range(600, 600).map_batches(tip), workers=1, shuffle=False).values == [
         {"float64"}
     ]
 

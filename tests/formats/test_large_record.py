@@ -18,7 +18,7 @@ KEPT = Path(__file__).with_name("dataset-record-6-large.bin")
 LARGE = {
     "first_pass_buckets": lambda count, maps, size: min(count, 2),
     "merged_maps": lambda buckets: 4,
-    "split_factor": lambda bucket_bytes, total_bytes: 8,
+    "split_factor": lambda bucket_bytes, total_bytes: 16,
     "partition_bytes": lambda size, is_coarse=False: 2**17,
     "rereading_bytes": lambda tasks, size: sizes.MIB if tasks >= 16 else 0,
 }
@@ -38,20 +38,37 @@ def test_a_planner_that_would_make_none_of_them_follows_the_record(connected):
     assert saved.version == 6
     assert choices >= {
         ("merged maps", "4"),
-        ("split factor", "8"),
+        ("split factor", "16"),
         ("task bytes", str(sizes.MIB)),
         ("merges early", "True"),
-        ("fan-in 1", "2"),
+        ("fan-in 1", "3"),
         ("shrinks 1", "True"),
     }
     assert record.decode(record_of(rows().plan)).outputs["last"] != saved.outputs["last"]
     assert record.decode(record_of(rows().plan, KEPT.read_bytes())).outputs == saved.outputs
 
 
+def total_bits(groups):
+    values = dl.range(6000, 1).with_columns(key=c("id") % groups, x=1 / (c("id") + 3))
+    return values.group_by("key").agg(c("x").sum()).collect().sort("key")["x"].to_numpy().tobytes().hex()
+
+
+def test_sums_of_few_groups_have_the_same_bits_every_time(connected):
+    assert len({total_bits(50) for _ in range(5)}) == 1
+
+
+def test_an_earlier_releases_run_keeps_the_bits_that_its_sums_nearly_always_had(connected, monkeypatch):
+    today = total_bits(2)
+    with monkeypatch.context() as patch:
+        patch.setenv("DRUMLINE_DATASET_VERSION", "5")
+        assert today != "7817bcf57ee10f400f7f24e219560e40" in {total_bits(2) for _ in range(8)}
+    assert total_bits(2) == today
+
+
 if __name__ == "__main__":
     with (
         dl.connect(nodes=1, slots=2),
         mock.patch.multiple(sizes, **LARGE),
-        mock.patch.multiple(few_groups, FIRST_FAN_IN=2, FAN_IN=2),
+        mock.patch.multiple(few_groups, FIRST_FAN_IN=3, FAN_IN=2),
     ):
         KEPT.write_bytes(record_of(rows().plan))

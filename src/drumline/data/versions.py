@@ -103,6 +103,11 @@ class Version(IntEnum):
         return self >= Version.V0_6
 
     @property
+    def sums_in_row_order(self) -> bool:
+        """Whether Polars adds up few groups as it does many. Earlier, a random hash could alter the bits."""
+        return self >= Version.V0_6
+
+    @property
     def splits_lazily(self) -> bool:
         """Whether a shuffle by key plans its reducers from the first pass alone."""
         return self >= Version.V0_6

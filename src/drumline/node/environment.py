@@ -8,6 +8,8 @@ from drumline.protocol.types import SENT_VARIABLES, Caller
 # A recomputed block, a restarted member and a successor's plan need the same order in a set of strings,
 # whatever the shell that started each node had set.
 _REPEATABLE = {"PYTHONHASHSEED": "0"}
+# Otherwise its sums of floats differ from call to call. See journal/bugs/sums-of-few-groups.md.
+_POLARS_IN_ORDER = {"POLARS_MAX_THREADS": "1", "POLARS_NO_PARTITION": "1"}
 _PLAIN_OUTPUT = {"PYTHONUNBUFFERED": "1", "PYTHONIOENCODING": "utf-8:backslashreplace"}
 _THREAD_COUNTS = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
 # Fresh pages are slow, so freed memory is kept for reuse, within bounds. See journal/worker-allocators.md.
@@ -23,7 +25,7 @@ _POLARS_OWN_OPTIONS = ("dirty_decay_ms:500", "muzzy_decay_ms:1000")
 
 
 def worker_environment(threads: int) -> dict[str, str]:
-    counts = dict.fromkeys(_THREAD_COUNTS, str(threads)) | {"POLARS_MAX_THREADS": "1"}
+    counts = dict.fromkeys(_THREAD_COUNTS, str(threads)) | _POLARS_IN_ORDER
     inherited = os.environ.get("_RJEM_MALLOC_CONF", "").split(",")
     chosen = [option for option in inherited if option and option not in _POLARS_OWN_OPTIONS]
     jemalloc = {"_RJEM_MALLOC_CONF": ",".join([_POLARS_ALLOCATOR, *chosen])}  # Later options win.
