@@ -41,3 +41,22 @@ The search stays for children that leave the group. One that does so within half
 An independent check (a model) judged that a bug, not a limit: `seccomp`, which already follows opens, could hold `setsid` and `setpgid` until the warden has tied the caller.
 
 The leader's kill also reached the tests' paused and cut-off machines, network namespaces included, so no zombie of theirs was left to fence. Pauses and cuts in tests now hide the node from the leader first.
+
+## A child that leaves the group
+
+On several hosts, each worker and program now starts under a filter that holds `setsid` and `setpgid`. The warden ties the process and the group that it is about to lead, and only then lets the call go on.
+The kernel lets a pipe's owner be a group that does not exist yet, so what `timeout` starts next is covered, and so is a daemon whose group has lost its leader. While the warden is paused the call waits, and the caller stays in the node's group.
+Go's runtime handles every real-time signal, so a new `rclone` would have outlived the group's signal without leaving the group. The filter therefore holds a `sigaction` for that signal too.
+
+| Design | Why not |
+|---|---|
+| Let the calls succeed and do nothing | `timeout` and `killpg` would then signal the node, or nobody |
+| Trace every worker, with `PTRACE_O_EXITKILL` | No debugger or profiler could attach, and each signal and thread would pass through the warden |
+| A pid namespace inside a user namespace | Containers and several distributions forbid it by default, and it changes pids |
+| Hold every `execve` | A signal can fail a held call, so a shell's `exec` would fail now and then |
+| Hold `sigprocmask` too | Its mask is behind a pointer, which a filter cannot read, and every new thread calls it |
+
+A process can have one seccomp supervisor. So when the watch of files or a copy's guard begins, the warden ties that supervisor and gives up its own listener, and the new one does its part.
+Children from before that keep the first filter, whose calls then fail. That is safe, and is listed as a known issue. The other price is `no_new_privs`, which submitted programs did not have before.
+
+Two more windows closed with it. A node learned whether it had other hosts only half a second after it joined, so now it asks at once and starts nothing before. A worker that began on a lone host has no filter, so the leader now kills a silent neighbour's processes however many hosts have joined since.

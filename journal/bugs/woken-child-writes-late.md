@@ -9,6 +9,6 @@
 **Fix.** Twice a second a thread of the warden looks up their descendants, and gives each a lifeline. A search takes 16 µs for each thread of those processes. It uses at most half of the warden's files, so with a limit of 1,024 it guards 256.
 Killing a process group was rejected, since workers share their node's, by which operators and service managers stop a node. A cgroup or a namespace for each worker needs rights that a node may not have.
 
-**Still open.** A child that began after the last search is not guarded. Only the child itself can ask the kernel to end it with its parent, and `subprocess` and native code run no hook of ours in it.
+**Later.** A child that began after the last search was not guarded. It now [gets a signal to its group, and cannot leave that untied](../wardens.md#a-child-that-leaves-the-group).
 
-**Test.** `test_a_child_process_has_ended_before_its_successor_runs` in `tests/faults/scenarios/test_woken_writers.py`, with an expected failure beside it, and `tests/node/test_offspring.py`.
+**Test.** `test_a_child_process_has_ended_before_its_successor_runs` in `tests/faults/scenarios/test_woken_writers.py`, the tests of new children beside it, and `tests/node/test_offspring.py`.

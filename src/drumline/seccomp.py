@@ -9,10 +9,13 @@ import fcntl
 import functools
 import os
 import signal
+import socket
 import struct
 import sys
 from collections.abc import Mapping
 from typing import Any, NamedTuple
+
+from drumline.ties import GROUP_SIGNAL, Ties
 
 _X86_CALLS = {
     "open": 2,
@@ -30,6 +33,11 @@ _ARM_CALLS |= {"openat": 56, "connect": 203, "sendto": 206, "renameat2": 276, "o
 CALLS = tuple(_X86_CALLS)
 # By machine: its number in seccomp, that of the call `seccomp`, and those of the calls to ask about.
 _MACHINES = {"x86_64": (0xC000003E, 317, _X86_CALLS), "aarch64": (0xC00000B7, 277, _ARM_CALLS)}
+# The calls by which a process gets out of reach of the signal to its node's group.
+_ESCAPES = {
+    "x86_64": {13: "sigaction", 109: "setpgid", 112: "setsid"},
+    "aarch64": {134: "sigaction", 154: "setpgid", 157: "setsid"},
+}.get(os.uname().machine, {})
 
 # From the kernel's seccomp.h, filter.h and prctl.h.
 _LOAD, _JUMP_IF_EQUAL, _JUMP_IF_ANY, _RETURN = 0x20, 0x15, 0x45, 0x06
@@ -43,6 +51,11 @@ _QUESTION, _ANSWER = struct.Struct("QI4xi4xQ6Q"), struct.Struct("QqiI")
 _PR_SET_NO_NEW_PRIVS, _PR_SET_PTRACER = 38, 0x59616D61
 _AT_FDCWD, _PATH_MAX = -100, 4096
 _ROUTINE_SIGNALS = signal.SIGCHLD, signal.SIGPROF, signal.SIGVTALRM, signal.SIGWINCH
+_libc = ctypes.CDLL(None, use_errno=True)
+
+_Rules = list[tuple[int, int, int, int]]
+_warden: socket.socket | None = None  # While that is this process's supervisor.
+_escaped = Ties()  # In a supervisor.
 
 
 class Question(NamedTuple):
@@ -72,11 +85,9 @@ def install(supervisor: int, calls: Mapping[str, tuple[int, int] | None]) -> int
     A call with a pair is asked about only if the argument at that position has one of those bits.
     Raises `OSError` if the kernel gives no filter, as when the process has one with a supervisor already.
     """
-    if (name := os.uname().machine) not in _MACHINES:
-        raise OSError(f"the system calls of {name} are not known")
-    machine, seccomp, numbers = _MACHINES[name]
+    numbers = _machine()[2]
     ask, allow = (_RETURN, 0, 0, _ASK), (_RETURN, 0, 0, _ALLOW)
-    code = [(_LOAD, 0, 0, _MACHINE_AT), (_JUMP_IF_EQUAL, 1, 0, machine), allow, (_LOAD, 0, 0, _NUMBER_AT)]
+    code = _take_over_escapes(supervisor)
     for call in calls.keys() & numbers.keys():
         verdict = [ask]
         if condition := calls[call]:
@@ -85,18 +96,84 @@ def install(supervisor: int, calls: Mapping[str, tuple[int, int] | None]) -> int
         if call in _FLAGS_AT:
             verdict = [*_passing_childrens_listings(_FLAGS_AT[call]), *verdict]
         code += [(_JUMP_IF_EQUAL, 0, len(verdict), numbers[call]), *verdict]
-    code.append(allow)
-    packed = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *each) for each in code))
-    program = struct.pack("HP", len(code), ctypes.addressof(packed))
-    libc = ctypes.CDLL(None, use_errno=True)
     # The supervisor reads paths from this process's memory.
-    for option, value in (_PR_SET_PTRACER, supervisor), (_PR_SET_NO_NEW_PRIVS, 1):
-        libc.prctl(option, *map(ctypes.c_ulong, (value, 0, 0, 0)))
-    listener: int = libc.syscall(*map(ctypes.c_long, (seccomp, _SET_MODE_FILTER, _FILTER_FLAGS)), program)
-    if listener < 0:
-        raise OSError(f"seccomp: {os.strerror(ctypes.get_errno())}")
+    _libc.prctl(_PR_SET_PTRACER, *map(ctypes.c_ulong, (supervisor, 0, 0, 0)))
+    listener = _load(code)
     _restart_calls_after_signals()
     return listener
+
+
+def _machine() -> tuple[int, int, dict[str, int]]:
+    if (name := os.uname().machine) not in _MACHINES:
+        raise OSError(f"the system calls of {name} are not known")
+    return _MACHINES[name]
+
+
+def _load(rules: _Rules) -> int:
+    """The rules begin with the call's number loaded. Returns the listener."""
+    (machine, seccomp, _), allow = _machine(), (_RETURN, 0, 0, _ALLOW)
+    code = [(_LOAD, 0, 0, _MACHINE_AT), (_JUMP_IF_EQUAL, 1, 0, machine), allow, (_LOAD, 0, 0, _NUMBER_AT)]
+    code += [*rules, allow]
+    packed = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *each) for each in code))
+    program = struct.pack("HP", len(code), ctypes.addressof(packed))
+    _libc.prctl(_PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
+    listener: int = _libc.syscall(*map(ctypes.c_long, (seccomp, _SET_MODE_FILTER, _FILTER_FLAGS)), program)
+    if listener < 0:
+        raise OSError(f"seccomp: {os.strerror(ctypes.get_errno())}")
+    return listener
+
+
+def hold_escapes(warden: socket.socket) -> None:
+    """From now on, no descendant escapes the signal to the node's group until it is tied to the warden."""
+    global _warden
+    try:
+        listener = _load(_asking_about_escapes())
+    except OSError:  # The warden's search is all that is left.
+        return warden.close()
+    socket.send_fds(warden, [b"."], [listener])
+    os.close(listener)
+    _warden = warden
+    os.register_at_fork(after_in_child=warden.close)
+
+
+def _asking_about_escapes() -> _Rules:
+    ask, allow = (_RETURN, 0, 0, _ASK), (_RETURN, 0, 0, _ALLOW)
+    if_handling = [(_LOAD, 0, 0, _ARGUMENTS_AT), (_JUMP_IF_EQUAL, 0, 5, GROUP_SIGNAL)]
+    if_handling += [(_LOAD, 0, 0, _ARGUMENTS_AT + 8), (_JUMP_IF_EQUAL, 0, 2, 0)]  # With NULL, it only looks.
+    if_handling += [(_LOAD, 0, 0, _ARGUMENTS_AT + 12), (_JUMP_IF_EQUAL, 1, 0, 0), ask, allow]
+    rules: _Rules = []
+    for number, call in _ESCAPES.items():
+        verdict = if_handling if call == "sigaction" else [ask]
+        rules += [(_JUMP_IF_EQUAL, 0, len(verdict), number), *verdict]
+    return rules
+
+
+def _take_over_escapes(supervisor: int) -> _Rules:
+    """A process can have only one supervisor, so the new one does the warden's part, and ends with it."""
+    if not _warden or _warden.fileno() < 0:
+        return []
+    with _warden:
+        _warden.send(b"%d" % supervisor)
+        _warden.recv(1)
+    return _asking_about_escapes()
+
+
+def _tie_escaping(question: Question) -> None:
+    """With the group that it is about to lead, which will have the children that it starts."""
+    pid = _status_of(question.pid, b"Tgid")
+    if question.call == "setpgid" and (named := ctypes.c_int(question.arguments[0]).value) not in (0, pid):
+        if _status_of(named, b"PPid") != pid:  # The call will fail, or is in a namespace that ends as one.
+            return
+        pid = named
+    _escaped.release_ended()
+    _escaped.add(pid)
+    if question.call != "sigaction":
+        _escaped.add(-pid)
+
+
+def _status_of(pid: int, field: bytes) -> int:
+    with open(f"/proc/{pid}/status", "rb") as status:
+        return int(status.read().partition(b"\n%b:" % field)[2].split()[0])
 
 
 @functools.cache
@@ -150,9 +227,18 @@ def command(module: str) -> list[str]:
 
 
 def receive(listener: int) -> Question:
-    """Raises `OSError` if the caller was interrupted, or has ended."""
+    """Raises `OSError` if the caller was interrupted or has ended, or if it has had its answer here."""
     fcntl.ioctl(listener, _RECEIVE, packed := bytearray(_QUESTION.size))
     id, pid, number, address, *arguments = _QUESTION.unpack(packed)
+    if number in _ESCAPES:
+        error = 0
+        try:
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # It has just ended.
+                _tie_escaping(Question(id, pid, _ESCAPES[number], arguments))
+        except OSError as failure:
+            error = failure.errno or 1
+        answer(listener, id, error)
+        raise InterruptedError
     call = next(name for name, each in _MACHINES[os.uname().machine][2].items() if each == number)
     return Question(id, pid, call, arguments, address)
 

@@ -88,8 +88,7 @@ class NodeService:
         for job in self._jobs.running.values():
             if job.record.node == id:
                 job.starts_after = quiet_at
-        is_on_lone_host = self._membership.hosts.keys() <= {self._membership.records[id].info.host}
-        self.node_died(id, "it fell silent", ends_processes=is_on_lone_host)  # There, tasks have no lease.
+        self.node_died(id, "it fell silent", ends_processes=True)  # On a lone host, tasks have no lease.
 
     def node_died(self, id: str, cause: str, was_stopped: bool = False, ends_processes: bool = False) -> None:
         self._membership.declare_dead(id, cause, was_stopped)

@@ -211,7 +211,8 @@ class NodeDaemon:
 
     def on_heartbeat_answered(self, heard: Heard) -> None:
         self._wards.lease_s = heard.ward_lease_s
-        self._workers.guard_all(heard.has_other_hosts)
+        leaders = {address.rpartition(":")[0] for address in self._config.controllers}  # Present or future.
+        self._workers.guard_all(heard.has_other_hosts or len(leaders) > 1)
         if self._folder.witness(self._config.id, heard):
             self._tasks.spawn(self._folder.write_allegiance())
         if heard.wanted:

@@ -6,13 +6,15 @@ import logging
 import os
 import shutil
 import signal
+import socket
 import sys
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
-from drumline import linux
+from drumline import linux, seccomp
 from drumline.errors import Error
 from drumline.node import disk, program_files, program_log
 from drumline.node.config import NodeConfig
@@ -51,6 +53,12 @@ def _why(error: Exception) -> str:
 
 def _may_enter(folder: str) -> bool:
     return os.path.isdir(folder) and os.access(folder, os.X_OK)
+
+
+def _hold_descendants(links: list[socket.socket]) -> None:
+    linux.adopt_orphans()
+    for link in links:
+        seccomp.hold_escapes(link)
 
 
 class _Driver:
@@ -142,16 +150,18 @@ class Drivers:
         thread = ThreadPoolExecutor(1, "log")
         recorded = asyncio.wrap_future(thread.submit(program_log.record, ours, log_path))
         thread.shutdown(wait=False)
-        with open(theirs, "wb") as output:
+        with open(theirs, "wb") as output, contextlib.ExitStack() as handed:
+            link = self._wards.open_link(handed)
             driver.process = self._processes.start(
                 [sys.executable, "-P", "-m", _STARTER, str(unpacked / program.script), *program.arguments],
                 cwd=program.working_dir if _may_enter(program.working_dir) else unpacked,
                 env=driver_environment(self._config.controllers, self._config.id, caller, variables),
                 stdout=output,
                 stderr=output,
-                preexec_fn=linux.adopt_orphans,
+                preexec_fn=partial(_hold_descendants, link[1:]),
             )
-            self._wards.guard(driver.process)
+            self._wards.guard(driver.process, *link[:1])
+            handed.close()
             self.running[caller.job] += 1
             code = _reported_code(await driver.process.ended)
             if not await self._keep_saved_files(caller, unpacked, files, theirs) and code == 0:

@@ -163,6 +163,7 @@ class LeaderSession:
         self._joins.note(leader.term, time.monotonic())
         self._node.on_registered(request, incarnation)
         self._pulse.follow(connection.peer_address, request.node.id, incarnation)
+        await self._beat(connection)  # No work starts before the first answer.
 
     async def _beat(self, connection: Connection) -> float:
         """The heartbeat doubles as the link's ping, which halves the idle load on the leader."""

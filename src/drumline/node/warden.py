@@ -11,14 +11,57 @@ import socket
 import sys
 import threading
 
-from drumline import linux
+from drumline import linux, seccomp
 from drumline.node import offspring
+from drumline.ties import Ties
 
 MAX_MESSAGE_BYTES = 64
 
 
+class _Escapes:
+    """The other side of each ward's `seccomp.hold_escapes`."""
+
+    def __init__(self, poller: "select.poll") -> None:
+        self._poller, self._supervisors = poller, Ties()
+        self._links: dict[int, socket.socket] = {}
+        self._listeners: dict[int, socket.socket] = {}  # Each with the link that it came by.
+
+    def add(self, link: socket.socket) -> None:
+        self._links[link.fileno()] = link
+        self._poller.register(link, select.POLLIN)
+
+    def on_ready(self, end: int, events: int) -> None:
+        if end in self._links:
+            self._hear(self._links[end])
+        elif events & select.POLLHUP:
+            self._close(end)
+        elif events & select.POLLIN:
+            with contextlib.suppress(OSError):
+                seccomp.receive(end)
+
+    def _hear(self, link: socket.socket) -> None:
+        """First comes a listener, and then perhaps the pid of a supervisor that takes over."""
+        supervisor, listeners, _, _ = socket.recv_fds(link, MAX_MESSAGE_BYTES, 1)
+        if listeners:
+            self._listeners[listeners[0]] = link
+            return self._poller.register(listeners[0], select.POLLIN)
+        if supervisor:
+            with contextlib.suppress(OSError):  # Then the listener stays, and the kernel refuses a second.
+                self._supervisors.release_ended()
+                self._supervisors.add(int(supervisor))
+                for listener in [each for each, source in self._listeners.items() if source is link]:
+                    self._close(listener)
+        self._poller.unregister(link)
+        self._links.pop(link.fileno()).close()
+
+    def _close(self, listener: int) -> None:
+        self._poller.unregister(listener)
+        del self._listeners[listener]
+        os.close(listener)
+
+
 def serve(node: socket.socket, first_lease_s: float) -> None:
-    """Each message is a new moment of `boot_s` at which to end, and may bring a lifeline and its pid."""
+    """Each message is a new moment of `boot_s` at which to end, and may bring a ward's pid and files."""
     timer, poller = linux.KillTimer(), select.poll()
     timer.set(linux.boot_s() + first_lease_s)
     node.send(b"ready")
@@ -28,20 +71,25 @@ def serve(node: socket.socket, first_lease_s: float) -> None:
     threading.Thread(
         target=offspring.guard_forever, args=[lambda: wards.copy().values()], daemon=True
     ).start()
+    escapes = _Escapes(poller)
     while True:
-        for end, _ in poller.poll():
-            if end != node.fileno():  # Its process has ended.
+        for end, events in poller.poll()[:1]:  # One event can close another's descriptor.
+            if end in wards:  # Its process has ended.
                 poller.unregister(end)
                 os.close(end)
                 del wards[end]
+            elif end != node.fileno():
+                escapes.on_ready(end, events)
         deadline = None  # Only the newest counts, since this process may have been slow to start.
         with contextlib.suppress(BlockingIOError):
             while True:
-                message, lifelines, _, _ = socket.recv_fds(node, MAX_MESSAGE_BYTES, 1)
+                message, files, _, _ = socket.recv_fds(node, MAX_MESSAGE_BYTES, 2)
                 if not message:
                     return
                 deadline, pid = message.split()
-                for end in lifelines:
+                for link in files[1:]:
+                    escapes.add(socket.socket(fileno=link))
+                for end in files[:1]:
                     poller.register(end, 0)
                     wards[end] = int(pid)
         if deadline:

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import os
-import signal
 import socket
 import sys
 import threading
@@ -13,13 +12,11 @@ from drumline import linux
 from drumline.node.processes import Process, Processes
 from drumline.node.warden import MAX_MESSAGE_BYTES
 from drumline.protocol.control_messages import MIN_WARD_LEASE_S, WARD_RENEWAL_S
+from drumline.ties import GROUP_SIGNAL
 
 IDLE_WARDEN_S = 10.0
 DOUBT_S = 2.5  # With less of its lease left, a node may have been silent for long enough to be declared dead.
 REJOIN_S = 0.5  # A node that runs promptly for this long learns of its death, if it can reach a leader.
-# For the node's whole process group, which has the children that the warden has yet to find. Only the node
-# handles it. Any other process ends of it, and a paused one does so before it runs again.
-_GROUP_SIGNAL = signal.SIGRTMAX - 1
 _WARDEN = "drumline.node.warden"
 
 
@@ -35,8 +32,9 @@ class Wards:
         self._processes, self._loop = processes, asyncio.get_running_loop()
         self._warden: tuple[Process, socket.socket] | None = None
         self.guards_all = False  # Tasks and actors too, so nothing in the group is to outlive the warden.
+        self.is_told = asyncio.Event()  # Whether to guard all.
         self._group_line: int | None = None
-        self._loop.add_signal_handler(_GROUP_SIGNAL, lambda: None)
+        self._loop.add_signal_handler(GROUP_SIGNAL, lambda: None)
         self._wards: set[Process] = set()
         self._needed_at, self._turn = 0.0, asyncio.Lock()
         self._alive_at = 0.0  # From when the lease counts.
@@ -45,6 +43,7 @@ class Wards:
 
     async def prepare(self) -> None:
         """Returns once a warden's timer runs, so that `guard` takes effect at once. Raises `OSError`."""
+        await self.is_told.wait()
         self._needed_at = self._loop.time()
         async with self._turn:
             if self._warden and not self._warden[0].ended.done():
@@ -64,7 +63,12 @@ class Wards:
             self._alive_at = linux.boot_s()
             self._keep(warden, ours)
 
-    def guard(self, process: Process) -> None:
+    def open_link(self, cleanup: contextlib.ExitStack) -> list[socket.socket]:
+        """Its ends for `guard` and for `seccomp.hold_escapes`, or none while the leader can end all here."""
+        ends = socket.socketpair(type=socket.SOCK_SEQPACKET) if self.guards_all else ()
+        return [cleanup.enter_context(end) for end in ends]
+
+    def guard(self, process: Process, *link: socket.socket) -> None:
         """Call it right after `prepare`. Raises `OSError` if the warden has just ended."""
         assert self._warden
         ours, theirs = os.pipe()
@@ -74,7 +78,7 @@ class Wards:
         try:
             with contextlib.suppress(ProcessLookupError):
                 linux.kill_when_closed(ours, process.pid)
-            self._renew(self._warden[1], [theirs], process.pid)
+            self._renew(self._warden[1], [theirs, *(end.fileno() for end in link)], process.pid)
         finally:
             os.close(theirs)  # If it was not sent, this kills the process.
 
@@ -89,7 +93,7 @@ class Wards:
         if self._group_line is None:
             return
         if self.guards_all and self._wards:
-            linux.kill_when_closed(self._group_line, -os.getpid(), _GROUP_SIGNAL)
+            linux.kill_when_closed(self._group_line, -os.getpid(), GROUP_SIGNAL)
         else:
             linux.spare_when_closed(self._group_line)
 

@@ -15,7 +15,7 @@ from typing import NoReturn
 import msgspec
 from msgspec import Struct
 
-from drumline import linux
+from drumline import linux, seccomp
 from drumline.protocol.node_messages import WorkerInfo
 from drumline.protocol.types import WorkerSite
 from drumline.rpc.auth import Gate
@@ -50,7 +50,7 @@ OOM_SCORES = {"batch": 800, "actor": 400, "gang": 100}
 
 
 class Fork(Struct):
-    """Comes with the worker's stdout and stderr. The answer is a `WorkerInfo`, or why there is none."""
+    """Comes with stdout, stderr and any link to the warden. The answer is a `WorkerInfo`, or why not."""
 
     site: WorkerSite
     modules: list[str]  # Those of Drumline's own that the worker needs.
@@ -86,7 +86,7 @@ def serve(node: socket.socket, key: bytes, libraries: list[str], ahead: Sequence
         if ahead and not orders.poll(IDLE_S * 1000):
             _load(ahead)
             ahead = ()
-        message, outputs, _, _ = socket.recv_fds(node, MAX_MESSAGE_BYTES, 2)
+        message, outputs, _, _ = socket.recv_fds(node, MAX_MESSAGE_BYTES, 3)
         if not message:
             return
         order = decoder.decode(message)
@@ -113,9 +113,12 @@ def serve(node: socket.socket, key: bytes, libraries: list[str], ahead: Sequence
 def _be_worker(main: Callable[[], object], outputs: list[int], oom_score: int) -> NoReturn:
     code = 1
     try:
-        for output, target in zip(outputs, (1, 2), strict=True):
+        for output, target in zip(outputs[:2], (1, 2), strict=True):
             os.dup2(output, target)
             os.close(output)
+        for link in outputs[2:]:
+            os.set_inheritable(link, False)
+            seccomp.hold_escapes(socket.socket(fileno=link))
         linux.adopt_orphans()
         linux.volunteer_for_oom_kill(oom_score)
         if numpy_random := sys.modules.get("numpy.random"):

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import socket
 import time
 from collections.abc import Callable, Iterable, Mapping
 from functools import partial
@@ -122,15 +123,16 @@ class Workers:
             for worker in self._running.values():
                 self._tasks.spawn(self._guard_late(worker))
         self._wards.guards_all = is_wanted
+        self._wards.is_told.set()
 
-    async def _guard(self, worker: _WorkerProcess) -> None:
+    async def _guard(self, worker: _WorkerProcess, *link: socket.socket) -> None:
         if (process := worker.process) and not worker.is_guarded:
             worker.is_guarded = True
             with contextlib.ExitStack() as on_failure:
                 on_failure.callback(process.kill)
                 await self._wards.prepare()
                 if not process.ended.done():
-                    self._wards.guard(process)
+                    self._wards.guard(process, *link)
                 on_failure.pop_all()
 
     async def _guard_late(self, worker: _WorkerProcess) -> None:
@@ -210,17 +212,18 @@ class Workers:
         self.end(worker.lease.id)
 
     async def _run_process(self, worker: _WorkerProcess) -> Exit:
+        await self._wards.is_told.wait()
         with contextlib.ExitStack() as cleanup:
-            outputs: list[int] = []
-            try:
-                outputs.extend(worker.open_output(stream, cleanup) for stream in STREAMS)
+            with contextlib.ExitStack() as handed:
+                files, link = [], self._wards.open_link(handed)
+                for stream in STREAMS:
+                    files.append(worker.open_output(stream, cleanup))
+                    handed.callback(os.close, files[-1])
+                files += [end.fileno() for end in link[1:]]
                 site = self._site_of(worker.lease)
-                info, worker.process = await self._forkers.fork(site, worker.preload, outputs)
-            finally:
-                for output in outputs:
-                    os.close(output)
-            if self._wards.guards_all or (worker.lease.kind == "gang" and not worker.lease.in_group):
-                await self._guard(worker)
+                info, worker.process = await self._forkers.fork(site, worker.preload, files)
+                if link or self._wards.guards_all or (site.lease.kind == "gang" and not site.lease.in_group):
+                    await self._guard(worker, *link[:1])
             worker.started.set_result(info)
             self.on_start()
             if worker.lease.id not in self._table.held:

@@ -1,5 +1,6 @@
 """A paused machine's members and programs have ended before anything that replaces them can write."""
 
+import contextlib
 import os
 import signal
 import time
@@ -319,8 +320,7 @@ def test_a_program_on_a_frozen_machine_does_not_write_after_its_successor(cluste
     assert not (cluster.work / "saved").exists()
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the warden does not know the child yet")
-def test_a_child_that_has_just_left_the_group_on_another_machine_is_ended(make_cluster, tmp_path):
+def test_a_child_cannot_leave_the_group_of_a_machine_that_is_being_paused(make_cluster, tmp_path):
     first = (cluster := on_own_machines(make_cluster, tmp_path)).work / "first"
     source = LATE_CHILD.replace('"600"]', '"600"], start_new_session=True')
     job = cluster.start_cli("submit", cluster.write(source), "--", cluster.work)
@@ -329,10 +329,71 @@ def test_a_child_that_has_just_left_the_group_on_another_machine_is_ended(make_c
     stop_all(lambda: [node["pid"], warden_of(node["pid"])])
     (cluster.work / "go").touch()
     [child] = wait_for(psutil.Process(program).children, "its child")
-    wait_for(lambda: os.getpgid(child.pid) == child.pid, "it to leave the group")
+    wait_for(lambda: child.status() == psutil.STATUS_SLEEPING, "it to leave the group, or to be held")
     cluster.pause(node["id"])
     job.wait()
-    if has_survived := is_running(child.pid):
-        child.kill()
+    with contextlib.suppress(psutil.NoSuchProcess):
+        child.resume()  # Before its node, which would end it too.
+    wait_for(lambda: not is_running(child.pid), "the child to end")
     cluster.resume(node["id"])
-    assert not has_survived
+
+
+NO_SEARCH = """
+from drumline.node import offspring
+offspring.guard_forever = lambda wards: None
+"""
+
+ESCAPING_CHILDREN = """
+import os, pathlib, subprocess, sys, time
+import psutil
+import drumline as dl
+
+HERE = pathlib.Path(sys.argv[1])
+STAYS = "echo $$; exec sleep 600"
+
+def started(*command, **options):
+    return int(subprocess.Popen(command, stdout=subprocess.PIPE, **options).stdout.readline())
+
+def runs(pid):
+    try:
+        return psutil.Process(int(pid)).status() != "zombie"
+    except psutil.NoSuchProcess:
+        return False
+
+def escape(gang=None):
+    if (first := HERE / "first").exists():
+        return (HERE / "seen").write_text(str([runs(pid) for pid in first.read_text().split()]))
+    if not (moved := os.fork()):
+        time.sleep(600)
+    os.setpgid(moved, moved)
+    children = [
+        moved,
+        started("sh", "-c", STAYS, start_new_session=True),
+        started("timeout", "600", "sh", "-c", STAYS),
+        started("setsid", "sh", "-c", f"sh -c '{STAYS}' &"),  # A daemon, whose group has lost its leader.
+        started("bash", "-c", f"trap '' RTMAX RTMAX-1; {STAYS}"),  # Like any program in Go.
+    ]
+    first.write_text(" ".join(map(str, [os.getpid(), *children])))
+    time.sleep(600)
+
+dl.connect()
+match sys.argv[2]:
+    case "program":
+        escape()
+    case "task":
+        dl.get(dl.remote(escape).remote())
+    case "watched member":
+        dl.train(escape, workers=1)
+"""
+
+
+@pytest.mark.parametrize("who", ["program", "task", "watched member"])
+def test_children_that_escape_the_group_end_without_being_searched_for(make_cluster, who):
+    first = (cluster := with_hook(make_cluster, EACH_NODE_A_MACHINE + NO_SEARCH)).work / "first"
+    job = cluster.start_cli("submit", cluster.write(ESCAPING_CHILDREN), "--", cluster.work, who)
+    parent, *_ = wait_for(lambda: first.exists() and first.read_text(), "the children").split()
+    node = next(node["id"] for node in cluster.status()["nodes"] if node["pid"] == os.getpgid(int(parent)))
+    cluster.pause(node)
+    job.wait()
+    cluster.resume(node)
+    assert (cluster.work / "seen").read_text() == str([False] * 6)

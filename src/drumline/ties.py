@@ -1,0 +1,49 @@
+"""Has the kernel kill other processes when this one ends, however it ends."""
+
+import contextlib
+import os
+import signal
+
+from drumline import linux
+
+# A warden's end sends it to the node's process group. Only the node handles it. Any other process ends of
+# it, and a paused one does so before it runs again.
+GROUP_SIGNAL = signal.SIGRTMAX
+
+
+class Ties:
+    """Each is to a process, or to a process group if its number is negative."""
+
+    def __init__(self) -> None:
+        self._pipes: dict[int, tuple[int, int]] = {}
+
+    @property
+    def pids(self) -> set[int]:
+        return set(self._pipes)
+
+    def add(self, pid: int) -> None:
+        """A group can be tied before it begins, once its leader exists. Raises `OSError`."""
+        if pid not in self._pipes:
+            self._pipes[pid] = os.pipe()
+        for end in self._pipes[pid]:  # They close in no promised order.
+            linux.kill_when_closed(end, pid)
+
+    def release(self, pid: int) -> None:
+        for end in (pipe := self._pipes.pop(pid)):
+            linux.spare_when_closed(end)
+        for end in pipe:
+            os.close(end)
+
+    def release_ended(self) -> None:
+        for pid in self.pids:
+            if not _exists(abs(pid)) and not _exists(-abs(pid)):
+                self.release(pid)
+
+
+def _exists(pid: int) -> bool:
+    try:
+        with contextlib.suppress(PermissionError):
+            os.kill(pid, 0)
+    except ProcessLookupError:
+        return False
+    return True
