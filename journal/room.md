@@ -37,7 +37,7 @@ The segments want 8: 0.15 against 0.28. So a block goes by the width of a column
 With `materialize()` and one epoch, the same 21 GB stood at 1.20 when the rows were ready, and peaked at 1.25 with the blocks in flight, an eighth of the rows in each window.
 That run still kept the history's partial sums, which are now freed too.
 
-**With several epochs, materialized rows are still stored twice,** about 1.6 in all. We did not free them for their blocks, since the program may read them again and its functions need not repeat.
+**With several epochs, materialized rows are stored twice** [where that fits](bugs/rows-stored-twice-without-room.md), about 1.6 in all. We did not free them for their blocks, since the program may read them again and its functions need not repeat.
 The cure is one form for both. The blocks' form does not keep nulls or every type, so that needs a new format.
 
 ## Who gets the memory

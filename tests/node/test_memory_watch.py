@@ -141,7 +141,6 @@ def test_a_gang_outlives_a_job_that_takes_ever_more(limited):
     gang.wait()
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a store keeps each page that it has used")
 def test_a_task_has_the_memory_that_an_earlier_jobs_objects_took(tmp_path):
     with contextlib.closing(Hosts(tmp_path, nodes=1, slots=1, memory="500MB")) as hosts:
         hosts._size += ("--memory-limit=1200MB",)

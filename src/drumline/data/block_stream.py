@@ -6,6 +6,7 @@ from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 
 from drumline.data import origins
+from drumline.data.logical.fingerprint import calls_functions
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.pinning import Pinned, pin
 from drumline.data.logical.plan import Plan, walk
@@ -15,7 +16,7 @@ from drumline.data.operators.context import Sink
 from drumline.data.planner import record
 from drumline.data.planner.planner import plan_last_stage
 from drumline.data.planner.query import Query
-from drumline.data.scheduler.second_copies import SecondCopies, copies_pay, machine_of
+from drumline.data.scheduler.second_copies import NO_ROOM_RETRY_S, SecondCopies, copies_pay, machine_of
 from drumline.data.scheduler.stage import Stage
 from drumline.data.stored_block import Block, Blocks
 from drumline.runtime.session import Session
@@ -72,6 +73,8 @@ class BlockStream(Query):
         self._ahead: Sequence[int] = ()
         self._evenly = self._keeps_all = False
         self._second_copies: SecondCopies | None = None
+        self._no_room_until_s = 0.0
+        self.may_keep_all = True  # If not, each epoch must have its partitions made anew.
         self._writer = record.RecordWriter(self.saved, self.stages)
         self._nulls = NullColumns(retype) if retype and pinned.plan.schema is None else None
         self._for_types: Sequence[int] = ()  # No partition is ready until these show the missing types.
@@ -134,13 +137,24 @@ class BlockStream(Query):
         self._second_copies = SecondCopies(self.engine, self._stage)
         self.on_change(self._second_copies.on_change)
 
-    def consider_second_copies(self, has_lost_node: bool, training_s: float) -> None:
-        """Keeps them from now on, if they pay."""
-        if (stage := self._stage) is None or self._second_copies:
+    async def consider_second_copies(self, has_lost_node: bool, training_s: float) -> None:
+        """Keeps them from now on, if they pay and all of them fit.
+
+        Some would be of little use, since one lost block calls for all of its machine's map outputs.
+        """
+        stage = self._stage
+        if stage is None or not stage.recorded or self._second_copies or training_s < self._no_room_until_s:
             return
         machines = {(node.zone, node.host) for node in self.engine.session.nodes.values()}
-        if copies_pay(len(machines), stage.usual_bytes * len(stage.needs), has_lost_node, training_s):
+        if not copies_pay(len(machines), stage.usual_bytes * len(stage.needs), has_lost_node, training_s):
+            return
+        if (
+            stage.usual_bytes * (len(stage.needs) + len(stage.missing))
+            <= await self.engine.stores.spare_bytes()
+        ):
             self.keep_second_copies()
+        else:
+            self._no_room_until_s = training_s + NO_ROOM_RETRY_S
 
     def lacks_made_rows(self) -> bool:
         """Whether a wanted partition that was made once is not stored now."""
@@ -207,12 +221,19 @@ class BlockStream(Query):
             sink = self._make_sink(flow.keep_frames, self._raw_bytes() // max(1, partitions))
             self._stage = await self.add_stage(LAST, flow, sink, "rows", pack=False)
             self._stage.is_urgent = True
+            if self._only_converts(self._stage) and self.engine.is_short_of_room():
+                self.may_keep_all = flow.estimated_bytes <= await self.engine.stores.spare_bytes()
         except Exception as error:
             self.fail(error)
             raise
         self._note_types(self._stage, range(len(self._stage.outputs)))
         self.want(self._wanted)
         return self._stage
+
+    def _only_converts(self, stage: Stage) -> bool:
+        """Whether it reads materialized rows, and is sure to make the same of them every time."""
+        reads_stored_rows = len(self.stages) == 1 and all(needs.tasks for needs in stage.needs)
+        return reads_stored_rows and not calls_functions(self.pinned.plan)
 
     def _note_types(self, stage: Stage, made: Sequence[int]) -> None:
         if self._nulls is None or stage is not self._stage:

@@ -103,7 +103,7 @@ class NodeDaemon:
             NodeIsFull(config.id, size), job
         )
         self._store.link.on_busy = lambda rate: self._workers.tell_programs(LinkIsBusy(config.id, rate))
-        self._memory = MemoryWatch(config, self._store.touched_bytes)
+        self._memory = MemoryWatch(config, self._store.memory)
         self._workers.on_start = self._memory.worker_started.set
         pool = ConnectionPool(key)
         self._checkpoints = CheckpointStore(

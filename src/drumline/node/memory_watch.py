@@ -1,7 +1,6 @@
 """Ends a batch task before the kernel would have to choose a process. See journal/memory-watch.md."""
 
 import asyncio
-import contextlib
 import os
 import time
 from collections.abc import Callable, Sequence
@@ -10,6 +9,7 @@ from typing import NamedTuple
 from drumline import cgroups, linux
 from drumline.node.config import NodeConfig
 from drumline.node.processes import Process
+from drumline.node.store.memory import ArenaMemory
 from drumline.protocol.node_messages import Overuse
 from drumline.protocol.types import Lease
 
@@ -59,8 +59,8 @@ def slots_for(victim: Use, uses: Sequence[Use], slots: int) -> int:
 class MemoryWatch:
     """Looks at the machine, the control groups and the node's own limit, more often as room runs out."""
 
-    def __init__(self, config: NodeConfig, store_bytes: Callable[[], int]) -> None:
-        self._own_limit_bytes, self._slots, self._store_bytes = config.memory_limit, config.slots, store_bytes
+    def __init__(self, config: NodeConfig, arena: ArenaMemory) -> None:
+        self._own_limit_bytes, self._slots, self._arena = config.memory_limit, config.slots, arena
         self.limit_bytes = min(filter(None, (config.memory_limit, cgroups.usable_memory_bytes())))
         self.margin_bytes = margin_of(self.limit_bytes)
         self.worker_bytes = max(self.limit_bytes - self.margin_bytes - NODE_BYTES - config.store_capacity, 0)
@@ -71,6 +71,8 @@ class MemoryWatch:
         while True:
             began = time.monotonic()
             self.spare_bytes = self._measure_spare(linux.anonymous_bytes)
+            if self.spare_bytes < self.margin_bytes:
+                await self._arena.give_back()
             if (running := workers()) and self.spare_bytes < self.margin_bytes:
                 # The exact measure walks the page tables, which is too slow for the loop.
                 self.spare_bytes, uses = await asyncio.to_thread(self._measure_exactly, running)
@@ -88,9 +90,11 @@ class MemoryWatch:
 
     async def _idle(self) -> None:
         self.worker_started.clear()
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(IDLE_S):
-                await self.worker_started.wait()
+        try:
+            await asyncio.wait_for(self.worker_started.wait(), IDLE_S)
+        except TimeoutError:
+            if self._arena.is_empty:
+                await self._arena.give_back()
 
     def _measure_exactly(self, running: dict[Lease, Process]) -> tuple[int, list[Use]]:
         uses = [Use(lease, _bytes_under(each.pid, linux.anonymous_bytes)) for lease, each in running.items()]
@@ -100,7 +104,7 @@ class MemoryWatch:
         spare_bytes = cgroups.spare_memory_bytes()
         if self._own_limit_bytes is None:
             return spare_bytes
-        used_bytes = self._store_bytes() + _bytes_under(os.getpid(), bytes_of)
+        used_bytes = self._arena.touched_bytes() + _bytes_under(os.getpid(), bytes_of)
         return min(spare_bytes, self._own_limit_bytes - used_bytes)
 
 

@@ -118,6 +118,10 @@ class CopyObjects(Request[int], id=616):
     is_paced: bool = False  # There is no hurry, and a gang's steps come first.
 
 
+class SpareRoom(Request[tuple[int, int]], id=636):
+    """The bytes that the arena and the disk could take of rows that a job can do without."""
+
+
 class LostSource(Request[bool], id=618):
     """From an executor to its program, if a store is silent or hangs up. Returns whether to ask again."""
 

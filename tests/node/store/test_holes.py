@@ -1,6 +1,7 @@
 """A store with room, but no hole that is large enough, spills only what makes one."""
 
 from drumline.node.store.budget import Budget, Do, Extent
+from drumline.node.store.free_space import FreeSpace
 from drumline.protocol.store_messages import Keep
 
 KB = 1024
@@ -34,6 +35,14 @@ def test_nothing_is_spilled_if_no_hole_would_come_of_it():
     budget, _ = chequered([Keep.RECOVERY, Keep.VALUE])
     assert budget.request(large := Extent(301, 8 * KB, Keep.INTERMEDIATE)) == [(Do.GRANT, large)]
     assert large.on_disk
+
+
+def test_a_small_object_does_not_try_every_victim(monkeypatch):
+    budget, _ = chequered([Keep.RECOVERY] * 9 + [Keep.ROWS])
+    tried, give = [], FreeSpace.give
+    monkeypatch.setattr(FreeSpace, "give", lambda *given: tried.append(1) or give(*given))
+    assert budget.request(large := Extent(301, 30 * KB, Keep.VALUE)) == [(Do.GRANT, large)]
+    assert len(tried) < 70
 
 
 def test_serving_a_piece_does_not_search_for_room(monkeypatch):

@@ -354,3 +354,14 @@ def test_a_client_on_another_host_works_over_tcp(start_node):
         data = os.urandom(size)
         node.store.put(f"j1/g/{size}", [data[:5], data[5:]], Keep.VALUE)
         assert node.store.get(f"j1/g/{size}") == data
+
+
+def test_giving_memory_back_spares_the_objects_between_the_holes(start_node):
+    node, draws = start_node("node", 64 * MB), random.Random(0)
+    data = {f"j1/g/{at}": draws.randbytes(draws.choice([1, 5000, MB + 77])) for at in range(90)}
+    for name, value in data.items():
+        node.store.put(name, [value], Keep.VALUE)
+    node.store.delete(list(data)[::2])
+    asyncio.run(node.service.memory.give_back())
+    assert node.service.memory.touched_bytes() < node.service.stored_bytes + MB
+    assert all(node.store.read(name) == data[name] for name in list(data)[1::2])

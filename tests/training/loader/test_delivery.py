@@ -32,6 +32,8 @@ KEY = b"k" * 32
 class MemoryBlockStream:
     """Makes demanded partitions one at a time, and notices a loss only when a reader complains."""
 
+    may_keep_all = True
+
     def __init__(self, frames, rules, loop):
         self.rules, self.encode = rules, BLOCK_FORMATS[rules.version].encode
         self.frames, self.loop, self.failed = frames, loop, loop.create_future()
@@ -67,6 +69,9 @@ class MemoryBlockStream:
         pass
 
     def keep_second_copies(self):
+        pass
+
+    async def consider_second_copies(self, has_lost_node, training_s):
         pass
 
     def lacks_made_rows(self):
@@ -330,6 +335,16 @@ def test_a_single_epoch_stays_within_the_store_when_pleas_overtake_other_news(ri
     assert sum(1 for _ in tight.steps(1, 50)) == 200
     assert tight.stream.peak_bytes <= 24_000  # What a store keeps for objects.
     assert set(tight.stream.made.values()) == {1}
+
+
+@pytest.mark.parametrize("shuffle", [False, True])
+def test_rows_that_may_not_stay_are_made_again_in_each_epoch(rig, monkeypatch, shuffle):
+    frames, rules = frames_of([[100]] * 100), small_rules(2, shuffle)
+    expected = ids_of(rig(frames, rules).steps(3, 50))
+    monkeypatch.setattr(MemoryBlockStream, "may_keep_all", False)
+    tight = rig(frames, rules, capacity=32_000)
+    assert ids_of(tight.steps(3, 50)) == expected
+    assert tight.stream.peak_bytes <= 80_000  # Half of them.
 
 
 def test_rows_stay_for_later_epochs_whatever_the_stores_hold(rig):

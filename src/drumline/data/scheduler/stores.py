@@ -22,6 +22,7 @@ from drumline.protocol.store_messages import (
     LostSource,
     MissingObjectError,
     ObjectInfo,
+    SpareRoom,
     UnreadableError,
 )
 from drumline.protocol.types import NodeInfo
@@ -74,6 +75,16 @@ class Stores:
             return answer.result()
         finally:
             answer.cancel()
+
+    async def spare_bytes(self) -> int:
+        """Of all stores and disks that answer, for rows that the job can do without."""
+        nodes, arenas, disks = self._session.drains.staying(), 0, dict[str, int]()
+        asked = (self.ask(node.id, SpareRoom()) for node in nodes)
+        for node, room in zip(nodes, await asyncio.gather(*asked, return_exceptions=True), strict=True):
+            if isinstance(room, tuple):
+                arenas += room[0]
+                disks[node.host] = max(disks.get(node.host, 0), room[1])  # Its nodes may share one.
+        return arenas + sum(disks.values())
 
     def tell(self, nodes: Iterable[str], request: Request[Any]) -> None:
         """Sends without waiting or retrying. Objects that a node fails to delete go when the job ends."""

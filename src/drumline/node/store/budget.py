@@ -8,6 +8,7 @@ from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass
 from enum import Enum, auto
+from itertools import islice
 from typing import NamedTuple
 
 from drumline.node.store.free_space import FreeSpace, rounded
@@ -15,6 +16,7 @@ from drumline.protocol.store_messages import Keep
 
 READ_SHARE = 0.25
 MAX_READ_RESERVE_BYTES = 512 * 2**20
+FEWEST_TRIED, BYTES_FOR_A_TRY = 64, 8192
 
 
 @dataclass(eq=False, slots=True)
@@ -68,6 +70,13 @@ class Budget:
     @property
     def stored_bytes(self) -> int:
         return self._capacity - self._free.bytes
+
+    @property
+    def room_for_objects(self) -> int:
+        return self._object_limit - self._object_bytes
+
+    def free_from(self, offset: int) -> range:
+        return self._free.first_from(offset)
 
     def has_ample_room(self, size: int) -> bool:
         return self._object_bytes + size <= self._object_limit // 2
@@ -151,16 +160,20 @@ class Budget:
         size = rounded(extent.size)
         over_limit = 0 if extent.temporary else self._object_bytes + size - self._object_limit
         candidates = self._candidates(extent, cached_too=over_limit <= 0)
-        victims = _enough(candidates, over_limit) if over_limit > 0 else self._side_by_side(candidates, size)
+        victims = (
+            _enough(candidates, over_limit) if over_limit > 0 else self._side_by_side(candidates, extent)
+        )
         return [self._evict(victim) for victim in victims]
 
-    def _side_by_side(self, candidates: Iterator[Extent], size: int) -> list[Extent]:
-        """The first that would leave a hole of this size. Scattered ones would be spilled for nothing."""
-        free, tried = self._free.copy(), []
+    def _side_by_side(self, candidates: Iterator[Extent], extent: Extent) -> list[Extent]:
+        """The first that would leave a hole for it. Scattered ones would be spilled for nothing."""
+        free, tried, size = self._free.copy(), [], rounded(extent.size)
+        if not extent.memory_only:  # A longer search would cost more than writing it to disk.
+            candidates = islice(candidates, FEWEST_TRIED + size // BYTES_FOR_A_TRY)
         for victim in candidates if size <= self._capacity else ():
             assert victim.offset is not None
             tried.append((victim.offset, victim))
-            if len(hole := free.join(victim.offset, victim.size)) >= size:
+            if len(hole := free.give(victim.offset, victim.size)) >= size:
                 return [victim for offset, victim in tried if offset in hole]
         return []
 

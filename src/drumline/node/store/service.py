@@ -67,7 +67,7 @@ class StoreService:
         self._check_caller, self._capacity = check_caller, capacity
         self._catalog = Catalog(dir / "spill", capacity, self.address)
         self._space = self._catalog.space
-        self.touched_bytes = self._space.touched_bytes
+        self.memory = self._space.memory
         self._fetcher = Fetcher(self._catalog, key)
         self._server = Server(gate, partial(serve_reader, self._catalog, self.link, self._await_arrival))
         self._clients: dict[int, _Client] = {}
@@ -95,6 +95,7 @@ class StoreService:
         routes.add(m.ReadPlace, self._read)
         routes.add(m.SumBuckets, self._sum_buckets)
         routes.add(m.CopyObjects, self._copy_objects)
+        routes.add(m.SpareRoom, self._spare_room)
         routes.add(HasRoom, lambda _, request: self._space.has_room(request.size))
         routes.add(TimeLink, lambda _, request: self.link.time_to(request.store))
         routes.add(m.DeleteObjects, self._delete)
@@ -220,11 +221,20 @@ class StoreService:
                 return extent
         raise failure
 
+    async def _spare_disk_bytes(self) -> int:
+        try:
+            disk = await off_loop(shutil.disk_usage, self._space.folder)
+        except OSError:
+            return 0
+        return max(disk.free - min(int(disk.total * DISK_RESERVE), self._capacity), 0)
+
+    async def _spare_room(self, _: Connection, __: m.SpareRoom) -> tuple[int, int]:
+        return self._space.budget.room_for_objects, await self._spare_disk_bytes()
+
     async def _copy_objects(self, _: Connection, request: m.CopyObjects) -> int:
         self._check_caller(request.caller)
-        disk = await off_loop(shutil.disk_usage, self._space.folder)
-        if disk.free < min(disk.total * DISK_RESERVE, self._capacity):
-            raise OutOfSpaceError(f"its disk has only {disk.free // 2**20:,} MiB free")
+        if not await self._spare_disk_bytes():
+            raise OutOfSpaceError("its disk is nearly full")
         wanted = [m.Range(request.source, name, 0, -1) for name in request.names]
         feeds_gang = any(client.pace.is_reading for client in self._clients.values())
         rate = (COPY_BYTES_PER_S_IN_GANG if feeds_gang else COPY_BYTES_PER_S) if request.is_paced else 0

@@ -16,6 +16,7 @@ from drumline import linux
 from drumline.errors import OutOfSpaceError
 from drumline.node.store.budget import Budget, Do, Effect, Extent
 from drumline.node.store.lanes import DiskLane, Lane, Read
+from drumline.node.store.memory import ArenaMemory
 from drumline.protocol.store_messages import FULL_DISK_RETRY_S, FULL_DISK_TIMEOUT_S, BadDiskError, Keep
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.retry import attempts_async
@@ -53,17 +54,14 @@ class Space:
         self._fd = linux.memfd_create(self.label)
         os.ftruncate(self._fd, capacity)
         self.arena_path = f"/proc/{os.getpid()}/fd/{self._fd}"
-        self._arena = memoryview(mmap.mmap(self._fd, capacity))
+        self._arena = memoryview(mapped := mmap.mmap(self._fd, capacity))
+        self.memory = ArenaMemory(self._fd, mapped, self.budget)
         self._ids = itertools.count(1)
         self.indexes: dict[Extent, bytes] = {}
         self.index_room = min(int(capacity * INDEX_SHARE), MAX_INDEX_BYTES)
         self._requests: dict[Extent, asyncio.Future[bool]] = {}
         self._disk = ThreadPoolExecutor(DISK_THREADS, "disk")  # Spills do not queue behind others' reads.
         self.in_memory, self._on_disk = Lane(), DiskLane(address)
-
-    def touched_bytes(self) -> int:
-        """The arena keeps each page that it has ever used."""
-        return os.fstat(self._fd).st_blocks * 512
 
     def close(self) -> None:
         self.tasks.cancel()

@@ -53,7 +53,9 @@ class PrefetchPolicy:
         self.rows: int | None = None  # In each epoch, once a plan has been completed.
         # Rows that were kept for the last epoch stay through it, since a restart goes back for some.
         self.keeps_all = False
-        self._released = 0  # A prefix of the last epoch's order.
+        self.may_keep_all = True  # If not, every epoch is treated like a last one.
+        self._released: tuple[Sequence[int], int] = (), 0  # An epoch's order, and how much of it.
+        self._wanted: list[int] = []
 
     def workers_in(self, epoch: int) -> int:
         """The size of the gang that began the epoch, which settles its plan."""
@@ -118,7 +120,7 @@ class PrefetchPolicy:
     @property
     def is_read_once(self) -> bool | None:
         """None until a rank has said."""
-        return self._epochs == 1 if self._told_epochs else None
+        return (self._epochs == 1 or not self.may_keep_all) if self._told_epochs else None
 
     def orders(self, budget_bytes: int) -> tuple[list[int] | None, list[int]]:
         """The partitions to demand, most urgent first, or None if as before. Then those to release.
@@ -135,6 +137,7 @@ class PrefetchPolicy:
         start = plan.windows[window].start if window < len(plan.windows) else plan.forming.start
 
         read_again = self._told_epochs and (self._epochs is None or plan.epoch + 1 < self._epochs)
+        read_again &= self.may_keep_all
         self.keeps_all |= read_again
         stop = 2 * len(plan.order) if read_again else self._within(budget_bytes, plan, window)
         if window < len(plan.windows) and not read_again:
@@ -200,14 +203,17 @@ class PrefetchPolicy:
             demand += self.plan(plan.epoch + 1).order[: stop - len(plan.order)]
         if counting:
             demand += counting.order[counting.forming.stop : counting.forming.stop + MOST_DEMANDED]
-        return list(dict.fromkeys(demand))
+        self._wanted = list(dict.fromkeys(demand))
+        return self._wanted
 
     def _release(self, plan: EpochPlan, start: int, budget_bytes: int) -> list[int]:
         # If the whole dataset fits, keep it. A restart then need not make any rows again.
         if _partition_bytes(plan) * len(plan.order) <= budget_bytes:
             return []
-        released, self._released = self._released, start
-        return list(plan.order[released:start])
+        (order, released), self._released = self._released, (plan.order, start)
+        behind = order[released:start] if order is plan.order else [*order[released:], *plan.order[:start]]
+        wanted = set(self._wanted if behind else ())  # The next epoch may begin with them.
+        return [partition for partition in behind if partition not in wanted]
 
 
 def _partition_bytes(plan: EpochPlan) -> int:

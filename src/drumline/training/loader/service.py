@@ -293,6 +293,7 @@ class RowService:
     async def _start(self) -> None:
         try:
             self._prefetch.partitions = partitions = await self._stream.start()
+            self._prefetch.may_keep_all = self._stream.may_keep_all
             if partitions >= MANY_PARTITIONS:
                 gc.freeze()
                 self._has_frozen = True
@@ -329,7 +330,7 @@ class RowService:
     async def _weigh_second_copies(self) -> None:
         began = self._loop.time()
         async for _ in every(WEIGHING_INTERVAL_S):
-            self._stream.consider_second_copies(self._has_lost_node, self._loop.time() - began)
+            await self._stream.consider_second_copies(self._has_lost_node, self._loop.time() - began)
 
     def _answer(self) -> None:
         for (answer, reader, row, resizes), (epoch, _) in self._waiting.take_ready():
