@@ -88,3 +88,52 @@ def test_a_restart_fetches_a_model_once_for_each_node_and_members_keep_no_copy(m
     assert [rank[:2] for rank in restarted] == [[1, True]] * 6
     assert max(rank[2] for rank in restarted) < max(rank[2] for rank in clean) + 0.9
     assert 2 <= sum(rank[3] for rank in restarted) < 4.5  # It may hold the epoch's first state too.
+
+
+UNPACKED = """
+import json, os, sys
+import numpy as np, psutil
+import drumline as dl
+
+SIZE = 48 * 2**20
+
+class Witness:
+    def __reduce__(self):
+        return print, ("unpacked",)
+
+class Model:
+    def __init__(self):
+        self.weights = np.random.default_rng(0).random(SIZE // 8)
+
+    def state_dict(self):
+        return {"weights": self.weights, "witness": Witness()}
+
+    def load_state_dict(self, state):
+        self.weights[:] = state["weights"]
+        state["weights"] *= int(sys.argv[1])
+
+def own_memory():
+    memory = psutil.Process().memory_info()
+    return (memory.rss - memory.shared) / SIZE
+
+def fit(gang):
+    gang.track(model=(model := Model()))
+    print("memory", own_memory())
+    for epoch in gang.epochs(1):
+        for _ in epoch.batches(1):
+            model.weights += 1
+            if (gang.generation, gang.step) == (0, 2):
+                print("memory", own_memory(), flush=True)
+                os._exit(1)
+    return int(model.weights.min())
+
+print(json.dumps(dl.train(fit, dl.range(4), workers=1, checkpoint_every=1).values))
+"""
+
+
+def test_a_member_holds_no_copy_of_the_epochs_first_state_and_a_restart_unpacks_each_state_once(cluster):
+    finished = cluster.run(UNPACKED, 1)
+    before, after, _ = (float(line.split()[-1]) for line in finished.stdout.splitlines() if "memory" in line)
+    assert after - before < 0.6
+    assert (finished.stdout.count("unpacked"), last_line(finished)) == (2, [4])
+    assert last_line(cluster.run(UNPACKED, 0)) == [4]  # Its `load_state_dict` spoils what it is given.

@@ -121,8 +121,8 @@ class CheckpointStore:
             if part.inline is not None:
                 sources[part.digest].append(partial(_given, part.inline))
             sources[part.digest] += [partial(self._from_store, *where, part.size) for where in part.objects]
-            if offer and not sources[part.digest]:
-                sources[part.digest].append(partial(self._from_writer, offer, part))
+            if (writer := part.offer or offer) and not sources[part.digest]:
+                sources[part.digest].append(partial(self._from_writer, writer, part))
         await self._store(ArtifactManifest(artifact, {part.digest: part.size for part in parts}), sources)
 
     async def copy(self, order: CopyArtifact) -> None:

@@ -148,6 +148,13 @@ class WorkerEnded(Request[None], id=511):
     overuse: Overuse | None = None
 
 
+class Offer(Struct, frozen=True):
+    """Where the writer of an artifact serves the parts that have no other source."""
+
+    address: str
+    topic: str
+
+
 class ArtifactPart(Struct, frozen=True):
     """A part comes inline, or from an object in any of some stores, or is already held or on offer."""
 
@@ -155,13 +162,7 @@ class ArtifactPart(Struct, frozen=True):
     size: int
     inline: bytes | None = None
     objects: list[tuple[str, str]] = []  # Store address and object name.
-
-
-class Offer(Struct, frozen=True):
-    """Where the writer of an artifact serves the parts that have no other source."""
-
-    address: str
-    topic: str
+    offer: Offer | None = None  # If it is not that of the whole artifact.
 
 
 class ReadOffered(Request[bytes], id=517):

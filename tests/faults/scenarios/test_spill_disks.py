@@ -116,15 +116,8 @@ print(result.generations, "generations and", result.steps, "steps")
 """
 
 
-NO_ROOM_MADE = pytest.mark.xfail(strict=False, raises=AssertionError, reason="at times it finds no room")
-
-
-@pytest.mark.parametrize(
-    ("state_mb", "workers", "generations"), [(3, 3, 1), pytest.param(8, 3, 1, marks=NO_ROOM_MADE), (40, 1, 2)]
-)
-def test_a_disk_that_fills_under_a_member_costs_a_restart_only_if_its_store_is_too_small(
-    small_disks, state_mb, workers, generations
-):
+@pytest.mark.parametrize(("state_mb", "workers"), [(3, 3), (8, 3), (40, 1)])
+def test_a_disk_that_fills_under_a_member_costs_no_restart_and_no_checkpoint(small_disks, state_mb, workers):
     program = small_disks.start(LARGE_STATE, state_mb, workers)
     wait_for(lambda: "second epoch" in program.stdout, "the rows to be made")
     node = small_disks.status()["gangs"][-1]["members"][0]["node"]
@@ -138,7 +131,8 @@ def test_a_disk_that_fills_under_a_member_costs_a_restart_only_if_its_store_is_t
             return program.returncode is not None
 
         wait_for(has_ended, "the run", 180)
-    assert f"{generations} generations and 60 steps" in program.wait().stdout
+    assert "1 generations and 60 steps" in program.wait().stdout
+    assert "could not save" not in program.stderr
     assert ("node shunned", node) in health_events(small_disks)
 
 

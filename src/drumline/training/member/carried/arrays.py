@@ -79,6 +79,14 @@ def writing(array: np.ndarray) -> Iterator[None]:
             array.flags.writeable = False
 
 
+def takes_copy(array: Any, data: Any) -> bool:
+    """False if `fill` would give the tensor the data's own memory."""
+    if isinstance(array, np.ndarray) or isinstance(data, np.ndarray):
+        return True
+    fits = (array.shape, array.dtype) == (data.shape, data.dtype)
+    return fits and is_dense(array) and 0 not in array.stride()
+
+
 def fill(array: Any, data: Any) -> bool:
     """Overwrite the array in place. Returns False if the data does not fit."""
     if isinstance(array, np.ndarray) != isinstance(data, np.ndarray):
@@ -89,7 +97,7 @@ def fill(array: Any, data: Any) -> bool:
             with writing(array):
                 array[...] = data
         return bool(fits)
-    if fits and is_dense(array) and 0 not in array.stride():
+    if takes_copy(array, data):
         array.data.copy_(data)
     else:
         array.data = data

@@ -56,8 +56,10 @@ class ChangeReader(StoredUnpickler):
         data: Mapping[str, list[Any]],
         epoch_at: Callable[[int], object],
         frames: Mapping[str, FrameType],
+        keep: Callable[[Any], Any] = lambda array: array,
     ) -> None:
-        self._frames = frames
+        """`keep` gives an array of `data` in a form that the program may keep and change."""
+        self._frames, self._keep = frames, keep
         streams = dict(streams)
         self._placed = pickle.loads(streams.pop(OVERLAPS)) if OVERLAPS in streams else {}
         self._blocks: dict[int, Any] = {}
@@ -224,7 +226,7 @@ class ChangeReader(StoredUnpickler):
         unchanged: bytes = b"",
         has_moved: bool = False,
     ) -> None:
-        data = self._array_at(place) if place else node.copy
+        data = self._array_at(place, None if has_moved else node.obj) if place else node.copy
         if has_moved:  # Another tensor may still lie in its first memory.
             node.obj.data = data
         elif data is not None and not arrays.fill(node.obj, data):
@@ -239,8 +241,10 @@ class ChangeReader(StoredUnpickler):
             autograd = role, node.requires_grad, gradient if node.requires_grad or not was_trained else None
         arrays.with_autograd(node.obj, autograd)
 
-    def _array_at(self, place: tuple[str, int]) -> Any:
+    def _array_at(self, place: tuple[str, int], to_fill: Any = None) -> Any:
         data, placement = self._data[place[0]][place[1]], self._placed.get(place)
+        if to_fill is None or not arrays.takes_copy(to_fill, data):
+            data = self._keep(data)
         return overlaps.place(data, placement, self._baseline.find, self._blocks) if placement else data
 
     def _merged(self, saved: Any, fresh: Any, depth: int = 0) -> Any:

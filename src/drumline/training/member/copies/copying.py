@@ -3,7 +3,6 @@
 import pickle
 import signal
 import sys
-from collections.abc import Mapping
 from functools import partial
 from time import monotonic
 
@@ -153,14 +152,12 @@ class Copying:
             return obstacle
         prefix = f"{self._launch.snapshot_group}/over-{sender.copy}-{group.team[0]}-{group.calls}-"
         inline = {digest: bytes(each) for digest, each in pieces.items() if len(each) <= MAX_INLINE_BYTES}
-        stored: Mapping[str, bytes | memoryview] = {
-            digest: each for digest, each in pieces.items() if digest not in inline
-        }
+        stored = {digest: each for digest, each in pieces.items() if digest not in inline}
         if group.rank == group.team[0]:
             stored = {**stored, _CALLS: pickle.dumps(group.log.sections)}
         for name, piece in stored.items():
             objects.append(prefix + name)
-            self._store.put(prefix + name, [piece], Keep.VALUE)
+            self._store.put(prefix + name, [bytes(piece)], Keep.VALUE)
         unsaved = SavedCheckpoint(Artifact(sender.run, sender.generation, position.step, False, ""), [])
         self.compared_at = position.step + self._steps_to_compare(position.step)
         assert isinstance(group.exchange, RelayExchange)

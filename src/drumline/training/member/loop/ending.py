@@ -8,7 +8,8 @@ from drumline.errors import ResumeError
 from drumline.training.checkpoints.format import EndedBy, LeftEpoch, Position, RankState
 from drumline.training.member.carried.marks import Leaf
 from drumline.training.member.set_up.edits import Limits
-from drumline.training.member.state.snapshots import Pieces, Snapshots
+from drumline.training.member.state.kept_pieces import Pieces
+from drumline.training.member.state.snapshots import Snapshots
 
 OLD_EXIT = "exit"  # In `changed`, it lets a run go on that an earlier release saved as finished.
 IS_OVER = (
@@ -38,7 +39,7 @@ class Ending:
     def keep(self, position: Position, rows: int, is_in_batches: bool, ended_by: EndedBy = "limit") -> None:
         state, pieces = self._snapshots.capture_end(position, rows, is_in_batches)
         self.kept, self._ended_by = LeftEpoch(position, replace(state, ended_by=ended_by)), ended_by
-        self._pieces = {digest: bytes(each) for digest, each in pieces.items()}
+        self._pieces = self._snapshots.aside.keep("end", pieces)
         if is_in_batches and state.carried and state.carried.obstacle:
             self._snapshots.tell(
                 f"cannot be given a higher limit than its {position.step} steps: {state.carried.obstacle}"

@@ -3,7 +3,7 @@
 import math
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable
 
 import numpy as np
 from msgspec.structs import replace
@@ -18,12 +18,12 @@ from drumline.training.checkpoints.sharing import Upload, uploads_of
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.determinism.one_model import OneModel
 from drumline.training.member.driver_link import DriverLink
+from drumline.training.member.state.kept_pieces import Overflow, Piece, Pieces, SetAside, StoredPiece
 from drumline.training.member.state.tracking import NO_VALUE, Tracker
 from drumline.training.messages import Launch, SnapshotTaken
 
 POLL_INTERVAL_S = 0.02
 START_SHARE = 0.005  # An epoch is short if copying its first state would take more of its time than this.
-Pieces = Mapping[str, bytes | memoryview]
 
 
 class Snapshots:
@@ -47,6 +47,7 @@ class Snapshots:
         # on, a rank offers the others no pieces, and hands over each that they do not offer.
         self.is_twinned = handed is not None
         self._prefix = f"{launch.snapshot_group}/{launch.sender.copy}-"
+        self.aside, self._overflow = SetAside(link, store, self._prefix), Overflow()
         self._unanswered: int | None = None  # Rank 0's call that the driver answers once it has saved.
         self._taken_at, self._interval_s = time.monotonic(), launch.spec.first_checkpoint_s
         # Whether a rank could not be saved in mid-epoch, so that all try at its end.
@@ -92,18 +93,27 @@ class Snapshots:
         began = time.monotonic()
         state, pieces = self._tracker.capture(in_epoch=False)
         self.start = EpochStart(step, replace(state, origin=None))
-        self._waiting["start"] = self._start_pieces = {digest: bytes(each) for digest, each in pieces.items()}
+        self._waiting["start"] = self._start_pieces = self.aside.keep(self._start_label, pieces)
         self.start_cost_s = time.monotonic() - began
 
     def inherit_start(self, start: EpochStart) -> None:
         """Other ranks may count on this one for a piece of it, and a new capture might not have that."""
         self.start, pieces = start, self._tracker.saved_pieces
-        self._waiting["start"] = self._start_pieces = {each: pieces[each] for each in start.state.digests()}
+        inherited = {each: pieces[each] for each in start.state.digests()}
+        self._waiting["start"] = self._start_pieces = self.aside.keep(self._start_label, inherited)
 
     def drop_start(self) -> None:
         self.start, self._start_pieces = None, {}
         self._waiting.pop("start", None)
         self._lasting.pop("start", None)
+
+    def release_start(self) -> None:
+        """Call once all ranks have dropped it."""
+        self.aside.release(self._start_label)
+
+    @property
+    def _start_label(self) -> str:
+        return f"epoch{self._group.epoch}"
 
     def is_due(self) -> bool:
         """Never blocks. Once it says yes, it need not be asked again until the snapshot is taken."""
@@ -199,6 +209,7 @@ class Snapshots:
         groups = self._waiting | {"step": pieces}
         # The origin outlasts the epoch's start, so a piece of both belongs to it.
         seen = {digest for digests, _ in self._lasting.values() for digest in digests}
+        still_used = set(seen)
         for key, group in groups.items():
             groups[key] = {digest: piece for digest, piece in group.items() if digest not in seen}
             seen.update(group)
@@ -211,6 +222,7 @@ class Snapshots:
         self.one_model.check(models)
         if None in offers:
             return None
+        self._overflow.keep_only(still_used)
         for key, group in groups.items():
             uploads = [Upload(digest, 1) for digest, piece in group.items() if len(piece) <= MAX_INLINE_BYTES]
             offered = [offer.get(key, ()) for offer in offers]
@@ -221,9 +233,11 @@ class Snapshots:
         self._waiting = {}
         return self._lasting.pop("step")[1]
 
-    def _place(self, upload: Upload, piece: bytes | memoryview, key: str) -> ArtifactPart:
+    def _place(self, upload: Upload, piece: Piece, key: str) -> ArtifactPart:
         if upload.travels_inline(len(piece), self._group.size):
             return ArtifactPart(upload.digest, len(piece), inline=bytes(piece))
         name = f"{self._prefix}{self.serial}-{key}-{upload.digest}"
-        self._store.put(name, [piece], Keep.VALUE)
+        data = bytes(piece) if isinstance(piece, StoredPiece) else piece
+        if not self._store.put_if_room(name, data, Keep.VALUE):
+            return self._overflow.add(upload.digest, data)
         return ArtifactPart(upload.digest, len(piece), objects=[(self._store.address, name)])

@@ -14,6 +14,7 @@ from drumline.training.checkpoints.format import VERSION, Origin, Packed, RankSt
 from drumline.training.checkpoints.packing import pack, unpack
 from drumline.training.member.carried.arrays import Path, arrays_in, memory_of
 from drumline.training.member.carried.carrier import Capture, Carrier
+from drumline.training.member.carried.lent_arrays import LentArrays
 from drumline.training.member.carried.marks import Leaf, leaves_of, marks_below
 from drumline.training.member.determinism.generators import generator_states, restore_generators
 from drumline.training.member.files.own_files import OwnFiles
@@ -266,14 +267,20 @@ class Tracker:
         It also goes last, since that call may replace parts of an object to which the loop has other names.
         """
         with redoing_set_ups(has_gaps=bool(saved.carried and saved.carried.unsaved)):
-            self._restore_carried(saved, point)
+            states = self._unpack(saved, saved.tracked)
+            lent = LentArrays(_arrays_in(states), lambda name: _arrays_in(self._unpack(saved, [name])))
+            self._restore_carried(saved, point, lent)
             self._find_anchors(point)
-            self._load_tracked(saved, point, self.objects)
+            with lent.checked():
+                self._load_tracked(
+                    saved, point, {name: states[name] for name in self.objects if name in states}
+                )
             if saved.carried:
                 loaded = self.marks_by_name() if self._tracked_wins else {}
-                self._restore_carried(saved, point)
+                self._restore_carried(saved, point, lent)
                 now = self.marks_by_name() if self._tracked_wins else {}
-                self._load_tracked(saved, point, [name for name in loaded if now[name] != loaded[name]])
+                changed = [name for name in loaded if now[name] != loaded[name]]
+                self._load_tracked(saved, point, self._unpack(saved, changed))
         if self._schedulers and saved.set_up and (self._is_resumed or self.resize):
             self._schedulers.follow_edits(
                 (set_up := unpack(saved.set_up, self._pieces))["schedulers"], set_up.get("lambdas", {})
@@ -291,24 +298,25 @@ class Tracker:
             if self.table_use:
                 self.table_use.restore(saved.touched or {})
 
-    def _restore_carried(self, saved: RankState, point: Point) -> None:
+    def _unpack(self, saved: RankState, names: Collection[str]) -> dict[str, Any]:
+        return {name: unpack(saved.tracked[name], self._pieces) for name in names if name in saved.tracked}
+
+    def _restore_carried(self, saved: RankState, point: Point, lent: LentArrays) -> None:
         if saved.carried:
             self.carrier.baseline.may_be_edited = self._is_resumed or bool(self.resize)
-            states = {name: unpack(packed, self._pieces) for name, packed in saved.tracked.items()}
-            self.carrier.restore(saved.carried, self._pieces, _arrays_in(states), in_epoch=point == "batches")
+            self.carrier.restore(saved.carried, self._pieces, lent, in_epoch=point == "batches")
             for name, obj in self.carrier.late.items():
                 self._follow(name, obj)
 
-    def _load_tracked(self, saved: RankState, point: Point, names: Collection[str]) -> None:
+    def _load_tracked(self, saved: RankState, point: Point, states: dict[str, Any]) -> None:
         kept = unpack(saved.anchors, self._pieces)
         # The first object of a rebound name may have other uses. The new one comes with the carried state.
         rebound = saved.carried.rebound if saved.carried else ()
         constants = (
             unpack(saved.set_up, self._pieces)["tracked"] if saved.set_up and self._tracked_wins else {}
         )
-        for name in names:
-            if name in saved.tracked and name not in rebound:
-                state = unpack(saved.tracked[name], self._pieces)
+        for name, state in states.items():
+            if name not in rebound:
                 if name in constants and name in self._constants:
                     renewed = tracked_constants.renew(state, constants[name], self._constants[name])
                     self.renewed |= {".".join(map(str, (name, *path))) for path in renewed}
