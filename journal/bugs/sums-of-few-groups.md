@@ -10,4 +10,6 @@ Twenty calls on one frame gave 2 results with 3 groups, 18 with 50, and 1 with 9
 **Fix.** Workers have `POLARS_NO_PARTITION`, which covers users' functions too. On one thread it was no slower. The bits differ from the streaming engine's usual ones,
 so executors unset it for the queries of earlier releases, which with two or three groups nearly always repeat.
 
+A function's `lazy()...collect()` streams by default, and had the same fault. Executors now prefer the in-memory engine. The nightly job's `segments` also takes 11 to 13 ms for 100,000 rows with it, against 15 to 17.
+
 **Test.** `tests/formats/test_large_record.py`.

@@ -57,6 +57,14 @@ def test_sums_of_few_groups_have_the_same_bits_every_time(connected):
     assert len({total_bits(50) for _ in range(5)}) == 1
 
 
+def test_so_do_those_of_a_functions_lazy_query(connected):
+    def totals(frame):
+        groups = frame.lazy().group_by(key=c("id") % 50, maintain_order=True)
+        return groups.agg(x=(1 / (c("id") + 3)).sum()).collect()
+
+    assert len({tuple(dl.range(6000, 1).map_batches(totals).collect()["x"]) for _ in range(5)}) == 1
+
+
 def test_an_earlier_releases_run_keeps_the_bits_that_its_sums_nearly_always_had(connected, monkeypatch):
     today = total_bits(2)
     with monkeypatch.context() as patch:

@@ -326,8 +326,8 @@ class _Reader:
         try:
             if not int96 and all(columns.with_keys.get(n) == request.schema[n] for n in request.needed):
                 keys = [pl.lit(key).first() for name, key in columns.keys.items() if name in request.needed]
-                return request.finish(rows.with_columns(keys) if keys else rows).collect()
-            frame = rows.collect()
+                return request.finish(rows.with_columns(keys) if keys else rows).collect(engine="streaming")
+            frame = rows.collect(engine="streaming")
             if any(_is_saturated(frame[name]) for name in int96):
                 return None
             return self._finish(frame, file, columns)
@@ -362,7 +362,7 @@ class _Reader:
             names = self._request.needed
             needed = ((frame[own[name]] if name in own else nulls).alias(name) for name in names)
             frame = pl.DataFrame({column.name: self._conform(column, file, columns) for column in needed})
-        return self._request.finish(frame.lazy()).collect()
+        return self._request.finish(frame.lazy()).collect(engine="streaming")
 
     def _conform(self, column: pl.Series, file: File, columns: Columns) -> pl.Series:
         name, dtype = column.name, self._request.schema[column.name]
