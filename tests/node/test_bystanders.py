@@ -1,5 +1,7 @@
 """Neither a node nor the leader kills a process that the cluster did not start."""
 
+import os
+import signal
 import subprocess
 import sys
 
@@ -8,6 +10,8 @@ import pytest
 
 from drumline import linux
 from drumline.protocol.neighbours import end_processes_of
+from tests.support.processes import is_running
+from tests.support.waiting import wait_for
 
 
 @pytest.mark.parametrize("differs", [None, "reach", "pid", "start"])
@@ -24,20 +28,21 @@ def test_the_leader_kills_only_below_the_process_that_left_the_mark(tmp_path, di
         assert node.wait(60) == (143 if differs else 137)
 
 
-INHERITS_A_CHILD = """
-import asyncio, subprocess
-from drumline.node.processes import Processes
-
-async def main():
-    await Processes().start(["true"]).ended
-
-earlier = subprocess.Popen(["sleep", "600"])
-asyncio.run(main())
-earlier.terminate()
-print(earlier.wait())
-"""
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node takes any unknown child for a leftover")
-def test_a_node_spares_a_child_of_the_script_that_it_replaced():
-    assert int(subprocess.check_output([sys.executable, "-c", INHERITS_A_CHILD])) == -15
+@pytest.mark.parametrize("end", [signal.SIGTERM, signal.SIGKILL])
+def test_a_node_spares_the_children_of_the_script_that_it_replaced(make_cluster, tmp_path, end):
+    cluster = make_cluster(nodes=1, slots=1)
+    node = f"{sys.executable} -m drumline node --id=x --slots=1 --memory=64MB --controllers={cluster.address}"
+    command = ["sh", "-c", f"sleep 600 & echo $!; exec {node} --dir={tmp_path}/x"]
+    environment = os.environ | {"DRUMLINE_TOKEN": cluster.token}
+    with subprocess.Popen(command, stdout=subprocess.PIPE, env=environment, start_new_session=True) as script:
+        agent = psutil.Process(int(script.stdout.readline()))
+        try:
+            cluster.run("import drumline as dl; dl.train(lambda gang: gang.barrier(), workers=2)")
+            [daemon] = set(psutil.Process(script.pid).children()) - {agent}
+            script.send_signal(end)
+            assert script.wait(60) == (0 if end == signal.SIGTERM else -end)
+            wait_for(lambda: not is_running(daemon.pid))
+            assert is_running(agent.pid)
+        finally:
+            script.kill()
+            agent.kill()

@@ -2,12 +2,14 @@
 
 import os
 import re
+import signal
 import zlib
 from pathlib import Path
 from typing import NoReturn
 
 import msgspec
 
+from drumline import linux
 from drumline.control.config import ControllerConfig
 from drumline.control.records.interface import ControllerPeer, find_etcd
 from drumline.durable import replace_file
@@ -121,7 +123,28 @@ def _become(
         folder.stopped_marker.unlink(missing_ok=True)
         _update(folder.config_file(config.id), msgspec.json.encode(config))
     os.makedirs(config.dir, mode=0o700, exist_ok=True)
+    if linux.child_pids():
+        _go_on_in_a_child()
     if os.getpgrp() != os.getpid():
         os.setpgid(0, 0)
     command = daemon_command(config, str(folder.config_file(config.id)))
     os.execve(command[0], command, daemon_environment(token))
+
+
+def _go_on_in_a_child() -> None:
+    """After a script's `exec`, its background processes are our children, and a node ends all below it.
+
+    The parent keeps them. It passes on signals and the exit code, and the child dies with it.
+    """
+    passed_on = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT, signal.SIGUSR1, signal.SIGUSR2
+    lifeline, parents_end = os.pipe()
+    if not (child := os.fork()):
+        linux.kill_when_closed(lifeline, os.getpid())
+        os.set_inheritable(lifeline, True)
+        return os.close(parents_end)
+    for each in passed_on:
+        signal.signal(each, lambda number, _: os.kill(child, number))
+    while (ended := os.wait())[0] != child:
+        pass
+    code = os.waitstatus_to_exitcode(ended[1])
+    os._exit(code if code >= 0 else 128 - code)
