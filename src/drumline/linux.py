@@ -156,6 +156,23 @@ def busy_and_stolen_ticks() -> tuple[int, int]:
     return user + nice + system + irq + softirq, stolen
 
 
+class CoreWaits:
+    """The time for which the thread that made it could have run, but had no core."""
+
+    def __init__(self) -> None:
+        self._fd, self._taken_ns = -1, 0
+        with contextlib.suppress(OSError):  # Some kernels do not count it.
+            self._fd = os.open("/proc/thread-self/schedstat", os.O_RDONLY)
+        self.take_s()
+
+    def take_s(self) -> float:
+        """Since the last call."""
+        before_ns = self._taken_ns
+        with contextlib.suppress(OSError):
+            self._taken_ns = int(os.pread(self._fd, 128, 0).split()[1])
+        return (self._taken_ns - before_ns) / 1e9
+
+
 def runnable_threads() -> int:
     """On the whole machine, right now. The caller is one."""
     return int(Path("/proc/loadavg").read_text().split()[3].partition("/")[0])

@@ -38,8 +38,8 @@ def test_members_do_not_crowd_a_cache_while_like_machines_are_free():
 
 
 def test_a_gang_with_replicas_leaves_room_for_each_twin():
-    assert set(members(place(GangNeeds(168), machines(47, cores=8))).values()) == {4}
-    assert set(members(place(GangNeeds(168, replicas=2), machines(47, cores=8))).values()) == {8}
+    assert set(members(place(GangNeeds(40), machines(11, cores=8))).values()) == {4}
+    assert set(members(place(GangNeeds(40, replicas=2), machines(11, cores=8))).values()) == {8}
 
 
 def test_a_gang_spreads_when_its_rows_would_fill_a_link():
@@ -48,9 +48,12 @@ def test_a_gang_spreads_when_its_rows_would_fill_a_link():
 
 
 def test_a_node_keeps_cores_spare_for_heavy_rows():
-    assert (
-        max(members(place(GangNeeds(256, StepLoad(0.003, 42_000, 150_000)), machines(48, 8))).values()) == 6
-    )
+    assert max(members(place(GangNeeds(256, HEAVY), machines(48, 8))).values()) == 6
+
+
+def test_a_large_gang_takes_few_large_machines_before_many_small_ones():
+    large = [replace(node, slowness=1.4) for node in machines(32, cores=8)]
+    assert len(members(place(GangNeeds(256), large + machines(299, cores=2)[32:]))) == 32
 
 
 def test_a_gang_that_fits_on_one_machine_needs_no_network():

@@ -21,6 +21,12 @@ from drumline.training.member.copies.file_guard import FileGuard
 guard = FileGuard(socket.socket(fileno=0))
 exec(sys.argv[1])
 """
+SPILLS = """
+from drumline.storage import spill_files
+spill_files.before_writing.append(guard.allow_folder)
+guard.keep_pace()
+spill_files.write("spill/b", 1, 0, [memoryview(b"x")])
+"""
 HARMLESS = """
 open("out/log").read(), open(os.devnull, "w"), os.makedirs("out", exist_ok=True)
 pathlib.Path("absent").unlink(missing_ok=True)
@@ -60,6 +66,7 @@ def _needs_seccomp():
         pytest.param(HARMLESS + "open('new', 'w')", "", id="harmless"),
         pytest.param("guard.keep_pace()" + HARMLESS, "", id="harmless in a step"),
         ("guard.keep_pace(); open('out/new', 'x')", "create {}/out/new"),
+        pytest.param(SPILLS, "", id="a spill file"),
         ("guard.keep_pace(); os.mkdir('new')", "create {}/new"),
         ("open('new', 'w'); guard.keep_pace(); open('new', 'w')", "overwrite {}/new"),
     ],

@@ -1,10 +1,6 @@
 """Known faults of replacements and replicas. Each test says what should happen."""
 
-import os
-import subprocess
-import sys
 import time
-from pathlib import Path
 
 import pytest
 
@@ -38,33 +34,6 @@ def test_a_loop_that_logs_by_the_clock_gets_its_replicas(make_cluster):
     """)
     wait_for(lambda: (seen := events(c)).count("replica ready") > 1 or "got other values" in seen, timeout=40)
     assert "got other values" not in events(c)
-
-
-@pytest.mark.xfail(
-    strict=False, reason="on one host, a member's wait for a core counts as a wait for its peers"
-)
-def test_a_node_that_shares_one_core_with_a_busy_loop_is_noticed(make_cluster):
-    c = make_cluster(nodes=4, slots=2)
-    c.start("""
-        import numpy as np, drumline as dl
-        def fit(gang):
-            for epoch in gang.epochs(1000):
-                for batch in epoch.batches(1):
-                    sum(range(10_000))
-                    gang.all_reduce(np.ones(1))
-        dl.train(fit, dl.range(400_000), workers=4)
-    """)
-    [gang] = c.wait_for_status(lambda now: [each for each in now["gangs"] if each["saved_step"]])
-    node, core = gang["members"][0]["node"], {min(os.sched_getaffinity(0))}
-    busy = subprocess.Popen([sys.executable, "-c", "while True: pass"])
-    try:
-        for pid in busy.pid, *(each["pid"] for each in gang["members"] if each["node"] == node):
-            for thread in Path(f"/proc/{pid}/task").iterdir():
-                os.sched_setaffinity(int(thread.name), core)
-        wait_for(lambda: f"node {node} is slow" in events(c), timeout=12)
-    finally:
-        busy.kill()
-        busy.wait()
 
 
 @pytest.mark.xfail(strict=True, reason="members wait for the final commit, which needs a leader")

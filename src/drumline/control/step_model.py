@@ -28,7 +28,7 @@ FULL_NODE_SLOWDOWN = 0.1  # Members share the caches, and the node's other work 
 MEMBERS_IN_CACHE, CROWDED_CACHE_SLOWDOWN = 4, 0.25
 ROW_BYTES_PER_CORE_S = 400e6  # To receive, decrypt and unpack.
 LINK_BYTES_PER_S = 500e6
-PARTIAL_SUM_S = 30e-6
+PARTIAL_SUM_S = 100e-6  # Its slice comes in and goes out again on a hub's one link.
 LATENESS_PER_DOUBLING = 0.1  # In round trips.
 
 

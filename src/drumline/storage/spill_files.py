@@ -18,6 +18,8 @@ from drumline.rpc.sockets import MAX_WRITE_BUFFERS, drop_written
 
 CHUNK_BYTES = 16 * 2**10
 SUM_BYTES = 8
+# Each is told the folder before a write, for a process whose own files are guarded.
+before_writing: list[Callable[[str], None]] = []
 
 
 def is_damage(error: OSError) -> bool:
@@ -28,6 +30,8 @@ def is_damage(error: OSError) -> bool:
 def write(path: str, size: int, offset: int, views: Sequence[memoryview]) -> None:
     """Write whole chunks, or the last bytes, of an object of `size` bytes."""
     assert offset % CHUNK_BYTES == 0
+    for tell in before_writing:
+        tell(os.path.dirname(path))
     if not offset:
         os.makedirs(os.path.dirname(path), 0o700, exist_ok=True)
     fd = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)

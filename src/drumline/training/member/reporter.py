@@ -4,6 +4,7 @@ import time
 from array import array
 from collections import defaultdict
 
+from drumline.linux import CoreWaits
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.messages import MemberMetrics, MemberProgress
@@ -25,7 +26,7 @@ class Reporter:
         # Each step and its value, in turn, since the last message.
         self.metrics: defaultdict[str, list[float]] = defaultdict(list)
         self.send_at = 0.0
-        self._link, self._group = link, group
+        self._link, self._group, self._core_waits = link, group, CoreWaits()
         self._sent_at, self._waited_s = time.monotonic(), group.waited_s
 
     def send(self, step: int) -> None:
@@ -34,11 +35,8 @@ class Reporter:
         compute_s = max(0.0, now - self._sent_at - self.data_s - all_reduce_s)
         times = self.data_s, compute_s, all_reduce_s
         counts = group.epoch, self.epochs, step, self.rows
-        self._link.notify(
-            MemberProgress(
-                self._link.sender, *counts, *times, self._take_metrics(), group.batch, self.batch_size
-            )
-        )
+        rest = group.batch, self.batch_size, self._core_waits.take_s()
+        self._link.notify(MemberProgress(self._link.sender, *counts, *times, self._take_metrics(), *rest))
         self.rows, self.data_s, self._sent_at, self._waited_s = 0, 0.0, now, group.waited_s
         self.send_at = now + until_next_tick_s(INTERVAL_S)
 

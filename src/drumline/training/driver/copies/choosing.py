@@ -13,6 +13,10 @@ from typing import NamedTuple
 # A team is suspected if, in both halves of so many seconds, it costs this share of a step and takes this
 # many times the usual. On one host only the first counts, since times differ there by chance.
 SUSPICIONS = (2.0, 0.25, 1.8), (10.0, 0.06, 0)
+# The gang waits for a team whose turns fill this share of a step. One with shorter turns is last only now
+# and then, as some team always is among many, and costs just the time for which it alone was awaited.
+SETS_PACE = 0.85
+STARVED = 0.5  # A team is slow if it lacks a core for this much more of a step than the usual one.
 FEWEST_CALLS = 3  # In each half, and in a race.
 LEAST_LOSS_S = 1e-4  # Less is noise, however short the step.
 LEAST_SAVED_S, SHORTEST_REST_OF_RUN_S = 0.5, 3.0
@@ -49,6 +53,7 @@ class Times(NamedTuple):
     turn_s: float = 0
     held_s: float = 0
     rows_s: float = 0  # Of `own_s`, what the mean member waited for rows.
+    queued_s: float = 0  # What it waited for a core. Only without relays, whose `own_s` includes that.
 
     def plus(self, other: "Times") -> "Times":
         return Times._make(a + b for a, b in zip(self, other, strict=True))
@@ -147,6 +152,7 @@ class Watch:
         turns = [each.turn for id, each in times.items() if id != hub and each.turns]
         middle_turn = median_low(turns or [0])
         usual_held = median_low(each.held_s for each in times.values())
+        usual_queued = median_low(each.queued_s / each.calls for each in times.values())
         losses = {}
         for id, each in times.items():
             takes_s, usual_s, usual_turn = each.own, usual_own, middle_turn
@@ -155,7 +161,10 @@ class Watch:
                 usual_turn = usual_own + self._nearest_s[id]
             if hub is not None and each.turn - usual_turn > takes_s - usual_s:
                 takes_s, usual_s = each.turn, usual_turn
-            loss_s = max(takes_s - usual_s, (each.held_s - usual_held) / each.calls)
+            if (starved_s := each.queued_s / each.calls - usual_queued) > STARVED * step_s:
+                takes_s = max(takes_s, usual_s + starved_s)
+            sets_pace = hub is None or not each.turns or each.turn >= SETS_PACE * step_s
+            loss_s = max((takes_s - usual_s) * sets_pace, (each.held_s - usual_held) / each.calls)
             if loss_s > LEAST_LOSS_S:
                 ratio = max(takes_s / (usual_s or LEAST_LOSS_S), each.own / (usual_own or LEAST_LOSS_S))
                 losses[id] = Suspicion(loss_s / step_s, takes_s, usual_s, ratio)

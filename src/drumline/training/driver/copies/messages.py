@@ -36,6 +36,7 @@ class Stepped(Event, frozen=True):
     steps: int
     own_s: float
     rows_s: float = 0
+    queued_s: float = 0
 
 
 class Placed(Event, frozen=True):

@@ -213,7 +213,8 @@ class Copies:
         """A member's first report includes its set-up."""
         before, self._steps[report.sender] = self._steps.get(report.sender), report.step
         if before is not None and (crew := self._crew_of(report.sender)):
-            self.handle(m.Stepped(crew.id, report.step - before, report.compute_s, report.data_s))
+            times = report.compute_s, report.data_s, report.queued_s
+            self.handle(m.Stepped(crew.id, report.step - before, *times))
 
     def handle(self, event: m.Event) -> None:
         instructions = self._state.handle(event)

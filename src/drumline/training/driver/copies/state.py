@@ -110,11 +110,13 @@ class CopiesState:
 
     def _on_copy(self, team: Team, copy: Copy, event: m.Event) -> None:
         match event:
-            case m.Stepped(_, steps, own_s, rows_s):
+            case m.Stepped(_, steps, own_s, rows_s, queued_s):
                 self._has_stepped |= steps > 0
                 size = len(team.ranks)
                 copy.times = copy.times.plus(
-                    Times(rows_s=rows_s / size) if self.layout else Times(steps / size, own_s / size)
+                    Times(rows_s=rows_s / size)
+                    if self.layout
+                    else Times(steps / size, own_s / size, queued_s=queued_s / size)
                 )
             case m.Placed(_, node):
                 self._on_placed(team, copy, node)

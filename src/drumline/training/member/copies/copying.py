@@ -15,6 +15,7 @@ from drumline.protocol.types import Artifact
 from drumline.rpc.sockets import on_new_socket
 from drumline.runtime.reruns import file_watch
 from drumline.runtime.tasks.remote import before_users_call
+from drumline.storage import spill_files
 from drumline.storage.object_client import Store
 from drumline.training.checkpoints.format import MAX_INLINE_BYTES, Position
 from drumline.training.collectives.call_log import MOST_BYTES, MOST_CALLS, Replay, Section
@@ -77,6 +78,7 @@ class Copying:
             if follows_a_loss:
                 tracker.files.guard = self._guard.as_watcher(file_watch.outside())
             on_new_socket.append(self._guard.allow)
+            spill_files.before_writing.append(self._guard.allow_folder)
             before_users_call.append(partial(self._guard.await_lift, "contact a task or an actor"))
             group.log.sections = pickle.loads(store.get(handed.prefix + _CALLS, [handed.store]))
             self._relay, group.exchange = relay, Replay(group.log, relay.pieces_fd)

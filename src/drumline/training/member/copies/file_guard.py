@@ -79,6 +79,11 @@ class FileGuard:
         if not self._is_lifted:
             self._socket.send(b"allow %d" % os.fstat(sock.fileno()).st_ino)
 
+    def allow_folder(self, folder: str) -> None:
+        """Let it write there, as in one of Drumline's own."""
+        if not self._is_lifted:
+            self._socket.send(b"folder " + os.fsencode(os.path.abspath(folder)))
+
     def await_lift(self, harm: str = "") -> None:
         """With `harm`, it counts as a held call."""
         if not self._is_lifted:
@@ -100,6 +105,9 @@ class _Judge:
     def keep_pace(self) -> None:
         self._keeps_pace, self._made_in_set_up = True, self._made
         self._made = {path for path in self._made if path.parent in self._temporary}
+
+    def allow_folder(self, folder: str) -> None:
+        self._made.add(Path(os.path.realpath(folder)))
 
     def harm_of(self, question: seccomp.Question) -> str:
         (_, pid, call, arguments, _), next_path = question, question.take_path
@@ -211,6 +219,8 @@ def _supervise(member: socket.socket) -> None:
                     files.trailed.add(os.fsdecode(message[1:]))
                 elif verb == b"allow":
                     judge.allowed.add(int(rest))
+                elif verb == b"folder":
+                    judge.allow_folder(os.fsdecode(rest))
                 elif verb == b"pace":
                     judge.keep_pace()
                     member.send(b".")
