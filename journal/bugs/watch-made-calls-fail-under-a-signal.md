@@ -20,3 +20,5 @@ That patch (1790fe0a) is gone. The filter now passes an open with `O_DIRECTORY` 
 | Count every child of a library | `platform.processor()` runs `uname`, so ordinary runs would be trained again |
 
 A child's open of a file still waits. Under a `trap`, `read x <d/a` failed with a message 198 times in 3,000 in `sh`, and never in `bash` or with background jobs alone.
+
+[A library before libc](../libc-shim.md) now repeats such calls.

@@ -6,7 +6,6 @@ A supervisor is a process, since native code may wait with the GIL held. It star
 import contextlib
 import ctypes
 import fcntl
-import functools
 import os
 import signal
 import socket
@@ -15,6 +14,7 @@ import sys
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
+from drumline import libc_shim
 from drumline.ties import GROUP_SIGNAL, Ties
 
 _X86_CALLS = {
@@ -86,6 +86,7 @@ def install(supervisor: int, calls: Mapping[str, tuple[int, int] | None]) -> int
     Raises `OSError` if the kernel gives no filter, as when the process has one with a supervisor already.
     """
     numbers = _machine()[2]
+    libc_shim.leave_out_pythons_tests()
     ask, allow = (_RETURN, 0, 0, _ASK), (_RETURN, 0, 0, _ALLOW)
     code = _take_over_escapes(supervisor)
     for call in calls.keys() & numbers.keys():
@@ -176,13 +177,9 @@ def _status_of(pid: int, field: bytes) -> int:
         return int(status.read().partition(b"\n%b:" % field)[2].split()[0])
 
 
-@functools.cache
 def libc_span() -> tuple[int, int]:
     """The addresses from which this process and its forks make calls. Another program gets others."""
-    address = ctypes.cast(ctypes.CDLL(None).getppid, ctypes.c_void_p).value or 0
-    with open("/proc/self/maps", "rb") as maps:
-        spans = ([int(each, 16) for each in line.split()[0].split(b"-")] for line in maps)
-        return next((start, end) for start, end in spans if start <= address < end)
+    return libc_shim.span_of("getppid")
 
 
 def _passing_childrens_listings(flags_at: int) -> list[tuple[int, int, int, int]]:
@@ -202,7 +199,7 @@ def _passing_childrens_listings(flags_at: int) -> list[tuple[int, int, int, int]
 
 
 def _restart_calls_after_signals() -> None:
-    """A call that waits for its answer fails if a handler runs, and `os.rename` for one does not try again.
+    """A call that waits for its answer fails if a handler runs, and `libc_shim` cannot repeat `connect`.
 
     PyTorch's loader has a handler for its children's ends. Other signals are meant to cut a wait short.
     """

@@ -240,7 +240,6 @@ def test_a_file_that_is_read_just_after_it_was_written_was_not_read_first(tmp_pa
     assert [kind for kind, *_ in watcher.events] == [file_watcher.CREATED]
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a signal can interrupt a watched open")
 def test_a_shell_that_traps_a_signal_opens_every_file(submit):  # noqa: F811
     program = """
 (top / "a").touch()

@@ -276,9 +276,9 @@ stage('m', 0, lambda: asyncio.run(count())), answer(weight('m'))"""
         assert night(program) == [count]
 
 
-@open_bug("a signal can fail a call about which the kernel asks, so it is not asked about tests")
-def test_a_native_test_for_a_file_is_noticed(cluster, night):
-    test = "__import__('ctypes').CDLL(None).access(bytes(top / 'w'), 0)"
+@pytest.mark.parametrize("library", [None, "libc.so.6"])
+def test_a_native_test_for_a_file_is_noticed(cluster, night, library):
+    test = f"__import__('ctypes').CDLL({library!r}).access(bytes(top / 'w'), 0)"
     program = f"stage('m', 0, lambda: 1 + {test}), answer(weight('m'))"
     night(program), (cluster.work / "w").touch()
     assert night(program) == [1]

@@ -8,6 +8,7 @@ from collections.abc import Collection
 
 import msgspec
 
+from drumline import libc_shim
 from drumline.node.environment import worker_environment
 from drumline.node.processes import Process, Processes
 from drumline.node.warm_parent import MAX_MESSAGE_BYTES, Fork
@@ -24,7 +25,7 @@ class _Parent:
         with theirs:
             command = [sys.executable, "-P", "-m", "drumline.node.warm_parent", str(theirs.fileno())]
             command += ["ahead" if loads_ahead else "on-demand", *preload.libraries]
-            environment = worker_environment(preload.threads)
+            environment = libc_shim.added_to(worker_environment(preload.threads))
             self.process = processes.start(command, env=environment, pass_fds=[theirs.fileno()])
 
     def reap(self, pid: int) -> None:

@@ -16,7 +16,7 @@ from types import FrameType
 from typing import Any
 
 import drumline
-from drumline import linux, seccomp
+from drumline import libc_shim, linux, seccomp
 from drumline.errors import Error
 from drumline.protocol.types import NONCE_VARIABLE
 from drumline.runtime.context import current_worker
@@ -31,6 +31,7 @@ _SYSTEM = "/proc /sys /dev /etc /run /var/cache ~/.cache"
 # A container often has the user's files in /usr/src or /usr/local.
 _INSTALLED = r"(/usr(/local)?)?/(s?bin|lib(32|64|exec)?|share|include|etc|cuda[^/]*)/"
 _BY_VALUE = b"_make_function"  # In a pickle, how cloudpickle builds a function of the script.
+_LIBC_TESTS = "(l?stat|fstatat)(64)?|statx|access|faccessat"
 _PACKAGE = Path(drumline.__file__).parent
 _ENVIRONMENT_MODULES = "os", "posixpath", "collections.abc"
 _OPENING_MODULES = "codecs", "configparser", "pathlib", "pathlib._abc", "pathlib._local"
@@ -57,11 +58,11 @@ class FileWatch:
         self._files = file_watcher.Files(*settings)  # Without a filter, Python's own opens feed it.
         self._is_judging = self._has_child = False
         bell, self._rope = os.pipe()
-        try:
-            if asks_kernel:
+        if asks_kernel:
+            with contextlib.suppress(OSError):
                 self._socket = _start_watcher(marshal.dumps(settings), self._rope)
-        except OSError:
-            self._files.events.append((file_watcher.PARTIAL, "", None))
+            if not (self._socket and libc_shim.is_loaded):
+                self._own.append((file_watcher.PARTIAL, "", None))
         sys.addaudithook(self._on_event)
         self._watch_variables()
         glances.watch_tests(self._on_test)
@@ -120,6 +121,9 @@ class FileWatch:
                 "[/*]", str(arguments[0] if event == "os.system" else arguments[1][1:])
             ) and glances.is_for_user(sys._getframe().f_back):
                 self._on_child()  # A library's, which is given a path.
+        elif event == "ctypes.dlsym" and re.fullmatch(_LIBC_TESTS, str(arguments[1])):
+            if glances.is_for_user(sys._getframe().f_back):
+                self._on_child()  # Its tests may go past `libc_shim`, so they may be of any path.
         elif event in ("open", "os.rename", "sqlite3.connect") and not isinstance(arguments[0], int):
             path = os.fsdecode(arguments[event == "os.rename"])
             if not glances.TRACKERS.isdisjoint(sys.modules) and is_in_tracker(sys._getframe()):
@@ -146,8 +150,10 @@ class FileWatch:
         tested = self._tested
         if path in tested or len(tested) > file_watcher.MOST_FILES or not self._files.path_of(path):
             return
-        if os.getpid() == self._pid:
-            tested.add(path)
+        tested.add(path)
+        if os.getpid() != self._pid:
+            libc_shim.tell_of_test(path)
+        else:
             self._own.append((file_watcher.TESTED, path, file_watcher.version_of(path)))
             os.write(self._rope, b".")
 

@@ -6,6 +6,7 @@ It never waits for the worker, whose native code may hold the GIL while it waits
 import contextlib
 import errno
 import fcntl
+import functools
 import itertools
 import marshal
 import os
@@ -17,7 +18,7 @@ import struct
 import time
 import zlib
 
-from drumline import seccomp
+from drumline import libc_shim, seccomp
 
 CALLS = "open openat openat2 creat truncate rename renameat renameat2 unlink unlinkat".split()  # noqa: SIM905
 MOST_FILES = 1024  # Any more are data.
@@ -122,6 +123,7 @@ class Files:
         self._lives = [each[3][1:] for path, each in leftovers.items() if path[0] == ANY_FILE and each[3]]
         self._later = [each[3][1:] for path, each in leftovers.items() if path == LATER_FILE and each[3]]
         self._has_child = False
+        self._tested: set[str] = set()
 
     def ignore(self, path: str) -> None:
         """With all that is below it."""
@@ -139,14 +141,14 @@ class Files:
     def on_question(self, question: seccomp.Question) -> int:
         """Returns the error with which the call is to fail, or 0."""
         path = _take_path(question)
+        is_child = question.address not in self._libc
+        if question.call == "openat" and question.arguments[0] & os.O_TMPFILE == libc_shim.TELLING:
+            return self._on_test(path, bool(question.arguments[0] & libc_shim.OF_LISTING), is_child)
         # A library's child counts once it uses the user's files, other than hidden ones such as Git's.
-        if (
-            not (self._has_child or question.address in self._libc or "/." in os.path.normpath(path))
-            and self.path_of(path)
-            and stamp_of(path)
-        ):
-            self._has_child = True
-            self.events.append((CHILD, "", None))
+        if is_child and not self._has_child:
+            is_users = "/." not in os.path.normpath(path) and self.path_of(path) and stamp_of(path)
+            if is_users or _bypasses_libc(question.pid, question.address):
+                self._on_child()
         if question.call.startswith("unlink"):
             return self._on_removal(path)
         if question.call.startswith("rename"):
@@ -154,6 +156,22 @@ class Files:
         if question.call == "openat2":
             return self.on_open(path, *struct.unpack("Q", question.read(question.arguments[0], 8)))
         return self.on_open(path, question.arguments[0] if "open" in question.call else os.O_WRONLY)
+
+    def _on_child(self) -> None:
+        self.events += [(CHILD, "", None)] * (not self._has_child)
+        self._has_child = True
+
+    def _on_test(self, name: str, is_listing: bool, is_child: bool) -> int:
+        """`ENOSPC` says that the caller need not tell of any more."""
+        path = self.path_of(name)
+        if path and path not in self._written and path not in self.unchanged and "/.git/" not in f"{path}/":
+            if is_listing and re.search(r"[*?\[]", path):  # A pattern, which may reach any folder.
+                self._on_child()
+            elif is_listing and os.path.isdir(path):
+                self._add(self._read, LISTED, path)
+            elif path not in self._tested:
+                self._add(self._tested, TESTED, path, version_of(path))
+        return errno.ENOSPC if is_child and (self._has_child or len(self._tested) > MOST_FILES) else 0
 
     def on_open(self, name: str, flags: int) -> int:
         if flags & os.O_ACCMODE == os.O_RDONLY:  # An import reads that in its source's place.
@@ -246,6 +264,14 @@ def _take_path(question: seccomp.Question) -> str:
     path = question.take_path()
     start = re.match(rf"/proc/{question.pid}/(cwd|fd/\d+)/", path)
     return os.path.join(os.readlink(start[0][:-1]), path[start.end() :]) if start else path
+
+
+@functools.lru_cache(256)
+def _bypasses_libc(pid: int, address: int) -> bool:
+    """As static programs and Go's do, so nobody tells of their tests. Imports run `ldconfig`."""
+    with open(f"/proc/{pid}/maps", "rb") as maps:
+        line = next((each for each in maps if address < int(re.split(b"[- ]", each)[1], 16)), b"")
+    return bool(line) and not re.search(rb"/(libc[.-]|ld-|ldconfig)[^/]*$", line)
 
 
 def _content_of(path: str, stamp: Stamp) -> bytes | None:

@@ -1,6 +1,6 @@
 """Paths that the user's code only tests for or lists, by which it may choose what to do.
 
-The kernel is not asked about `stat`: a signal can fail a call that waits, and `exists` would then say no.
+Only Python knows whom its own tests serve. Those of other code reach the watcher through `libc_shim`.
 """
 
 import contextlib

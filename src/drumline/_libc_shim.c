@@ -1,0 +1,177 @@
+/* Stands before libc in workers and their children. It is no Python module: see libc_shim.py.
+
+A signal can fail any call while it waits for a seccomp supervisor, so such a call is made again. And the
+filter lets tests of paths pass, since Python makes so many, so those of other code are told to the watcher.
+*/
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+/* Half of O_TMPFILE, which the kernel refuses before it looks at the path. */
+#define TELLING 020000000
+
+typedef long (*function)(long, ...);
+
+static unsigned long python_start, python_end;
+static int has_told_enough;
+static const char *own_path = "";
+
+__attribute__((constructor)) static void find_own_path(void) {
+    Dl_info found;
+    if (dladdr(&own_path, &found)) own_path = found.dli_fname;
+}
+
+static function next(const char *name) {
+    /* Before glibc 2.36, `dlsym` gives the oldest version of these. */
+    const char *version = !strcmp(name, "realpath")           ? "GLIBC_2.3"
+                          : !strncmp(name, "posix_spawn", 11) ? "GLIBC_2.15"
+                          : !strncmp(name, "glob", 4)         ? "GLIBC_2.27"
+                                                              : NULL;
+    void *(*versioned)(void *, const char *, const char *) = dlsym(RTLD_DEFAULT, "dlvsym"); /* Not in musl. */
+    void *found = version && versioned ? versioned(RTLD_NEXT, name, version) : NULL;
+    if (!found) found = dlsym(RTLD_NEXT, name);
+    /* Most wheels call `__xstat`, which a later glibc may have only under its old version. */
+    const char *old[] = {"GLIBC_2.2.5", "GLIBC_2.4", "GLIBC_2.17"};
+    for (int i = 0; i < 3 && versioned && !found; i++) found = versioned(RTLD_NEXT, name, old[i]);
+    dlerror();
+    return (function)found;
+}
+
+/* In a worker and its forks, Python's own tests are watched in Python, which knows whom they serve. */
+void drumline_set_python(unsigned long start, unsigned long end) { python_start = start, python_end = end; }
+
+void drumline_tell(int folder, const char *path, int flags) {
+    if (has_told_enough || !path || !*path || !strncmp(path, "/proc/", 6) || !strncmp(path, "/sys/", 5) ||
+        !strncmp(path, "/usr/lib/", 9) || strstr(path, "/lib/python3."))
+        return;
+    int before = errno;
+    while (syscall(SYS_openat, folder, path, TELLING | flags, 0) < 0 && errno == EINTR) continue;
+    has_told_enough = errno == ENOSPC;
+    errno = before;
+}
+
+/* Opening one waits for its other end, and a signal is meant to cut that short. */
+static int is_fifo(long folder, long path) {
+    struct stat status;
+    int found = !syscall(SYS_newfstatat, folder, path, &status, 0) && S_ISFIFO(status.st_mode);
+    errno = EINTR;
+    return found;
+}
+
+/* Each of these functions takes at most six integers or pointers, so one signature passes them all on. */
+#define WRAP(name, ...)                                                                                  \
+    static function next_##name;                                                                         \
+    __attribute__((constructor)) static void find_##name(void) { next_##name = next(#name); }            \
+    long wrap_##name(long a, long b, long c, long d, long e, long f) __asm__(#name);                     \
+    long wrap_##name(long a, long b, long c, long d, long e, long f) {                                   \
+        if (!next_##name) find_##name(); /* Another library's constructor may come first. */             \
+        if (!next_##name) return errno = ENOSYS, -1;                                                     \
+        long result;                                                                                     \
+        function real = next_##name;                                                                     \
+        __VA_ARGS__;                                                                                     \
+        return result;                                                                                   \
+    }
+#define CALL (result = real(a, b, c, d, e, f))
+#define AND_64(kind, name) kind(name) kind(name##64)
+
+#define REPEAT(has_failed, may_wait)                                                                     \
+    for (int before = errno; (has_failed) && errno == EINTR && !(may_wait);) errno = before
+#define CHANGES(name) WRAP(name, REPEAT((int)CALL < 0, 0))
+#define OPENS(name) WRAP(name, REPEAT((int)CALL < 0, is_fifo(AT_FDCWD, a)))
+#define OPENS_AT(name) WRAP(name, REPEAT((int)CALL < 0, is_fifo(a, b)))
+#define OPENS_STREAM(name) WRAP(name, REPEAT(!CALL, is_fifo(AT_FDCWD, a)))
+#define MAKES(name) WRAP(name, REPEAT(!CALL, 0))
+
+AND_64(OPENS, open) AND_64(OPENS, creat) OPENS(__open_2) OPENS(__open64_2)
+AND_64(OPENS_AT, openat) OPENS_AT(__openat_2) OPENS_AT(__openat64_2)
+AND_64(OPENS_STREAM, fopen) AND_64(MAKES, tmpfile) MAKES(sem_open)
+CHANGES(rename) CHANGES(renameat) CHANGES(renameat2) CHANGES(unlink) CHANGES(unlinkat) CHANGES(remove)
+CHANGES(mkdir) CHANGES(mkdirat) CHANGES(rmdir) CHANGES(link) CHANGES(linkat)
+AND_64(CHANGES, truncate) AND_64(CHANGES, ftruncate)
+CHANGES(shm_open) CHANGES(shm_unlink) CHANGES(sem_unlink)
+CHANGES(sigaction) CHANGES(setsid) CHANGES(setpgid) CHANGES(setpgrp)
+
+/* These cannot be repeated, or hide that an open failed, so signals wait until they return. */
+#define UNDISTURBED                                                                                      \
+    sigset_t all, before;                                                                                \
+    sigemptyset(&all);                                                                                   \
+    for (int number = 1; number < 32; number++) sigaddset(&all, number);                                 \
+    sigprocmask(SIG_BLOCK, &all, &before), CALL, sigprocmask(SIG_SETMASK, &before, NULL)
+#define OPENS_INSIDE(name) WRAP(name, UNDISTURBED)
+
+AND_64(OPENS_INSIDE, freopen) AND_64(OPENS_INSIDE, mkstemp) AND_64(OPENS_INSIDE, mkostemp)
+AND_64(OPENS_INSIDE, mkstemps) AND_64(OPENS_INSIDE, mkostemps) OPENS_INSIDE(mkdtemp)
+OPENS_INSIDE(getpwnam) OPENS_INSIDE(getpwnam_r) OPENS_INSIDE(getpwuid) OPENS_INSIDE(getpwuid_r)
+OPENS_INSIDE(setlocale) OPENS_INSIDE(tzset)
+
+#define TELL(folder, path, flags)                                                                        \
+    if ((unsigned long)__builtin_return_address(0) - python_start >= python_end - python_start)          \
+    drumline_tell(folder, (const char *)(path), flags)
+#define TESTS(name) WRAP(name, TELL(AT_FDCWD, a, 0); CALL)
+#define TESTS_AT(name) WRAP(name, TELL(a, b, 0); CALL)
+#define OLD_TESTS(name) WRAP(name, TELL(AT_FDCWD, b, 0); CALL)
+#define OLD_TESTS_AT(name) WRAP(name, TELL(b, c, 0); CALL)
+
+AND_64(TESTS, stat) AND_64(TESTS, lstat) TESTS(access) TESTS(eaccess) TESTS(euidaccess) TESTS(chdir)
+TESTS(readlink) TESTS(realpath) TESTS(__realpath_chk) TESTS(canonicalize_file_name)
+AND_64(TESTS_AT, fstatat) TESTS_AT(statx) TESTS_AT(faccessat) TESTS_AT(readlinkat)
+AND_64(OLD_TESTS, __xstat) AND_64(OLD_TESTS, __lxstat) AND_64(OLD_TESTS_AT, __fxstatat)
+
+/* The filter asks about a worker's listings, but not about a child's. O_EXCL marks one. */
+#define TELL_LISTING(folder, path) if (!python_end) drumline_tell(folder, (const char *)(path), O_EXCL)
+#define SCANS(name) WRAP(name, TELL_LISTING(AT_FDCWD, a); REPEAT((int)CALL < 0, 0))
+#define MATCHES(name) WRAP(name, TELL_LISTING(AT_FDCWD, a); TELL(AT_FDCWD, a, 0); UNDISTURBED)
+
+WRAP(opendir, TELL_LISTING(AT_FDCWD, a); REPEAT(!CALL, 0))
+WRAP(fdopendir, TELL_LISTING(a, "."); CALL)
+AND_64(SCANS, scandir) AND_64(MATCHES, glob)
+
+/* A child has the filter whatever its environment, so it needs this library too. */
+#define VARIABLE "LD_PRELOAD="
+
+static const char *preloads_in(char **environment, size_t *count) {
+    const char *found = "";
+    for (*count = 0; environment && environment[*count]; ++*count)
+        if (!strncmp(environment[*count], VARIABLE, strlen(VARIABLE)))
+            found = environment[*count] + strlen(VARIABLE);
+    return found;
+}
+
+static int is_missing_from(const char *preloads) {
+    return !strstr(preloads, own_path) && prctl(PR_GET_NO_NEW_PRIVS, 0L, 0L, 0L, 0L) == 1;
+}
+
+#define KEEPING_LIBRARY(environment)                                                                     \
+    size_t count, kept = 0;                                                                              \
+    char **given = (char **)environment;                                                                 \
+    const char *others = preloads_in(given, &count);                                                     \
+    char *entries[count + 2], entry[sizeof VARIABLE + strlen(others) + 1 + strlen(own_path)];            \
+    if (is_missing_from(others)) {                                                                       \
+        for (size_t i = 0; i < count; i++)                                                               \
+            if (strncmp(given[i], VARIABLE, strlen(VARIABLE))) entries[kept++] = given[i];               \
+        strcpy(stpcpy(stpcpy(stpcpy(entry, VARIABLE), others), *others ? ":" : ""), own_path);           \
+        entries[kept++] = entry, entries[kept] = NULL, environment = (long)entries;                      \
+    }
+#define RUNS(name, environment) WRAP(name, KEEPING_LIBRARY(environment) CALL)
+#define RUNS_SHELL(name)                                                                                 \
+    WRAP(name, f = (long)environ; KEEPING_LIBRARY(f)                                                     \
+         if (kept) setenv("LD_PRELOAD", entry + strlen(VARIABLE), 1); CALL)
+
+RUNS(execve, c) RUNS(execvpe, c) RUNS(fexecve, c) RUNS(posix_spawn, f) RUNS(posix_spawnp, f)
+RUNS_SHELL(system) RUNS_SHELL(popen)
+
+int execv(const char *path, char *const words[]) {
+    return wrap_execve((long)path, (long)words, (long)environ, 0, 0, 0);
+}
+
+int execvp(const char *name, char *const words[]) {
+    return wrap_execvpe((long)name, (long)words, (long)environ, 0, 0, 0);
+}

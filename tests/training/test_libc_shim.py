@@ -1,0 +1,99 @@
+"""Being watched changes nothing that a call returns, and native code's tests for files are seen."""
+
+import os
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+from drumline import libc_shim
+from tests.training.test_rerun_files import FILES
+from tests.training.test_retry_edits import submit  # noqa: F401
+
+
+@pytest.fixture
+def night(submit):  # noqa: F811
+    return submit
+
+
+def test_an_alarm_fails_no_call_of_a_worker_but_ends_a_real_wait(night):
+    program = """import ctypes, errno
+def fit(gang):
+    libc = ctypes.CDLL(None, use_errno=True)
+    libc.fopen.restype = ctypes.c_void_p
+    signal.signal(signal.SIGALRM, lambda *_: None)
+    signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+    for _ in range(300):
+        name = ctypes.create_string_buffer(bytes(top / "XXXXXX"))
+        os.close(libc.mkstemp(name)), os.rename(name.value, top / "a"), os.listdir(top)
+        os.close(libc.open(bytes(top / "a"), 0))
+        assert (stream := libc.fopen(bytes(top / "a"), b"r"))
+        libc.fclose(ctypes.c_void_p(stream)), os.truncate(top / "a", 0), os.remove(top / "a")
+    os.mkfifo(top / "pipe")
+    was_ended = libc.open(bytes(top / "pipe"), 0) == -1 and ctypes.get_errno() == errno.EINTR
+    signal.setitimer(signal.ITIMER_REAL, 0)
+    return was_ended
+
+answer(*dl.train(fit, workers=1).values)
+"""
+    assert night(program) == [True]
+
+
+def test_nor_does_a_signal_in_a_shell_whose_environment_was_emptied(night):
+    program = """import subprocess
+(top / "a").touch()
+script = f"cd {top}; trap : USR1; for i in $(seq 100); do kill -USR1 $$ & "
+script += "for j in 1 2 3 4 5 6 7 8; do test -e a && echo opened < a 2> /dev/null; done; done"
+count = lambda *words, **more: subprocess.run(words, capture_output=True, **more).stdout.count(b"opened")
+fit = lambda gang: [count("sh", "-c", script, env={}), count("env", "-i", "sh", "-c", script)]
+answer(*dl.train(fit, workers=1).values[0])
+"""
+    assert night(program) == [800, 800]
+
+
+LOOKERS = """import asyncio, multiprocessing, pyarrow.fs
+async def child(*words):
+    return await (await asyncio.create_subprocess_exec(*words, cwd=top / "in")).wait()
+def fork():
+    process = multiprocessing.get_context("fork").Process(target=lambda: os._exit((top / "in/w").exists()))
+    return process.start() or process.join() or process.exitcode
+"""
+LOOKS = {
+    "pyarrow": "pyarrow.fs.LocalFileSystem().get_file_info(f'{top}/in/w').is_file",
+    "a fork": "fork()",
+    "a library's child tests": "1 - asyncio.run(child('sh', '-c', 'test -e w'))",
+    "a library's child lists": "asyncio.run(child('sh', '-c', 'exit $(ls | wc -l)'))",
+}
+
+
+@pytest.mark.parametrize("look", LOOKS.values(), ids=LOOKS)
+def test_a_run_is_kept_until_what_other_code_looked_at_has_changed(cluster, night, look):
+    (cluster.work / "in").mkdir()
+    program = f"stage('m', 0, lambda: {look}), answer(weight('m'), dl.load_checkpoint('m').run)"
+    program = FILES + LOOKERS + program
+    assert [night(program), night(program)] == [[0, "r1"]] * 2
+    (cluster.work / "in/w").touch()
+    assert night(program) == [1, "r2"]
+
+
+def test_a_librarys_static_child_may_have_tested_for_anything(cluster, night):
+    (cluster.work / "in").mkdir()
+    source = "#include <fcntl.h>\n#include <unistd.h>\n"
+    source += 'int main() { open("/dev/null", 0); return !access("w", 0); }'
+    subprocess.run(
+        ["cc", "-static", "-xc", "-", "-o", cluster.work / "tool"], input=source.encode(), check=True
+    )
+    program = f"{FILES}{LOOKERS}stage('m', 0, lambda: asyncio.run(child(top / 'tool'))), answer(weight('m'))"
+    assert night(program) == [0]
+    (cluster.work / "in/w").touch()
+    assert night(program) == [1]
+
+
+def test_the_library_loads_from_a_folder_with_a_space(tmp_path, monkeypatch):
+    (folder := tmp_path / "my code").mkdir()
+    shutil.copy(libc_shim._path(), folder / "_libc_shim.abi3.so")
+    monkeypatch.setattr(libc_shim, "__file__", str(folder / "libc_shim.py"))
+    monkeypatch.setattr(libc_shim, "_path", libc_shim._path.__wrapped__)
+    command = [sys.executable, "-c", "from drumline import libc_shim; assert libc_shim.is_loaded"]
+    subprocess.run(command, env=libc_shim.added_to(dict(os.environ)), check=True)
