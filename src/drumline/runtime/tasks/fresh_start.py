@@ -125,4 +125,5 @@ class FreshStart:
             known = self._functions[call.function] = _Function(self._definitions[call.function], is_task)
         self._last_task = call.function if is_task else None
         last_function, parted.guards[:] = known.call, known.guards
+        unfilled.watch_code(known.call)
         return known.call

@@ -25,7 +25,7 @@ from drumline.runtime.tasks.messages import (
 from drumline.runtime.tasks.refs import ObjectRef
 from drumline.runtime.tasks.writing import write_value
 from drumline.runtime.variables.api import refuse_parted_writes
-from drumline.runtime.variables.unfilled import refuse_empty_reads, take_empty_reads
+from drumline.runtime.variables.gaps import refuse_empty_reads, take_empty_reads
 
 SLOW_BATCH_S = 0.01
 

@@ -56,6 +56,8 @@ class SentSetting:
         global _newest
         folder, variables = folders.present(), capture()
         newest = newest if (newest := _newest) and newest._client is client else None
+        if not newest or newest._variables is not variables:
+            unfilled.look_closely.set()
         is_same = newest and newest._variables is variables and newest._filled == unfilled.filled()
         if not (newest and is_same and newest._is_for(folder)):
             newest = _newest = cls(client, folder, variables, newest)
@@ -65,6 +67,8 @@ class SentSetting:
     def of_folder(cls, client: Client) -> "SentSetting":
         """For a call that cannot reach the modules. The program's last copy leaves workers as they are."""
         newest = None if in_worker() else _newest
+        if newest and unfilled.scripts and newest._filled != unfilled.filled():
+            newest = None
         if newest and newest._client is client and newest._is_for(folders.present()):
             return newest
         return cls.present(client)

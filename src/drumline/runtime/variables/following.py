@@ -20,7 +20,7 @@ from drumline.runtime.variables.blanks import Blank, Blanks, blanks_in
 from drumline.runtime.variables.capturing import Place, capturer
 from drumline.runtime.variables.copies import Copy, Entry, Sheet
 from drumline.runtime.variables.own import Hole, Unsent, Why
-from drumline.runtime.variables.pickling import KeepOwn, unpickled
+from drumline.runtime.variables.pickling import KeepOwn, Variable, pickle_of, unpickled
 from drumline.runtime.variables.places import ABSENT, Path, Places, put
 from drumline.runtime.variables.recording import record
 from drumline.runtime.variables.watch import Look, Watched
@@ -219,6 +219,7 @@ class Follower:
                     groups[entry.group][name, path] = entry
         for key, group in groups.items():
             self._settle_group(key, group, is_in_call)
+        capturer.look(Look.QUICK)
         unfilled.watch_modules(filter(self._is_callers, self._left_none))
         set_ups.note_flags(names if is_in_call else None)  # A call may have set others' flags itself.
         own = capturer.look(Look.QUICK)
@@ -270,8 +271,8 @@ class Follower:
 
     def _fill(self, group: str, hole: Hole) -> Any:
         value = _fill(hole)
-        if hole.why is Why.CONNECTION and (value is None or value is ABSENT):
-            self._left_none[hole] = group
+        if (hole.why is Why.LISTED and value is None) or (hole.why is Why.CONNECTION and _has_none(value)):
+            self._left_none |= dict.fromkeys((hole, *hole.others), group)
         return value
 
     def _is_callers(self, hole: Hole) -> bool:
@@ -281,6 +282,11 @@ class Follower:
 
 def _fill(hole: Hole) -> Any:
     return hole.filled(Places(importlib.import_module(hole.module)).values.get(hole.path, ABSENT))
+
+
+def _has_none(value: Any) -> bool:
+    """Whether this worker's own value is without a connection, where its caller's has one."""
+    return type(value) is not Unsent and not pickle_of([Variable("", ("",), value)], {}).may_stay
 
 
 def _blanks_of(name: str) -> Iterator[Blank]:

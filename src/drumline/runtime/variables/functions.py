@@ -11,8 +11,10 @@ from typing import Any, NamedTuple
 
 from drumline.errors import PicklingError
 from drumline.runtime.serialization import dumps, noting_refs, unpicklable
+from drumline.runtime.variables import unfilled
 from drumline.runtime.variables.blanks import Blanks, blanks_in
 from drumline.runtime.variables.capturing import Place, capturer
+from drumline.runtime.variables.first_values import FirstValue
 from drumline.runtime.variables.lent_memory import LentMemory, Loans, NotLentError, by_likeness, modules_value
 from drumline.runtime.variables.parted import Parted, PartedMemory, guarded, passed_on
 from drumline.runtime.variables.pickling import MOST_BYTES, NotingPickler, Pickle, digest_of
@@ -91,6 +93,7 @@ def _pickled(
     made = pickler.pickled(code)
     if not is_sent:
         return made, pickler.shared
+    unfilled.look_closely.set()
     loans = (mark := Loans(made.objects, without))()
     lent = pickler.lent.loans + [
         (each, loans[id(each)]) for each in made.objects if loans and id(each) in loans
@@ -132,15 +135,16 @@ class _Call(NamedTuple):
 def _first_pickle(name: tuple[str, str], value: Any) -> bytes:
     """A worker does not run the script, so it begins with the value at the first call, or else with None."""
     if name not in _first_pickles:
-        _first_pickles[name] = pickle.dumps(None)
+        _first_pickles[name], unfilled.scripts[name[1]] = pickle.dumps(None), FirstValue(None)
         with contextlib.suppress(PicklingError):
-            _first_pickles[name] = dumps(value, name[1])
+            _first_pickles[name], unfilled.scripts[name[1]] = dumps(value, name[1]), FirstValue(value)
     return _first_pickles[name]
 
 
 def _own_value(name: tuple[str, str], first: bytes) -> Any:
     if name not in _own_values:
         _first_pickles[name], _own_values[name] = first, pickle.loads(first)
+        unfilled.scripts[name[1]] = FirstValue(_own_values[name])
     return _own_values[name]
 
 

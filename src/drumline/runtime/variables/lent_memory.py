@@ -77,7 +77,9 @@ class _Loan(NamedTuple):
 def modules_value(module: str, path: Path) -> Any:
     """A worker spares the module's import if it can."""
     if in_worker() and len(path) == 1:
-        return follower.value_of(module, path)
+        value = follower.value_of(module, path)
+        # The caller's is not None, and no set-up of the module would reach this other name for it.
+        return Unsent(f"{module}.{path[0]} is not set up in this process") if value is None else value
     follower.value_of(module, path[:1]) if in_worker() else importlib.import_module(module)
     return _held_at(module, path)
 

@@ -38,6 +38,7 @@ class Hole(NamedTuple):
     is_replaced: bool  # The variable no longer holds what the import put there.
     problem: str
     is_reopened: bool = True  # The user's code opens a connection there if it finds None.
+    others: tuple["Hole", ...] = ()  # For the other places that hold the same connection.
 
     def filled(self, variable: Any) -> Any:
         """From the value that the variable has on this worker. `ABSENT` says to keep that value whole.

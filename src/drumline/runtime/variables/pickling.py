@@ -218,7 +218,10 @@ def _pickle_of(variables: Sequence[Variable], listed: Mapping[int, Any]) -> Pick
             return result
     except _Stuck:
         is_stuck = True
-    holes = {key: hole for each in variables[::-1] for key, hole in _holes_in(each, listed, is_stuck)}
+    holes: dict[int, Hole] = {}
+    for key, hole in (found for each in variables for found in _holes_in(each, listed, is_stuck)):
+        if (first := holes.setdefault(key, hole)) is not hole and hole.why is Why.CONNECTION:
+            holes[key] = first._replace(others=(*first.others, hole))
     try:
         return _CarefulPickler(holes).pickled(whole)
     except _Stuck as stuck:  # Its own class refuses.
@@ -236,8 +239,10 @@ def _all_holes(variables: Sequence[Variable], problem: str, culprit: Any = None)
 
 def _holes_in(variable: Variable, listed: Mapping[int, Any], is_stuck: bool) -> Iterator[tuple[int, Hole]]:
     pending: list[tuple[tuple[Any, ...], Any]] = [((), variable.value)]
-    seen = set()
+    seen, stuck_ones = set(), dict[int, Hole]()
     for steps, value in pending:
+        if id(value) in stuck_ones:
+            yield id(value), stuck_ones[id(value)]._replace(steps=steps)
         if id(value) in seen:
             continue
         seen.add(id(value))
@@ -252,16 +257,19 @@ def _holes_in(variable: Variable, listed: Mapping[int, Any], is_stuck: bool) -> 
             pending += (
                 ((*steps, key), part)
                 for key, part in parts.items()
-                if type(part) not in SCALARS and type(key) in SCALARS
+                if type(part) not in SCALARS and (type(key) in SCALARS or _is_found_again(key))
             )
         elif is_stuck:
             try:
                 _ValuePickler().pickled(value)
             except _Stuck as stuck:
-                yield (
-                    id(value),
-                    _hole(variable, steps, value, why_it_stays(value, stuck.culprit), stuck.problem),
-                )
+                hole = _hole(variable, steps, value, why_it_stays(value, stuck.culprit), stuck.problem)
+                yield id(value), stuck_ones.setdefault(id(value), hole)
+
+
+def _is_found_again(key: Any) -> bool:
+    """A watched name is a string too."""
+    return isinstance(key, str) or (type(key) is tuple and SCALARS.issuperset(map(type, key)))
 
 
 def _hole(variable: Variable, steps: tuple[Any, ...], value: Any, why: Why, problem: str) -> Hole:

@@ -52,7 +52,7 @@ class Places:
         self._seen.add(id(holder))
         self.holders[path] = holder
         has_names = not path or issubclass(type(holder), type)
-        parts = self._attributes(holder) if has_names else _parts_of_function(holder)
+        parts = self._attributes(holder) if has_names else parts_of_function(holder)
         own = per_process_names(vars(holder), qualname or self._module) if has_names else ()
         self.per_process |= {(*path, name): parts.pop(name, ABSENT) for name in own}
         for key, value in parts.items():
@@ -127,7 +127,7 @@ def namespace_of(holder: Any) -> dict[str, Any]:
     return namespace if type(namespace) is dict else gc.get_referents(namespace)[0]
 
 
-def _parts_of_function(function: FunctionType) -> dict[str, Any]:
+def parts_of_function(function: FunctionType) -> dict[str, Any]:
     parts = {name: value for name in _DEFAULTS if (value := getattr(function, name))}
     if wrapped := vars(function).get("__wrapped__"):
         parts["__wrapped__"] = wrapped

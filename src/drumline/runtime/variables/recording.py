@@ -7,10 +7,11 @@ import time
 from collections.abc import Callable
 from importlib.machinery import SourceFileLoader
 from types import FunctionType, ModuleType
+from typing import Any
 
 from drumline.runtime.notebooks import present_cell
 from drumline.runtime.ownership import is_installed
-from drumline.runtime.variables.places import Places, size_of
+from drumline.runtime.variables.places import Path, Places
 
 
 class Imported:
@@ -20,7 +21,8 @@ class Imported:
         self.definitions = {path: places.values[path] for path in places.definitions}
         # Only ids, so that the program can free what it replaces.
         self.made = {path: (id(value), type(value)) for path, value in places.values.items()}
-        self.sizes = {path: size_of(value) for path, value in places.per_process.items()}
+        self.listed: dict[Path, Any] = {}  # The `FirstValue` of each name in `__per_process__`.
+        self._listed_values = places.per_process
         self._codes = [
             (each, each.__code__) for each in places.holders.values() if type(each) is FunctionType
         ]
@@ -28,6 +30,14 @@ class Imported:
         self.before: dict[str, bytes] | None = None
         self.after: bytes | None = None
         self.environment: dict[bytes, bytes | None] | None = None  # What it read of that, likewise.
+
+    def note_listed(self) -> None:
+        """Once the import has ended, since its classes are pickled otherwise until then."""
+        if self._listed_values:
+            from drumline.runtime.variables.first_values import FirstValue
+
+            values, self._listed_values = self._listed_values, {}
+            self.listed = {path: FirstValue(value) for path, value in values.items()}
 
     def was_patched(self) -> bool:
         """IPython's autoreload gives functions new code, and imports nothing."""
@@ -74,6 +84,7 @@ class Record:
         finally:
             self.importing.discard(name)
             self.version += 1
+        imported.note_listed()
         return imported
 
     def forget(self, name: str) -> None:
@@ -116,6 +127,7 @@ class Record:
     def _add(self, name: str, module: ModuleType) -> None:
         with contextlib.suppress(OSError), open(module.__file__ or "", "rb") as file:
             self.modules[name] = Imported(module, file.read())
+            self.modules[name].note_listed()
         self.version += 1
 
 

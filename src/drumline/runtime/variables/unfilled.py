@@ -1,81 +1,60 @@
-"""Refuses a call that reads a variable which is unfilled only in this process, and leaves it so.
+"""Refuses a call that uses something of a process's own which is set up elsewhere, and never here.
 
-A flag that has travelled may have skipped its set-up. No flag needs to be recognised for this.
+A flag that has travelled may have skipped its set-up. Only values are compared, so any flag will do.
 """
 
+import functools
 import sys
+import threading
 from collections.abc import Iterable
-from types import FunctionType, ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
-from drumline.errors import Error
-from drumline.runtime.variables.capturing import Place, capturer
+from drumline.runtime.variables import gaps
+from drumline.runtime.variables.capturing import Place, capturer, has_identity
+from drumline.runtime.variables.first_values import FirstValue
+from drumline.runtime.variables.gaps import Gap
 from drumline.runtime.variables.own import Hole, parts_of
-from drumline.runtime.variables.places import attributes_of, namespace_of, size_of
+from drumline.runtime.variables.places import size_of
 from drumline.runtime.variables.set_ups import is_empty
-from drumline.runtime.variables.uses import may_miss_an_entry, needs_it
+from drumline.runtime.variables.uses import finds_an_equal_part
+from drumline.runtime.variables.watch import Look
 
-# Listed variables that hold something. A container has its size at import, or None if it has grown since.
-Filled = dict[Place, int | None]
+
+class Filling(NamedTuple):
+    """What a caller has made of a listed variable."""
+
+    size: int | None  # None if it has changed. Else it may have been filled before Drumline was imported.
+    replaced: tuple[Any, ...] = ()
+
+
+Filled = dict[Place, Filling]
+scripts: dict[str, FirstValue] = {}  # What workers begin with in the script's listed variables.
+look_closely = threading.Event()  # Something that travels has changed, as a flag does at a set-up.
 _callers: Filled = {}
-_left_none: set[Hole] = set()  # The caller's connections, for which this worker was given None.
-_found_empty: dict[int, "_Key"] = {}  # By this call.
-
-
-class _Key(str):
-    """A variable's name in its namespace. Python compares it at each use, which None could not report."""
-
-    holder: Any
-    label: str
-    cause: Place | Hole | None  # None for a checkpoint's connection.
-    first_size: int | None  # Of a listed container, as the import left it.
-    was_filled = False
-    is_in_use = False  # In this process.
-    _is_looking = False  # A look-up compares it too, where an equal name has its place.
-    __hash__ = str.__hash__
-
-    def __eq__(self, other: object) -> bool:
-        if (is_equal := str.__eq__(self, other)) is True and not (self.was_filled or self._is_looking):
-            if not self.is_empty():
-                self.was_filled = True
-            elif id(self) not in _found_empty and needs_it(frame := sys._getframe(1)):
-                value = self._value()
-                if is_empty(value) or may_miss_an_entry(frame, value):
-                    _found_empty[id(self)] = self
-        return is_equal
-
-    def __reduce_ex__(self, _: object) -> tuple[type, tuple[str]]:
-        return str, (str(self),)
-
-    def _value(self) -> Any:
-        self._is_looking = True
-        try:
-            return _space(self.holder).get(self)
-        finally:
-            self._is_looking = False
-
-    def is_empty(self) -> bool:
-        value = self._value()
-        if self.first_size is not None and size_of(value) == self.first_size:
-            return True
-        return not self.first_size and is_empty(value)
-
-    def is_filled_elsewhere(self) -> bool:
-        if isinstance(self.cause, Hole):
-            return self.cause in _left_none
-        return self.cause is None or _has_more(self.cause, self.first_size)
+_listed: dict[Place, tuple[FirstValue, Gap]] = {}
+_connections: dict[Hole, tuple[Any, Gap]] = {}  # Each with the object that lacks it.
 
 
 def filled() -> Filled:
     """Here or in this worker's caller."""
+    look = Look.QUICK
+    if look_closely.is_set():
+        look = Look.THOROUGH
+        look_closely.clear()
+    values = [
+        ((name, path), first, gaps.peek(module.places.holders.get(path[:-1]), path[-1]))
+        for name, module in capturer.modules.copy().items()
+        for path, first in (module.imported.listed.items() if hasattr(module, "places") else ())
+    ]
+    for name, first in scripts.copy().items():
+        values.append((("__main__", (name,)), first, gaps.peek(sys.modules["__main__"], name)))
     found: Filled = {}
-    for name, module in capturer.modules.copy().items():
-        for path in module.places.per_process if hasattr(module, "places") else ():
-            value = vars(module.places.holders[path[:-1]]).get(path[-1])
-            if not is_empty(value) and (size := size_of(value)) != 0:
-                first = module.imported.sizes.get(path)
-                is_as_imported = size and first and size <= first
-                found[name, path] = _callers.get((name, path), first) if is_as_imported else None
+    for place, first, value in values:
+        if value is not None and size_of(value) != 0:
+            if not first.equals(value, look):
+                found[place] = Filling(None, first.replaced_in(value, look))
+            elif place not in _callers and place[0] != "__main__" and not is_empty(value):
+                found[place] = Filling(first.size or 0)
     return dict(sorted((_callers | found).items()))
 
 
@@ -85,93 +64,75 @@ def expect(places: Filled) -> None:
     _watch_listed()
 
 
-def watch_modules(left_none: Iterable[Hole]) -> None:
-    _watch_listed()
-    _left_none.clear()
-    _left_none.update(left_none)
-    for hole in _left_none:
-        holder, key, names = _holder(hole.module, hole.path), hole.path[-1], [hole.module, *hole.path]
-        value = _space(holder).get(key)
+def watch_modules(lacking: Iterable[Hole]) -> None:
+    """`lacking` has the caller's connections for which this worker has none."""
+    earlier = _connections.copy()
+    _connections.clear()
+    for hole in lacking:
+        if not (module := capturer.modules.get(hole.module)):
+            continue
+        holder, key = module.places.holders.get(hole.path[:-1]), hole.path[-1]
+        names = [hole.module, *hole.path]
         for step in hole.steps:
-            if value is not None:
-                holder, key, value = value, step, (parts_of(value) or {}).get(step)
+            if parts_of(value := gaps.peek(holder, key)) is not None:
+                holder, key = value, step
                 names.append(str(step))
-        watch(holder, key, ".".join(names), hole)
+        gap = Gap.at(holder, key, ".".join(names), functools.partial(_connections.__contains__, hole))
+        if hole in earlier and (known := earlier.pop(hole))[0] is holder:
+            gap = known[1]
+        elif (value := gaps.peek(holder, key)) is not None:  # It lies somewhere inside.
+            gap.is_open, gap.inside = functools.partial(FirstValue(value).equals, value), value
+        _connections[hole] = holder, gap
+        gaps.watch(holder, key, gap)
+    _watch_listed()
 
 
 def _watch_listed() -> None:
-    for name, path in _callers:
-        if (holder := _holder(name, path)) is not None:
-            first_size = capturer.modules[name].imported.sizes.get(path)
-            if _has_more((name, path), first_size):
-                watch(holder, path[-1], ".".join((name, *path)), (name, path), first_size)
+    for place in _callers:
+        module = capturer.modules.get(place[0])
+        if module and (first := module.imported.listed.get(path := place[1])):
+            holder = module.places.holders.get(path[:-1])
+            if place not in _listed or _listed[place][0] is not first:
+                _listed[place] = first, _listed_gap(place, holder, first)
+            gaps.watch(holder, path[-1], _listed[place][1])
+    if inner := _inner_gaps():
+        for module in capturer.modules.copy().values():
+            for holder in module.places.holders.values():
+                gaps.watch_ways(holder, inner)
 
 
-def _has_more(place: Place, first_size: int | None) -> bool:
-    """A caller that imported the module before Drumline may have filled it before its size was taken."""
-    return place in _callers and ((size := _callers[place]) is None or size > (first_size or 0))
-
-
-def _holder(name: str, path: tuple[str, ...]) -> Any:
-    return module.places.holders.get(path[:-1]) if (module := capturer.modules.get(name)) else None
-
-
-def watch(
-    holder: Any, name: Any, label: str, cause: Place | Hole | None = None, first_size: int | None = None
-) -> None:
-    """`holder` is a module, a class, a dict or an object."""
-    space = _space(holder)
-    if not isinstance(name, str) or name not in space or isinstance(space[name], int):  # 0 is a count.
+def watch_code(code: Any) -> None:
+    """For what a call runs, which may have globals of its own, or hold a module's object under no name."""
+    inner = _inner_gaps()
+    if not (names := [name for name in scripts if ("__main__", (name,)) in _callers]) and not inner:
         return
-    names = list(space)
-    names = names[names.index(name) :]  # The later ones move too, to keep their order.
-    key = _Key(name)
-    key.holder, key.label, key.cause, key.first_size = holder, label, cause, first_size
-    if type(earlier := names[0]) is _Key and _space(earlier.holder) is space:
-        earlier.cause = earlier.cause and cause
-    elif key.is_empty():
-        _Key.is_in_use = True
-        space.update(zip([key, *names[1:]], map(space.pop, names), strict=True))  # No thread runs in between.
-        _forget_look_ups(key)
+    spaces = gaps.namespaces_of(code)
+    for space in spaces:
+        for name in names if type(space) is dict and space.get("__name__") == "__main__" else ():
+            gap = _listed_gap(("__main__", (name,)), space, scripts[name])
+            inner += [gap] if gaps.watch(space, name, gap) and gap.inside is not None else []
+    for space in spaces:
+        gaps.watch_ways(space, inner)
+    gaps.use_all_in(code, inner)
 
 
-def unwatched(copy: dict[Any, Any]) -> dict[Any, Any]:
-    """With plain names, so that a checkpoint does not depend on which are watched."""
-    if not (_Key.is_in_use and _Key in map(type, copy)):
-        return copy
-    return {str(key) if type(key) is _Key else key: value for key, value in copy.items()}
+def _inner_gaps() -> list[Gap]:
+    found = (gap for _, gap in (*_listed.values(), *_connections.values()))
+    return [gap for gap in found if gap.inside is not None and gap.matters(Look.QUICK)]
 
 
-def take_empty_reads() -> list[str]:
-    """Name the variables that were read since the last time, and that nothing has filled."""
-    labels = []
-    while _found_empty:
-        _, key = _found_empty.popitem()
-        key.was_filled |= not key.is_empty()
-        if not key.was_filled and key.is_filled_elsewhere():
-            labels.append(key.label)
-        _forget_look_ups(key)
-    return labels
+def _listed_gap(place: Place, holder: Any, first: FirstValue) -> Gap:
+    value = gaps.peek(holder, name := place[1][-1])
+    began_as_none = value is None
 
+    def is_filled_elsewhere() -> bool:
+        theirs = _callers.get(place)
+        return bool(theirs and (theirs.size is None or began_as_none or theirs.size > (first.size or 0)))
 
-def refuse_empty_reads() -> None:
-    if labels := take_empty_reads():
-        raise Error(
-            f"this call read {', '.join(sorted(labels))} and left it empty or as imported, though the "
-            "program or the checkpoint had filled it. "
-            "If a flag has skipped its set-up, list that flag in __per_process__, "
-            "or test the variable itself. Otherwise empty it in the program before the call"
-        )
-
-
-def _forget_look_ups(key: _Key) -> None:
-    """Python caches those in a class."""
-    if isinstance(key.holder, type) and key in vars(key.holder):
-        type.__setattr__(key.holder, key, vars(key.holder)[key])
-
-
-def _space(holder: Any) -> dict[str, Any]:
-    if type(holder) is dict:
-        return holder
-    is_namespace = issubclass(type(holder), ModuleType | FunctionType | type)
-    return namespace_of(holder) if is_namespace else attributes_of(holder)
+    return Gap(
+        ".".join((place[0], *place[1])),
+        lambda look: (now := gaps.peek(holder, name)) is None or first.equals(now, look),
+        is_filled_elsewhere,
+        value if has_identity(value) else None,
+        lambda frame, used: used is value and finds_an_equal_part(frame, used, first, _callers[place].replaced),
+    )

@@ -1,37 +1,56 @@
-"""What the user's code is doing with the variable, attribute or entry whose name Python is looking up."""
+"""What the user's code is doing with the variable, attribute or entry whose name Python is looking up.
+
+Every look-up counts as a use, unless it is seen here to be harmless. So doubt can only refuse a call.
+"""
 
 import dis
 import functools
+import itertools
+import traceback
 from types import CodeType, FrameType
 from typing import Any, NamedTuple
 
 from drumline.runtime.ownership import is_users
+from drumline.runtime.variables.first_values import FirstValue
+from drumline.runtime.variables.pickling import SCALARS
 from drumline.runtime.variables.places import ABSENT
 
 _NO_RESULT = "__getstate__", "__reduce__", "__reduce_ex__", "__repr__"
+_INDEXES = "BINARY_SUBSCR", "[]"
 
 
 class _Use(NamedTuple):
     is_read: bool  # Not an assignment, `db or connect()`, or `if db is not None: db.close()`.
-    adds_entries: bool = False  # The function does, as to a memo.
+    is_assigned: bool = False
+    adds_if_missing: bool = False  # As a memo does.
     is_indexed: bool = False
-    key: dis.Instruction | None = None  # Gives that of `it.get(key)` or `key in it`.
+    key: dis.Instruction | None = None  # Gives that of `it[key]`, `it.get(key)` or `key in it`.
+    attribute: str = ""
 
 
 def needs_it(frame: FrameType) -> bool:
     return is_users(frame.f_globals.get("__name__")) and _use(frame.f_code, frame.f_lasti).is_read
 
 
-def may_miss_an_entry(frame: FrameType, container: Any) -> bool:
-    """Unnoticed. An entry that is there, an error, and a function that adds what it lacks are all right."""
+def assigns_it(frame: FrameType) -> bool:
+    return is_users(frame.f_globals.get("__name__")) and _use(frame.f_code, frame.f_lasti).is_assigned
+
+
+def finds_an_equal_part(frame: FrameType, value: Any, first: FirstValue, replaced: tuple[Any, ...]) -> bool:
+    """Whether it gets what it would in the caller, who has `replaced` some parts, or else cannot go on so."""
     use, key = _use(frame.f_code, frame.f_lasti), ABSENT
-    if use.adds_entries or use.is_indexed:
-        return False
-    if use.key and use.key.opname == "LOAD_CONST":
+    if first.size is None:
+        key = use.attribute
+    elif use.key and use.key.opname in ("LOAD_CONST", "LOAD_SMALL_INT"):
         key = use.key.argval
     elif use.key and use.key.opname.startswith(("LOAD_FAST", "LOAD_DEREF")):
         key = frame.f_locals.get(use.key.argval, ABSENT)
-    return type(key) not in (str, int) or key not in container
+    if type(key) in SCALARS:
+        return first.has_scalar(key) and key not in replaced
+    if replaced or type(value) is not dict or not first.has_only_scalars:
+        return False
+    frames = (each for each, _ in traceback.walk_stack(frame) if is_users(each.f_globals.get("__name__")))
+    return use.adds_if_missing or (use.is_indexed and not any(f.f_code.co_exceptiontable for f in frames))
 
 
 @functools.lru_cache(1024)
@@ -42,20 +61,47 @@ def _use(code: CodeType, offset: int) -> _Use:
     if (
         code.co_name in _NO_RESULT
         or step.opname.startswith(("STORE_", "DELETE_"))
-        or any(each.argval == "close" for each in following[:5])
+        or _only_closes(step, following)
         or _calls_for_another(following)
     ):
-        return _Use(is_read=False)
+        return _Use(is_read=False, is_assigned=step.opname.startswith("STORE_"))
     if len(following) < 2:
         return _Use(is_read=True)
-    key = following[1] if following[0].argval == "get" else None
-    loads = (i for i, each in enumerate(steps) if (each.opname, each.argval) == (step.opname, step.argval))
+    taker, key = _taker(following), None
+    if following[0].opname == "CONTAINS_OP" and not step.is_jump_target:
+        key = steps[at - 1]
+    elif _taker(following[:2]) in _INDEXES:
+        key = following[0]
+    elif taker == "get":
+        given = list(itertools.takewhile(lambda each: "CALL" not in each.opname, following[1:]))
+        key = given[0] if 0 < len(given) <= 2 and all(map(_is_simple, given)) else None
+    loads = (i for i, each in enumerate(_if_missing(following)) if each.argval == step.argval)
     return _Use(
         is_read=True,
-        adds_entries=any(_taker(steps[i + 1 :]) in ("STORE_SUBSCR", "setdefault", "add") for i in loads),
-        is_indexed=_taker(following) in ("BINARY_SUBSCR", "[]"),
-        key=steps[at - 1] if following[0].opname == "CONTAINS_OP" else key,
+        adds_if_missing=any(_taker(_if_missing(following)[i + 1 :]) == "STORE_SUBSCR" for i in loads),
+        is_indexed=taker in _INDEXES,
+        key=key,
+        attribute=taker if following[0].opname == "LOAD_ATTR" else "",
     )
+
+
+def _is_simple(step: dis.Instruction) -> bool:
+    return step.opname.startswith(("LOAD_CONST", "LOAD_SMALL_INT", "LOAD_FAST", "LOAD_DEREF"))
+
+
+def _only_closes(step: dis.Instruction, following: list[dis.Instruction]) -> bool:
+    pairs = itertools.pairwise([step, *following[:5]])
+    return any(one.argval == step.argval and other.argval == "close" for one, other in pairs)
+
+
+def _if_missing(following: list[dis.Instruction]) -> list[dis.Instruction]:
+    """What is sure to run if `key in it` finds none."""
+    test, jump, *rest = following
+    if test.opname != "CONTAINS_OP" or not jump.opname.startswith("POP_JUMP"):
+        return []
+    if bool(test.arg) == ("IF_TRUE" in jump.opname):
+        rest = [each for each in rest if each.offset >= jump.argval > jump.offset]
+    return list(itertools.takewhile(lambda each: not ("JUMP" in each.opname or "RETURN" in each.opname), rest))
 
 
 def _calls_for_another(following: list[dis.Instruction]) -> bool:
@@ -69,7 +115,7 @@ def _calls_for_another(following: list[dis.Instruction]) -> bool:
 
 def _taker(following: list[dis.Instruction]) -> str:
     """The method or operation that takes the value on top of the stack."""
-    if following[0].opname in ("LOAD_METHOD", "LOAD_ATTR"):
+    if following and following[0].opname in ("LOAD_METHOD", "LOAD_ATTR"):
         return str(following[0].argval)
     depth = 0
     for each in following:

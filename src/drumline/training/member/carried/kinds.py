@@ -26,7 +26,7 @@ import numpy as np
 import polars as pl
 
 from drumline.runtime.ownership import adopt, is_users
-from drumline.runtime.variables.unfilled import unwatched
+from drumline.runtime.variables.gaps import unwatched
 from drumline.training.member.carried.bytecode import global_names
 
 Kind = Literal[

@@ -11,7 +11,7 @@ import numpy as np
 
 from drumline.errors import ResumeError
 from drumline.pickled import StoredUnpickler
-from drumline.runtime.variables import unfilled
+from drumline.runtime.variables import gaps
 from drumline.runtime.variables.api import is_opened_when_missing, unopened
 from drumline.training.checkpoints import set_layouts
 from drumline.training.member.carried import (
@@ -118,9 +118,11 @@ class ChangeReader(StoredUnpickler):
         names = [path[0].rpartition(".")[2], *path[1:], *([] if key is None else [key])]
         label = ".".join(each for each in names if type(each) is str and each[:1] != "<")
         if any(is_opened_when_missing(name, scripts) for name in names):
-            if key:
+            if key is not None:
                 holder = self._baseline.find(path)
-                unfilled.watch(holder.namespace if isinstance(holder, Globals) else holder, key, label)
+                holder = holder.namespace if isinstance(holder, Globals) else holder
+                if not gaps.watch(holder, key, gap := gaps.Gap.at(holder, key, label)):
+                    gaps.used.add(gap)  # No name shows its use, and the loop has used it before.
             return
         stand_in = unopened(label)
         if key is None:

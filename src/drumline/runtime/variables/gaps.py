@@ -1,0 +1,218 @@
+"""Notices a call's use of something that this process has not set up, by the names that lead to it."""
+
+import gc
+import sys
+import threading
+from collections.abc import Callable
+from dataclasses import dataclass
+from types import CellType, FrameType, FunctionType, ModuleType
+from typing import Any
+
+from drumline.errors import Error
+from drumline.runtime.ownership import is_users
+from drumline.runtime.variables.own import parts_of
+from drumline.runtime.variables.places import attributes_of, is_dunder, namespace_of, parts_of_function
+from drumline.runtime.variables.uses import assigns_it, needs_it
+from drumline.runtime.variables.watch import Look
+
+
+@dataclass(eq=False)
+class Gap:
+    label: str
+    is_open: Callable[[Look], bool]
+    is_filled_elsewhere: Callable[[], bool] = lambda: True
+    inside: Any = None  # The object in which it lies, if any use of that counts.
+    is_spared: Callable[[FrameType, Any], bool] = lambda frame, used: False
+    was_filled: bool = False
+
+    @classmethod
+    def at(cls, holder: Any, key: Any, label: str, is_elsewhere: Callable[[], bool] = lambda: True) -> "Gap":
+        """For a None in place of a connection."""
+        inside = None if _is_name(holder, key) else holder
+        return cls(label, lambda _: peek(holder, key) is None, is_elsewhere, inside)
+
+    def matters(self, look: Look) -> bool:
+        if not self.was_filled:
+            with _own_look:
+                self.was_filled = not self.is_open(look)
+        return not self.was_filled and self.is_filled_elsewhere()
+
+
+class _OwnLook(threading.local):
+    """Marks the look-ups that are no uses."""
+
+    depth = 0
+
+    def __enter__(self) -> None:
+        self.depth += 1
+
+    def __exit__(self, *_: object) -> None:
+        self.depth -= 1
+
+
+_own_look = _OwnLook()
+used: set[Gap] = set()  # By this call.
+_reached: dict[tuple[int, str], tuple[list[int], set[int]]] = {}  # By a variable, with what was searched.
+
+
+class _Key(str):
+    """A variable's name in its namespace. Python compares it at each use, which None could not report."""
+
+    holder: Any
+    gaps: list[Gap]
+    is_in_use = False  # In this process.
+    __hash__ = str.__hash__
+
+    def __eq__(self, other: object) -> bool:
+        if (is_equal := str.__eq__(self, other)) is True and self.gaps and not _own_look.depth:
+            for gap in self.gaps:
+                if gap.matters(Look.QUICK):
+                    self._note(gap, sys._getframe(1))
+                elif gap.was_filled:
+                    self.gaps = [each for each in self.gaps if each is not gap]
+        return is_equal
+
+    def __reduce_ex__(self, _: object) -> tuple[type, tuple[str]]:
+        return str, (str(self),)
+
+    def _note(self, gap: Gap, frame: FrameType) -> None:
+        if isinstance(self.holder, type):
+            _cached[id(self)] = self
+        if assigns_it(frame):  # A count may be set to what it was.
+            gap.was_filled = gap.inside is None and peek(self.holder, self) is not None
+        elif gap not in used and needs_it(frame) and not gap.is_spared(frame, peek(self.holder, self)):
+            used.add(gap)
+
+
+_cached: dict[int, _Key] = {}  # Python remembers a look-up in a class.
+
+
+def peek(holder: Any, key: Any) -> Any:
+    """What is there, or None."""
+    with _own_look:
+        if key in (space := _space(holder)):
+            return space[key]
+        if type(holder) is CellType:
+            return next(iter(gc.get_referents(holder)), None)
+        return ((parts_of_function if type(holder) is FunctionType else parts_of)(holder) or {}).get(key)
+
+
+def watch(holder: Any, name: Any, gap: Gap) -> bool:
+    """Count a look-up of that name as a use. Return False if it is no name, or the gap is filled."""
+    if not _is_name(holder, name) or not gap.matters(Look.QUICK):
+        return False
+    with _own_look:
+        names = list(space := _space(holder))
+        names = names[names.index(name) :]  # The later ones move too, to keep their order.
+        if type(key := names[0]) is not _Key or _space(key.holder) is not space:
+            key = _Key(name)
+            key.holder, key.gaps, _Key.is_in_use = holder, [], True
+            space.update(zip([key, *names[1:]], map(space.pop, names), strict=True))  # No thread runs between.
+        key.gaps = [gap, *(each for each in key.gaps if each.label != gap.label)]
+        _forget_look_ups(key)
+    return True
+
+
+def watch_ways(holder: Any, gaps: list[Gap]) -> None:
+    """Watch each of its names that leads to one of the gaps, as after `from module import name`."""
+    targets = [id(gap.inside) for gap in gaps]
+    for name, value in list(_space(holder).items()):
+        if isinstance(name, str) and (type(value) is FunctionType or not is_dunder(name)):
+            place, search = (id(holder), str(name)), [id(value), *targets]
+            if place not in _reached or _reached[place][0] != search:
+                _reached[place] = search, _held_by(value, targets)[0]
+            for gap in gaps:
+                if id(gap.inside) in _reached[place][1]:
+                    watch(holder, name, gap)
+
+
+def use_all_in(code: Any, gaps: list[Gap]) -> None:
+    """No look-up shows the use of what it holds under no name, so that counts as used."""
+    held = _held_by(code, [id(gap.inside) for gap in gaps])[0]
+    used.update(gap for gap in gaps if id(gap.inside) in held)
+
+
+def namespaces_of(code: Any) -> list[Any]:
+    """The globals and classes that have travelled with it."""
+    found: dict[int, Any] = {}
+    values = [code]
+    for value in values:
+        for each in _held_by(value, [])[1]:
+            if id(each) not in found:
+                found[id(each)] = each
+                values.append([part for name, part in _space(each).items() if str(name) != "__builtins__"])
+    return list(found.values())
+
+
+def _held_by(value: Any, targets: list[int]) -> tuple[set[int], list[Any]]:
+    """The targets that it reaches without passing a namespace, and the travelled namespaces that it meets."""
+    found, spaces, seen, level = set[int](), [], set(), [value]
+    while level:
+        found |= set(targets).intersection(map(id, level))
+        holders: list[Any] = []
+        for each in filter(gc.is_tracked, level):
+            if id(each) in seen:
+                continue
+            seen.add(id(each))
+            if (kind := type(each)) is FunctionType:
+                holders += each.__closure__, each.__defaults__, each.__kwdefaults__, vars(each)
+                home = each.__globals__.get("__name__")
+                if is_users(home) and each.__globals__ is not getattr(sys.modules.get(home), "__dict__", None):
+                    spaces.append(each.__globals__)
+            elif issubclass(kind, type):
+                spaces += (base for base in each.__mro__ if base.__module__ == "__main__")
+            elif not (issubclass(kind, ModuleType | FrameType) or str(kind.__module__).startswith(_NO_DATA)):
+                holders.append(each)
+        # The collector does not track a dict or a tuple that holds only arrays.
+        holders += (each for each in level if type(each) in (dict, tuple) and not gc.is_tracked(each))
+        level = gc.get_referents(*holders)
+    return found, spaces
+
+
+_NO_DATA = "logging", "asyncio", "drumline.runtime", "drumline.rpc"  # They lead to the whole process.
+
+
+def unwatched(copy: dict[Any, Any]) -> dict[Any, Any]:
+    """With plain names, so that a checkpoint does not depend on which are watched."""
+    if not (_Key.is_in_use and _Key in map(type, copy)):
+        return copy
+    return {str(key) if type(key) is _Key else key: value for key, value in copy.items()}
+
+
+def take_empty_reads() -> set[str]:
+    """Name the gaps that were used since the last time, and that nothing has filled."""
+    labels = set()
+    while used:
+        if (gap := used.pop()).matters(Look.THOROUGH):
+            labels.add(gap.label)
+    while _cached:
+        _forget_look_ups(_cached.popitem()[1])
+    return labels
+
+
+def refuse_empty_reads() -> None:
+    if labels := take_empty_reads():
+        raise Error(
+            f"this call read {', '.join(sorted(labels))} and left it empty or as imported, though the "
+            "program or the checkpoint had filled it. "
+            "If a flag has skipped its set-up, list that flag in __per_process__, "
+            "or test the variable itself. Otherwise put it back in the program before the call"
+        )
+
+
+def _forget_look_ups(key: _Key) -> None:
+    with _own_look:
+        if isinstance(key.holder, type) and key in vars(key.holder):
+            type.__setattr__(key.holder, key, vars(key.holder)[key])
+
+
+def _is_name(holder: Any, key: Any) -> bool:
+    with _own_look:
+        return isinstance(key, str) and key in _space(holder)
+
+
+def _space(holder: Any) -> dict[str, Any]:
+    if type(holder) is dict:
+        return holder
+    is_namespace = issubclass(type(holder), ModuleType | FunctionType | type)
+    return namespace_of(holder) if is_namespace else attributes_of(holder)
