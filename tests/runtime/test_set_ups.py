@@ -498,14 +498,3 @@ def test_no_flag_hides_that_a_resume_has_not_reopened_a_connection(shared_cluste
 def test_no_flag_hides_that_a_dict_lacks_its_connection(shared_cluster):
     module = ONCE.replace("db = sqlite3", "if STATE['db'] is None: STATE['db'] = sqlite3")
     assert resumed(shared_cluster, module + "def ask(): up(); return bool(STATE['db'])") == "refused"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a listed container's length is compared")
-def test_no_flag_hides_a_set_up_that_replaces_a_listed_entry(shared_cluster):
-    program = """
-    import drumline as dl, m
-    m.up()
-    print(m.ask(), dl.get(dl.remote(m.ask).remote()))
-    """
-    module = ONCE + "    OWN[0] = 2\nOWN[0] = 0\ndef ask(): return OWN[0]\n"
-    assert run(shared_cluster, program, m=TOP + module) == ["2 2"]

@@ -25,7 +25,8 @@ from drumline.runtime.tasks.messages import (
 from drumline.runtime.tasks.refs import ObjectRef
 from drumline.runtime.tasks.writing import write_value
 from drumline.runtime.variables.api import refuse_parted_writes
-from drumline.runtime.variables.gaps import refuse_empty_reads, take_empty_reads
+from drumline.runtime.variables.gaps import take_empty_reads
+from drumline.runtime.variables.unfilled import refuse_empty_reads
 
 SLOW_BATCH_S = 0.01
 
@@ -94,7 +95,7 @@ class Runner:
                 if end_watch:
                     end_watch()
             refuse_parted_writes()
-            refuse_empty_reads()
+            refuse_empty_reads((*args, *kwargs.values()), self._actor)
             if call.role == "constructor":
                 self._actor, result = result, None
             return self._outcome(call, result)

@@ -62,7 +62,9 @@ def _pickled(value: Any) -> Pickle:
     shown = value
     if type(value) is defaultdict:  # A mere read leaves an empty entry.
         entries = value.copy().items()
-        shown = {key: each for key, each in entries if (each if type(each) in SCALARS else size_of(each) != 0)}
+        shown = {
+            key: each for key, each in entries if (each if type(each) in SCALARS else size_of(each) != 0)
+        }
     made = pickle_of([Variable("", ("",), shown)], {})
     return made._replace(
         data=made.data if len(made.data or b"") <= _FEW_BYTES else None,

@@ -1,18 +1,24 @@
 """Notices a call's use of something that this process has not set up, by the names that lead to it."""
 
+import functools
 import gc
 import sys
 import threading
 from collections.abc import Callable
 from dataclasses import dataclass
-from types import CellType, FrameType, FunctionType, ModuleType
-from typing import Any
+from types import BuiltinFunctionType, CellType, FrameType, FunctionType, ModuleType
+from typing import Any, NamedTuple
 
-from drumline.errors import Error
 from drumline.runtime.ownership import is_users
 from drumline.runtime.variables.own import parts_of
-from drumline.runtime.variables.places import attributes_of, is_dunder, namespace_of, parts_of_function
-from drumline.runtime.variables.uses import assigns_it, needs_it
+from drumline.runtime.variables.places import (
+    PER_PROCESS,
+    attributes_of,
+    is_dunder,
+    namespace_of,
+    parts_of_function,
+)
+from drumline.runtime.variables.uses import assigns_it, needs_it, takes_one_entry
 from drumline.runtime.variables.watch import Look
 
 
@@ -23,17 +29,25 @@ class Gap:
     is_filled_elsewhere: Callable[[], bool] = lambda: True
     inside: Any = None  # The object in which it lies, if any use of that counts.
     is_spared: Callable[[FrameType, Any], bool] = lambda frame, used: False
+    needs_a_flag: bool = False  # What the import made may be just what this process should have.
     was_filled: bool = False
 
     @classmethod
     def at(cls, holder: Any, key: Any, label: str, is_elsewhere: Callable[[], bool] = lambda: True) -> "Gap":
-        """For a None in place of a connection."""
-        inside = None if _is_name(holder, key) else holder
-        return cls(label, lambda _: peek(holder, key) is None, is_elsewhere, inside)
+        """For a None in place of a connection. A dict of nothing else may be read without its keys."""
+        is_name = _is_name(holder, key)
+        is_pool = type(holder) is dict and all(each is None for each in holder.values())
+        return cls(
+            label,
+            lambda _: peek(holder, key) is None,
+            is_elsewhere,
+            holder if is_pool or not is_name else None,
+            lambda frame, used: is_name and used is holder and takes_one_entry(frame),
+        )
 
-    def matters(self, look: Look) -> bool:
+    def matters(self, look: Look = Look.QUICK) -> bool:
         if not self.was_filled:
-            with _own_look:
+            with own_look:
                 self.was_filled = not self.is_open(look)
         return not self.was_filled and self.is_filled_elsewhere()
 
@@ -50,7 +64,7 @@ class _OwnLook(threading.local):
         self.depth -= 1
 
 
-_own_look = _OwnLook()
+own_look = _OwnLook()
 used: set[Gap] = set()  # By this call.
 _reached: dict[tuple[int, str], tuple[list[int], set[int]]] = {}  # By a variable, with what was searched.
 
@@ -64,9 +78,9 @@ class _Key(str):
     __hash__ = str.__hash__
 
     def __eq__(self, other: object) -> bool:
-        if (is_equal := str.__eq__(self, other)) is True and self.gaps and not _own_look.depth:
+        if (is_equal := str.__eq__(self, other)) is True and self.gaps and not own_look.depth:
             for gap in self.gaps:
-                if gap.matters(Look.QUICK):
+                if gap.matters():
                     self._note(gap, sys._getframe(1))
                 elif gap.was_filled:
                     self.gaps = [each for each in self.gaps if each is not gap]
@@ -89,7 +103,7 @@ _cached: dict[int, _Key] = {}  # Python remembers a look-up in a class.
 
 def peek(holder: Any, key: Any) -> Any:
     """What is there, or None."""
-    with _own_look:
+    with own_look:
         if key in (space := _space(holder)):
             return space[key]
         if type(holder) is CellType:
@@ -99,16 +113,19 @@ def peek(holder: Any, key: Any) -> Any:
 
 def watch(holder: Any, name: Any, gap: Gap) -> bool:
     """Count a look-up of that name as a use. Return False if it is no name, or the gap is filled."""
-    if not _is_name(holder, name) or not gap.matters(Look.QUICK):
+    if not _is_name(holder, name) or not gap.matters():
         return False
-    with _own_look:
+    with own_look:
         names = list(space := _space(holder))
         names = names[names.index(name) :]  # The later ones move too, to keep their order.
         if type(key := names[0]) is not _Key or _space(key.holder) is not space:
             key = _Key(name)
             key.holder, key.gaps, _Key.is_in_use = holder, [], True
-            space.update(zip([key, *names[1:]], map(space.pop, names), strict=True))  # No thread runs between.
-        key.gaps = [gap, *(each for each in key.gaps if each.label != gap.label)]
+            space.update(
+                zip([key, *names[1:]], map(space.pop, names), strict=True)
+            )  # No thread runs between.
+        others = (each for each in key.gaps if each.label != gap.label or each.inside is not gap.inside)
+        key.gaps = [gap, *others]
         _forget_look_ups(key)
     return True
 
@@ -120,16 +137,20 @@ def watch_ways(holder: Any, gaps: list[Gap]) -> None:
         if isinstance(name, str) and (type(value) is FunctionType or not is_dunder(name)):
             place, search = (id(holder), str(name)), [id(value), *targets]
             if place not in _reached or _reached[place][0] != search:
-                _reached[place] = search, _held_by(value, targets)[0]
+                _reached[place] = search, _held_by(value, targets).targets
             for gap in gaps:
                 if id(gap.inside) in _reached[place][1]:
                     watch(holder, name, gap)
 
 
-def use_all_in(code: Any, gaps: list[Gap]) -> None:
-    """No look-up shows the use of what it holds under no name, so that counts as used."""
-    held = _held_by(code, [id(gap.inside) for gap in gaps])[0]
-    used.update(gap for gap in gaps if id(gap.inside) in held)
+def watch_ways_from(code: Any, gaps: list[Gap]) -> list[Gap]:
+    """Return those that it holds under no name. No look-up shows their use, so they count as used."""
+    if not gaps:
+        return []
+    for space in namespaces_of(code):
+        watch_ways(space, gaps)
+    held = _held_by(code, [id(gap.inside) for gap in gaps]).targets
+    return [gap for gap in gaps if id(gap.inside) in held]
 
 
 def namespaces_of(code: Any) -> list[Any]:
@@ -137,16 +158,41 @@ def namespaces_of(code: Any) -> list[Any]:
     found: dict[int, Any] = {}
     values = [code]
     for value in values:
-        for each in _held_by(value, [])[1]:
+        for each in _held_by(value, []).spaces:
             if id(each) not in found:
                 found[id(each)] = each
                 values.append([part for name, part in _space(each).items() if str(name) != "__builtins__"])
     return list(found.values())
 
 
-def _held_by(value: Any, targets: list[int]) -> tuple[set[int], list[Any]]:
+def has_data(code: Any) -> bool:
+    """Whether any variable or object of the user's has travelled with it."""
+    values = [code]
+    for space in map(_space, namespaces_of(code)):
+        listed = space.get(PER_PROCESS, ())
+        named = {str(name): each for name, each in space.items() if str(name) not in listed}
+        if not all(is_dunder(name) or is_code(each) for name, each in named.items()):
+            return True
+        values += filter(is_code, named.values())
+    return _held_by(values, []).has_data
+
+
+def is_code(value: Any) -> bool:
+    kind = type(value)
+    is_wrapper = kind in (staticmethod, classmethod, property) or str(kind.__module__).startswith(_NO_DATA)
+    return is_wrapper or issubclass(kind, ModuleType | FunctionType | BuiltinFunctionType | type)
+
+
+class _Held(NamedTuple):
+    targets: set[int]
+    spaces: list[Any]
+    has_data: bool
+
+
+def _held_by(value: Any, targets: list[int]) -> _Held:
     """The targets that it reaches without passing a namespace, and the travelled namespaces that it meets."""
     found, spaces, seen, level = set[int](), [], set(), [value]
+    is_data = False
     while level:
         found |= set(targets).intersection(map(id, level))
         holders: list[Any] = []
@@ -157,19 +203,26 @@ def _held_by(value: Any, targets: list[int]) -> tuple[set[int], list[Any]]:
             if (kind := type(each)) is FunctionType:
                 holders += each.__closure__, each.__defaults__, each.__kwdefaults__, vars(each)
                 home = each.__globals__.get("__name__")
-                if is_users(home) and each.__globals__ is not getattr(sys.modules.get(home), "__dict__", None):
+                if is_users(home) and each.__globals__ is not getattr(
+                    sys.modules.get(home), "__dict__", None
+                ):
                     spaces.append(each.__globals__)
+                    is_data |= not all(map(is_code, parts_of_function(each).values()))
             elif issubclass(kind, type):
                 spaces += (base for base in each.__mro__ if base.__module__ == "__main__")
             elif not (issubclass(kind, ModuleType | FrameType) or str(kind.__module__).startswith(_NO_DATA)):
                 holders.append(each)
+                is_data |= is_users(
+                    getattr(each.func if kind is functools.partial else kind, "__module__", None)
+                )
         # The collector does not track a dict or a tuple that holds only arrays.
         holders += (each for each in level if type(each) in (dict, tuple) and not gc.is_tracked(each))
         level = gc.get_referents(*holders)
-    return found, spaces
+    return _Held(found, spaces, is_data)
 
 
-_NO_DATA = "logging", "asyncio", "drumline.runtime", "drumline.rpc"  # They lead to the whole process.
+# These lead to the whole process.
+_NO_DATA = "logging", "asyncio", "drumline.runtime", "drumline.rpc", "drumline.training"
 
 
 def unwatched(copy: dict[Any, Any]) -> dict[Any, Any]:
@@ -179,35 +232,25 @@ def unwatched(copy: dict[Any, Any]) -> dict[Any, Any]:
     return {str(key) if type(key) is _Key else key: value for key, value in copy.items()}
 
 
-def take_empty_reads() -> set[str]:
+def take_empty_reads(has_a_flag: Callable[[], bool] = lambda: True) -> set[str]:
     """Name the gaps that were used since the last time, and that nothing has filled."""
     labels = set()
     while used:
-        if (gap := used.pop()).matters(Look.THOROUGH):
+        if (gap := used.pop()).matters(Look.THOROUGH) and (not gap.needs_a_flag or has_a_flag()):
             labels.add(gap.label)
     while _cached:
         _forget_look_ups(_cached.popitem()[1])
     return labels
 
 
-def refuse_empty_reads() -> None:
-    if labels := take_empty_reads():
-        raise Error(
-            f"this call read {', '.join(sorted(labels))} and left it empty or as imported, though the "
-            "program or the checkpoint had filled it. "
-            "If a flag has skipped its set-up, list that flag in __per_process__, "
-            "or test the variable itself. Otherwise put it back in the program before the call"
-        )
-
-
 def _forget_look_ups(key: _Key) -> None:
-    with _own_look:
+    with own_look:
         if isinstance(key.holder, type) and key in vars(key.holder):
             type.__setattr__(key.holder, key, vars(key.holder)[key])
 
 
 def _is_name(holder: Any, key: Any) -> bool:
-    with _own_look:
+    with own_look:
         return isinstance(key, str) and key in _space(holder)
 
 

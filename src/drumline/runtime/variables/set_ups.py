@@ -20,6 +20,7 @@ from typing import Any
 from drumline.errors import Error, ResumeError
 from drumline.runtime.ownership import is_installed, is_users
 from drumline.runtime.variables.capturing import capturer
+from drumline.runtime.variables.gaps import own_look
 from drumline.runtime.variables.guards import HOOK, Guard, guards_in
 from drumline.runtime.variables.keeping import can_be_kept, generators_kept, is_gap, lacks, variables_kept
 from drumline.runtime.variables.own import is_connection
@@ -308,6 +309,7 @@ def _is_librarys_own(value: Any) -> bool:
 
 def _value(expression: str, space: dict[str, Any]) -> Any:
     try:
-        return eval(expression, {}, space)
+        with own_look:
+            return eval(expression, {}, space)
     except Exception:
         return ABSENT

@@ -6,15 +6,19 @@ A flag that has travelled may have skipped its set-up. Only values are compared,
 import functools
 import sys
 import threading
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
 from typing import Any, NamedTuple
 
+from drumline.errors import Error
+from drumline.runtime.serialization import is_plain
 from drumline.runtime.variables import gaps
 from drumline.runtime.variables.capturing import Place, capturer, has_identity
+from drumline.runtime.variables.copies import Sheet
 from drumline.runtime.variables.first_values import FirstValue
 from drumline.runtime.variables.gaps import Gap
 from drumline.runtime.variables.own import Hole, parts_of
-from drumline.runtime.variables.places import size_of
+from drumline.runtime.variables.places import attributes_of, size_of
 from drumline.runtime.variables.set_ups import is_empty
 from drumline.runtime.variables.uses import finds_an_equal_part
 from drumline.runtime.variables.watch import Look
@@ -25,6 +29,7 @@ class Filling(NamedTuple):
 
     size: int | None  # None if it has changed. Else it may have been filled before Drumline was imported.
     replaced: tuple[Any, ...] = ()
+    has_a_flag: bool = False  # Some variable of a module has changed too, and travels.
 
 
 Filled = dict[Place, Filling]
@@ -33,6 +38,17 @@ look_closely = threading.Event()  # Something that travels has changed, as a fla
 _callers: Filled = {}
 _listed: dict[Place, tuple[FirstValue, Gap]] = {}
 _connections: dict[Hole, tuple[Any, Gap]] = {}  # Each with the object that lacks it.
+
+
+@dataclass
+class _Present:
+    code: Any = None  # What the call runs, if its caller has filled anything.
+    gaps: tuple[Any, ...] = ()  # Those for which that was searched.
+    held: Sequence[Gap] = ()  # Those of them that it holds under no name.
+    has_a_flag: bool = False  # In this process's modules, at the last close look.
+
+
+_present = _Present()
 
 
 def filled() -> Filled:
@@ -48,14 +64,47 @@ def filled() -> Filled:
     ]
     for name, first in scripts.copy().items():
         values.append((("__main__", (name,)), first, gaps.peek(sys.modules["__main__"], name)))
+    if values and look is Look.THOROUGH:
+        _present.has_a_flag = any(map(_may_have_changed, capturer.modules.copy()))
     found: Filled = {}
     for place, first, value in values:
         if value is not None and size_of(value) != 0:
             if not first.equals(value, look):
-                found[place] = Filling(None, first.replaced_in(value, look))
+                found[place] = Filling(None, first.replaced_in(value, look), _present.has_a_flag)
             elif place not in _callers and place[0] != "__main__" and not is_empty(value):
                 found[place] = Filling(first.size or 0)
     return dict(sorted((_callers | found).items()))
+
+
+def _may_have_changed(name: str) -> bool:
+    """Any of a module's variables that travel, since its import."""
+    imported = (module := capturer.modules[name]).imported
+    first = Sheet.from_bytes(imported.after).entries if imported.after else {}
+    return any(
+        first[path].digest != item.digest
+        if path in first
+        else has_identity(item.value) or imported.made.get(path) != (id(item.value), type(item.value))
+        for path, item in module.items.items()
+    )
+
+
+def refuse_empty_reads(arguments: Iterable[Any] = (), actor: object = None) -> None:
+    """As a call ends."""
+    if labels := gaps.take_empty_reads(functools.partial(_has_a_flag, arguments, actor)):
+        raise Error(
+            f"this call read {', '.join(sorted(labels))} and left it empty or as imported, though the "
+            "program or the checkpoint had filled it. "
+            "If a flag has skipped its set-up, list that flag in __per_process__, "
+            "or test the variable itself. Otherwise put it back in the program before the call"
+        )
+
+
+def _has_a_flag(arguments: Iterable[Any], actor: object) -> bool:
+    """Whether anything that came with the call could be one."""
+    if any(each.has_a_flag for each in _callers.values()) or gaps.has_data(_present.code):
+        return True
+    is_ours = type(actor).__module__.startswith("drumline.")
+    return not is_ours and (bool(attributes_of(actor)) or not is_plain(list(arguments)))
 
 
 def expect(places: Filled) -> None:
@@ -95,30 +144,42 @@ def _watch_listed() -> None:
             if place not in _listed or _listed[place][0] is not first:
                 _listed[place] = first, _listed_gap(place, holder, first)
             gaps.watch(holder, path[-1], _listed[place][1])
-    if inner := _inner_gaps():
-        for module in capturer.modules.copy().values():
-            for holder in module.places.holders.values():
-                gaps.watch_ways(holder, inner)
+    _watch_ways_in_modules(_inner_gaps())
 
 
 def watch_code(code: Any) -> None:
     """For what a call runs, which may have globals of its own, or hold a module's object under no name."""
-    inner = _inner_gaps()
-    if not (names := [name for name in scripts if ("__main__", (name,)) in _callers]) and not inner:
+    if not (_callers or _connections):
+        _present.code = None
         return
-    spaces = gaps.namespaces_of(code)
+    inner, names = _inner_gaps(), [name for name in scripts if ("__main__", (name,)) in _callers]
+    if code is not _present.code or (*inner, *names) != _present.gaps:
+        _present.code, _present.gaps = code, (*inner, *names)
+        for space in gaps.namespaces_of(code) if names else ():
+            for name in names if type(space) is dict and space.get("__name__") == "__main__" else ():
+                gap = _listed_gap(("__main__", (name,)), space, scripts[name])
+                inner += [gap] if gaps.watch(space, name, gap) and gap.inside is not None else []
+        _present.held = gaps.watch_ways_from(code, inner)
+    gaps.used.update(_present.held)
+
+
+def watch_restored(gap: Gap, variables: list[Any], spaces: list[dict[str, Any]]) -> None:
+    """For a checkpoint's connection that has no name of its own. The others are the loop's."""
+    _watch_ways_in_modules([gap])
     for space in spaces:
-        for name in names if type(space) is dict and space.get("__name__") == "__main__" else ():
-            gap = _listed_gap(("__main__", (name,)), space, scripts[name])
-            inner += [gap] if gaps.watch(space, name, gap) and gap.inside is not None else []
-    for space in spaces:
-        gaps.watch_ways(space, inner)
-    gaps.use_all_in(code, inner)
+        gaps.watch_ways(space, [gap])
+    gaps.used.update(gaps.watch_ways_from(variables, [gap]))
+
+
+def _watch_ways_in_modules(inner: list[Gap]) -> None:
+    for module in capturer.modules.copy().values() if inner else ():
+        for holder in module.places.holders.values():
+            gaps.watch_ways(holder, inner)
 
 
 def _inner_gaps() -> list[Gap]:
     found = (gap for _, gap in (*_listed.values(), *_connections.values()))
-    return [gap for gap in found if gap.inside is not None and gap.matters(Look.QUICK)]
+    return [gap for gap in found if gap.inside is not None and gap.matters()]
 
 
 def _listed_gap(place: Place, holder: Any, first: FirstValue) -> Gap:
@@ -134,5 +195,8 @@ def _listed_gap(place: Place, holder: Any, first: FirstValue) -> Gap:
         lambda look: (now := gaps.peek(holder, name)) is None or first.equals(now, look),
         is_filled_elsewhere,
         value if has_identity(value) else None,
-        lambda frame, used: used is value and finds_an_equal_part(frame, used, first, _callers[place].replaced),
+        lambda frame, used: (
+            used is value and finds_an_equal_part(frame, used, first, _callers[place].replaced)
+        ),
+        needs_a_flag=not (began_as_none or first.size == 0),
     )

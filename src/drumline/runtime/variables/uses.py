@@ -36,6 +36,11 @@ def assigns_it(frame: FrameType) -> bool:
     return is_users(frame.f_globals.get("__name__")) and _use(frame.f_code, frame.f_lasti).is_assigned
 
 
+def takes_one_entry(frame: FrameType) -> bool:
+    use = _use(frame.f_code, frame.f_lasti)
+    return use.is_indexed or use.key is not None
+
+
 def finds_an_equal_part(frame: FrameType, value: Any, first: FirstValue, replaced: tuple[Any, ...]) -> bool:
     """Whether it gets what it would in the caller, who has `replaced` some parts, or else cannot go on so."""
     use, key = _use(frame.f_code, frame.f_lasti), ABSENT
@@ -49,8 +54,15 @@ def finds_an_equal_part(frame: FrameType, value: Any, first: FirstValue, replace
         return first.has_scalar(key) and key not in replaced
     if replaced or type(value) is not dict or not first.has_only_scalars:
         return False
-    frames = (each for each, _ in traceback.walk_stack(frame) if is_users(each.f_globals.get("__name__")))
-    return use.adds_if_missing or (use.is_indexed and not any(f.f_code.co_exceptiontable for f in frames))
+    return use.adds_if_missing or (use.is_indexed and not _may_catch(frame))
+
+
+def _may_catch(frame: FrameType) -> bool:
+    frames = (each for each, _ in traceback.walk_stack(frame))
+    own = itertools.takewhile(
+        lambda each: not str(each.f_globals.get("__name__")).startswith("drumline."), frames
+    )
+    return any(each.f_code.co_exceptiontable for each in own)
 
 
 @functools.lru_cache(1024)
@@ -101,7 +113,9 @@ def _if_missing(following: list[dis.Instruction]) -> list[dis.Instruction]:
         return []
     if bool(test.arg) == ("IF_TRUE" in jump.opname):
         rest = [each for each in rest if each.offset >= jump.argval > jump.offset]
-    return list(itertools.takewhile(lambda each: not ("JUMP" in each.opname or "RETURN" in each.opname), rest))
+    return list(
+        itertools.takewhile(lambda each: not ("JUMP" in each.opname or "RETURN" in each.opname), rest)
+    )
 
 
 def _calls_for_another(following: list[dis.Instruction]) -> bool:

@@ -11,7 +11,7 @@ import numpy as np
 
 from drumline.errors import ResumeError
 from drumline.pickled import StoredUnpickler
-from drumline.runtime.variables import gaps
+from drumline.runtime.variables import gaps, unfilled
 from drumline.runtime.variables.api import is_opened_when_missing, unopened
 from drumline.training.checkpoints import set_layouts
 from drumline.training.member.carried import (
@@ -74,7 +74,7 @@ class ChangeReader(StoredUnpickler):
         nodes, roots = self._baseline.nodes, self._baseline.roots
         values = {name: roots[name] for name in variables.keys() & roots.keys()}
         changes: dict[int, list[Any]] = {}
-        connections: list[tuple[Any, Any]] = []
+        connections: list[tuple[Any, Any, bool]] = []
         changed_extras: dict[int, list[Any]] = {}
         for path, kind, *change in [change for _ in range(self._entries) for change in self.load()]:
             if kind == SETS:
@@ -82,7 +82,7 @@ class ChangeReader(StoredUnpickler):
             elif kind == EXTRAS and not path:
                 self._restore_attributes(*change)
             elif kind == CONNECTION:
-                connections.append((path, change[0]))
+                connections.append((path, change[0], any(change[1:])))
             elif kind == HOOKS:
                 arrays.next_hook_id(at_least=change[0])
             elif kind == EXTRAS:
@@ -108,8 +108,10 @@ class ChangeReader(StoredUnpickler):
             if node.cls is CACHE and node.copy is not None:
                 [calls] = changes.get(id(node.obj)) or [caches.calls_of(node.obj, node.copy)]
                 caches.refill(node.obj, [call for call in calls if call[-1] is not MISSING])
-        for path, key in connections:
+        for path, key, was_used in connections:
             self._mark_unopened(path, key, values)
+            if was_used and (gap := self._baseline.unopened.get((path, key))):
+                gaps.used.add(gap)
         return {name: value for name, value in values.items() if value is not MISSING}
 
     def _mark_unopened(self, path: Any, key: Any, values: dict[str, Any]) -> None:
@@ -118,11 +120,7 @@ class ChangeReader(StoredUnpickler):
         names = [path[0].rpartition(".")[2], *path[1:], *([] if key is None else [key])]
         label = ".".join(each for each in names if type(each) is str and each[:1] != "<")
         if any(is_opened_when_missing(name, scripts) for name in names):
-            if key is not None:
-                holder = self._baseline.find(path)
-                holder = holder.namespace if isinstance(holder, Globals) else holder
-                if not gaps.watch(holder, key, gap := gaps.Gap.at(holder, key, label)):
-                    gaps.used.add(gap)  # No name shows its use, and the loop has used it before.
+            self._watch_unopened(path, key, label, values)
             return
         stand_in = unopened(label)
         if key is None:
@@ -132,6 +130,22 @@ class ChangeReader(StoredUnpickler):
             held = contents(node.obj, node.kind)
             if held.get(key, MISSING) is None:
                 put_back(node.obj, node.kind, held | {key: stand_in})
+
+    def _watch_unopened(self, path: Any, key: Any, label: str, values: dict[str, Any]) -> None:
+        known = self._baseline.unopened
+        if key is not None:
+            holder = self._baseline.find(path)
+            holder = holder.namespace if isinstance(holder, Globals) else holder
+            gap = known.setdefault((path, key), gaps.Gap.at(holder, key, label))
+            gaps.watch(holder, key, gap)
+            if gap.inside is not None and holder is not MISSING and gap.matters():
+                spaces = [frame.f_globals for frame in self._frames.values()]
+                unfilled.watch_restored(gap, list(values.values()), spaces)
+        elif values.get(path[0], MISSING) is None:  # No look-up shows the use of a local.
+            owner, _, name = path[0].rpartition(".")
+            if frame := self._frames.get(owner):
+                gap = gaps.Gap(path[0], lambda _: frame.f_locals.get(name, MISSING) is None)
+                gaps.used.add(known.setdefault((path, key), gap))
 
     def persistent_load(self, pid: Any) -> Any:
         match pid:

@@ -19,6 +19,7 @@ from typing import Any
 import numpy as np
 
 from drumline.runtime.serialization import ModulePickler
+from drumline.runtime.variables import gaps
 from drumline.runtime.variables.api import Unsent, is_connection
 from drumline.runtime.variables.places import PER_PROCESS
 from drumline.training.checkpoints import set_layouts
@@ -138,6 +139,9 @@ class ChangeWriter(ModulePickler):
                 entries[name].append(((name,), VARIABLE, value))
             if kind_of(value) == "array":
                 self._note_owner(value)
+        for (path, key), gap in self._baseline.unopened.items():
+            if gap.matters():  # The next process lacks it too, and goes on from these steps.
+                entries[str(path[0])].append((path, CONNECTION, key, gap in gaps.used))
         for name, changes in entries.items():
             changes += [(path, CONNECTION, key) for path, key in _connections_in(changes)]
             self._add_stream(name, changes)
