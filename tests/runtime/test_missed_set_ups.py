@@ -162,7 +162,7 @@ RESUMES = """
     def resumed(name, tries=2):
         for n in range(1, tries + 1):
             train = lambda: dl.train(
-                lambda gang: fit(gang, min(n, 3)), workers=1, name=f"run-{os.getpid()}", resume=n > 1
+                lambda gang: fit(gang, min(n, 2)), workers=1, name=f"run-{os.getpid()}", resume=n > 1
             )
             tell(name, lambda: train().values[0])
 """
@@ -197,6 +197,24 @@ def test_a_resume_is_refused_without_the_connection_in_its_local(shared_cluster)
             if not seen and own is None:
                 own = m.connect()
             seen.append(2 if own else 0)
+        return seen
+    resumed("own", tries=3)
+    """
+    assert outcomes(shared_cluster, program) == ["own [2]", "own refused", "own refused"]
+
+
+def test_a_resume_is_refused_without_the_scripts_connection(shared_cluster):
+    program = f"""{RESUMES}
+    own = None
+    @m.once
+    def up():
+        global own
+        if own is None:
+            own = m.connect()
+    def fit(gang, epochs):
+        gang.track(seen=(seen := []))
+        for epoch in gang.epochs(epochs):
+            up(), seen.append(2 if own else 0)
         return seen
     resumed("own", tries=3)
     """
