@@ -7,6 +7,7 @@ import pytest
 
 from tests.support import fake_s3, network
 from tests.support.cluster import Cluster
+from tests.support.early_failures import EarlyFailures
 from tests.support.no_skips import NoSkips
 from tests.support.order import SlowestFirst
 from tests.support.quick import QuickRun
@@ -28,6 +29,8 @@ def pytest_configure(config):
         config.pluginmanager.register(QuickRun())
     if config.getoption("no_skips"):
         config.pluginmanager.register(NoSkips())
+    if config.get_verbosity() >= 0:
+        config.pluginmanager.register(EarlyFailures(config))
 
 
 @pytest.fixture(scope="session", autouse=True)
