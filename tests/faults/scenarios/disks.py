@@ -2,7 +2,7 @@
 
 import time
 
-from tests.faults.record import Began
+from tests.faults.record import Began, Injected, Shown
 from tests.faults.scenarios import moves
 
 ETCD_SILENCE_S = 5  # After which a member closes a connection to another.
@@ -40,5 +40,14 @@ def copy_disks_at_100_and_save_200(trial, machines, paused=()):
 
 
 def starts(trial):
-    """The step at which each generation after the first began."""
-    return [began.state.step for began in trial.record.refresh()[Began] if began.generation != (1, 0)]
+    """The step at which each member began once a disk had been spoilt, or from below a saved step.
+
+    Copying a disk pauses its machine, which on a busy host can restart the gang before any of that.
+    """
+    record = trial.record.refresh()
+    return [
+        began.state.step
+        for began in record[Began]
+        if began.at > record[Injected][0].at
+        or any(shown.at < began.at and (shown.saved_step or 0) > began.state.step for shown in record[Shown])
+    ]
