@@ -77,13 +77,15 @@ def test_a_run_is_kept_until_what_other_code_looked_at_has_changed(cluster, nigh
     assert night(program) == [1, "r2"]
 
 
+def build_static(source, path):
+    subprocess.run(["cc", "-static", "-xc", "-", "-o", path], input=source.encode(), check=True)
+
+
 def test_a_librarys_static_child_may_have_tested_for_anything(cluster, night):
     (cluster.work / "in").mkdir()
     source = "#include <fcntl.h>\n#include <unistd.h>\n"
     source += 'int main() { open("/dev/null", 0); return !access("w", 0); }'
-    subprocess.run(
-        ["cc", "-static", "-xc", "-", "-o", cluster.work / "tool"], input=source.encode(), check=True
-    )
+    build_static(source, cluster.work / "tool")
     program = f"{FILES}{LOOKERS}stage('m', 0, lambda: asyncio.run(child(top / 'tool'))), answer(weight('m'))"
     assert night(program) == [0]
     (cluster.work / "in/w").touch()
@@ -97,3 +99,17 @@ def test_the_library_loads_from_a_folder_with_a_space(tmp_path, monkeypatch):
     monkeypatch.setattr(libc_shim, "_path", libc_shim._path.__wrapped__)
     command = [sys.executable, "-c", "from drumline import libc_shim; assert libc_shim.is_loaded"]
     subprocess.run(command, env=libc_shim.added_to(dict(os.environ)), check=True)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a static program loads no library")
+def test_an_alarm_fails_no_open_of_a_static_child(cluster, night):
+    source = """#include <fcntl.h>
+#include <signal.h>
+#include <unistd.h>
+void handle(int number) {}
+int main() {
+    sigaction(SIGALRM, &(struct sigaction){.sa_handler = handle}, 0), ualarm(1000, 1000);
+    for (int i = 0; i < 1000; i++) if (close(open("/dev/null", 0))) return 1;
+}"""
+    build_static(source, cluster.work / "tool")
+    assert night("answer(*dl.train(lambda gang: os.system(top / 'tool'), workers=1).values)") == [0]
