@@ -21,10 +21,12 @@ The library repeats an open, rename or removal that got `EINTR`, unless it opens
 It tells of a test by an `openat` with flags that the kernel refuses, so it needs no descriptor that a child could close. It leaves out calls from the interpreter's own code in the worker, which Python reports with their callers.
 It puts itself back into the environment at each `exec` under the filter. A child that opens a file from outside libc counts as having tested anything.
 
+A static program loads no library, and the kernel leaves no trace of a question that is withdrawn before it is read. So the filter asks about a child's `sigaction`, and the supervisor adds `SA_RESTART` to a static one's handlers. A program begins with none, so that call cannot fail. The price is that a handler which returns no longer ends its `read` or `wait4`. Refusing such programs would have hit those that never get the signal.
+
 The nightly example and two writes with functions made 367 questions, none of them about a test.
 
 ## What failed, and what is left
 
 The first version read `/proc/self/maps` between installing the filter and handing its listener over, so every watched worker waited for ever.
 
-A signal can still fail `dlopen`, the opens inside other functions of libc that are not wrapped, those of a static program, and a guarded copy's `connect`. A test by a bare system call is unseen in the worker itself, and in a child that opens its files through libc.
+A signal can still fail `dlopen`, the opens inside other functions of libc that are not wrapped, those of a static program where Yama keeps the watcher out of its memory, and a guarded copy's `connect`. A test by a bare system call is unseen in the worker itself, and in a child that opens its files through libc.

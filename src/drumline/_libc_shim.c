@@ -88,6 +88,7 @@ static int is_fifo(long folder, long path) {
 #define OPENS(name) WRAP(name, REPEAT((int)CALL < 0, is_fifo(AT_FDCWD, a)))
 #define OPENS_AT(name) WRAP(name, REPEAT((int)CALL < 0, is_fifo(a, b)))
 #define OPENS_STREAM(name) WRAP(name, REPEAT(!CALL, is_fifo(AT_FDCWD, a)))
+#define HANDLES(name) WRAP(name, REPEAT(CALL == -1, 0))
 #define MAKES(name) WRAP(name, REPEAT(!CALL, 0))
 
 AND_64(OPENS, open) AND_64(OPENS, creat) OPENS(__open_2) OPENS(__open64_2)
@@ -97,6 +98,7 @@ CHANGES(rename) CHANGES(renameat) CHANGES(renameat2) CHANGES(unlink) CHANGES(unl
 CHANGES(mkdir) CHANGES(mkdirat) CHANGES(rmdir) CHANGES(link) CHANGES(linkat)
 AND_64(CHANGES, truncate) AND_64(CHANGES, ftruncate)
 CHANGES(shm_open) CHANGES(shm_unlink) CHANGES(sem_unlink)
+HANDLES(signal) HANDLES(__sysv_signal) HANDLES(sigset) CHANGES(siginterrupt)
 CHANGES(sigaction) CHANGES(setsid) CHANGES(setpgid) CHANGES(setpgrp)
 
 /* These cannot be repeated, or hide that an open failed, so signals wait until they return. */

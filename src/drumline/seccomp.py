@@ -6,7 +6,9 @@ A supervisor is a process, since native code may wait with the GIL held. It star
 import contextlib
 import ctypes
 import fcntl
+import functools
 import os
+import re
 import signal
 import socket
 import struct
@@ -49,7 +51,7 @@ _SET_MODE_FILTER, _FILTER_FLAGS = 1, 0b11101  # TSYNC, SPEC_ALLOW, NEW_LISTENER 
 _RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
 _QUESTION, _ANSWER = struct.Struct("QI4xi4xQ6Q"), struct.Struct("QqiI")
 _PR_SET_NO_NEW_PRIVS, _PR_SET_PTRACER = 38, 0x59616D61
-_AT_FDCWD, _PATH_MAX = -100, 4096
+_AT_FDCWD, _PATH_MAX, _SA_RESTART = -100, 4096, 0x10000000
 _ROUTINE_SIGNALS = signal.SIGCHLD, signal.SIGPROF, signal.SIGVTALRM, signal.SIGWINCH
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -88,7 +90,7 @@ def install(supervisor: int, calls: Mapping[str, tuple[int, int] | None]) -> int
     numbers = _machine()[2]
     libc_shim.leave_out_pythons_tests()
     ask, allow = (_RETURN, 0, 0, _ASK), (_RETURN, 0, 0, _ALLOW)
-    code = _take_over_escapes(supervisor)
+    code = _asking_about_childrens_handlers() + _take_over_escapes(supervisor)
     for call in calls.keys() & numbers.keys():
         verdict = [ask]
         if condition := calls[call]:
@@ -184,18 +186,43 @@ def libc_span() -> tuple[int, int]:
 
 def _passing_childrens_listings(flags_at: int) -> list[tuple[int, int, int, int]]:
     """A child's signal can fail a call that waits, and a shell takes a failed listing for an empty one."""
+    passing = _if_in_child(_ALLOW)
+    return [(_LOAD, 0, 0, flags_at), (_JUMP_IF_ANY, 0, len(passing), os.O_DIRECTORY), *passing]
+
+
+def _asking_about_childrens_handlers() -> _Rules:
+    number = next(number for number, call in _ESCAPES.items() if call == "sigaction")
+    asking = _if_in_child(_ASK)
+    return [(_JUMP_IF_EQUAL, 0, len(asking), number), *asking, (_LOAD, 0, 0, _NUMBER_AT)]
+
+
+def _if_in_child(verdict: int) -> _Rules:
     start, end = libc_span()
     return [
-        (_LOAD, 0, 0, flags_at),
-        (_JUMP_IF_ANY, 0, 7, os.O_DIRECTORY),
         (_LOAD, 0, 0, _ADDRESS_AT + 4),
         (_JUMP_IF_EQUAL, 1, 0, start >> 32),
         (_JUMP_IF_EQUAL, 0, 3, end >> 32),
         (_LOAD, 0, 0, _ADDRESS_AT),
         (_SUBTRACT, 0, 0, start & 0xFFFFFFFF),
         (_JUMP_IF_AT_LEAST, 0, 1, end - start),
-        (_RETURN, 0, 0, _ALLOW),
+        (_RETURN, 0, 0, verdict),
     ]
+
+
+@functools.lru_cache(256)
+def bypasses_libc(pid: int, address: int) -> bool:
+    """As static programs and Go's do, out of reach of `libc_shim`. Imports run `ldconfig`."""
+    with open(f"/proc/{pid}/maps", "rb") as maps:
+        line = next((each for each in maps if address < int(re.split(b"[- ]", each)[1], 16)), b"")
+    return bool(line) and not re.search(rb"/(libc[.-]|ld-|ldconfig)[^/]*$", line)
+
+
+def _make_handler_restart(pid: int, action: int) -> None:
+    """Then the kernel repeats its calls. A program begins with no handler, so none can fail this call."""
+    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
+        handler, flags = struct.unpack("QQ", os.pread(memory.fileno(), 16, action))
+        if handler > signal.SIG_IGN and not flags & _SA_RESTART:
+            os.pwrite(memory.fileno(), struct.pack("Q", flags | _SA_RESTART), action + 8)
 
 
 def _restart_calls_after_signals() -> None:
@@ -227,6 +254,13 @@ def receive(listener: int) -> Question:
     """Raises `OSError` if the caller was interrupted or has ended, or if it has had its answer here."""
     fcntl.ioctl(listener, _RECEIVE, packed := bytearray(_QUESTION.size))
     id, pid, number, address, *arguments = _QUESTION.unpack(packed)
+    if _ESCAPES.get(number) == "sigaction":
+        with contextlib.suppress(OSError, OverflowError, struct.error):
+            if arguments[1] and bypasses_libc(pid, address):
+                _make_handler_restart(pid, arguments[1])
+        if not arguments[1] or arguments[0] & 0xFFFFFFFF != GROUP_SIGNAL:
+            answer(listener, id)
+            raise InterruptedError
     if number in _ESCAPES:
         error = 0
         try:

@@ -101,7 +101,6 @@ def test_the_library_loads_from_a_folder_with_a_space(tmp_path, monkeypatch):
     subprocess.run(command, env=libc_shim.added_to(dict(os.environ)), check=True)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a static program loads no library")
 def test_an_alarm_fails_no_open_of_a_static_child(cluster, night):
     source = """#include <fcntl.h>
 #include <signal.h>

@@ -6,7 +6,6 @@ It never waits for the worker, whose native code may hold the GIL while it waits
 import contextlib
 import errno
 import fcntl
-import functools
 import itertools
 import marshal
 import os
@@ -147,7 +146,7 @@ class Files:
         # A library's child counts once it uses the user's files, other than hidden ones such as Git's.
         if is_child and not self._has_child:
             is_users = "/." not in os.path.normpath(path) and self.path_of(path) and stamp_of(path)
-            if is_users or _bypasses_libc(question.pid, question.address):
+            if is_users or seccomp.bypasses_libc(question.pid, question.address):
                 self._on_child()
         if question.call.startswith("unlink"):
             return self._on_removal(path)
@@ -264,14 +263,6 @@ def _take_path(question: seccomp.Question) -> str:
     path = question.take_path()
     start = re.match(rf"/proc/{question.pid}/(cwd|fd/\d+)/", path)
     return os.path.join(os.readlink(start[0][:-1]), path[start.end() :]) if start else path
-
-
-@functools.lru_cache(256)
-def _bypasses_libc(pid: int, address: int) -> bool:
-    """As static programs and Go's do, so nobody tells of their tests. Imports run `ldconfig`."""
-    with open(f"/proc/{pid}/maps", "rb") as maps:
-        line = next((each for each in maps if address < int(re.split(b"[- ]", each)[1], 16)), b"")
-    return bool(line) and not re.search(rb"/(libc[.-]|ld-|ldconfig)[^/]*$", line)
 
 
 def _content_of(path: str, stamp: Stamp) -> bytes | None:
