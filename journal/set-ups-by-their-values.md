@@ -26,8 +26,10 @@ A number, a replaced entry, a connection in a list or a slot, and any second nam
 | A stand-in that raises, for each connection without a name | Not built. It refuses `if self.db is None` in every class with slots |
 | Refuse whatever a call's code can reach | Not built. It refuses paths that never run |
 | Refuse each read of a listed value that differs, with no regard to flags | Built first. It refused a task that only reads its counter |
-| Any use of a dict counts for a connection in it | Only if the dict has nothing else. Otherwise passing on a dict of settings would be refused |
+| Any use of a dict counts for a connection in it | Chosen, but for a look-up of one entry. At first it held only for a dict without settings, which left `values()` silent. It refuses a call that passes on such a dict and never connects |
 
 **Cost.** The program looks closely only when something that travels has changed, as a flag must have. In CPU time on a loaded machine, 8 MB of array took 9 ms at import, 0.014 ms a call, and 0.13 ms for a close look. A pandas frame of a million rows took 35 ms at import and 8 ms for a close look.
 
-**Left open.** A read that passes no name: `vars(obj)`, the values of a dict that also has settings, or a library's code. Reading the source for flags (`guards.py`) stays, since it gives right answers where this rule could only refuse, and alone covers libraries' hidden state.
+**Objects.** A library's look-up of an attribute counts too. A use of the whole object counts only if the user's code has `vars` or `__dict__`, or every method call would be refused. A library that lists an object's `__dict__` by itself is not seen, nor is a search of all of a module's globals.
+
+Reading the source for flags (`guards.py`) stays, since it gives right answers where this rule could only refuse, and alone covers libraries' hidden state.

@@ -7,7 +7,7 @@ import pytest
 from tests.runtime.test_as_the_program import run
 
 TOP = """
-import collections, functools, sqlite3, types, numpy as np
+import collections, functools, sqlite3, string, types, numpy as np
 def once(f):
     on = []
     return lambda: on or on.append(f())
@@ -40,6 +40,9 @@ CASES = LISTED | {
     for name, (first, db) in CONNECTIONS.items()
 }
 CASES["in_pool"] = "{'a': None}", "if X['a'] is None: X['a'] = connect()", "2 * all(X.values())"
+CASES["by_settings"] = "{'a': None, 'n': 1}", *CASES["in_pool"][1:]
+IN_AN_OBJECT = "types.SimpleNamespace(db=None, n=1)", "if X.db is None: X.db = connect()"
+CASES["by_library"] = *IN_AN_OBJECT, "2 * bool(string.Formatter().get_field('0.db', [X], {})[0])"
 MODULE = TOP + f"__per_process__ = {list(LISTED)}\n"
 for name, (first, set_up, question) in CASES.items():
     case = f"X = {first}\n@once\ndef up_X():\n    global X\n    {set_up}\n"
@@ -114,9 +117,12 @@ def test_a_call_is_refused_by_whatever_name_it_comes_to_the_value(shared_cluster
     in_task("db", lambda: 2 if db else 0)
     other.db = db
     in_task("db", lambda: 2 if other.db else 0)
+    m.up_by_library()
+    in_task("by_library", lambda: all(vars(m.by_library).values()))
+    in_task("by_library", lambda: (lambda whole: whole.n)(m.by_library))
     """
     found = outcomes(shared_cluster, program, other="from m import entry, db\ndef ask(): return entry[0]")
-    assert found == ["entry refused"] * 6 + ["db refused"] * 2
+    assert found == ["entry refused"] * 6 + ["db refused"] * 2 + ["by_library refused", "by_library 1"]
 
 
 def test_a_task_is_refused_for_what_the_script_has_set_up_since_its_first_call(shared_cluster):

@@ -2,6 +2,7 @@
 
 import functools
 import gc
+import re
 import sys
 import threading
 from collections.abc import Callable
@@ -9,6 +10,7 @@ from dataclasses import dataclass
 from types import BuiltinFunctionType, CellType, FrameType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
+from drumline.runtime.code_names import nested_code
 from drumline.runtime.ownership import is_users
 from drumline.runtime.variables.own import parts_of
 from drumline.runtime.variables.places import (
@@ -18,6 +20,7 @@ from drumline.runtime.variables.places import (
     namespace_of,
     parts_of_function,
 )
+from drumline.runtime.variables.recording import record
 from drumline.runtime.variables.uses import assigns_it, needs_it, takes_one_entry
 from drumline.runtime.variables.watch import Look
 
@@ -29,20 +32,24 @@ class Gap:
     is_filled_elsewhere: Callable[[], bool] = lambda: True
     inside: Any = None  # The object in which it lies, if any use of that counts.
     is_spared: Callable[[FrameType, Any], bool] = lambda frame, used: False
+    is_exposed: Callable[[], bool] = lambda: True  # To code that has that object.
     needs_a_flag: bool = False  # What the import made may be just what this process should have.
     was_filled: bool = False
 
     @classmethod
     def at(cls, holder: Any, key: Any, label: str, is_elsewhere: Callable[[], bool] = lambda: True) -> "Gap":
-        """For a None in place of a connection. A dict of nothing else may be read without its keys."""
+        """For a None in place of a connection. Its holder may also be read without its keys."""
         is_name = _is_name(holder, key)
-        is_pool = type(holder) is dict and all(each is None for each in holder.values())
+        is_attribute = is_name and type(holder) is not dict
         return cls(
             label,
             lambda _: peek(holder, key) is None,
             is_elsewhere,
-            holder if is_pool or not is_name else None,
-            lambda frame, used: is_name and used is holder and takes_one_entry(frame),
+            None
+            if isinstance(holder, ModuleType) or (is_name and "__builtins__" in _space(holder))
+            else holder,
+            lambda frame, used: is_name and used is holder and takes_one_entry(frame, used),
+            lambda: not is_attribute or _may_list_attributes(),
         )
 
     def matters(self, look: Look = Look.QUICK) -> bool:
@@ -65,6 +72,7 @@ class _OwnLook(threading.local):
 
 
 own_look = _OwnLook()
+_running: list[Any] = []
 used: set[Gap] = set()  # By this call.
 _reached: dict[tuple[int, str], tuple[list[int], set[int]]] = {}  # By a variable, with what was searched.
 
@@ -94,8 +102,11 @@ class _Key(str):
             _cached[id(self)] = self
         if assigns_it(frame):  # A count may be set to what it was.
             gap.was_filled = gap.inside is None and peek(self.holder, self) is not None
-        elif gap not in used and needs_it(frame) and not gap.is_spared(frame, peek(self.holder, self)):
-            used.add(gap)
+        elif gap not in used and needs_it(frame):
+            value = peek(self.holder, self)
+            with own_look:
+                if (value is None or gap.is_exposed()) and not gap.is_spared(frame, value):
+                    used.add(gap)
 
 
 _cached: dict[int, _Key] = {}  # Python remembers a look-up in a class.
@@ -124,7 +135,11 @@ def watch(holder: Any, name: Any, gap: Gap) -> bool:
             space.update(
                 zip([key, *names[1:]], map(space.pop, names), strict=True)
             )  # No thread runs between.
-        others = (each for each in key.gaps if each.label != gap.label or each.inside is not gap.inside)
+        others = (
+            each
+            for each in key.gaps
+            if each.label != gap.label or (each.inside is not gap.inside and each.matters())
+        )
         key.gaps = [gap, *others]
         _forget_look_ups(key)
     return True
@@ -150,7 +165,7 @@ def watch_ways_from(code: Any, gaps: list[Gap]) -> list[Gap]:
     for space in namespaces_of(code):
         watch_ways(space, gaps)
     held = _held_by(code, [id(gap.inside) for gap in gaps]).targets
-    return [gap for gap in gaps if id(gap.inside) in held]
+    return [gap for gap in gaps if id(gap.inside) in held and gap.is_exposed()]
 
 
 def namespaces_of(code: Any) -> list[Any]:
@@ -163,6 +178,27 @@ def namespaces_of(code: Any) -> list[Any]:
                 found[id(each)] = each
                 values.append([part for name, part in _space(each).items() if str(name) != "__builtins__"])
     return list(found.values())
+
+
+def note_code(code: Any) -> None:
+    """What the present call runs, or None."""
+    if not _running or _running[0] is not code:
+        _running[:] = [code]
+        _lists_attributes.cache_clear()
+
+
+def _may_list_attributes() -> bool:
+    return _lists_attributes(record.version)
+
+
+@functools.lru_cache(1)
+def _lists_attributes(version: int) -> bool:
+    """Whether any of the user's code here has the means to read an attribute without its name."""
+    if any(re.search(rb"\b(vars\(|__dict__)", each.source) for each in record.modules.copy().values()):
+        return True
+    parts = [_running, *(list(_space(each).values()) for each in namespaces_of(_running))]
+    codes = (code for each in _held_by(parts, []).functions for code in nested_code(each.__code__))
+    return any(name in code.co_names for code in codes for name in ("vars", "__dict__"))
 
 
 def has_data(code: Any) -> bool:
@@ -187,12 +223,13 @@ class _Held(NamedTuple):
     targets: set[int]
     spaces: list[Any]
     has_data: bool
+    functions: list[FunctionType]  # Those that have travelled.
 
 
 def _held_by(value: Any, targets: list[int]) -> _Held:
     """The targets that it reaches without passing a namespace, and the travelled namespaces that it meets."""
     found, spaces, seen, level = set[int](), [], set(), [value]
-    is_data = False
+    is_data, functions = False, []
     while level:
         found |= set(targets).intersection(map(id, level))
         holders: list[Any] = []
@@ -207,6 +244,7 @@ def _held_by(value: Any, targets: list[int]) -> _Held:
                     sys.modules.get(home), "__dict__", None
                 ):
                     spaces.append(each.__globals__)
+                    functions.append(each)
                     is_data |= not all(map(is_code, parts_of_function(each).values()))
             elif issubclass(kind, type):
                 spaces += (base for base in each.__mro__ if base.__module__ == "__main__")
@@ -218,7 +256,7 @@ def _held_by(value: Any, targets: list[int]) -> _Held:
         # The collector does not track a dict or a tuple that holds only arrays.
         holders += (each for each in level if type(each) in (dict, tuple) and not gc.is_tracked(each))
         level = gc.get_referents(*holders)
-    return _Held(found, spaces, is_data)
+    return _Held(found, spaces, is_data, functions)
 
 
 # These lead to the whole process.

@@ -8,6 +8,7 @@ import sys
 import threading
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from types import CodeType, FrameType, FunctionType
 from typing import Any, NamedTuple
 
 from drumline.errors import Error
@@ -126,14 +127,21 @@ def watch_modules(lacking: Iterable[Hole]) -> None:
             if parts_of(value := gaps.peek(holder, key)) is not None:
                 holder, key = value, step
                 names.append(str(step))
-        gap = Gap.at(holder, key, ".".join(names), functools.partial(_connections.__contains__, hole))
+        gap = Gap.at(holder, key, ".".join(names), functools.partial(_is_lacking, hole, holder))
         if hole in earlier and (known := earlier.pop(hole))[0] is holder:
             gap = known[1]
         elif (value := gaps.peek(holder, key)) is not None:  # It lies somewhere inside.
-            gap.is_open, gap.inside = functools.partial(FirstValue(value).equals, value), value
+            gap = Gap(
+                gap.label, functools.partial(FirstValue(value).equals, value), gap.is_filled_elsewhere, value
+            )
         _connections[hole] = holder, gap
         gaps.watch(holder, key, gap)
     _watch_listed()
+
+
+def _is_lacking(hole: Hole, holder: Any) -> bool:
+    """A later call may have been given another holder."""
+    return hole in _connections and _connections[hole][0] is holder
 
 
 def _watch_listed() -> None:
@@ -151,7 +159,8 @@ def watch_code(code: Any) -> None:
     """For what a call runs, which may have globals of its own, or hold a module's object under no name."""
     if not (_callers or _connections):
         _present.code = None
-        return
+        return gaps.note_code(None)
+    gaps.note_code(code)
     inner, names = _inner_gaps(), [name for name in scripts if ("__main__", (name,)) in _callers]
     if code is not _present.code or (*inner, *names) != _present.gaps:
         _present.code, _present.gaps = code, (*inner, *names)
@@ -163,12 +172,18 @@ def watch_code(code: Any) -> None:
     gaps.used.update(_present.held)
 
 
-def watch_restored(gap: Gap, variables: list[Any], spaces: list[dict[str, Any]]) -> None:
-    """For a checkpoint's connection that has no name of its own. The others are the loop's."""
+def watch_restored(gap: Gap, variables: list[Any], frames: list[FrameType]) -> None:
+    """For a checkpoint's connection. The others are the loop's."""
+    gaps.note_code([variables, *(FunctionType(_naming(each.f_code), each.f_globals) for each in frames)])
     _watch_ways_in_modules([gap])
-    for space in spaces:
-        gaps.watch_ways(space, [gap])
+    for frame in frames:
+        gaps.watch_ways(frame.f_globals, [gap])
     gaps.used.update(gaps.watch_ways_from(variables, [gap]))
+
+
+def _naming(code: CodeType) -> CodeType:
+    """Code that contains it, and needs no closure. A frame does not show its function."""
+    return (lambda: None).__code__.replace(co_consts=(None, code))
 
 
 def _watch_ways_in_modules(inner: list[Gap]) -> None:

@@ -13,9 +13,10 @@ from typing import Any, NamedTuple
 from drumline.runtime.ownership import is_users
 from drumline.runtime.variables.first_values import FirstValue
 from drumline.runtime.variables.pickling import SCALARS
-from drumline.runtime.variables.places import ABSENT
+from drumline.runtime.variables.places import ABSENT, attributes_of
 
 _NO_RESULT = "__getstate__", "__reduce__", "__reduce_ex__", "__repr__"
+_BOOKKEEPING = "drumline", "cloudpickle", "pickle", "copyreg", "importlib", "_frozen_importlib"
 _INDEXES = "BINARY_SUBSCR", "[]"
 
 
@@ -29,16 +30,19 @@ class _Use(NamedTuple):
 
 
 def needs_it(frame: FrameType) -> bool:
-    return is_users(frame.f_globals.get("__name__")) and _use(frame.f_code, frame.f_lasti).is_read
+    package = str(frame.f_globals.get("__name__")).partition(".")[0]
+    return package not in _BOOKKEEPING and _use(frame.f_code, frame.f_lasti).is_read
 
 
 def assigns_it(frame: FrameType) -> bool:
     return is_users(frame.f_globals.get("__name__")) and _use(frame.f_code, frame.f_lasti).is_assigned
 
 
-def takes_one_entry(frame: FrameType) -> bool:
+def takes_one_entry(frame: FrameType, value: Any) -> bool:
     use = _use(frame.f_code, frame.f_lasti)
-    return use.is_indexed or use.key is not None
+    return (
+        use.is_indexed or use.key is not None or bool(use.attribute and use.attribute in attributes_of(value))
+    )
 
 
 def finds_an_equal_part(frame: FrameType, value: Any, first: FirstValue, replaced: tuple[Any, ...]) -> bool:

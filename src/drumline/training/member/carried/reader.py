@@ -139,8 +139,7 @@ class ChangeReader(StoredUnpickler):
             gap = known.setdefault((path, key), gaps.Gap.at(holder, key, label))
             gaps.watch(holder, key, gap)
             if gap.inside is not None and holder is not MISSING and gap.matters():
-                spaces = [frame.f_globals for frame in self._frames.values()]
-                unfilled.watch_restored(gap, list(values.values()), spaces)
+                unfilled.watch_restored(gap, list(values.values()), list(self._frames.values()))
         elif values.get(path[0], MISSING) is None:  # No look-up shows the use of a local.
             owner, _, name = path[0].rpartition(".")
             if frame := self._frames.get(owner):
