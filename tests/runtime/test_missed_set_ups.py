@@ -95,11 +95,11 @@ def test_a_task_is_refused_wherever_the_value_lies(shared_cluster):
         for _ in range(2):
             in_task(name, getattr(m, "ask_" + name))
     in_task("unused", lambda: len(m.Table()))
-    for name in {OPENED}:
+    for name in {OPENED} * 3:
         in_task(name, getattr(m, "lazy_" + name))
     """
     refused = [f"{name} refused" for name in names for _ in range(2)]
-    assert outcomes(shared_cluster, program) == [*refused, "unused 0", *(f"{name} 2" for name in OPENED)]
+    assert outcomes(shared_cluster, program) == [*refused, "unused 0", *(f"{name} 2" for name in OPENED * 3)]
 
 
 def test_a_call_is_refused_by_whatever_name_it_comes_to_the_value(shared_cluster):

@@ -20,7 +20,7 @@ from drumline.runtime.variables.blanks import Blank, Blanks, blanks_in
 from drumline.runtime.variables.capturing import Place, capturer
 from drumline.runtime.variables.copies import Copy, Entry, Sheet
 from drumline.runtime.variables.own import Hole, Unsent, Why
-from drumline.runtime.variables.pickling import KeepOwn, Variable, pickle_of, unpickled
+from drumline.runtime.variables.pickling import KeepOwn, unpickled
 from drumline.runtime.variables.places import ABSENT, Path, Places, put
 from drumline.runtime.variables.recording import record
 from drumline.runtime.variables.watch import Look, Watched
@@ -271,7 +271,9 @@ class Follower:
 
     def _fill(self, group: str, hole: Hole) -> Any:
         value = _fill(hole)
-        if (hole.why is Why.LISTED and value is None) or (hole.why is Why.CONNECTION and _has_none(value)):
+        if (hole.why is Why.LISTED and value is None) or (
+            hole.why is Why.CONNECTION and unfilled.has_no_connection(value)
+        ):
             self._left_none |= dict.fromkeys((hole, *hole.others), group)
         return value
 
@@ -282,11 +284,6 @@ class Follower:
 
 def _fill(hole: Hole) -> Any:
     return hole.filled(Places(importlib.import_module(hole.module)).values.get(hole.path, ABSENT))
-
-
-def _has_none(value: Any) -> bool:
-    """Whether this worker's own value is without a connection, where its caller's has one."""
-    return type(value) is not Unsent and not pickle_of([Variable("", ("",), value)], {}).may_stay
 
 
 def _blanks_of(name: str) -> Iterator[Blank]:

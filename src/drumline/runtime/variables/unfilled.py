@@ -18,7 +18,8 @@ from drumline.runtime.variables.capturing import Place, capturer, has_identity
 from drumline.runtime.variables.copies import Sheet
 from drumline.runtime.variables.first_values import FirstValue
 from drumline.runtime.variables.gaps import Gap
-from drumline.runtime.variables.own import Hole, parts_of
+from drumline.runtime.variables.own import Hole, Unsent, parts_of
+from drumline.runtime.variables.pickling import Variable, pickle_of
 from drumline.runtime.variables.places import attributes_of, size_of
 from drumline.runtime.variables.set_ups import is_empty
 from drumline.runtime.variables.uses import finds_an_equal_part
@@ -130,13 +131,18 @@ def watch_modules(lacking: Iterable[Hole]) -> None:
         gap = Gap.at(holder, key, ".".join(names), functools.partial(_is_lacking, hole, holder))
         if hole in earlier and (known := earlier.pop(hole))[0] is holder:
             gap = known[1]
-        elif (value := gaps.peek(holder, key)) is not None:  # It lies somewhere inside.
+        elif (value := gaps.peek(holder, key)) is not None and has_no_connection(value):  # It lies inside.
             gap = Gap(
                 gap.label, functools.partial(FirstValue(value).equals, value), gap.is_filled_elsewhere, value
             )
         _connections[hole] = holder, gap
         gaps.watch(holder, key, gap)
     _watch_listed()
+
+
+def has_no_connection(value: Any) -> bool:
+    """For this worker's own value, in a place where its caller's has one."""
+    return type(value) is not Unsent and not pickle_of([Variable("", ("",), value)], {}).may_stay
 
 
 def _is_lacking(hole: Hole, holder: Any) -> bool:
