@@ -82,6 +82,8 @@ class Cluster(Bench):
                     self.send(BackupProgress("it is damaged", is_damage=True))
                 case messages.RestoreCopy(folder):
                     run = self.backup.runs[folder]
+                    for id in self.nodes.keys() & {"n0", "n1"}:
+                        self.nodes[id].copies.setdefault(run.artifact, None)
                     self.send(
                         messages.CopyRestored(run.artifact, ["n0", "n1"], RunHistory(MetricHistory(), b""))
                     )

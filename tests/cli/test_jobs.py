@@ -126,8 +126,8 @@ def test_a_program_past_the_limit_is_refused(tmp_path):
 def test_a_program_is_stored_again_if_a_holder_dies_before_the_controller_hears(cluster, monkeypatch, capfd):
     store_artifact, killed = jobs.store_artifact, []
 
-    async def store_and_lose_a_holder(*arguments):
-        holders = await store_artifact(*arguments)
+    async def store_and_lose_a_holder(*arguments, **options):
+        holders = await store_artifact(*arguments, **options)
         if not killed:
             killed.append(holders[0])
             cluster.kill(holders[0])

@@ -87,12 +87,12 @@ class Program:
     def admit(self, run, after=-1, timeout_s=None, avoid=(), lent=False):
         return self.send(messages.AdmitGang(self.caller, run.id, after, timeout_s, list(avoid), lent=lent))
 
-    def commit(self, run, step, generation=0, final=False, holders=None):
+    def commit(self, run, step, generation=0, final=False, holders=None, **more):
         artifact = Artifact(run.id, generation, step, final, "root")
         holders = holders or [id for id, node in self.bench.nodes.items() if node.peer][:2]
         for id in holders:
             self.bench.nodes[id].copies[artifact] = None
-        return self.send(messages.Commit(self.caller, artifact, holders))
+        return self.send(messages.Commit(self.caller, artifact, holders, **more))
 
 
 class Bench:

@@ -41,10 +41,7 @@ def test_a_gang_keeps_its_kind_of_processor_though_members_keep_dying_on_it():
     assert nodes_of(admit_past(program, 2, [node], run, after=0)) == {node}
 
 
-PREFERS_CRASHES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="shunned nodes come last")
-
-
-@pytest.mark.parametrize("workers", [6, pytest.param(4, marks=PREFERS_CRASHES)])
+@pytest.mark.parametrize("workers", [6, 4])
 def test_a_gang_leaves_a_node_on_which_members_keep_dying_though_others_are_shunned(workers):
     bench = Bench(nodes=4, slots=2)
     run = (program := bench.program()).open_run(workers, terms={"seed": "0"})

@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from drumline.control.membership import FULL_S
 from drumline.errors import ClusterUnavailableError
 from drumline.protocol.control_messages import NotRecordedError
 from drumline.protocol.drain_messages import Drain
@@ -38,6 +39,18 @@ def test_nothing_counts_as_saved_in_one_zone_of_two():
     with pytest.raises(ClusterUnavailableError):
         bench.submit().result()
     program.commit(run, 2, holders=["n0", "n2"]).result()
+
+
+def test_only_a_zone_whose_disks_are_all_full_is_not_waited_for_and_it_gets_its_copy_later():
+    bench = add(Bench(nodes=0), "aabb")
+    program, run = start(bench, workers=1)
+    with pytest.raises(NotRecordedError):
+        program.commit(run, 1, holders=["n0", "n1"], full=["n2"]).result()
+    program.commit(run, 2, holders=["n0", "n1"], full=["n2", "n3"]).result()
+    assert zones_with_copies(bench) == "aab"
+    bench.wait(FULL_S)
+    with pytest.raises(NotRecordedError):
+        program.commit(run, 3, holders=["n0", "n1"]).result()
 
 
 def test_the_third_copy_goes_to_the_third_zone_and_is_replaced_there():

@@ -45,6 +45,7 @@ app.add_typer(_checkpoints, name="checkpoints", help="List, export and delete sa
 _checkpoints.command("list")(checkpoints.list_checkpoints)
 _checkpoints.command()(checkpoints.export)
 _checkpoints.command()(checkpoints.salvage)
+_checkpoints.command()(checkpoints.restore)
 _checkpoints.command()(checkpoints.delete)
 
 

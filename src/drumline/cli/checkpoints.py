@@ -15,7 +15,7 @@ from drumline.cli.output import print_json, print_table, printable
 from drumline.cli.status import holders_of
 from drumline.durable import sync
 from drumline.errors import Error
-from drumline.protocol.backup_messages import AwaitRemoval
+from drumline.protocol.backup_messages import AwaitRemoval, RestoreRun
 from drumline.protocol.control_messages import DeleteCheckpoint
 from drumline.protocol.status_messages import GangStatus, GetStatus
 
@@ -56,6 +56,18 @@ def delete(
     for run in runs:
         ask(dir, AwaitRemoval(run), BACKUP_TIMEOUT_S)
         print(f"Deleted the checkpoint of {run}.")
+
+
+def restore(name: Name, dir: Dir = None) -> None:
+    """Give up a checkpoint whose holders are all lost, and go back to the backup's older one."""
+    saved = _saved_runs(dir)
+    lost = [run for run in saved if name in (run.run, run.name) and not run.saved_on]
+    if not lost and any(name in (run.run, run.name) for run in saved):
+        raise Error(f"live nodes hold the checkpoint of {name!r}, so there is nothing to restore")
+    if len(lost) > 1:  # Those that the backup has in full come back by themselves.
+        lost = [run for run in lost if not run.is_from_backup] or lost
+    step = ask(dir, RestoreRun(run := _only_match(name, lost)), BACKUP_TIMEOUT_S)
+    print(f"Run {run} is back at step {step}. Submit its job again with the same key, or resume it.")
 
 
 def _only_match(name: str, known: list[GangStatus]) -> str:

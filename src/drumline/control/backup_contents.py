@@ -56,6 +56,8 @@ class Contents:
             # While it could not be listed, old records may have given the copy's id to another run.
             if gang and self._record.runs_listed is not None and copy.run > self._record.runs_listed:
                 return id
+            if gang and copy.version.generation in gang.record.withdrawn and not copy.is_whole:
+                continue
             if self._runs.is_unissued(id) or (gang and not gang.record.deleted and saved > version_of(gang)):
                 return id
         return None

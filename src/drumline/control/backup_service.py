@@ -11,7 +11,7 @@ from drumline.control.effects import NotYet, RequestId
 from drumline.control.schema import BackupRecord, RunRecord, number_of
 from drumline.control.state import ClusterState
 from drumline.control.vouching import Vouching
-from drumline.errors import ClusterUnavailableError, DataLostError
+from drumline.errors import ClusterUnavailableError, DataLostError, Error
 from drumline.protocol import backup_messages as messages
 from drumline.protocol.backup_messages import BackupState, RunVersion
 from drumline.protocol.control_messages import (
@@ -52,6 +52,7 @@ class BackupService:
             messages.AwaitRemoval: self._await_removal,
             messages.BeginOnce: self._begin_once,
             messages.CheckBackup: self._describe,
+            messages.RestoreRun: self._go_back,
         }
         self.handlers = {kind: answering(decide) for kind, decide in (backups.answers | answers).items()}
         self.handlers[messages.SyncBackup] = self._sync
@@ -186,6 +187,31 @@ class BackupService:
         ):
             raise ClusterUnavailableError(self._unrestored(record, problem))
         self._backups.requested[record.id] = None
+        raise NotYet
+
+    def _go_back(self, request: messages.RestoreRun) -> int:
+        backups, gang = self._backups, self._runs.get(request.run)
+        if not (saved := gang.record.saved):
+            raise Error(f"run {request.run} has no checkpoint")
+        record = self._runs.get(saved.owner).record
+        if self._state.copies.is_saved(saved):
+            return saved.step
+        if self._state.copies.recorded(record.id) != saved or backups.has_holders(record):
+            raise NotYet
+        if not backups.record:
+            raise Error("the cluster has no backup")
+        if going := [each.record for each in self._runs.sharing(record.id) if each.record.state == "open"]:
+            raise Error(f"run {going[0].id} is still going. First end it: drumline cancel {going[0].job}")
+        self._check_usable(is_known=bool(backups.view and not backups.view.claim.absence))
+        assert backups.view
+        if not (copy := backups.view.contents.whole.get(record.id)) or copy.version.step < 0:
+            raise DataLostError(self._unrestored(record, f"{backups.place} has no checkpoint of it"))
+        if (failure := self._failures.get(record.id)) and record.id in backups.requested:
+            backups.given_up.discard(saved)
+            raise DataLostError(self._unrestored(record, failure.problem))
+        self._failures.clear(record.id)
+        backups.given_up.add(saved)
+        backups.requested[record.id] = None
         raise NotYet
 
     def _unrestored(self, record: RunRecord, problem: str) -> str:

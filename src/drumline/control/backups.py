@@ -18,6 +18,7 @@ from drumline.protocol.backup_messages import BackupListing, BackupOrder, RunDes
 from drumline.protocol.control_messages import (
     has_raised,
 )
+from drumline.protocol.types import Artifact
 
 COPY_INTERVAL_S = 300.0  # Of a running run, and of looking at an idle backup.
 CHECK_INTERVAL_S = 24 * 3600.0  # Of reading a copy back.
@@ -55,6 +56,7 @@ class Backups:
         self._damaged: set[str] = set()  # Folders.
         self._named_strays: set[str] = set()
         self.requested: dict[str, None] = {}  # Runs to restore.
+        self.given_up: set[Artifact] = set()  # Lost checkpoints that older ones may replace.
         self._order: BackupOrder | None = None
         self.subject = ""  # The run that the last order is about.
         self.failures = Failures(state)
@@ -263,6 +265,8 @@ class Backups:
     def _restored(self, request: messages.CopyRestored) -> None:
         record, state = self._runs.get(request.artifact.owner).record, self._state
         self.requested.pop(record.id, None)
+        if record.saved != request.artifact and self._may_go_back(record):
+            return self._runs.go_back(request.artifact, request.holders, request.history.summaries)
         if record.saved != request.artifact:
             return self._progress(messages.BackupProgress("its copy is of another checkpoint", True))
         if record.restored:
@@ -272,6 +276,10 @@ class Backups:
             state.archive.note_metrics(record.id, request.history.metrics, has_ended=True)
         state.copies.keep(request.artifact, request.holders)
         state.events.add("run restored", record.id, f"step {request.artifact.step}, from the backup")
+
+    def _may_go_back(self, record: RunRecord) -> bool:
+        is_in_use = any(each.record.state == "open" for each in self._runs.sharing(record.id))
+        return record.saved in self.given_up and not is_in_use and not self.has_holders(record)
 
     # The decisions.
 
@@ -334,6 +342,8 @@ class Backups:
         ):
             if not record.saved or self.has_holders(record):
                 yield record.id, self._order_to_copy(record, view.claim.own)
+            elif record.id in self.requested:
+                continue
             # Holders count once a commit is durable.
             elif self._outbox.is_idle and not (record.restored and contents.is_listed(record.id)):
                 self._note_failure(record.id, "no live node holds its checkpoint")

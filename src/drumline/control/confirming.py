@@ -13,7 +13,7 @@ from drumline.control.outbox import Outbox
 from drumline.control.runs import Runs
 from drumline.control.schema import RunRecord
 from drumline.protocol import control_messages as messages
-from drumline.protocol.backup_messages import SyncBackup
+from drumline.protocol.backup_messages import RestoreRun, SyncBackup
 from drumline.protocol.call_messages import ListCalls
 from drumline.protocol.types import Artifact
 
@@ -66,7 +66,7 @@ class Confirming:
 
     def prepare_for(self, request: object, is_current: bool) -> None:
         """Confirm or withdraw each commit that the answer could name. Raises `NotYet` if it is too soon."""
-        if isinstance(request, messages.AdmitGang | messages.GetRun):
+        if isinstance(request, messages.AdmitGang | messages.GetRun | RestoreRun):
             gangs = [self._runs.all[request.run]] if request.run in self._runs.all else []
         elif isinstance(request, messages.FindCheckpoint | messages.OpenRun | ListCalls):
             unconfirmed = (gang for gang in self._runs.all.values() if gang.record.is_unconfirmed)

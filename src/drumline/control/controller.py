@@ -20,7 +20,7 @@ from drumline.control.status import StatusBoard
 from drumline.control.vouching import Vouching
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol import control_messages as messages
-from drumline.protocol.backup_messages import NextBackupOrder
+from drumline.protocol.backup_messages import NextBackupOrder, RestoreRun
 from drumline.protocol.build import BUILD
 from drumline.protocol.control_messages import Leader, NotLeaderError, Register
 from drumline.protocol.drain_messages import Drain, Vacating
@@ -32,7 +32,7 @@ from drumline.rpc.frames import FencedError
 TICK_S = 0.1
 MAX_TICK_S = 0.2  # A longer gap means that this process was paused or overloaded, and does not count.
 NEWCOMERS_WAIT_S = 20.0
-_NEWCOMERS = messages.OpenJob, messages.Submit, messages.FindCheckpoint, messages.DeleteCheckpoint
+_NEWCOMERS = messages.OpenJob, messages.Submit, messages.FindCheckpoint, messages.DeleteCheckpoint, RestoreRun
 
 
 class Controller:

@@ -79,6 +79,9 @@ class Copies:
             else []
         )
 
+    def is_saved(self, artifact: Artifact) -> bool:
+        return bool(self.holders(artifact)) and self._replica_sets[artifact.owner].acknowledged
+
     def earlier_holders(self, owner: str) -> list[str]:
         replicas = self._replica_sets.get(owner)
         return (
@@ -354,7 +357,7 @@ class Copies:
 
     def _will_do(self, holders: dict[str, NodeInfo], for_program: bool) -> bool:
         """A program can be submitted again, so it does not wait for a host that is away."""
-        if separation(holders.values()).zones < min(2, len(self._membership.zones)):
+        if separation(holders.values()).zones < min(2, len(self._membership.zones_with_room)):
             return False
         if for_program and len(self._membership.hosts) < 2:
             return len(holders) >= self._membership.copies_required

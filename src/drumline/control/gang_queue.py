@@ -388,7 +388,9 @@ class GangQueue:
         request = ticket.request
         past = ticket.processor, ticket.previous, request.avoid, request.avoid_pairs
         troubled = {node.id for node, _ in room if self._membership.trouble(node.id)}
-        needs = GangNeeds(ticket.ranks, TYPICAL_LOAD, *past, request.replicas, troubled, ticket.workers)
+        needs = GangNeeds(
+            ticket.ranks, TYPICAL_LOAD, *past, request.replicas, troubled, ticket.workers, request.crashing
+        )
         candidates = self._membership.candidates(room, ticket.slots_per_worker)
         placed, machines = place(needs, candidates), self._table.machines
         used = Counter({node: min(count, node.room) for node, count in Counter(placed).items()})

@@ -38,6 +38,7 @@ class GangNeeds:
     replicas: int = 1
     troubled: Collection[str] = ()  # Likewise, but before another kind of processor.
     fewest: int | None = None  # If set, the ranks may share the room of so many.
+    crashing: Collection[str] = ()  # Those of the troubled on which this job's members keep dying.
 
 
 class _Option(NamedTuple):
@@ -62,6 +63,9 @@ def place(needs: GangNeeds, candidates: Sequence[Candidate]) -> list[Candidate]:
     calm = [node for node in candidates if node.id not in needs.troubled]
     if _room([node for node in calm if node.processor == needs.processor]) < needs.workers:
         calm = []
+    elif any(node.id in needs.crashing for node in candidates):
+        # A shunned node may cost time, but one that kills members ends the run.
+        return place(needs, [node for node in candidates if node.id not in needs.crashing])
     for usable in first, own_kind, sound, reachable, calm, candidates:
         # Ranks rather share slots than round otherwise, or use a link that has failed.
         if fewest <= _room(usable) < needs.workers and usable is not sound:

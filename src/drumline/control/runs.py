@@ -192,6 +192,7 @@ class Runs:
         artifact = request.artifact
         gang = self.checked(request.caller, artifact.owner)
         record, last = gang.record, gang.record.saved
+        self._membership.note_full(request.full)
         if artifact != last:
             if not gang.is_live(artifact.generation):
                 raise FencedError(f"generation {artifact.generation} of run {record.id} is over")
@@ -228,9 +229,31 @@ class Runs:
         if record.opener:
             self._of_workers.append(gang)
 
+    def sharing(self, run: str) -> list[GangRun]:
+        """Those whose checkpoint is this run's."""
+        return [gang for gang in self.all.values() if gang.checkpoint_owner == run]
+
+    def go_back(self, older: Artifact, holders: list[str], summaries: bytes) -> None:
+        """On an operator's word. A holder of the lost checkpoint may still return, and is then ignored."""
+        owner = self.all[older.owner].record
+        assert owner.saved
+        reason = (
+            f"its checkpoint of step {owner.saved.step} was given up for the backup's of step {older.step}"
+        )
+        owner.withdrawn += range(older.generation, owner.saved.generation + 1)
+        for record in (gang.record for gang in self.sharing(owner.id)):
+            record.saved = older
+            if record.state == "finished":
+                record.state, record.error = "failed", reason
+            self._outbox.save(record)
+        self._archive.store_summaries(owner.id, summaries)
+        self._events.add("run restored", owner.id, reason)
+        self._outbox.when_durable(partial(self._copies.keep, older, holders))
+        self._outbox.when_durable(partial(self._copies.end, owner.id))
+
     def delete_checkpoint(self, run: str, with_users: bool = False) -> None:
         gang = self.get(run)
-        users = [other for other in self.all.values() if other.checkpoint_owner == run]
+        users = self.sharing(run)
         for user in [gang, *users]:
             if user.record.state == "open":
                 raise Error(f"run {user.record.id} is still going, and needs that checkpoint")

@@ -154,7 +154,7 @@ class RunRecord(Record):
     goes_with_job: bool = False
     is_unconfirmed: bool = False  # Nobody has been given `saved`, or told that it is saved.
     confirmed: Artifact | None = None  # While that is so, the checkpoint before it.
-    withdrawn: list[int] = []  # The generations whose last commits were lost before they were confirmed.
+    withdrawn: list[int] = []  # The generations whose last commits were lost, and no longer count.
 
     @property
     def size(self) -> int:

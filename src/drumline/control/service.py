@@ -14,7 +14,7 @@ from drumline.control.status import StatusBoard
 from drumline.errors import Error
 from drumline.protocol import control_messages as messages
 from drumline.protocol import status_messages as status
-from drumline.protocol.backup_messages import AwaitBackup, NextBackupOrder
+from drumline.protocol.backup_messages import AwaitBackup, NextBackupOrder, RestoreRun
 from drumline.protocol.call_messages import ListCalls, NoteCall, ReturnRun
 from drumline.protocol.drain_messages import Vacate
 from drumline.protocol.move_messages import (
@@ -44,6 +44,7 @@ NEEDS_CURRENT_RECORDS = (
     ReturnRun,
     NextBackupOrder,
     AwaitBackup,
+    RestoreRun,
 )
 MAX_RECORDED_BYTES = 256 * 1024
 MAX_NOTE_BYTES = 896 * 1024  # It fits in one write to the records.

@@ -9,7 +9,7 @@ from drumline.control.generations import GangRun
 from drumline.control.schema import number_of
 from drumline.control.state import ClusterState
 from drumline.protocol import control_messages as messages
-from drumline.protocol.backup_messages import AwaitBackup
+from drumline.protocol.backup_messages import AwaitBackup, RestoreRun
 from drumline.protocol.call_messages import ListCalls, NoteCall, ReturnRun
 from drumline.protocol.types import Caller
 
@@ -55,7 +55,7 @@ class Vouching:
                 return self.knows_job(request.caller.job)
             case messages.FindCheckpoint(is_id=False):
                 return self.knows_run(self._run_meant(request))
-            case messages.FindCheckpoint(name=id) | messages.DeleteCheckpoint(id):
+            case messages.FindCheckpoint(name=id) | messages.DeleteCheckpoint(id) | RestoreRun(id):
                 gang = self._runs.all.get(id)
                 return bool(gang and (gang.record.state == "finished" or self._is_new(gang)))
             case messages.GetRun(id):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import math
 import time
@@ -14,6 +15,7 @@ from drumline.node.folder import NodeFolder
 from drumline.node.pulse import Pulse
 from drumline.protocol.control_messages import Heard, Heartbeat, Leader, NotLeaderError, Register
 from drumline.protocol.drain_messages import Drain
+from drumline.protocol.health_messages import StillAlive
 from drumline.protocol.leader_link import LeaderLink
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection, Routes
@@ -23,6 +25,7 @@ from drumline.rpc.retry import attempts_async
 log = logging.getLogger(__name__)
 
 REFUSED_RETRY_S = 1.0
+PUSH_S, PUSHES_PER_SIGN = 0.01, 20
 FIRST_ANSWER_S, ELECTION_S, DRAIN_POLL_S = 1.0, 5.0, 0.1
 # A node that loses its leader soon after it has rejoined lets the next connection prove itself first.
 # Otherwise a link that keeps resetting would cost its jobs a restart each time.
@@ -66,6 +69,7 @@ class LeaderSession:
         self._joins, self._tasks = Joins(), BackgroundTasks()
         self._pulse = Pulse(key, node.on_pulse)
         self._probation_until = 0.0
+        self._sign: StillAlive | None = None
 
     @property
     def is_on_probation(self) -> bool:
@@ -162,6 +166,7 @@ class LeaderSession:
         self._has_joined, self._last_refusal = True, ""
         self._joins.note(leader.term, time.monotonic())
         self._node.on_registered(request, incarnation)
+        self._sign = StillAlive(request.node.id, incarnation)
         self._pulse.follow(connection.peer_address, request.node.id, incarnation)
         await self._beat(connection)  # No work starts before the first answer.
 
@@ -169,6 +174,7 @@ class LeaderSession:
         """The heartbeat doubles as the link's ping, which halves the idle load on the leader."""
         self._pulse.note_heartbeat()
         asked_at = linux.boot_s()
+        nudging = self._tasks.spawn(self._nudge(connection))
         try:
             heard = await connection.call(self._node.heartbeat())
         except (ConnectionLostError, NotLeaderError):
@@ -176,10 +182,21 @@ class LeaderSession:
         except Error as error:
             log.warning("registering again: %s", error)
             raise ConnectionLostError(str(error)) from None
+        finally:
+            nudging.cancel()
         self._node.on_heartbeat_answered(heard)
         self._node.on_pulse(asked_at)
         self._pulse.rest(heard.rest_s)
         return heard.rest_s
+
+    async def _nudge(self, connection: Connection) -> None:
+        """A full link drops packets, and TCP waits seconds to repeat one unless others follow it."""
+        for pushes in itertools.count(1):
+            await asyncio.sleep(PUSH_S)
+            if not connection.push() or connection.unsent_bytes:  # It is the leader that is slow, or gone.
+                return
+            if self._sign and pushes % PUSHES_PER_SIGN == 0:
+                connection.notify(self._sign)
 
     async def _wait_out(self, refusal: str) -> None:
         if refusal != self._last_refusal:

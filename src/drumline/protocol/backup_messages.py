@@ -196,3 +196,9 @@ class SyncBackup(Request[str | None], id=1511):
     """
 
     holds_saves: bool  # The cluster is about to stop, so it confirms no newer checkpoint for a while.
+
+
+class RestoreRun(Request[int], id=1521):
+    """Give up a checkpoint that no live node holds for the backup's. Answers with its step, once saved."""
+
+    run: str

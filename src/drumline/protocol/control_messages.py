@@ -378,6 +378,7 @@ class Commit(Request[None], id=119):
     holders: list[str]
     summaries: bytes = b""  # As in `StoreSummaries`. They replace those of the last checkpoint.
     incarnations: dict[str, int] = {}  # Of the holders. One that has rejoined since may have an empty disk.
+    full: list[str] = []  # The nodes that had no room for it.
 
 
 class StoreSummaries(Request[None], id=130):
@@ -438,6 +439,7 @@ class Submit(Request[str], id=124):
     key: str | None = None
     timeout_s: float | None = None
     priority: int = 0
+    full: list[str] = []  # The nodes that had no room for the program.
 
 
 class CancelJob(Request[None], id=125):

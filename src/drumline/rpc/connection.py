@@ -15,6 +15,7 @@ from drumline.rpc.auth import DIAL_TIMEOUT_S, Gate, dial_async
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.failure import RemoteError
 from drumline.rpc.frames import HEADER, ConnectionLostError, FrameKind, Header, R, Request
+from drumline.rpc.sockets import push
 from drumline.rpc.tls import TlsSocket
 
 if TYPE_CHECKING:
@@ -114,6 +115,10 @@ class Connection(asyncio.Protocol):
     @property
     def unsent_bytes(self) -> int:
         return self._transport.get_write_buffer_size()
+
+    def push(self) -> bool:
+        """As `sockets.push`."""
+        return not self.closed and push(self._transport.get_extra_info("socket"))
 
     async def attach(self, sock: socket.socket) -> None:
         """Take over an authenticated socket."""

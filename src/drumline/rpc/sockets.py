@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import fcntl
 import select
 import socket
 import struct
+import termios
 from collections import deque
 from collections.abc import Callable, Sequence
 from itertools import islice
@@ -72,6 +74,14 @@ def network_s(sock: socket.socket) -> float:
     info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_BUSY_AND_UNREAD_US.size)
     busy_us, unread_us = TCP_BUSY_AND_UNREAD_US.unpack(info.ljust(TCP_BUSY_AND_UNREAD_US.size, b"\0"))
     return float((busy_us - unread_us) / 1e6)
+
+
+def push(sock: socket.socket) -> bool:
+    """Try again now what this machine's full queue has refused. Returns whether bytes are on their way."""
+    with contextlib.suppress(OSError, ValueError):  # It has just closed.
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        return any(fcntl.ioctl(sock.fileno(), termios.TIOCOUTQ, bytes(4)))
+    return False
 
 
 def limit_rate(sock: socket.socket, bytes_per_s: int) -> None:

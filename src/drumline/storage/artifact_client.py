@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 import zlib
-from collections.abc import AsyncIterator, Container, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Container, Iterator, Sequence
 
 import xxhash
 
@@ -59,12 +59,13 @@ async def store_artifact(
     busy: Container[str] = (),
     offer: Offer | None = None,
     first_unsaved: Artifact | None = None,
+    on_full: Callable[[str], None] = lambda node: None,
 ) -> list[str]:
     """Return the ids of two nodes that have fsynced the artifact, or of the only node.
 
     They are on two hosts and in two zones if `nodes` are, which may take a third if a host is in two zones.
     They are not `busy` if others will do. A node that fails is replaced. If one is silent, another is
-    asked too.
+    asked too. `on_full` hears of each that has no room, and a zone with only such nodes is left out.
 
     Raises `FencedError`; `DataLostError` if a part's sources cannot be read;
     `OutOfSpaceError`; or `ClusterUnavailableError` if too few nodes answer.
@@ -73,7 +74,7 @@ async def store_artifact(
     hedge_after_s = HEDGE_AFTER_S + size / HEDGE_BYTES_PER_S
     deadline = loop.time() + HOLD_LIMIT_S + size / HOLD_LIMIT_BYTES_PER_S
     request = HoldArtifact(caller, artifact, parts, offer, first_unsaved)
-    goal = separation(nodes)
+    goal, with_room = separation(nodes), set(nodes)
     untried = _in_order_of_choice(nodes, artifact.owner, prefer, busy)
     asked: dict[asyncio.Task[None], NodeInfo] = {}
     overdue: set[NodeInfo] = set()
@@ -105,6 +106,10 @@ async def store_artifact(
                     raise
                 except Error as error:
                     failures.append(error)
+                    if isinstance(error, OutOfSpaceError):
+                        on_full(node.id)
+                        with_room.remove(node)
+                        goal = goal._replace(zones=separation(with_room).zones)
     return [node.id for node in to_separate([], holders)]
 
 

@@ -1,9 +1,9 @@
 """A link that is far slower than the others is left out. Links that are only busy are not."""
 
 import contextlib
+import time
 
-import pytest
-
+from drumline.control.membership import SILENCE_S
 from tests.faults.scenarios.test_spill_disks import health_events
 from tests.faults.sickness import slow_link
 from tests.support.waiting import wait_for
@@ -50,17 +50,11 @@ def test_rows_behind_a_slow_link_are_made_again_and_the_node_returns_when_it_is_
         others = (each for each in hosts.status()["nodes"] if each["id"] != member)
         slow = max(others, key=lambda each: each["store_bytes"] + each["spilled_bytes"])["id"]
         with slow_link(hosts, slow, mbit=1):  # An epoch would take minutes.
-            wait_for(lambda: health_events(hosts) or subjects(hosts, "node died"), "the node to be shunned")
-            if was_shunned := bool(health_events(hosts)):
-                assert "its link is slow" in hosts.cli("status").stdout
+            wait_for(lambda: health_events(hosts), "the node to be shunned")
+            assert "its link is slow" in hosts.cli("status").stdout
             reach(hosts, hosts.status()["gangs"][0]["step"] + 200)
-        if was_shunned:
-            wait_for(lambda: len(health_events(hosts)) > 1, "the node to be taken back")
-        else:
-            wait_for(lambda: subjects(hosts, "node joined").count(slow) > 1, "the node to join again")
-    if not was_shunned:
-        assert set(subjects(hosts, "node died")) == {slow}
-        pytest.xfail("its data crowded out its heartbeats, so it was declared dead before it was shunned")
+        wait_for(lambda: len(health_events(hosts)) > 1, "the node to be taken back")
+    assert not subjects(hosts, "node died")
     assert health_events(hosts) == [("node shunned", slow), ("node taken back", slow)]
 
 
@@ -71,3 +65,17 @@ def test_links_that_are_all_full_are_only_busy(make_hosts):
             faults.enter_context(slow_link(hosts, node["id"], mbit=20))
         reach(hosts, hosts.status()["gangs"][0]["step"] + 200)
     assert not health_events(hosts)
+
+
+REFUSES_MOST = """
+add table ip queue_full
+add chain ip queue_full out { type filter hook output priority 0; }
+add rule ip queue_full out oifname eth0 numgen inc mod 8 != 0 drop
+"""
+
+
+def test_a_node_stays_alive_while_its_full_link_refuses_most_packets(make_hosts):
+    (node := (hosts := make_hosts()).namespace("n1")).nft(REFUSES_MOST)
+    time.sleep(3 * SILENCE_S)
+    node.nft("delete table ip queue_full")
+    assert not subjects(hosts, "node died")

@@ -151,11 +151,10 @@ dl.train(fit, dl.range(3000, 4), workers=1, checkpoint_every=5)
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a zone without room still counts")
 def test_checkpoints_are_saved_while_the_only_disk_of_one_zone_is_full(request, monkeypatch):
     monkeypatch.setitem(SIZE, "zones", 2)
     fill(cluster := request.getfixturevalue("small_disks"), "n1", leaving=10**6)
     program = cluster.start(SLOW_STEPS)
     wait_for(lambda: program.returncode is not None or "could not save" in program.stderr, "the run", 180)
     assert "could not save" not in program.stderr
-    program.wait()
+    assert "is saved only in zone 'z0'" in program.wait().stderr

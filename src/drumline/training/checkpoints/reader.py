@@ -155,5 +155,6 @@ async def read_with_retries(
     raise DataLostError(
         f"no copy of the newest saved checkpoint (step {saved.artifact.step} of run "
         f"{saved.artifact.owner}) could be read in {waited_s:.0f} s: {problem}. It can be "
-        "resumed once a node that holds it is back"
+        "resumed once a node that holds it is back. If the cluster has a backup, "
+        f"`drumline checkpoints restore {saved.artifact.owner}` goes back to the older checkpoint there"
     )

@@ -10,6 +10,7 @@ from typing import Protocol
 from drumline.errors import ClusterUnavailableError, DataLostError, Error, OutOfSpaceError
 from drumline.protocol.control_messages import NODE_RETURN_S, Commit, NotRecordedError
 from drumline.protocol.node_messages import ArtifactPart
+from drumline.protocol.separation import separation
 from drumline.protocol.types import Artifact
 from drumline.rpc.frames import FencedError
 from drumline.rpc.retry import attempts_async
@@ -182,12 +183,22 @@ class Saver:
         busy = {*self._member_nodes, *session.health.shunned}
         self._holders = [node for node in self._holders if node not in session.health.shunned]
         unsaved = self._first_unsaved = self._first_unsaved or artifact
+        full: list[str] = []
         self._holders = await store_artifact(
-            session.pool, nodes, session.caller, artifact, parts, self._holders, busy, offer, unsaved
+            session.pool,
+            nodes,
+            session.caller,
+            artifact,
+            parts,
+            self._holders,
+            busy,
+            offer,
+            unsaved,
+            full.append,
         )
         incarnations = {node.id: node.incarnation for node in nodes if node.id in self._holders}
         summaries = self._owner.summaries_after(artifact)
-        commit = Commit(session.caller, artifact, self._holders, summaries, incarnations)
+        commit = Commit(session.caller, artifact, self._holders, summaries, incarnations, full)
         timer = asyncio.get_running_loop().call_later(COMMIT_STALL_S, self._stall)
         self._first_unsaved = None  # After any other outcome than this refusal, it may have been recorded.
         try:
@@ -198,6 +209,11 @@ class Saver:
         finally:
             timer.cancel()
             self._stalled = False
+        if len(zones := {node.zone for node in nodes if node.id in self._holders}) < separation(nodes).zones:
+            text = (
+                f"is saved only in zone {zones.pop()!r} for now, since the disks of the other zones are full"
+            )
+            self._owner.warn_once("one zone", text)
         self._owner.on_saved(artifact)
         return artifact
 
