@@ -11,7 +11,7 @@ import pytest
 
 from drumline.protocol.control_messages import MIN_WARD_LEASE_S
 from tests.support.machines import EACH_NODE_A_MACHINE, SPINS_ON_A_SIGNAL
-from tests.support.processes import WARDEN, is_running, stop_all
+from tests.support.processes import WARDEN, is_running
 from tests.support.waiting import wait_for
 
 # The first process to come to `save` stays there. Any other tells whether that one is still alive.
@@ -89,15 +89,39 @@ with dl.reserve(1) as group:
 """
 
 
+# As in the half second before a warden's search finds a new child.
+NO_SEARCH = """
+from drumline.node import offspring
+offspring.guard_forever = lambda wards: None
+"""
+
 LATE_CHILD = """
 import os, pathlib, subprocess, sys, time
 
-if not (first := pathlib.Path(sys.argv[1], "first")).exists():
+first = pathlib.Path(sys.argv[1], "first")
+if sys.argv[2:] == ["child"]:
     first.write_text(str(os.getpid()))
     while not first.with_name("go").exists():
         time.sleep(0.01)
-    subprocess.run(["sleep", "600"])
+    first.with_name("leaving").touch()
+    try:
+        os.setsid()
+    finally:
+        time.sleep(600)
+elif not first.exists():
+    subprocess.run([sys.executable, *sys.argv, "child"])
 """
+
+
+def start_late_child(cluster):
+    """Returns the job, the child and their node."""
+    job, first = (
+        cluster.start_cli("submit", cluster.write(LATE_CHILD), "--", cluster.work),
+        cluster.work / "first",
+    )
+    child = int(wait_for(lambda: first.exists() and first.read_text(), "the child"))
+    node = next(node["id"] for node in cluster.status()["nodes"] if node["pid"] == os.getpgid(child))
+    return job, psutil.Process(child), node
 
 
 def start(cluster, who):
@@ -176,20 +200,12 @@ def test_a_child_process_has_ended_before_its_successor_runs(cluster, who):
     assert (cluster.work / "seen").read_text() == "zombie"
 
 
-def test_a_child_process_that_has_just_begun_has_ended_before_its_successor_runs(cluster):
-    job, first = (
-        cluster.start_cli("submit", cluster.write(LATE_CHILD), "--", cluster.work),
-        cluster.work / "first",
-    )
-    program = int(wait_for(lambda: first.exists() and first.read_text(), "the program"))
-    node = next(node for node in cluster.status()["nodes"] if node["pid"] == os.getpgid(program))
-    stop_all(lambda: [node["pid"], warden_of(node["pid"])])
-    (cluster.work / "go").touch()
-    [child] = wait_for(psutil.Process(program).children, "its child")
-    cluster.pause(node["id"], in_reach=True)
+def test_a_child_process_that_has_just_begun_has_ended_before_its_successor_runs(make_cluster):
+    job, child, node = start_late_child(cluster := with_hook(make_cluster, NO_SEARCH))
+    cluster.pause(node, in_reach=True)
     job.wait()
     has_ended = not is_running(child.pid)
-    cluster.resume(node["id"])
+    cluster.resume(node)
     assert has_ended
 
 
@@ -238,20 +254,14 @@ def test_a_process_of_another_machine_has_ended_before_its_successor_runs(make_c
     assert (cluster.work / "seen").read_text() == "zombie"
 
 
-def test_a_child_that_has_just_begun_on_another_machine_never_runs_again(make_cluster, tmp_path):
-    first = (cluster := on_own_machines(make_cluster, tmp_path)).work / "first"
-    job = cluster.start_cli("submit", cluster.write(LATE_CHILD), "--", cluster.work)
-    program = int(wait_for(lambda: first.exists() and first.read_text(), "the program"))
-    node = next(node for node in cluster.status()["nodes"] if node["pid"] == os.getpgid(program))
-    stop_all(lambda: [node["pid"], warden_of(node["pid"])])
-    (cluster.work / "go").touch()
-    [child] = wait_for(psutil.Process(program).children, "its child")
-    cluster.pause(node["id"])
+def test_a_child_that_has_just_begun_on_another_machine_never_runs_again(make_cluster):
+    job, child, node = start_late_child(cluster := with_hook(make_cluster, EACH_NODE_A_MACHINE + NO_SEARCH))
+    cluster.pause(node)
     job.wait()
     child.resume()  # Before its node, which would end it too.
     wait_for(lambda: not is_running(child.pid), "the child to end")
-    cluster.resume(node["id"])
-    cluster.wait_for_node(node["id"], "alive")
+    cluster.resume(node)
+    cluster.wait_for_node(node, "alive")
 
 
 @pytest.mark.parametrize("who", ["task", "actor"])
@@ -320,28 +330,18 @@ def test_a_program_on_a_frozen_machine_does_not_write_after_its_successor(cluste
     assert not (cluster.work / "saved").exists()
 
 
-def test_a_child_cannot_leave_the_group_of_a_machine_that_is_being_paused(make_cluster, tmp_path):
-    first = (cluster := on_own_machines(make_cluster, tmp_path)).work / "first"
-    source = LATE_CHILD.replace('"600"]', '"600"], start_new_session=True')
-    job = cluster.start_cli("submit", cluster.write(source), "--", cluster.work)
-    program = int(wait_for(lambda: first.exists() and first.read_text(), "the program"))
-    node = next(node for node in cluster.status()["nodes"] if node["pid"] == os.getpgid(program))
-    stop_all(lambda: [node["pid"], warden_of(node["pid"])])
+def test_a_child_cannot_leave_the_group_of_a_machine_that_is_being_paused(make_cluster):
+    job, child, node = start_late_child(cluster := with_hook(make_cluster, EACH_NODE_A_MACHINE + NO_SEARCH))
+    os.kill(warden_of(cluster.pid(node)), signal.SIGSTOP)
     (cluster.work / "go").touch()
-    [child] = wait_for(psutil.Process(program).children, "its child")
-    wait_for(lambda: child.status() == psutil.STATUS_SLEEPING, "it to leave the group, or to be held")
-    cluster.pause(node["id"])
+    wait_for(lambda: (cluster.work / "leaving").exists() or not is_running(child.pid), "it to try")
+    cluster.pause(node)
     job.wait()
     with contextlib.suppress(psutil.NoSuchProcess):
         child.resume()  # Before its node, which would end it too.
     wait_for(lambda: not is_running(child.pid), "the child to end")
-    cluster.resume(node["id"])
+    cluster.resume(node)
 
-
-NO_SEARCH = """
-from drumline.node import offspring
-offspring.guard_forever = lambda wards: None
-"""
 
 ESCAPING_CHILDREN = """
 import os, pathlib, subprocess, sys, time
