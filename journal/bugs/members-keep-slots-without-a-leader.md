@@ -6,7 +6,8 @@
 
 **Cause.** Members wait for that commit, which needs a leader.
 
-**Fix.** None has been tried. No job could be granted those slots meanwhile. Ending the members sooner would repeat the last steps if the program were then lost.
-It would also end their leases, so the next leader would abort the generation and refuse that very commit.
+**Fix.** Simply ending the members would end their leases, so the next leader would abort the generation and refuse that very commit.
+Now, once two machines hold the final checkpoint and its commit has waited for 1 s, the driver has the nodes *retire* the members.
+The process ends, and its lease stays without slots until a leader ends it. So the generation is still whole, and nothing is trained again.
 
-**Test.** `tests/training/test_open_copy_bugs.py`: `test_members_end_when_one_is_paused_in_a_final_commit_without_a_leader`, which is expected to fail.
+**Test.** `tests/training/test_final_commit.py`.

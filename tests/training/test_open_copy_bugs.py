@@ -1,10 +1,8 @@
 """Known faults of replacements and replicas. Each test says what should happen."""
 
-import time
 
 import pytest
 
-from tests.support.processes import is_running
 from tests.support.seccomp import skip_without_file_guard
 from tests.support.waiting import wait_for
 
@@ -36,31 +34,6 @@ def test_a_loop_that_logs_by_the_clock_gets_its_replicas(make_cluster):
     assert "got other values" not in events(c)
 
 
-@pytest.mark.xfail(strict=True, reason="members wait for the final commit, which needs a leader")
-def test_members_end_when_one_is_paused_in_a_final_commit_without_a_leader(make_cluster):
-    c = make_cluster(nodes=3, slots=1)
-    run = c.start("""
-        import os, time, drumline as dl
-        def fit(gang):
-            print("ready", flush=True)
-            while not os.path.exists("go"):
-                time.sleep(0.05)
-            open(f"done{gang.rank}", "w").close()
-        dl.train(fit, workers=3)
-    """)
-    run.wait_for_output("ready")
-    [members] = c.wait_for_status(
-        lambda now: [each["members"] for each in now["gangs"] if all(m["pid"] for m in each["members"])]
-    )
-    c.kill("c0")
-    (c.work / "go").touch()
-    wait_for(lambda: len(list(c.work.glob("done*"))) == 3)
-    time.sleep(2)  # No sign shows that their final snapshots are in.
-    c.pause(members[0]["node"])
-    try:
-        wait_for(lambda: not any(is_running(each["pid"]) for each in members[1:]), timeout=12)
-    finally:
-        c.kill(members[0]["node"])
 
 
 def test_a_log_has_each_line_once_with_replicas(make_cluster):

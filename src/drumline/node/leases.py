@@ -3,6 +3,8 @@
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from drumline.protocol.types import Lease
 
 UNUSED_LEASE_S = 10.0
@@ -17,6 +19,7 @@ class Reassignment(NamedTuple):
 class LeaseTable:
     def __init__(self) -> None:
         self.held: dict[str, Lease] = {}
+        self.retired: set[str] = set()  # Held without slots. Only the controller ends these.
         self._expiry_times: dict[str, float] = {}  # Of the leases that have no worker yet.
         self._ended: set[str] = set()  # Kept until the controller stops assigning them.
 
@@ -37,7 +40,12 @@ class LeaseTable:
     def use(self, lease_id: str) -> None:
         self._expiry_times.pop(lease_id, None)
 
+    def retire(self, lease: Lease) -> None:
+        self.held[lease.id] = replace(lease, slots=0)
+        self.retired.add(lease.id)
+
     def end(self, lease_id: str) -> None:
+        self.retired.discard(lease_id)
         self.held.pop(lease_id, None)
         self._expiry_times.pop(lease_id, None)
         self._ended.add(lease_id)

@@ -176,7 +176,7 @@ class Workers:
                 ):
                     self._assigned.clear()
                     await self._assigned.wait()
-        if (lease := self._lease_of(request.caller, request.lease)) is None:
+        if not (lease := self._lease_of(request.caller, request.lease)) or lease.id in self._table.retired:
             raise FencedError(f"lease {request.lease} has ended, or never reached its node")
         if connection not in self._programs:
             self._programs[connection] = lease.caller.job
@@ -194,8 +194,12 @@ class Workers:
         self._forkers.warm_up(request.caller.job, request.preload)
 
     def _stop(self, _: Connection, request: StopWorker) -> None:
-        self._lease_of(request.caller, request.lease)
-        self.end(request.lease)
+        lease = self._lease_of(request.caller, request.lease)
+        if lease and request.retires and lease.id in self._running:
+            self._table.retire(lease)
+            self._vacate(lease.id)
+        elif request.lease not in self._table.retired:
+            self.end(request.lease)
 
     def _signal(self, _: Connection, request: SignalWorker) -> None:
         self._lease_of(request.caller, request.lease)
@@ -209,7 +213,8 @@ class Workers:
             message = f"node {worker.lease.node} could not start a worker: {error}"
             worker.started.set_exception(WorkerCrashedError(message))
         del self._running[worker.lease.id]
-        self.end(worker.lease.id)
+        if worker.lease.id not in self._table.retired:
+            self.end(worker.lease.id)
 
     async def _run_process(self, worker: _WorkerProcess) -> Exit:
         await self._wards.is_told.wait()

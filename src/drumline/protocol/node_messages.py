@@ -103,6 +103,7 @@ class StopWorker(Request[None], id=508):
 
     caller: Caller
     lease: str
+    retires: bool = False  # Then the lease stays, without its slots, until the controller ends it.
 
 
 class SignalWorker(Request[None], id=509):

@@ -117,6 +117,11 @@ class WorkerLinks:
             self._stopping.add(lease.id)
             self._cluster.spawn(self._stop(lease))
 
+    def retire(self, lease: Lease) -> None:
+        """End a member and free its slots, but not its generation."""
+        request = StopWorker(self._cluster.caller, lease.id, retires=True)
+        self._cluster.spawn_unchecked(self._nodes.call(lease.node, request))
+
     async def give_up(self, lease: Lease) -> None:
         """Returns once its worker can neither train nor commit a write, nor wake from a pause."""
         async for _ in attempts_async(math.inf, RETRY_INTERVAL_S):

@@ -51,8 +51,9 @@ class Saver:
         member_nodes: list[str],
         group: str,
         node_of: Callable[[Sender], str],
+        retire_members: Callable[[], None],
     ) -> None:
-        self._node_of = node_of
+        self._node_of, self._retire_members = node_of, retire_members
         self.has_final = False
         self._session, self._owner, self._member_nodes, self._group = session, owner, member_nodes, group
         self._assembler = CheckpointAssembler(len(member_nodes))
@@ -199,7 +200,9 @@ class Saver:
         incarnations = {node.id: node.incarnation for node in nodes if node.id in self._holders}
         summaries = self._owner.summaries_after(artifact)
         commit = Commit(session.caller, artifact, self._holders, summaries, incarnations, full)
-        timer = asyncio.get_running_loop().call_later(COMMIT_STALL_S, self._stall)
+        # The final commit ends the members. If it has to wait, they need not, since their state is stored.
+        on_stall = self._retire_members if artifact.final else self._stall
+        timer = asyncio.get_running_loop().call_later(COMMIT_STALL_S, on_stall)
         self._first_unsaved = None  # After any other outcome than this refusal, it may have been recorded.
         try:
             await session.leader.call(commit)

@@ -74,7 +74,9 @@ class Generation:
         self.key = os.urandom(32)
         self._copies = Copies(self, owner, placement.leases)
         self.lend = self._copies.lend
-        self.saver = Saver(session, owner, nodes, self._snapshot_group, self._copies.node_of)
+        self.saver = Saver(
+            session, owner, nodes, self._snapshot_group, self._copies.node_of, self._copies.retire
+        )
         self._yielding = Yielding(self._yield, self._is_checkable)
         owner.after_saved, owner.check.after_record = self._yielding.on_saved, self._yielding.end_if_ready
         self._wait_shown = contextlib.ExitStack()

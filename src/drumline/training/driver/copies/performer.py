@@ -156,6 +156,11 @@ class Copies:
             if team.must_leave and team.refusal:
                 report.staying[self._name] = team.refusal
 
+    def retire(self) -> None:
+        for crew in self._crews.values():
+            for lease in crew.leases:
+                self._session.workers.retire(lease)
+
     def stop(self) -> None:
         for crew in self._crews.values():
             for actor in filter(None, (*crew.members, crew.relay)):
