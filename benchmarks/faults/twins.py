@@ -40,7 +40,7 @@ def fit(gang):
 
 folder, (workers, replicas, epochs, steps) = sys.argv[1], map(int, sys.argv[2:])
 rows = dl.range(workers * steps * 512).map_batches(widen).materialize()
-result = dl.train(fit, rows, workers=workers, replicas=replicas, max_restarts=0)
+result = dl.train(fit, rows, workers=workers, replicas=replicas, max_restarts=2 - replicas)
 print(json.dumps(result.values[0] == epochs * sum(range(workers * steps * 512))))
 """
 # Only rows fill a packet, since the sums are short.
@@ -87,6 +87,7 @@ def run(args: argparse.Namespace) -> dict:
     )
     moves = [event["time"] - struck_at for event in events if event["kind"] == "gang moved"]
     figures = {"mean_ms": step_ms.mean(), "median_ms": np.median(step_ms), "worst_ms": step_ms.max()}
+    figures |= {"training_s": at[-1] - at[0], "longest_gap_s": np.diff(at).max()}  # With any restart.
     return figures | {"p99_ms": np.percentile(step_ms, 99), "moved_after_s": min(moves, default=None)}
 
 

@@ -1,8 +1,5 @@
 """Known faults of replacements and replicas. Each test says what should happen."""
 
-
-import pytest
-
 from tests.support.seccomp import skip_without_file_guard
 from tests.support.waiting import wait_for
 
@@ -11,7 +8,6 @@ def events(cluster):
     return "\n".join(f"{each['kind']}: {each['text']}" for each in cluster.json("events"))
 
 
-@pytest.mark.xfail(strict=False, reason="a branch on the clock makes a new copy's variables differ")
 def test_a_loop_that_logs_by_the_clock_gets_its_replicas(make_cluster):
     c = make_cluster(nodes=6, slots=1)
     c.start("""
@@ -32,8 +28,6 @@ def test_a_loop_that_logs_by_the_clock_gets_its_replicas(make_cluster):
     """)
     wait_for(lambda: (seen := events(c)).count("replica ready") > 1 or "got other values" in seen, timeout=40)
     assert "got other values" not in events(c)
-
-
 
 
 def test_a_log_has_each_line_once_with_replicas(make_cluster):

@@ -44,3 +44,20 @@ def test_only_the_entry_that_differs_has_another_digest(make):
 def test_the_order_of_keys_counts_but_not_that_of_attributes():
     assert digests_of([SimpleNamespace(a=1, b=2)]) == digests_of([SimpleNamespace(b=2, a=1)])
     assert digests_of([{"a": 1, "b": 2}]) != digests_of([{"b": 2, "a": 1}])
+
+
+def test_what_a_branch_on_the_clock_sets_differs_whenever_the_clock_does():
+    def fit(last):
+        losses, seen, shown, other = [], [], [], []
+        tracker.carrier.begin_epoch()
+        digests = WholeState(tracker).digests()[0]
+        other = [*other, 1]
+        if 0 - last > 1:
+            print(shown)
+            seen.clear()
+            last, losses = 0.0, []
+        return digests, last, losses, seen, shown, other
+
+    (tracker := Tracker()).call_from(sys._getframe())
+    one, two = fit(0.1)[0], fit(0.2)[0]
+    assert {name for name, _ in one.items() ^ two.items()} == {"fit.last", "fit.losses", "fit.seen"}

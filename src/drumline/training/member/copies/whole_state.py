@@ -15,6 +15,7 @@ from drumline.storage.artifact_client import digest_of
 from drumline.training.checkpoints.format import STATELESS
 from drumline.training.collectives.pickling import dumps
 from drumline.training.member.carried import arrays, buffers
+from drumline.training.member.carried.bytecode import branches_in
 from drumline.training.member.carried.digests import MOST_NAMED_ENTRIES, array_digest
 from drumline.training.member.carried.exempt import is_progress_bar
 from drumline.training.member.carried.kinds import Kind, are_plain, contents, kind_of
@@ -46,10 +47,29 @@ class WholeState:
             # Their `state_dict` is among the roots, and the rest of them may be each process's own.
             passed_over = {id(obj) for obj in tracker.objects.values() if has_state_dict(obj)}
             digests = self._of_objects(roots, passed_over) | self._of_libraries()
+            digests |= self._with_conditions(digests, roots)
         except Exception as error:  # Any object's own code may raise, and a move must not fail the run.
             return {}, f"its state cannot be compared: {error!r}"
         unsaved = ", ".join(each for each in tracker.unsaved if not each.endswith(STATELESS))
         return digests, f"{unsaved} cannot be saved" if unsaved else self._obstacle
+
+    def _with_conditions(self, digests: Mapping[str, str], roots: Mapping[str, Any]) -> dict[str, str]:
+        """The digest of a variable that a branch sets also covers the floats that decide that branch.
+
+        If one of those is a clock reading, that variable too then differs in every try, as a timing does.
+        """
+        joined: dict[str, str] = {}
+        for label, code in self._tracker.carrier.waiting_code().items():
+            scopes = f"{label}.", f"{label}.<globals>."
+            outer = getattr(roots.get(f"{label}.<globals>"), "namespace", {})
+            for read, changed in branches_in(code):
+                values = (roots.get(scopes[0] + name, outer.get(name)) for name in sorted(read))
+                floats = [each for each in values if type(each) is float]
+                prefixes = tuple(f"{scope}{name}." for scope in scopes for name in changed)
+                for name in digests if floats else ():
+                    if f"{name}.".startswith(prefixes):
+                        joined[name] = _digest((joined.get(name, digests[name]), floats))
+        return joined
 
     def _of_objects(self, roots: Mapping[str, Any], passed_over: Collection[int]) -> dict[str, str]:
         def classify(_: Path, obj: Any) -> Kind:
