@@ -1,11 +1,11 @@
-# A loop that branches on the clock gets no replicas
+# A branch on the clock looked like lost state
 
-**Found by** an independent check of the faults that the journal and the manual listed (a model).
+**How it showed.** A loop that reset its list of losses once a second got no replicas and no replacement: "new members got other values".
 
-**How it showed.** A loop printed and reset its mean loss once a second, and every new copy was dropped. The run's result was right.
+**Cause.** A variable counts as a timing if two tries of a new copy differ in it. Both tries took the branch at the same step, and the twin at another. So the list was equal in the tries.
 
-**Cause.** A new copy takes its steps later than its twin, so it takes the other branch, and its variables differ.
+**Fix.** The digest of a variable that an `if` assigns or clears also covers the floats that this `if` tests. If one of those differs between the tries, so does the variable.
+We had thought this wrong, since such a variable may reach the model later. But then the clock decides the model in a run without copies too, and replicas still compare every sum.
+What a branch changes through another call is still compared, since the bytecode does not show that `model.save()` leaves the model alone.
 
-**Fix.** None has been tried. The copy would need its twin's readings of the clock. Excusing the difference would be wrong, since such a variable may reach the model later.
-
-**Test.** `tests/training/test_open_copy_bugs.py`: `test_a_loop_that_logs_by_the_clock_gets_its_replicas`, which is expected to fail.
+**Tests.** `tests/training/test_whole_state.py` and `test_open_copy_bugs.py`.

@@ -1,10 +1,0 @@
-# A branch on the clock looked like lost state
-
-**How it showed.** A loop that reset its list of losses once a second got no replicas and no replacement: "new members got other values".
-
-**Cause.** A variable counts as a timing if two tries of a new copy differ in it. Both tries took the branch at the same step, and the twin at another. So the list was equal in the tries.
-
-**Fix.** The digest of a variable that an `if` assigns or clears also covers the floats that this `if` tests. If one of those differs between the tries, so does the variable.
-What a branch changes through another call is still compared, since the bytecode does not show that `model.save()` leaves the model alone.
-
-**Tests.** `tests/training/test_whole_state.py` and `test_open_copy_bugs.py`.
