@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import resource
 
 import pytest
 
@@ -24,6 +25,8 @@ def pytest_addoption(parser):
 def pytest_configure(config):
     # OpenBLAS's idle threads would spin for a second or two of CPU in each process that imports NumPy.
     os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "4")
+    # As every process of a cluster does. Some tests run whole gangs as threads, with over 1,024 sockets.
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     config.pluginmanager.register(SlowestFirst(config.getoption("save_durations")))
     if config.getoption("quick"):
         config.pluginmanager.register(QuickRun())

@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import select
 import signal
 import socket
 import subprocess
@@ -10,6 +9,7 @@ import sys
 
 import pytest
 
+from drumline.rpc.idle import is_readable
 from tests.support.seccomp import skip_without_file_guard
 
 PROGRAM = """
@@ -99,7 +99,7 @@ def test_a_call_that_would_reach_a_server_is_held(tmp_path, monkeypatch, code, i
         local.bind("server")
         with guarded(tmp_path, PROGRAM, code.format(port=server.getsockname()[1])) as (overseer, _):
             assert bool(overseer.recv(4096)) == is_held
-            assert bool(select.select([server], [], [], 0)[0]) == ("allow" in code)
+            assert is_readable(server) == ("allow" in code)
 
 
 def test_a_held_call_goes_on_once_the_guard_is_lifted(tmp_path):

@@ -65,6 +65,7 @@ class RelayedGang:
         self.peers = [Peer("127.0.0.1:0", f"n{node}", f"n{node}") for node in nodes]
         self.relays, self.progress, self.reports = {}, {}, []
         self._key, self._orders, self._threads = os.urandom(16), {}, {}
+        self._is_over = threading.Event()
         listeners = [self._listener() for _ in teams_of(self.peers)]
         self.layout = first_layout(self.peers, [each.address for each in listeners])
         self._next_id = len(listeners)
@@ -80,6 +81,16 @@ class RelayedGang:
         for relay in self.relays.values():  # Members that still wait get a result that they refuse.
             if relay.team:
                 _atomics.store(relay.team.board._memory, board._DELIVERED, 2**62, True)
+        # A real relay's and member's files close with its process. Here they would add up to thousands.
+        self._is_over.set()
+        for relay in self.relays.values():
+            relay._wires._dialler.shutdown()
+            os.close(relay._wires._dial_bell)
+            relay.poller.epoll.close()
+            if relay.team:
+                relay.team.board.close()
+                os.close(relay.team.pieces_fd)
+        self.relays.clear()
 
     def run(self, fn):
         return [each.result(120) for each in self.start(fn)]
@@ -88,11 +99,14 @@ class RelayedGang:
         """Start the members of these relays, by default of the first copies. Returns futures, by rank."""
 
         def member(future, rank, address):
+            group = None
             try:
                 group = CollectiveGroup(self._listener(), rank, self.peers, GENERATION, address)
                 future.set_result(fn(group))
             except BaseException as error:
                 future.set_exception(error)
+            if self._is_over.wait() and group:
+                group.close()
 
         futures = {}
         for peer in (self.layout.relays[id] for id in relays or range(len(self.layout.teams))):

@@ -90,6 +90,7 @@ def test_a_copy_and_its_hub_are_lost_in_the_middle_of_a_call(nodes, at):
         gang.start(steps(), [0])
         others = gang.start(steps(), range(1, len(seconds))) + gang.start(steps(), seconds)
         while gang.relays[0].team.received < at:
+            assert not gang.reports and not any(each.done() and each.exception() for each in others)
             time.sleep(0.0002)
         gang.kill(0)
         assert results_of(others) == [expected(len(nodes))] * len(others)
