@@ -53,6 +53,11 @@ _QUESTION, _ANSWER = struct.Struct("QI4xi4xQ6Q"), struct.Struct("QqiI")
 _PR_SET_NO_NEW_PRIVS, _PR_SET_PTRACER = 38, 0x59616D61
 _AT_FDCWD, _PATH_MAX, _SA_RESTART = -100, 4096, 0x10000000
 _ROUTINE_SIGNALS = signal.SIGCHLD, signal.SIGPROF, signal.SIGVTALRM, signal.SIGWINCH
+_GO_NOTE = b"\4\0\0\0Go\0\0"
+_UNREACHABLE = (
+    "Drumline ended {}. It is statically linked and handles signals, which could fail its opens unnoticed. "
+    "Use a dynamically linked build, or set kernel.yama.ptrace_scope to 0."
+)
 _libc = ctypes.CDLL(None, use_errno=True)
 
 _Rules = list[tuple[int, int, int, int]]
@@ -225,6 +230,20 @@ def _make_handler_restart(pid: int, action: int) -> None:
             os.pwrite(memory.fileno(), struct.pack("Q", flags | _SA_RESTART), action + 8)
 
 
+def _protect_or_end(pid: int, action: int) -> None:
+    try:
+        _make_handler_restart(pid, action)
+    except PermissionError:  # Yama keeps all but its ancestors out of its memory.
+        with open(f"/proc/{pid}/exe", "rb") as program:
+            if _GO_NOTE in program.read(1 << 16):  # Its handlers always restart calls.
+                return
+        try:
+            with open(f"/proc/{pid}/fd/2", "a") as errors:
+                print(_UNREACHABLE.format(os.readlink(f"/proc/{pid}/exe")), file=errors)
+        finally:
+            os.kill(pid, signal.SIGKILL)
+
+
 def _restart_calls_after_signals() -> None:
     """A call that waits for its answer fails if a handler runs, and `libc_shim` cannot repeat `connect`.
 
@@ -257,7 +276,7 @@ def receive(listener: int) -> Question:
     if _ESCAPES.get(number) == "sigaction":
         with contextlib.suppress(OSError, OverflowError, struct.error):
             if arguments[1] and bypasses_libc(pid, address):
-                _make_handler_restart(pid, arguments[1])
+                _protect_or_end(pid, arguments[1])
         if not arguments[1] or arguments[0] & 0xFFFFFFFF != GROUP_SIGNAL:
             answer(listener, id)
             raise InterruptedError

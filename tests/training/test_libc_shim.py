@@ -7,7 +7,7 @@ import sys
 
 import pytest
 
-from drumline import libc_shim
+from drumline import libc_shim, seccomp
 from tests.training.test_rerun_files import FILES
 from tests.training.test_retry_edits import submit  # noqa: F401
 
@@ -112,3 +112,13 @@ int main() {
 }"""
     build_static(source, cluster.work / "tool")
     assert night("answer(*dl.train(lambda gang: os.system(top / 'tool'), workers=1).values)") == [0]
+
+
+def test_a_static_child_that_cannot_be_protected_is_ended_by_name(monkeypatch):
+    def as_under_yama(pid, action):
+        raise PermissionError
+
+    monkeypatch.setattr(seccomp, "_make_handler_restart", as_under_yama)
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as child:
+        seccomp._protect_or_end(child.pid, 1)
+        assert "/cat. It is statically linked" in child.communicate()[1] and child.returncode == -9
