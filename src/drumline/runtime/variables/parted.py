@@ -96,12 +96,7 @@ class PartedMemory:
 
     def __call__(self) -> object:
         if self._roots is not (roots := capturer.roots):
-            members = [
-                each
-                for name, module in capturer.modules.copy().items()
-                for path, item in module.items.items()
-                for each in _members_in((name, path), item.changing)
-            ]
+            members = _modules_members()
             self._roots, self._runs = roots, list(filter(_is_parted, _runs(members + self._own)))
         return [[each.place and (each.place, _print(each)) for each in run] for run in self._runs]
 
@@ -113,6 +108,25 @@ class PartedMemory:
                 if each.place:
                     places.setdefault(each.place, set()).add(_print(each))
             yield Parted([each.value for each in run if not each.place], places)
+
+
+_with_memory: tuple[object, list[Place]] = None, []  # For the capturer's roots of that time.
+
+
+def _modules_members() -> list[_Member]:
+    """Few variables have memory to share, so a new function need not search them all again."""
+    global _with_memory
+    (known, places), roots, modules = _with_memory, capturer.roots, capturer.modules.copy()
+    if known is not roots:
+        places = [(name, path) for name, module in modules.items() for path in module.items]
+    members = [
+        each
+        for name, path in places
+        if name in modules and (item := modules[name].items.get(path))
+        for each in _members_in((name, path), item.changing)
+    ]
+    _with_memory = roots, list(dict.fromkeys(each.place for each in members if each.place))
+    return members
 
 
 def _is_parted(run: list[_Member]) -> bool:
