@@ -22,6 +22,11 @@ def pytest_addoption(parser):
     parser.addoption("--save-durations", action="store_true", help="record which test files are slowest")
 
 
+def pytest_itemcollected(item):
+    """Each test has its marks by now. On its function, every call to a cluster would compare their values."""
+    vars(item.function).pop("pytestmark", None)
+
+
 def pytest_configure(config):
     # OpenBLAS's idle threads would spin for a second or two of CPU in each process that imports NumPy.
     os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "4")
