@@ -113,6 +113,14 @@ class Network:
         """The words to put before a command."""
         return self.hosts[host].prefix
 
+    def fix_neighbours(self):
+        """For many hosts. All namespaces share the kernel's room for 1,024 learned addresses."""
+        macs = [f"02:00:00:00:00:{host:02x}" for host in range(len(self.hosts))]
+        pairs = zip(self.addresses, macs, strict=True)
+        known = [f"neighbour replace {ip} lladdr {mac} dev eth0 nud permanent" for ip, mac in pairs]
+        for namespace, mac in zip(self.hosts, macs, strict=True):
+            namespace.ip(f"link set eth0 address {mac}", *known)
+
     def cut_off(self, host):
         """Its packets vanish, with no error on either side."""
         self._switch.ip(f"link set port{host} nomaster")
