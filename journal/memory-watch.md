@@ -36,3 +36,13 @@ The engine's executors all have one size at a time, so the scheduler still gives
 ## Not tested
 
 The tests use `--memory-limit`, and made-up files for control groups. No test has run under a real control group's limit, or on a machine that was really full.
+
+## Asking for memory
+
+| Option | Result |
+|---|---|
+| Count bytes beside slots, as a second resource | Not built. Work that names no memory would count as none, so it would crowd out the work that does. Revoking, lending, claims and the gang queue would each need a second dimension |
+| The program turns bytes into slots | Not built. One number is wrong on nodes of different sizes, and for nodes that join later |
+| **The controller turns bytes into slots for each node** | All that holds for slots, such as all-or-none admission and even shares, holds for memory. The cost is rounding up, and idle cores beside a large worker |
+
+A gang has one number of slots for each member, since moves swap members between nodes. Executors have one size at a time, so while a function that asks for memory has tasks, the job's other stages run on large executors too.

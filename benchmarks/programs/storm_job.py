@@ -50,7 +50,9 @@ def main() -> None:
     dl.connect()
     logs = dl.read_csv(f"{args.data}/logs/*.csv", schema=f.LOG_SCHEMA).filter(f.IS_ARRIVAL)
     logs = logs.map_batches(partial(work, row_s=args.scan_s / expected["rows"]), schema=f.LOG_SCHEMA)
-    result = dl.train(partial(fit, epochs=epochs), feature_rows(args.data, logs), workers=WORKERS, name="night")
+    result = dl.train(
+        partial(fit, epochs=epochs), feature_rows(args.data, logs), workers=WORKERS, name="night"
+    )
     first, last = result.values[0], result.values[0]["epochs"][-1]
     print(json.dumps({"weights": first["weights"], "steps": result.steps, "generations": result.generations}))
     sys.exit("; ".join(problems(result.values, expected, epochs, last["loss"] / last["steps"])) or None)

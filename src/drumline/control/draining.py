@@ -173,6 +173,7 @@ class Draining:
             max(machine.firm + own[machine], 0) // record.slots_per_worker
             for id, machine in self._machines.items()
             if not machine.is_draining and record.processor in (None, kinds[id])
+            if record.need.is_met_on(machine.info)
         )
 
     def _lack_of_room(self, gang: GangRun, node: str) -> Remainder | None:

@@ -14,6 +14,7 @@ from drumline.control.pools import TURN_S, ActorBar, Pools
 from drumline.control.slots import Machine, SlotTable
 from drumline.control.step_model import TYPICAL_LOAD
 from drumline.protocol.control_messages import NODE_RETURN_S, AdmitGang
+from drumline.protocol.needs import Need, megabytes
 from drumline.protocol.types import NodeInfo
 
 GANG_GRACE_S = 1.0  # For batch work in a gang's way.
@@ -50,16 +51,22 @@ class Ticket:
     fits_since: float | None = None
     is_nested: bool = False  # One of its job's workers asked for it.
     starts_after: float = 0  # When the lease of its old members on a silent node is over.
+    memory: int = 0
+
+    @property
+    def need(self) -> Need:
+        return Need(self.slots_per_worker, self.memory)
 
     @property
     def slots(self) -> int:
         return (len(self.machines) or self.awaited_workers) * self.slots_per_worker
 
     def misfit(self, nodes: list[NodeInfo]) -> str | None:
-        return misfit(self.workers, self.slots_per_worker, nodes)
+        return misfit(self.workers, self.need, nodes)
 
     def in_reach(self, room: list[tuple[NodeInfo, int]]) -> list[tuple[NodeInfo, int]]:
-        """Those of the nodes, with their slots, that can talk to each other and to its driver."""
+        """The nodes, with their slots, that have the memory and can talk to each other and its driver."""
+        room = [each for each in room if self.need.is_met_on(each[0])] if self.memory else room
         slots = {node.id: count for node, count in room if count >= self.slots_per_worker}
         cut_off = left_out(self.request.unreachable, self.request.links_down, slots)
         return [(node, count) for node, count in room if node.id not in cut_off]
@@ -437,10 +444,17 @@ def _deadlock_of(jobs: list[str]) -> str:
     return f"{why}. Release them first, or reserve all of the slots in one call"
 
 
-def misfit(workers: int, slots_per_worker: int, nodes: list[NodeInfo]) -> str | None:
+def misfit(workers: int, need: Need, nodes: list[NodeInfo]) -> str | None:
     """Why these nodes could not hold the gang even if they were idle."""
-    if sum(node.slots // slots_per_worker for node in nodes) >= workers:
+    slots_per_worker = need.slots
+    if (fitting := sum(node.slots // need.slots for node in nodes if need.is_met_on(node))) >= workers:
         return None
+    if need.memory:
+        largest = megabytes(max((node.worker_bytes for node in nodes), default=0))
+        return (
+            f"a gang of {workers} workers with {megabytes(need.memory)} of memory each can never fit: the "
+            f"cluster has room for {fitting}, and its largest node has {largest} for workers"
+        )
     each = f" of {slots_per_worker} slots each" if slots_per_worker > 1 else ""
     return (
         f"a gang of {workers} workers{each} can never fit: it needs {workers * slots_per_worker} slots, "

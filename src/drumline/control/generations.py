@@ -120,6 +120,7 @@ class Generations:
         is_restarting = gang.is_displaced or (record.generations > 0 and record.ended_by == "loss")
         shape = *sizes, record.slots_per_worker, is_restarting
         ticket = Ticket(record.id, *shape, self._outbox.now, request, record.processor, gang.nodes)
+        ticket.memory = record.memory
         ticket.starts_after, ticket.priority = gang.starts_after, self._jobs.priority_of(record.job)
         return ticket
 

@@ -145,7 +145,7 @@ class Moves:
     ) -> tuple[list[Candidate], list[Candidate], str]:
         """The gang's nodes, the usable ones with room for so many members, and its nearest landmark."""
         own, each = {held.lease.node for held in gang.leases if held.slots}, gang.record.slots_per_worker
-        room = self._queue.room(each * members)
+        room = [pair for pair in self._queue.room(each * members) if gang.record.need.is_met_on(pair[0])]
         slots = {node.id: count for node, count in room}
         # A node is barred for its link to itself only while that is down.
         links = [*admission.links_down, *(pair for pair in admission.avoid_pairs if pair[0] != pair[1])]

@@ -56,6 +56,12 @@ class Pool:
     leases: dict[str, HeldLease] = field(default_factory=dict)
     revocable: dict[str, HeldLease] = field(default_factory=dict)  # Would free a slot. Oldest first.
     claims: list[Machine] = field(default_factory=list)  # Room promised to it, once revoked leases end.
+    memory_slots: int = 0  # The fewest that have its memory on any node.
+
+    @property
+    def slots(self) -> int:
+        """Of a lease, for sharing evenly."""
+        return max(self.want.slots, self.memory_slots)
 
     @property
     def missing(self) -> int:
@@ -64,7 +70,7 @@ class Pool:
     @property
     def rank(self) -> tuple[int, float]:
         # Lent leases count too. Otherwise tasks that wait for subtasks would get the subtasks' slots.
-        return (len(self.leases) + len(self.claims)) * self.want.slots, self.served_at
+        return (len(self.leases) + len(self.claims)) * self.slots, self.served_at
 
 
 class Pools:
@@ -90,6 +96,10 @@ class Pools:
         while pool.claims and request.slots != pool.want.slots:
             self._unclaim(pool, pool.claims[-1])
         pool.want, self._may_grant = request, True
+        if request.memory and not pool.memory_slots:
+            pool.memory_slots = min(
+                (request.slots_on(m.info) for m in self._table.machines.values()), default=1
+            )
         if pool.peer != peer:
             self._connect(pool, peer)
             self._changed[pool] = None
@@ -163,7 +173,10 @@ class Pools:
 
     def is_clear(self, machine: Machine) -> bool:
         """Whether the machine's leases and its gang's reservation fit side by side."""
-        return machine.free + sum(pool.want.slots for pool in self._claims.get(machine, ())) >= 0
+        return (
+            machine.free + sum(pool.want.slots_on(machine.info) for pool in self._claims.get(machine, ()))
+            >= 0
+        )
 
     def make_room(self, machine: Machine, grace_s: float) -> None:
         """Revoke batch leases, the lowest job's newest first, until the machine is no longer overdrawn."""
@@ -214,7 +227,7 @@ class Pools:
         for share in (share for share in self._shares.values() if share.priority > priority):
             for pool in share.pools.values():
                 for machine in pool.claims:
-                    slots[machine] += pool.want.slots
+                    slots[machine] += pool.want.slots_on(machine.info)
                 for held in pool.revocable.values():
                     slots[held.machine] += held.slots
         return slots
@@ -260,7 +273,7 @@ class Pools:
     def rebalance(self) -> None:
         self._serve_poorest(self._claim_one, fails_alike=_same_need)
         for pool in (pool for share in self._shares.values() for pool in share.hungry):
-            if not pool.want.slots or pool.missing <= len(pool.claims) or self._is_barred(pool):
+            if not pool.slots or pool.missing <= len(pool.claims) or self._is_barred(pool):
                 pool.unserved_since = None
             elif pool.unserved_since is None:
                 pool.unserved_since = self._outbox.now
@@ -296,7 +309,7 @@ class Pools:
         if (
             not bar
             or want.kind != "actor"
-            or not want.slots
+            or not pool.slots
             or self._outbox.now - pool.served_at > bar.wait_s
         ):
             return False
@@ -308,10 +321,12 @@ class Pools:
         return machine is not None
 
     def _room_for(self, pool: Pool) -> Machine | None:
-        slots = pool.want.slots
+        slots = max(pool.want.slots, bool(pool.want.memory))
         machines = self._table.roomiest(slots) if slots else self._table.machines.values()
         troubled = None
         for machine in (machine for machine in machines if self._suits(pool, machine)):
+            if pool.want.memory and machine.free < pool.want.slots_on(machine.info):
+                continue
             if not self.trouble_of(machine.info.id):
                 return machine
             troubled = troubled or machine
@@ -320,18 +335,22 @@ class Pools:
     def _grant_on(self, pool: Pool, machine: Machine) -> None:
         want = pool.want
         id = self._table.new_lease_id()
-        lease = Lease(id, want.caller, want.pool, machine.info.id, want.slots, want.kind)
+        lease = Lease(id, want.caller, want.pool, machine.info.id, want.slots_on(machine.info), want.kind)
         self._hold(pool, self._table.add(lease, self._outbox.now))
 
     def _suits(self, pool: Pool, machine: Machine) -> bool:
         # An actor cannot be revoked, so it must not settle on slots that are only lent.
         room = machine.firm if pool.want.kind == "actor" else machine.info.slots
-        return room >= pool.want.slots and not machine.is_draining and machine.info.id not in pool.want.avoid
+        return (
+            room >= pool.want.slots_on(machine.info)
+            and not machine.is_draining
+            and machine.info.id not in pool.want.avoid
+        )
 
     def _honour_claims(self, machine: Machine) -> None:
         while claimants := self._claims.get(machine):
             pool = claimants[0]
-            if machine.free + sum(other.want.slots for other in claimants[1:]) < 0:
+            if machine.free + sum(other.want.slots_on(machine.info) for other in claimants[1:]) < 0:
                 return
             self._unclaim(pool, machine)
             if self._suits(pool, machine):
@@ -347,7 +366,7 @@ class Pools:
                 continue
             tried.add(machine)
             chosen = [held for held in machine.leases.values() if held.take_at is not None]
-            short = pool.want.slots - machine.free - sum(held.occupied for held in chosen)
+            short = pool.want.slots_on(machine.info) - machine.free - sum(held.occupied for held in chosen)
             for held in [victim, *(held for held in machine.leases.values() if held is not victim)]:
                 owner = self._pool_of(held) if held.lease.kind == "batch" else pool
                 if short > 0 and owner is not pool and held.lease.id in owner.revocable:
@@ -364,17 +383,17 @@ class Pools:
 
     def _victims(self, poor: Pool) -> Iterable[HeldLease]:
         """Leases that may be revoked for a pool, the lowest and richest holder's first."""
-        now, slots = self._outbox.now, poor.want.slots
+        now, slots = self._outbox.now, poor.slots
         starved = not poor.leases and not poor.claims and now - poor.served_at > TURN_S
         for share in sorted(self._shares.values(), key=lambda share: (share.priority, -share.slots)):
             if share.priority > poor.share.priority:
                 return
             for rich in sorted(share.revocable, key=lambda pool: -len(pool.revocable)):
                 if share is poor.share:
-                    lead = len(rich.revocable) * rich.want.slots - poor.rank[0]
+                    lead = len(rich.revocable) * rich.slots - poor.rank[0]
                 else:
                     lead = share.slots - poor.share.slots
-                if share.priority < poor.share.priority or lead >= slots + max(slots, rich.want.slots):
+                if share.priority < poor.share.priority or lead >= slots + max(slots, rich.slots):
                     yield from reversed(rich.revocable.values())
                 elif starved and lead >= 0:
                     yield from (held for held in rich.revocable.values() if now - held.granted_at > TURN_S)
@@ -393,8 +412,8 @@ class Pools:
     def _claim(self, pool: Pool, machine: Machine) -> None:
         pool.claims.append(machine)
         self._claims.setdefault(machine, []).append(pool)
-        pool.share.slots += pool.want.slots
-        self._table.take(machine, pool.want.slots, firm=False)
+        pool.share.slots += (slots := pool.want.slots_on(machine.info))
+        self._table.take(machine, slots, firm=False)
         self._roomier[machine] = None
 
     def _unclaim(self, pool: Pool, machine: Machine) -> None:
@@ -402,8 +421,8 @@ class Pools:
         self._claims[machine].remove(pool)
         if not self._claims[machine]:
             del self._claims[machine]
-        pool.share.slots -= pool.want.slots
-        self._table.take(machine, -pool.want.slots, firm=False)
+        pool.share.slots -= (slots := pool.want.slots_on(machine.info))
+        self._table.take(machine, -slots, firm=False)
 
     def _pool(self, want: WantLeases) -> Pool:
         share = self._shares.setdefault(want.caller.job, JobShare(self.priority_of(want.caller.job)))
@@ -459,7 +478,7 @@ class Pools:
 
 def _same_shape(failed: Pool, other: Pool) -> bool:
     a, b = failed.want, other.want
-    return a.kind == b.kind and a.slots == b.slots and a.avoid == b.avoid
+    return a.kind == b.kind and a.slots == b.slots and a.memory == b.memory and a.avoid == b.avoid
 
 
 def _same_need(failed: Pool, other: Pool) -> bool:

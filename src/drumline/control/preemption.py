@@ -66,7 +66,7 @@ class Preemption:
         for want in self._pools.unserved_for(TURN_S):
             for gang in gangs:
                 if self._priority(gang) < self._jobs.priority_of(want.caller.job) and any(
-                    machine.firm + slots >= want.slots and machine.info.id not in want.avoid
+                    machine.firm + slots >= want.slots_on(machine.info) and machine.info.id not in want.avoid
                     for machine, slots in _slots_of([gang], with_lent=want.kind == "actor").items()
                 ):
                     return {gang: want.caller.job}

@@ -25,6 +25,7 @@ from drumline.protocol.control_messages import (
     Run,
     StoreSummaries,
 )
+from drumline.protocol.needs import Need
 from drumline.protocol.types import Artifact, Caller
 from drumline.rpc.frames import FencedError
 
@@ -123,6 +124,9 @@ class Runs:
             self._reopen(gang)
         if gang := self._by_job.get(job, {}).get(request.index):
             resuming.check_reopening(gang.record, request)
+            if gang.record.memory != request.memory and not gang.record.live:
+                gang.record.slots_per_worker, gang.record.memory = self._need_of(request)
+                self._outbox.save(gang.record)
             if not gang.record.saved and gang.record.terms != request.terms:
                 gang.record.terms = request.terms
                 self._outbox.save(gang.record)
@@ -132,11 +136,12 @@ class Runs:
         resumed = resuming.to_resume(self.all, self._jobs, request) if request.resume else None
         saved, processor = (resumed.saved, resumed.processor) if resumed else (None, None)
         fewest = request.min_workers or request.workers
-        if reason := misfit(fewest, request.slots_per_worker, self._membership.could_return()):
+        if reason := misfit(fewest, need := self._need_of(request), self._membership.could_return()):
             raise GangRefusedError(reason)
         self._cluster.runs += 1
-        shape = request.workers, request.slots_per_worker, request.terms
+        shape = request.workers, need.slots, request.terms
         record = RunRecord(f"r{self._cluster.runs}", job, request.index, request.name, *shape, saved)
+        record.memory = need.memory
         record.processor, record.started_at = processor, self._events.wall_clock()
         earlier = {(each.record.name, each.record.state) for each in self.of_job(job)}
         record.may_replace = request.caller.attempt > 0 and (request.name, "finished") in earlier
@@ -151,6 +156,10 @@ class Runs:
         start = f"resumes {saved.owner} at step {saved.step}" if saved else "starts at step 0"
         self._events.add("run opened", record.id, f"{request.name or 'a run'} of job {job} {start}")
         return gang
+
+    def _need_of(self, request: OpenRun) -> Need:
+        asked = Need(request.slots_per_worker, request.memory)
+        return asked._replace(slots=asked.slots_everywhere(self._membership.could_return()))
 
     def note_returned(self, gang: GangRun) -> None:
         """It passes its own job's other runs of the name, but no run that another job saved after those."""

@@ -10,6 +10,7 @@ from drumline.control.records.interface import RecordsError
 from drumline.protocol.backup_messages import RunVersion
 from drumline.protocol.drain_messages import DrainMode
 from drumline.protocol.metric_history import MetricHistory
+from drumline.protocol.needs import Need
 from drumline.protocol.status_messages import GangProgress, StageProgress
 from drumline.protocol.types import Artifact, Caller, NodeInfo, Program
 
@@ -155,6 +156,11 @@ class RunRecord(Record):
     is_unconfirmed: bool = False  # Nobody has been given `saved`, or told that it is saved.
     confirmed: Artifact | None = None  # While that is so, the checkpoint before it.
     withdrawn: list[int] = []  # The generations whose last commits were lost, and no longer count.
+    memory: int = 0  # For each member. It uses only nodes on which `slots_per_worker` have that much.
+
+    @property
+    def need(self) -> Need:
+        return Need(self.slots_per_worker, self.memory)
 
     @property
     def size(self) -> int:

@@ -41,6 +41,7 @@ from drumline.data.operators.steps import Constructor
 from drumline.data.planner.record import stated_version, version_of_new_queries
 from drumline.data.versions import Version
 from drumline.errors import PlanError
+from drumline.runtime.arguments import memory_bytes
 
 Expressions = IntoExpr | Iterable[IntoExpr]
 Columns = ColumnNameOrSelector | Iterable[ColumnNameOrSelector]
@@ -166,12 +167,14 @@ class Dataset:
         schema: SchemaDict | None = None,
         fn_constructor_args: Sequence[Any] = (),
         fn_constructor_kwargs: Mapping[str, Any] | None = None,
+        memory: int | str | None = None,
     ) -> "Dataset":
         """Calls `fn` on each block. It takes a `pl.DataFrame`, and returns one or yields several.
 
         A class is built once for each executor, with the constructor arguments, and its instance is called.
         `fn` must give the same rows in the same order each time, since a lost block is made again. With
         `schema`, the steps that follow are checked at once, and not only when `fn` has run.
+        With `memory`, such as "4GB", each executor that runs `fn` takes enough slots to have that much.
         """
         if not callable(fn):
             raise PlanError(f"map_batches: needs a function or a class, not {type(fn).__name__}.")
@@ -184,7 +187,8 @@ class Dataset:
                 )
             fn = Constructor(fn, *fn_constructor_args, **(fn_constructor_kwargs or {}))
         declared = None if schema is None else pl.Schema(schema)
-        return Dataset(regrouping.map_batches(self.plan, partial(nodes.MapBatches, fn=fn, declared=declared)))
+        node = partial(nodes.MapBatches, fn=fn, declared=declared, memory=memory_bytes(memory))
+        return Dataset(regrouping.map_batches(self.plan, node))
 
     # Across blocks
 

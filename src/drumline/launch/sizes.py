@@ -1,11 +1,9 @@
 """How large a cluster on this host is, unless the user says."""
 
-import re
-
 from drumline.cgroups import usable_cores, usable_memory_bytes
 from drumline.launch.failures import LaunchError
+from drumline.protocol.needs import bytes_in
 
-UNITS = {"": 1, "k": 2**10, "m": 2**20, "g": 2**30, "t": 2**40}
 MIN_STORE_BYTES = 16 * 2**20
 MAX_DEFAULT_STORE_BYTES = 32 * 2**30
 STORES_SHARE_OF_MEMORY = 0.3
@@ -14,10 +12,10 @@ LEAST_BESIDE_STORE_BYTES = 400 * 2**20
 
 def parse_memory(memory: str | int) -> int:
     """Return the bytes of a store size such as "256MB". Units are powers of 1,024."""
-    match = re.fullmatch(r"\s*(\d+(?:\.\d+)?)\s*(?:([kmgt])i?)?b?\s*", str(memory).lower())
-    if not match:
-        raise LaunchError(f"cannot read the memory size {memory!r}: write it like 256MB or 2GB")
-    size = int(float(match[1]) * UNITS[match[2] or ""])
+    try:
+        size = bytes_in(memory)
+    except ValueError as error:
+        raise LaunchError(str(error)) from None
     if size < MIN_STORE_BYTES:
         raise LaunchError(f"a store of {size:,} bytes is too small: give each node at least 16MB")
     return size

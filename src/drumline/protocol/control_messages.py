@@ -5,6 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 from drumline.errors import ClusterUnavailableError, Error, ResumeError
+from drumline.protocol.needs import Need
 from drumline.protocol.types import Artifact, Caller, Lease, NodeInfo, Program
 from drumline.rpc.frames import Request
 
@@ -197,6 +198,10 @@ class WantLeases(Request[None], id=112):
     slots: int  # For each lease. May be 0.
     count: int
     avoid: list[str] = []  # Nodes.
+    memory: int = 0  # A lease has more slots if it needs them for this.
+
+    def slots_on(self, node: NodeInfo) -> int:
+        return Need(self.slots, self.memory).slots_on(node) if self.memory else self.slots
 
 
 class LeasesChanged(Request[None], id=113):
@@ -294,6 +299,7 @@ class OpenRun(Request[Run], id=115):
     min_workers: int | None = None
     opener: str | None = None  # The lease of the task or actor that asks. The run does not outlast it.
     parent: str | None = None  # The submitted job whose child process asks.
+    memory: int = 0  # For each worker.
 
 
 class Placement(Struct, frozen=True):

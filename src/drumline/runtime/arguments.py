@@ -3,6 +3,8 @@
 import operator
 from datetime import timedelta
 
+from drumline.protocol.needs import bytes_in
+
 
 def whole_number(value: int, what: str, least: int) -> int:
     if not hasattr(value, "__index__") or isinstance(value, bool):
@@ -10,6 +12,12 @@ def whole_number(value: int, what: str, least: int) -> int:
     if value < least:
         raise ValueError(f"{what} must be at least {least}, not {value}")
     return operator.index(value)
+
+
+def memory_bytes(memory: str | float | None) -> int:
+    if 0 < (count := 0 if memory is None else bytes_in(memory)) < 2**20:
+        raise ValueError(f"memory={memory!r} is only {count} bytes: write it like '2GB'")
+    return count
 
 
 def seconds(duration: float | timedelta, what: str) -> float:

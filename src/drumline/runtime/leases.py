@@ -30,11 +30,12 @@ class LeasePool:
         on_revoke: Callable[[Lease], None],
         slots: int,
         kind: Literal["batch", "actor"],
+        memory: int = 0,
     ) -> None:
         self.id = secrets.token_hex(6)
         self._pools, self._cluster = pools, pools.cluster
         self._on_grant, self._on_revoke = on_grant, on_revoke
-        self._slots, self._kind = slots, kind
+        self._slots, self._kind, self._memory = slots, kind, memory
         self._count = 0
         self._listed: dict[str, Lease] = {}  # As the controller last listed them.
         self._revoked: set[str] = set()
@@ -77,7 +78,7 @@ class LeasePool:
         # A lease that cannot be stopped yet still counts at the controller, but does no work.
         stranded = sum(lease.node in avoid for lease in self._listed.values()) if avoid and self._count else 0
         caller, count = self._cluster.caller, self._count + stranded
-        request = WantLeases(caller, self.id, self._kind, self._slots, count, sorted(avoid))
+        request = WantLeases(caller, self.id, self._kind, self._slots, count, sorted(avoid), self._memory)
         if again or request != self._told:
             self._told = request
             self._cluster.tell_leader(request)
@@ -133,8 +134,9 @@ class LeasePools:
         on_revoke: Callable[[Lease], None],
         slots: int = 1,
         kind: Literal["batch", "actor"] = "batch",
+        memory: int = 0,
     ) -> LeasePool:
-        pool = LeasePool(self, on_grant, on_revoke, slots, kind)
+        pool = LeasePool(self, on_grant, on_revoke, slots, kind, memory)
         self.open[pool.id] = pool
         return pool
 

@@ -210,6 +210,7 @@ class MapBatches(Plan):
     declared: pl.Schema | None = None  # If given, every frame that `fn` makes must have it.
     # The `partitions` and `by` of a repartition that the optimiser puts before it. They follow from the plan.
     regroups: tuple[int | None, tuple[str, ...]] | None = None
+    memory: int = 0  # In bytes, for each executor. It changes no row.
 
     operator = "map_batches"
 

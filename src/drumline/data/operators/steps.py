@@ -105,6 +105,7 @@ class CallFunction:
     declared: pl.Schema | None
     keep_frames: bool
     rejoins: bool = False  # What it makes of one frame is one frame, if that is not too large.
+    memory: int = 0
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
         if not self.rejoins:

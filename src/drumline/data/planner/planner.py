@@ -440,7 +440,7 @@ class _Operators(NodePlanner):
 
 def _call(node: nodes.MapBatches, flow: Flow, rejoins: bool) -> Flow:
     label, is_whole = function_label(node), flow.keep_frames
-    step = steps.CallFunction(label, node.fn, node.declared, is_whole, rejoins and not is_whole)
+    step = steps.CallFunction(label, node.fn, node.declared, is_whole, rejoins and not is_whole, node.memory)
     return flow.with_whole_blocks(label).then(label, step, may_grow=True)
 
 

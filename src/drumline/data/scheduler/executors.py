@@ -22,6 +22,7 @@ from drumline.data.scheduler.locations import ShuffleLocations
 from drumline.data.scheduler.stage import Span, Stage
 from drumline.data.scheduler.stores import Stores, object_names
 from drumline.errors import ActorDiedError, ClusterUnavailableError, Error, WorkerCrashedError
+from drumline.protocol.needs import Need
 from drumline.protocol.node_messages import FITS_NOWHERE
 from drumline.protocol.status_messages import StageProgress
 from drumline.protocol.store_messages import UnreadableError
@@ -60,6 +61,7 @@ class Work:
     progress: StageProgress
     on_change: Callable[[Stage, list[int]], None]
     setting: SentSetting
+    memory: int = 0  # For each of its executors.
     first_run_at: float | None = None
 
 
@@ -255,11 +257,22 @@ class Engine:
 
     def _run(self, executor: str, work: Work, indexes: list[int]) -> None:
         worker = self._workers[executor]
+        if work.memory and not self._has_memory(worker, work, indexes):
+            self.scheduler.executor_gone(executor)
+            return self.wake()
         work.first_run_at = work.first_run_at or time.monotonic()
         if (first := work.stage.outputs[indexes[0]]) and self.is_short_of_room():
             self._cramped.note_remaking(worker.node.id, first.size)
         tasks = [self._locate_inputs(worker, work, index) for index in indexes]
         self.session.spawn(self._attempt(executor, worker, work, tasks))
+
+    def _has_memory(self, worker: _Worker, work: Work, indexes: list[int]) -> bool:
+        need, nodes = Need(1, work.memory), self.session.nodes.values()
+        if nodes and not any(map(need.fits, nodes)):
+            text = f"the stage {work.stage.name} can never run: {need.misfit(nodes)}"
+            self.scheduler.fail(work.stage, Error(text))
+            return False
+        return self._leases.require(worker.lease, work.stage, indexes, work.memory)
 
     def _locate_inputs(self, worker: _Worker, work: Work, index: int) -> tuple[Task, _Tables]:
         """At once, before another event can change their places."""

@@ -1,9 +1,11 @@
 """What passes between the driver, which keeps a job's records, and the job's workers."""
 
+import functools
 from typing import Literal
 
 from msgspec import Struct
 
+from drumline.protocol.needs import Need
 from drumline.protocol.types import PLAIN, Lease, Preload
 from drumline.rpc.failure import Failure
 from drumline.rpc.frames import MAX_BODY_BYTES, Request
@@ -69,6 +71,14 @@ class TaskSpec(_Compact, tag=1):
     )
     place: tuple[int, ...] = ()  # Of the gang member from which it stems. See `place_of`.
     is_self_contained: bool = False  # It cannot reach the variables of the user's modules.
+    memory: int = 0
+
+    @property
+    def need(self) -> Need:
+        return _need(self.slots, self.memory)
+
+
+_need = functools.lru_cache(Need)  # Making a named tuple takes longer.
 
 
 class Definition(_Compact, tag=2, gc=True, weakref=True):

@@ -9,6 +9,7 @@ from typing import Any, Literal, NoReturn, Self, overload
 
 from drumline.errors import Error
 from drumline.protocol.types import Lease, Preload
+from drumline.runtime.arguments import memory_bytes
 from drumline.runtime.connecting import current_client
 from drumline.runtime.serialization import is_plain
 from drumline.runtime.tasks import runner, values
@@ -35,6 +36,7 @@ before_users_call: list[Callable[[], None]] = []  # A rank's copy waits in these
 class _Options:
     slots: int
     max_retries: int
+    memory: int = 0
     max_restarts: int = 0
     num_returns: int = 1
     retry_exceptions: bool = False
@@ -62,6 +64,8 @@ class _Options:
         modules = changes.get("preload", ())
         if not isinstance(modules, tuple | list) or not all(isinstance(module, str) for module in modules):
             raise TypeError(f"preload must be a list of module names, not {modules!r}")
+        if "memory" in changes:
+            changes["memory"] = memory_bytes(changes["memory"])
         return replace(self, **changes)
 
 
@@ -121,6 +125,7 @@ def _new_call(
         guard()
     call = TaskSpec(client.new_ids(options.num_returns), function, _NO_ARGUMENTS, options.max_retries, role)
     call.returns, call.slots, call.inline = options.num_returns, options.slots, bool(options.inline)
+    call.memory = options.memory
     if parent := runner.running:
         call.parent, call.depth, call.watch = parent.id, parent.depth + 1, parent.watch
         call.place = place_of(parent)
@@ -185,7 +190,7 @@ class _RemoteCode:
 
 
 class RemoteFunction(_RemoteCode):
-    OPTIONS = ("slots", "max_retries", "retry_exceptions", "num_returns", "name")
+    OPTIONS = ("slots", "memory", "max_retries", "retry_exceptions", "num_returns", "name")
 
     def __call__(self, *args: Any, **kwargs: Any) -> NoReturn:
         raise TypeError(f"a remote function is called as {self._code.name}.remote(...)")
@@ -208,6 +213,7 @@ class RemoteFunction(_RemoteCode):
 class ActorClass(_RemoteCode):
     OPTIONS = (
         "slots",
+        "memory",
         "max_restarts",
         "max_retries",
         "name",
@@ -232,6 +238,10 @@ class ActorClass(_RemoteCode):
         setting = options.setting or (None if is_own else SentSetting.present(client))
         key, _hold = code.define(client)
         call, _refs = _new_call(client, key, "constructor", options, args, kwargs)
+        if options.lease and options.memory:
+            raise ValueError(
+                "an actor that is given a lease has the memory of its slots, and cannot ask for more"
+            )
         if options.lease and options.max_restarts:
             raise ValueError("an actor that is given a lease ends with it, so it cannot have max_restarts")
         if options.lease and options.lease.caller.job != client.job:

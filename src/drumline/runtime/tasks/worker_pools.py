@@ -10,6 +10,7 @@ from collections.abc import Callable, Hashable, Iterable
 from msgspec.structs import replace
 
 from drumline.errors import ActorDiedError, OutOfSpaceError, TaskError, WorkerCrashedError
+from drumline.protocol.needs import Need
 from drumline.protocol.node_messages import FITS_NOWHERE, Overuse
 from drumline.protocol.types import PLAIN, Lease, Preload
 from drumline.rpc.failure import Failure
@@ -113,13 +114,13 @@ async def _run_worker(
 
 
 class WorkerPool:
-    """The workers for tasks that need one number of slots."""
+    """The workers for tasks that need the same slots and memory."""
 
-    def __init__(self, job: JobState, slots: int) -> None:
-        self._job, self._slots = job, slots
+    def __init__(self, job: JobState, need: Need) -> None:
+        self._job, self._need = job, need
         self.dispatcher = Dispatcher(job.pools.health)
         job.pools.shunning.on_shun.append(self._on_shun)
-        self._pool = job.pools.add(self._on_grant, self._on_revoke, slots)
+        self._pool = job.pools.add(self._on_grant, self._on_revoke, need.slots, memory=need.memory)
         self._leases: dict[str, Lease] = {}
         self._workers: dict[str, _StartedWorker] = {}
         self._loop = asyncio.get_running_loop()
@@ -148,9 +149,9 @@ class WorkerPool:
 
     def act(self) -> None:
         job = self._job
-        capacity = job.cluster_slots // max(self._slots, 1) + job.waiting_workers
+        capacity = job.cluster_slots // max(self._need.slots, 1) + job.waiting_workers
         live = job.pools.cluster.nodes.values() if self.dispatcher.retries else ()
-        nodes = [node.id for node in live if node.slots >= self._slots]
+        nodes = [node.id for node in live if self._need.fits(node)]
         for instruction in self.dispatcher.decide(self._loop.time(), max(capacity, 1), nodes):
             match instruction:
                 case dispatch.Send(lease, tasks):
@@ -246,8 +247,8 @@ class ActorSupervisor:
         if order.lease:
             self._start_on(order.lease)
         else:
-            slots = order.constructor.slots
-            self._pool = job.pools.add(self._on_grant, lambda _: None, slots, "actor")
+            slots, memory = order.constructor.need
+            self._pool = job.pools.add(self._on_grant, lambda _: None, slots, "actor", memory)
 
     @property
     def lease(self) -> Lease | None:
