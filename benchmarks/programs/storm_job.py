@@ -11,6 +11,8 @@ import time
 from functools import partial
 from pathlib import Path
 
+sys.path.insert(0, str(Path(__file__).parent))
+
 import polars as pl
 from nightly_job import Audit, Model, f, feature_rows, problems
 
