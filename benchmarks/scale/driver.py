@@ -81,7 +81,7 @@ class Cluster:
         self.nodes = {id: NodeInfo(id, 1, id, id, id, slots, 2**32, slots) for id in map(str, range(nodes))}
         self._free, self._size = [id for _ in range(slots) for id in self.nodes], nodes * slots
         self._paces = {id: self._draws.uniform(0.85, 1.25) for id in self.nodes}
-        self.pool = self.collector = self
+        self.pool = self.collector = self.lease_pools = self
         self.figures, self.inputs, self._leases = defaultdict(Counter), {}, itertools.count()
         self._kinds = kinds_of_stages(data)
 
@@ -100,13 +100,13 @@ class Cluster:
         stage = self.inputs[request.group][0]
         return np.full(count, len(keys) * stage.outputs[0].parts[0].size // count)
 
-    def lease_pool(self, on_grant, _):
+    def add(self, on_grant, *_):
         self._on_grant = on_grant
         return self
 
     def want(self, count: int) -> None:
         while self._size - len(self._free) < count:
-            self._on_grant(SimpleNamespace(id=str(next(self._leases)), node=self._free.pop()))
+            self._on_grant(SimpleNamespace(id=str(next(self._leases)), node=self._free.pop(), slots=1))
 
     def release(self, lease) -> None:
         self._free.append(lease.node)
@@ -181,7 +181,7 @@ async def preprocess(cluster: Cluster, rows: dl.Dataset) -> None:
         cluster.inputs[stage.group] = stage, flow
         return stage
 
-    made_up = {"time": cluster.clock, "lease_pool": cluster.lease_pool, "_Executor": cluster}
+    made_up = {"time": cluster.clock, "_Executor": cluster}
     with (
         mock.patch.multiple(executors, **made_up, exit_of=lambda _: asyncio.Future()),
         mock.patch.object(Query, "add_stage", noting),

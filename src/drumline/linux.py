@@ -25,6 +25,8 @@ _MFD_CLOEXEC = 1
 _SIGEV_SIGNAL, _TIMER_ABSTIME = 0, 1
 # Libraries of arithmetic choose their code by the maker and by these, of x86-64 and then of Arm.
 _VECTOR_UNITS = ("avx", "fma", "avx2", "avx512f", "avx512_bf16", "amx_tile", "asimd", "sve", "sve2", "bf16")
+_SYS_CACHESTAT = 451
+_M_ARENA_MAX = -8
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -130,6 +132,19 @@ def anonymous_share(pid: int) -> int:
     with contextlib.suppress(OSError, IndexError):
         return 1024 * int(Path(f"/proc/{pid}/smaps_rollup").read_text().partition("Pss_Anon:")[2].split()[0])
     return anonymous_bytes(pid)
+
+
+def cached_bytes(fd: int) -> int:
+    """How much of a file is in the page cache. Raises `OSError` before Linux 6.5."""
+    whole, counts = (ctypes.c_uint64 * 2)(), (ctypes.c_uint64 * 5)()
+    _checked(_libc.syscall(ctypes.c_long(_SYS_CACHESTAT), ctypes.c_long(fd), whole, counts, ctypes.c_long(0)))
+    return int(counts[0]) * mmap.PAGESIZE
+
+
+def use_one_heap() -> None:
+    """For all threads that start from now on."""
+    if set_option := getattr(_libc, "mallopt", None):
+        set_option(_M_ARENA_MAX, 1)
 
 
 def return_free_memory() -> None:

@@ -113,6 +113,7 @@ def test_the_next_local_file_is_read_into_the_page_cache(tmp_path, monkeypatch, 
     for name in "a.csv", "b.csv":
         rows.write_csv(tmp_path / name)
     sent, send = [], os.sendfile
+    monkeypatch.setattr(read_ahead.linux, "cached_bytes", lambda fd: MIB)
     monkeypatch.setattr(read_ahead.os, "sendfile", lambda *given: sent.append(send(*given)))
     frames = as_one_task(dl.read_csv(tmp_path, schema=rows.schema), 48 * MIB)
     first = next(frames)

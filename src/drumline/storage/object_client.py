@@ -180,6 +180,12 @@ class Store(ObjectReader):
         """
         return self._view(self._call(m.Pin(self._pins.client, name, list(sources), keep)))
 
+    def untouched_bytes(self) -> int:
+        """How much of the arena takes no memory. 0 if that is not known."""
+        if (pins := self._open_pins) is None or pins.arena_fd is None:
+            return 0
+        return (status := os.fstat(pins.arena_fd)).st_size - status.st_blocks * 512
+
     def holds(self, name: str) -> bool:
         try:
             self._pins.release(self._pin_own(name).handle)

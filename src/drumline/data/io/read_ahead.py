@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import chain, pairwise, takewhile
 
+from drumline import linux
 from drumline.data.io.csv_syntax import LOOKAHEAD_BYTES
 from drumline.data.io.listing import Piece
 from drumline.data.io.ranges import RangeReader
@@ -47,8 +48,11 @@ class ReadAhead:
         self._threads = ThreadPoolExecutor(_LOCAL_THREADS if self.is_local else REQUESTS_AT_ONCE)
         self._unopened: dict[File, deque[int]] = defaultdict(deque)
         self._started, self._waiting = deque[_Block](), deque[_Block]()
+        is_at_hand: dict[File, bool] = {}
         for number, piece in enumerate(pieces):
-            if piece.file.size > (_LEAST_LOCAL_BYTES if self.is_local else 0):
+            if self.is_local and piece.file not in is_at_hand:
+                is_at_hand[piece.file] = piece.file.size <= _LEAST_LOCAL_BYTES or _seems_cached(piece.file)
+            if piece.file.size and not is_at_hand.get(piece.file):
                 self._unopened[piece.file].append(number)
                 self._waiting += (_Block(number, piece.file, span) for span in _spans(piece))
 
@@ -107,6 +111,15 @@ def _spans(piece: Piece) -> Iterator[range]:
     # Stores keep objects in parts, usually of this size. A range across two of them may cost the store both.
     bounds = start, *range(start - start % BLOCK_BYTES + BLOCK_BYTES, stop, BLOCK_BYTES), stop
     yield from (range(*each) for each in pairwise(bounds))
+
+
+def _seems_cached(file: File) -> bool:
+    """Fetching a cached file again took a twentieth of a scan."""
+    try:
+        with io.FileIO(file.path) as source:
+            return linux.cached_bytes(source.fileno()) >= file.size
+    except OSError:
+        return False
 
 
 def _into_page_cache(file: File, span: range) -> bytes:

@@ -8,6 +8,7 @@ import ctypes
 import mmap
 import os
 import struct
+import threading
 import time
 from collections.abc import Callable
 from typing import Any
@@ -20,6 +21,7 @@ from drumline import linux
 SLOT_BYTES = 150 * 2**20  # What promise 5 allows.
 NODE_BYTES = 66 * 2**20  # The node, the warm parent and the libraries' code, which its slots share.
 MARGIN_BYTES = 32 * 2**20  # For pages that are copied from the parent, and growth between two checks.
+UNLENT_BYTES = MOST_BORROWED_BYTES = 128 * 2**20
 GROWTH_BYTES_PER_S = 2**30  # About as fast as the kernel gives fresh pages.
 SHORTEST_PAUSE_S, LONGEST_PAUSE_S = 0.01, 0.5
 
@@ -61,15 +63,23 @@ def return_polars_memory() -> None:
         _mallctl(b"arena.4096.purge", None, None, None, 0)  # 4096 stands for all arenas.
 
 
-def allowed_growth(slots: int) -> int:
-    return SLOT_BYTES - NODE_BYTES // max(slots, 1) - MARGIN_BYTES
+def start_limiting(slots: int, unused_store_bytes: Callable[[], int]) -> None:
+    """The promise is for the store and the slots together, so these may have what the store does not use."""
+    linux.use_one_heap()  # Each thread's own would keep its own peak.
+    least_bytes = linux.anonymous_bytes() + SLOT_BYTES - NODE_BYTES // slots - MARGIN_BYTES
+
+    def limit() -> int:
+        lent_bytes = max(unused_store_bytes() - UNLENT_BYTES, 0) // slots
+        return least_bytes + min(lent_bytes, MOST_BORROWED_BYTES)
+
+    threading.Thread(target=_keep_within, args=[limit], daemon=True).start()
 
 
-def keep_within(limit_bytes: int) -> None:
+def _keep_within(limit: Callable[[], int]) -> None:
     """Runs for good. Below the limit nothing is given back, so a small executor reuses all its pages."""
     statm = os.open("/proc/self/statm", os.O_RDONLY)  # Once, since another process may vet each open.
     while True:
-        used_bytes = linux.anonymous_bytes_in(statm)
+        used_bytes, limit_bytes = linux.anonymous_bytes_in(statm), limit()
         for give_back in (linux.return_free_memory, return_polars_memory):
             if used_bytes > limit_bytes:
                 give_back()

@@ -16,6 +16,8 @@ from drumline.protocol.store_messages import Keep
 
 READ_SHARE = 0.25
 MAX_READ_RESERVE_BYTES = 512 * 2**20
+# A store never touches this share of what it has beyond that size. Executors reuse their pages the more.
+EXECUTORS_SHARE, LARGE_BYTES = 1 / 12, 2 * 2**30
 FEWEST_TRIED, BYTES_FOR_A_TRY = 64, 8192
 
 
@@ -57,7 +59,8 @@ class Budget:
 
     def __init__(self, capacity: int) -> None:
         self.spilled_bytes = 0
-        self._free = FreeSpace(capacity)
+        spared = min(int(max(capacity - LARGE_BYTES, 0) * EXECUTORS_SHARE), LARGE_BYTES)
+        self._free = FreeSpace(capacity - spared)
         self._capacity = self._free.bytes
         # The rest is for reads, so that a full store cannot block what would drain it.
         self._object_limit = self._capacity - min(int(capacity * READ_SHARE), MAX_READ_RESERVE_BYTES)
