@@ -11,8 +11,9 @@ is_loaded = hasattr(_library, "drumline_tell")
 
 
 def added_to(environment: dict[str, str]) -> dict[str, str]:
-    others = environment.get("LD_PRELOAD", "")
-    return environment | {"LD_PRELOAD": f"{others}:{_path()}".lstrip(":")}
+    # A program built with AddressSanitizer would refuse to start after any other library.
+    added = {"LD_PRELOAD": _path(), "ASAN_OPTIONS": "verify_asan_link_order=0"}
+    return environment | {name: f"{environment.get(name, '')}:{added[name]}".lstrip(":") for name in added}
 
 
 @functools.cache

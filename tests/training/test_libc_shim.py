@@ -8,6 +8,7 @@ import sys
 import pytest
 
 from drumline import libc_shim, seccomp
+from tests.support.machines import EACH_NODE_A_MACHINE
 from tests.training.test_rerun_files import FILES
 from tests.training.test_retry_edits import submit  # noqa: F401
 
@@ -122,3 +123,25 @@ def test_a_static_child_that_cannot_be_protected_is_ended_by_name(monkeypatch):
     with subprocess.Popen(["cat"], stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as child:
         seccomp._protect_or_end(child.pid, 1)
         assert "/cat. It is statically linked" in child.communicate()[1] and child.returncode == -9
+
+
+def test_an_alarm_fails_no_call_of_a_submitted_program_on_several_hosts(make_cluster):
+    cluster = make_cluster(up=False)
+    cluster.env |= {"PYTHONPATH": str(cluster.write(EACH_NODE_A_MACHINE, "hook/sitecustomize.py").parent)}
+    program = """
+    import os, signal
+    assert "NoNewPrivs:\\t1" in open("/proc/self/status").read()
+    signal.signal(signal.SIGALRM, lambda *_: None)
+    signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+    for _ in range(1000):
+        os.setpgid(0, os.getpgrp())
+    signal.setitimer(signal.ITIMER_REAL, 0)
+    """
+    cluster.up(nodes=2, slots=1).cli("submit", cluster.write(program))
+
+
+def test_a_child_that_was_built_with_a_sanitizer_starts(tmp_path):
+    build = ["cc", "-fsanitize=address", "-xc", "-", "-o", tool := tmp_path / "tool"]
+    if subprocess.run(build, input=b"int main() {}", check=False).returncode or subprocess.call(tool):
+        pytest.skip("this host has no AddressSanitizer")
+    subprocess.run(tool, env=libc_shim.added_to({}), check=True)

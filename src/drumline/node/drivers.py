@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from drumline import linux, seccomp
+from drumline import libc_shim, linux, seccomp
 from drumline.errors import Error
 from drumline.node import disk, program_files, program_log
 from drumline.node.config import NodeConfig
@@ -152,10 +152,11 @@ class Drivers:
         thread.shutdown(wait=False)
         with open(theirs, "wb") as output, contextlib.ExitStack() as handed:
             link = self._wards.open_link(handed)
+            environment = driver_environment(self._config.controllers, self._config.id, caller, variables)
             driver.process = self._processes.start(
                 [sys.executable, "-P", "-m", _STARTER, str(unpacked / program.script), *program.arguments],
                 cwd=program.working_dir if _may_enter(program.working_dir) else unpacked,
-                env=driver_environment(self._config.controllers, self._config.id, caller, variables),
+                env=libc_shim.added_to(environment) if link else environment,
                 stdout=output,
                 stderr=output,
                 preexec_fn=partial(_hold_descendants, link[1:]),
