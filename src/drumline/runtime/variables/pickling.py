@@ -14,8 +14,16 @@ import xxhash
 
 from drumline.runtime.ownership import is_users
 from drumline.runtime.serialization import CodePickler, noting_refs
-from drumline.runtime.variables.own import Hole, Why, is_generator, is_open_file, parts_of, why_it_stays
-from drumline.runtime.variables.places import ABSENT, Path
+from drumline.runtime.variables.own import (
+    Hole,
+    Unsent,
+    Why,
+    is_generator,
+    is_open_file,
+    parts_of,
+    why_it_stays,
+)
+from drumline.runtime.variables.places import ABSENT, Path, attributes_of
 from drumline.runtime.variables.recording import record
 from drumline.runtime.variables.reopening import is_opened_when_missing
 from drumline.runtime.variables.views import Views
@@ -292,13 +300,28 @@ class KeepOwn(Exception):
 
 def unpickled(data: bytes, fill: Callable[[Hole], Any]) -> Any:
     sets: dict[int, Any] = {}
+    lacking: list[tuple[str, Unsent]] = []
 
     class Unpickler(pickle.Unpickler):
         def persistent_load(self, name: Any) -> Any:
             if type(name) is not bytes:
                 return sets.setdefault(name[0], name[1](name[2:]))
-            if (filling := fill(pickle.loads(name))) is ABSENT:
+            if (filling := fill(hole := pickle.loads(name))) is ABSENT:
                 raise KeepOwn
+            if hole.why is Why.CONNECTION and hole.steps and type(filling) is Unsent:
+                lacking.append((str(hole.steps[-1]), filling))
             return filling
 
-    return Unpickler(io.BytesIO(data)).load()
+    value = (unpickler := Unpickler(io.BytesIO(data))).load()
+    for each in unpickler.memo.copy().values() if lacking else ():
+        if is_users(type(each).__module__):
+            _forget_cached(each, lacking)
+    return value
+
+
+def _forget_cached(holder: Any, lacking: list[tuple[str, Unsent]]) -> None:
+    """A cached property then opens this process's own connection."""
+    for name, filling in lacking:
+        is_its = attributes_of(holder).get(name) is filling
+        if is_its and isinstance(getattr(type(holder), name, None), functools.cached_property):
+            del vars(holder)[name]

@@ -1,0 +1,50 @@
+"""A worker opens its own connection where the program has opened one on first use."""
+
+import pytest
+
+from tests.runtime.test_as_the_program import run
+
+MODULE = """
+import functools, sqlite3, types
+def connect(): return sqlite3.connect(":memory:")
+
+class Store:
+    @functools.cached_property
+    def db(self): return connect()
+store = Store()
+def in_property(): return store.db
+
+clients = {}
+def in_dict(name="main"):
+    if name not in clients: clients[name] = connect()
+    return clients[name]
+
+idle = []
+def in_list():
+    if not idle: idle.append(connect())
+    return idle[0]
+
+class Single:
+    one = None
+    def __new__(cls):
+        if cls.one is None:
+            cls.one = super().__new__(cls)
+            cls.one.db = connect()
+        return cls.one
+def in_singleton(): return Single().db
+"""
+REFUSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its place is not left empty")
+
+
+@pytest.mark.parametrize(
+    "way", ["property", *(pytest.param(each, marks=REFUSED) for each in ("dict", "list", "singleton"))]
+)
+def test_a_worker_opens_its_own(shared_cluster, way):
+    program = f"""
+    import drumline as dl, m
+    def ask(gang=None): return m.in_{way}().execute("select ?", [m.store.rate]).fetchone()[0]
+    for m.store.rate in 1, 1, 2:
+        print("outcome:", ask(), dl.get(dl.remote(ask).remote()), *dl.train(ask, workers=1).values)
+    """
+    lines = [line for line in run(shared_cluster, program, m=MODULE) if line.startswith("outcome:")]
+    assert lines == ["outcome: 1 1 1", "outcome: 1 1 1", "outcome: 2 2 2"]
