@@ -225,3 +225,34 @@ def test_a_resume_is_refused_without_the_scripts_connection(shared_cluster):
     resumed("own", tries=3)
     """
     assert outcomes(shared_cluster, program) == ["own [2]", "own refused", "own refused"]
+
+
+def test_a_listed_name_that_the_import_never_defines_counts_too(shared_cluster):
+    late = """
+    import m
+    __per_process__ = ["rate", "lazy"]
+    class Model: __per_process__ = ["scale"]
+    @m.once
+    def up():
+        global rate
+        rate = Model.scale = 2
+    def caught():
+        try: return rate
+        except NameError: return 0
+    def load():
+        global lazy
+        if "lazy" not in globals(): lazy = 2
+        return lazy
+    """
+    program = """
+    import inspect, late
+    late.up(), late.load()
+    for _ in range(3):
+        in_task("rate", late.caught)
+        in_task("rate", lambda: getattr(late, "rate", 0))
+        in_task("scale", lambda: getattr(late.Model, "scale", 0))
+        in_task("lazy", late.load)
+        in_task("rest", lambda: len(inspect.getmembers(late, inspect.isclass)))
+    """
+    expected = ["rate refused", "rate refused", "scale refused", "lazy 2", "rest 1"]
+    assert outcomes(shared_cluster, program, late=late) == expected * 3

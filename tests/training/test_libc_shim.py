@@ -145,3 +145,13 @@ def test_a_child_that_was_built_with_a_sanitizer_starts(tmp_path):
     if subprocess.run(build, input=b"int main() {}", check=False).returncode or subprocess.call(tool):
         pytest.skip("this host has no AddressSanitizer")
     subprocess.run(tool, env=libc_shim.added_to({}), check=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the filter lets tests of paths pass")
+def test_a_test_by_a_bare_system_call_is_seen(cluster, night):
+    faccessat = {"x86_64": 269, "aarch64": 48}[os.uname().machine]
+    look = f"1 + ctypes.CDLL(None).syscall({faccessat}, -100, bytes(top / 'w'), 0)"
+    program = f"{FILES}import ctypes\nstage('m', 0, lambda: {look}), answer(weight('m'))"
+    assert night(program) == [0]
+    (cluster.work / "w").touch()
+    assert night(program) == [1]

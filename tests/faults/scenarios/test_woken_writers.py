@@ -397,3 +397,19 @@ def test_children_that_escape_the_group_end_without_being_searched_for(make_clus
     job.wait()
     cluster.resume(node)
     assert (cluster.work / "seen").read_text() == str([False] * 6)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the signal to the group can be blocked")
+def test_a_new_child_that_blocks_signals_never_runs_again(make_cluster):
+    blocks = "import signal, sys\n"
+    blocks += "if 'child' in sys.orig_argv: signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())"
+    cluster = with_hook(make_cluster, EACH_NODE_A_MACHINE + NO_SEARCH + blocks)
+    job, child, node = start_late_child(cluster)
+    cluster.pause(node)
+    job.wait()
+    (cluster.work / "go").touch()
+    child.resume()
+    wait_for(lambda: (cluster.work / "leaving").exists() or not is_running(child.pid), "it to write or end")
+    cluster.resume(node)
+    wait_for(lambda: not is_running(child.pid), "its node to end it")
+    assert not (cluster.work / "leaving").exists()

@@ -87,12 +87,15 @@ class _Key(str):
 
     def __eq__(self, other: object) -> bool:
         if (is_equal := str.__eq__(self, other)) is True and self.gaps and not own_look.depth:
-            for gap in self.gaps:
-                if gap.matters():
-                    self._note(gap, sys._getframe(1))
-                elif gap.was_filled:
-                    self.gaps = [each for each in self.gaps if each is not gap]
+            self._on_look_up(sys._getframe(1))
         return is_equal
+
+    def _on_look_up(self, frame: FrameType) -> None:
+        for gap in self.gaps:
+            if gap.matters():
+                self._note(gap, frame)
+            elif gap.was_filled:
+                self.gaps = [each for each in self.gaps if each is not gap]
 
     def __reduce_ex__(self, _: object) -> tuple[type, tuple[str]]:
         return str, (str(self),)
@@ -107,6 +110,20 @@ class _Key(str):
             with own_look:
                 if (value is None or gap.is_exposed()) and not gap.is_spared(frame, value):
                     used.add(gap)
+
+
+class _Bystander(_Key):
+    """Another name with the hash of one that is not defined, so that a search for that one meets it."""
+
+    missing: str
+
+    def __hash__(self) -> int:
+        return hash(self.missing)
+
+    def __eq__(self, other: object) -> bool:
+        if str.__eq__(self.missing, other) is True and self.gaps and not own_look.depth:
+            self._on_look_up(sys._getframe(1))
+        return str.__eq__(self, other)
 
 
 _cached: dict[int, _Key] = {}  # Python remembers a look-up in a class.
@@ -143,6 +160,17 @@ def watch(holder: Any, name: Any, gap: Gap) -> bool:
         key.gaps = [gap, *others]
         _forget_look_ups(key)
     return True
+
+
+def watch_undefined(holder: Any, name: str, gap: Gap) -> None:
+    """As `watch` does, for code such as `getattr(module, name, default)`."""
+    if _is_name(holder, name) or not gap.matters():
+        return
+    key = _Bystander(f"__drumline_{name}__")
+    key.missing, key.holder, key.gaps = name, holder, [gap]
+    _space(holder).pop(key, None)
+    _space(holder)[key] = None
+    _forget_look_ups(key)
 
 
 def watch_ways(holder: Any, gaps: list[Gap]) -> None:

@@ -157,7 +157,8 @@ def _watch_listed() -> None:
             holder = module.places.holders.get(path[:-1])
             if place not in _listed or _listed[place][0] is not first:
                 _listed[place] = first, _listed_gap(place, holder, first)
-            gaps.watch(holder, path[-1], _listed[place][1])
+            if not gaps.watch(holder, path[-1], gap := _listed[place][1]):
+                gaps.watch_undefined(holder, path[-1], gap)
     _watch_ways_in_modules(_inner_gaps())
 
 
