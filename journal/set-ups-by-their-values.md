@@ -32,4 +32,8 @@ A number, a replaced entry, a connection in a list or a slot, and any second nam
 
 **Objects.** A library's look-up of an attribute counts too. A use of the whole object counts only if the user's code has `vars` or `__dict__`, or every method call would be refused. A library that lists an object's `__dict__` by itself is not seen, nor is a search of all of a module's globals.
 
+An independent check (a model) judged both to be the contract: such code asks for the process's state, and gets it.
+
+**A listed name that the import never defines** had no key to watch, so `getattr(module, name, 0)` gave 0 unnoticed. The worker's namespace now gets another key with the same hash, which each failed search meets.
+
 Reading the source for flags (`guards.py`) stays, since it gives right answers where this rule could only refuse, and alone covers libraries' hidden state.
