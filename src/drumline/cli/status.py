@@ -82,6 +82,9 @@ def _show(current: Status) -> None:
         f"in use, {size(sum(node.store_bytes for node in alive))} stored, "
         f"{size(sum(node.spilled_bytes for node in alive))} spilled"
     )
+    spare = [node.id for node in alive if node.spare]
+    named = f": {', '.join(spare)}" if 0 < len(spare) <= MAX_ROWS else ""
+    print(f"{counted(current.slots_wanted, 'slot')} wanted, {counted(len(spare), 'node')} could leave{named}")
     rows = [(c.id, "leader" if c.leader else "standby", c.address, c.pid) for c in current.controllers]
     print_table(["controller", "role", "address", "pid"], rows, "Controllers")
     _show_nodes(current.nodes)

@@ -95,6 +95,15 @@ class Copies:
         live = self._membership.live
         return self._will_do({node: live[node].info for node in nodes if node in live}, for_program)
 
+    def add_needed_holders(self, nodes: set[str], order: dict[str, int]) -> None:
+        """Add the first holders that give every artifact enough copies on these nodes."""
+        for owner, replicas in self._replica_sets.items():
+            kept = {id: member.info for id, member in replicas.holders.items() if id in nodes}
+            for id in sorted(replicas.holders.keys() - nodes, key=lambda id: order.get(id, 0)):
+                if not self._will_do(kept, not is_run_id(owner)):
+                    kept[id] = replicas.holders[id].info
+                    nodes.add(id)
+
     def depending_on(self, node: str) -> list[str]:
         """The owners whose artifacts would lack a copy without this draining node. Has those copied."""
         owners = []

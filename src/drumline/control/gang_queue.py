@@ -153,6 +153,12 @@ class GangQueue:
         ahead = f"run {self._reserving.run}" if self._reserving else self._ahead
         return f"its turn for {needed}, behind {ahead}"
 
+    def refusal(self, ticket: Ticket) -> str | None:
+        """A gang with a timeout waits that long, since the cluster may grow."""
+        if ticket.request.queue_timeout_s is not None:
+            return None
+        return ticket.misfit(self._membership.could_return())
+
     def overdue(self) -> list[tuple[Ticket, str]]:
         """The tickets to refuse, and why. Call it as time passes."""
         now, refusals = self._outbox.now, []
@@ -165,10 +171,11 @@ class GangQueue:
                 ticket.awaited_workers = ticket.workers
             if self._nodes_changed:
                 self._assess(ticket)
-                if ticket.lacking and (reason := ticket.misfit(self._membership.could_return())):
+                if ticket.lacking and (reason := self.refusal(ticket)):
                     refusals.append((ticket, reason))
                     continue
-            if ticket.lacking and now - ticket.lacking_since > NODE_RETURN_S:
+            has_timeout = ticket.request.queue_timeout_s is not None
+            if ticket.lacking and not has_timeout and now - ticket.lacking_since > NODE_RETURN_S:
                 waited = f"gave up after {NODE_RETURN_S:g} s"
                 refusals.append((ticket, f"{waited} of waiting for {ticket.lacking}"))
             elif (

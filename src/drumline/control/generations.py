@@ -109,7 +109,7 @@ class Generations:
         if not (ticket := self._queue.tickets.get(record.id)):
             ticket = self.ticket_for(gang, request, request.sizes or (record.workers, record.workers))
             ticket.is_nested = call.peer != self._jobs.running[record.job].driver
-            if reason := ticket.misfit(self._membership.could_return()):
+            if reason := self._queue.refusal(ticket):
                 raise GangRefusedError(reason)
             self._queue.add(ticket)
         self._queue.update(ticket, request)

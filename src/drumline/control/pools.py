@@ -152,6 +152,10 @@ class Pools:
             if pool.unclaimed_s > UNCLAIMED_S:
                 self._close(pool)
 
+    def slots_wanted(self, job: str) -> int:
+        pools = self._shares[job].pools.values() if job in self._shares else ()
+        return sum(max(pool.want.count, len(pool.leases)) * pool.want.slots for pool in pools)
+
     def has_actors(self, job: str) -> bool:
         pools = self._shares[job].pools.values() if job in self._shares else ()
         return any(pool.leases and pool.want.kind == "actor" for pool in pools)

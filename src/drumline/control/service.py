@@ -106,6 +106,7 @@ class ProgramService:
             messages.RemoveNode: answering(self._remove_node),
             messages.ListNodes: answering(self._list_nodes),
             status.ReportProgress: answering(board.report),
+            status.WantSlots: answering(board.demand.note),
             status.GetEvents: answering(lambda request: state.events.after(request.after)),
             status.GetMetrics: answering(board.metrics),
             status.RecordMetrics: answering(board.record_metrics),

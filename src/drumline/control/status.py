@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from statistics import median_high, median_low
 
+from drumline.control.demand import Demand
 from drumline.control.generations import GangRun
 from drumline.control.history import summary_of
 from drumline.control.jobs import Job
@@ -39,7 +40,7 @@ class StatusBoard:
     def __init__(self, state: ClusterState) -> None:
         self._membership, self._allocator, self._copies = state.membership, state.allocator, state.copies
         self._jobs, self._runs, self._archive = state.jobs, state.runs, state.archive
-        self._outbox = state.outbox
+        self._outbox, self.demand = state.outbox, Demand(state)
         self.controllers: Callable[[], list[ControllerStatus]] = list
         self.is_in_backup: Callable[[RunRecord], bool] = lambda _: False
 
@@ -74,17 +75,19 @@ class StatusBoard:
         whole = ((info, info.slots) for info in self._membership.infos())
         measured = {node.id: node for node in self._membership.candidates(whole, 1)}
         known = [record for record in self._membership.records.values() if record.state != "removed"]
+        spare = self.demand.spare_nodes(wanted := self.demand.slots_wanted())
         return Status(
             self.controllers(),
-            [self._node(record, measured.get(record.id)) for record in known],
+            [self._node(record, measured.get(record.id), record.id in spare) for record in known],
             [
                 self._job(job, (held_for and held_for(id)) or lacking.get(id))
                 for id, job in self._jobs.all.items()
             ],
             [self._gang(gang) for gang in self._runs.all.values()],
+            slots_wanted=wanted,
         )
 
-    def _node(self, record: NodeRecord, measured: Candidate | None) -> NodeStatus:
+    def _node(self, record: NodeRecord, measured: Candidate | None, is_spare: bool) -> NodeStatus:
         info, member = record.info, self._membership.live.get(record.id)
         machine = self._allocator.table.machines.get(record.id)
         # While revoked leases run out their grace, a slot has two holders.
@@ -94,6 +97,7 @@ class StatusBoard:
             state="alive" if member else "dead",
             draining=bool(member and record.drain),
             trouble=self._shunning(record.id) or self._membership.trouble(record.id),
+            spare=is_spare,
             pid=record.pid,
             dir=record.dir,
             address=info.address,

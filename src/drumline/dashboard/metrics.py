@@ -17,6 +17,7 @@ NODE_METRICS = [
     ("store_bytes", "store_bytes", "Bytes in the store's memory."),
     ("spilled_bytes", "spilled_bytes", "Bytes of the store that are on disk."),
     ("draining", "draining", "1 while the node is draining, or has been drained."),
+    ("spare", "spare", "1 for the nodes that could all leave at no cost."),
 ]
 STAGE_METRICS = [
     ("tasks", "tasks", "Tasks of the stage."),
@@ -81,6 +82,8 @@ class _Collector:
         yield _by_state("nodes", {s: sum(n.state == s for n in status.nodes) for s in ("alive", "dead")})
         yield _by_state("jobs", Counter[str](job.state for job in status.jobs))
         yield _by_state("gangs", Counter[str](gang.state for gang in status.gangs))
+        wanted = "Slots with which no job would wait, including those in use."
+        yield _family("slots_wanted", wanted, [], [([], status.slots_wanted)])
         yield from _of_fields("node", NODE_METRICS, ["node"], [([node.id], node) for node in status.nodes])
 
         # Only running work has series of its own, so that their number stays bounded.

@@ -434,6 +434,10 @@ class FindCheckpoint(Request[SavedCheckpoint | None], id=123):
 # From the command line.
 
 
+class TooFewHoldersError(ClusterUnavailableError):
+    """A holder has died, or the cluster lacks a second machine."""
+
+
 class Submit(Request[str], id=124):
     """Returns the job's id. The program's artifact is already on `holders`.
 

@@ -117,6 +117,7 @@ class NodeStatus(Struct):
     trouble: str | None = None  # Why work goes to other nodes while they have room.
     spare_memory_bytes: int | None = None  # How much more its processes could take.
     zone: str | None = None
+    spare: bool = False  # All such nodes could leave at no cost.
 
 
 class JobStatus(Struct):
@@ -182,6 +183,18 @@ class Status(Struct):
     nodes: list[NodeStatus]
     jobs: list[JobStatus]
     gangs: list[GangStatus]
+    slots_wanted: int = 0  # By all jobs, including those that they hold.
+
+
+WANT_REPEAT_S = 0.5
+
+
+class WantSlots(Request[None], id=430):
+    """From a gang or a `submit` that waits for the cluster to grow. It lapses unless it is repeated."""
+
+    id: str
+    job: str | None
+    slots: int
 
 
 class GetStatus(Request[Status], id=403):

@@ -24,7 +24,7 @@ def lease_pool(
 def reserve(count: int, *, slots: int = 1, timeout: float | timedelta | None = None) -> Group:
     """Wait for `count` leases of `slots` slots each, and take all of them or none.
 
-    Raises `GangRefusedError` if they can never fit, or are not free within `timeout` seconds.
+    Raises `GangRefusedError` if they are not free within `timeout` seconds, or without one can never fit.
     """
     size = whole_number(count, "count", 1), whole_number(slots, "slots", 1)
     return Group(current_session(), *size, None if timeout is None else seconds(timeout, "timeout"))
