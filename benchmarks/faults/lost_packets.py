@@ -47,6 +47,8 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3)
     args, spells = parser.parse_args(), []
     with breakable_cluster(Hosts, nodes=args.machines, slots=1, memory="64MB") as cluster:
+        for node in cluster.machines[1:]:  # Or the filter would see a whole frame as one packet.
+            cluster.namespace(node).ip("link set eth0 gso_max_segs 1")
         job = (
             cluster.up().start(cluster.write(PROGRAM), args.machines, args.work_ms).wait_for_output("] step")
         )
