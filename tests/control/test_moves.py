@@ -4,7 +4,7 @@ import pytest
 
 from drumline.control.moves import GIVE_BACK_S
 from drumline.protocol import control_messages as messages
-from drumline.protocol.move_messages import EndCopy, FindIdleNodes, LeaseCopy, LeaseRelays, MoveRefusedError
+from drumline.protocol.move_messages import EndCopy, LeaseCopy, MoveRefusedError
 from drumline.rpc.frames import FencedError
 from tests.control.harness import Bench
 
@@ -115,22 +115,3 @@ def test_a_gang_with_nowhere_to_go_holds_nothing_more():
     with pytest.raises(MoveRefusedError, match="too few free slots"):
         gang.add()
     assert gang.held() == set(gang.first)
-
-
-def test_a_node_is_idle_until_a_copy_or_another_gang_gets_it():
-    gang = Copied(nodes=6)
-
-    def idle():
-        return set(
-            gang.program.call(FindIdleNodes(messages.AdmitGang(gang.program.caller, gang.run.id, 0, None)))
-        )
-
-    free = gang.bench.nodes.keys() - {lease.node for lease in gang.first}
-    assert idle() == free and len(free) == 2
-    gang.program.call(LeaseRelays(gang.program.caller, gang.run.id, 0, dict(enumerate(free))))
-    assert idle() == free
-    free.remove(gang.add()[0].node)
-    assert idle() == free
-    other = gang.bench.program()
-    assert other.admit(other.open_run(6, "other")).result()
-    assert not idle()

@@ -2,8 +2,6 @@
 
 import os
 import tracemalloc
-from types import SimpleNamespace
-from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -19,7 +17,6 @@ from drumline.training.collectives.relay.wires import Poller, Wires
 from drumline.training.driver.copies import messages as m
 from drumline.training.driver.copies.state import CopiesState
 from drumline.training.driver.copies.teams import Copy, Stage
-from drumline.training.driver.hubs.spares import SpareHubs, _Hub
 from tests.support.waiting import wait_for
 
 LAYOUT = Layout(((0,), (1,)), {0: RelayPeer("a", 0), 1: RelayPeer("b", 1)}, [[0], [1]])
@@ -90,15 +87,6 @@ def test_a_relay_keeps_the_link_of_a_late_hub_that_it_has_not_heard_of():
     hub.close()
 
 
-def test_a_hub_that_reports_a_lost_link_is_dropped():
-    run = SimpleNamespace(session=Mock(), spec=SimpleNamespace(replicas=2))
-    hubs = SpareHubs(Mock(), run, "r1", None, Mock())
-    hubs._hubs[5] = _Hub("n5", 60, address="c", is_serving=True)
-    assert hubs.add_to(LAYOUT).spares == (5,)
-    hubs.on_relay(Mock(), SimpleNamespace(relay=5, report=LinkLost(0, False)))
-    assert hubs.add_to(LAYOUT).spares == ()
-
-
 def test_a_new_copys_relay_keeps_its_backlog_on_disk_and_gives_up_at_a_bound(tmp_path):
     layout = Layout(((0,),), {0: RelayPeer("a", 0), 1: RelayPeer("b", 0, "follows")}, [[0]])
     end = TeamEnd(1, layout, Trees(layout.teams), None, None, Spill(lambda: tmp_path))
@@ -106,11 +94,12 @@ def test_a_new_copys_relay_keeps_its_backlog_on_disk_and_gives_up_at_a_bound(tmp
     try:
         with pytest.raises(MemoryError):
             for call in range(1200):
-                payload = np.full(2**20, call % 251, np.uint8)
+                payload = np.full(2**20, call % 251, np.uint8).data
                 end.on_sum(0, Header(Kind.SUM, call, 0, slices=1, length=len(payload)), payload)
         assert tracemalloc.get_traced_memory()[1] < 100 * 2**20
         for call in 0, 100, 1100:
-            assert bytes(end._results[call][0][1].data) == bytes([call % 251]) * 2**20
+            kept = end._results[call][0][1]
+            assert bytes(getattr(kept, "data", kept)) == bytes([call % 251]) * 2**20
     finally:
         tracemalloc.stop()
         end._results.clear()

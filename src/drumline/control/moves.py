@@ -16,7 +16,6 @@ from drumline.protocol.move_messages import (
     TOO_FEW_SLOTS,
     CouldSpread,
     EndCopy,
-    FindIdleNodes,
     LeaseCopy,
     MoveRefusedError,
     NoteMove,
@@ -26,7 +25,6 @@ from drumline.protocol.types import Lease
 
 # A driver knows which of a rank's copies it can do without, so it gets this long to end them itself.
 GIVE_BACK_S = 2.0
-FARTHEST_HUB = 1.5  # Its predicted turn, over that of the gang's worst node.
 WORTH_SPREADING = 1.05  # The step now, over that after a restart.
 WANTED = "another gang is waiting for the free slots"
 
@@ -66,16 +64,6 @@ class Moves:
             for held in gang.leases:
                 if held.lease.id in request.leases or held.lease.copy == request.copy:
                     self._generations.end_lease(gang, held, request.reason)
-
-    def idle_nodes(self, request: FindIdleNodes) -> list[str]:
-        gang = self._runs.checked(request.admission.caller, request.admission.run)
-        if not gang.is_live(request.admission.after):
-            return []
-        own, idle, centre = self._survey(gang, request.admission, 1, [])
-        turns_s = {node: node.work_s(TYPICAL_LOAD, 1) + node.round_trip_s(centre) for node in (*own, *idle)}
-        limit_s = FARTHEST_HUB * max(map(turns_s.__getitem__, own))
-        idle = [node for node in idle if not node.taken and turns_s[node] <= limit_s]
-        return [node.id for node in sorted(idle, key=turns_s.__getitem__)]
 
     def could_spread(self, request: CouldSpread) -> bool:
         admission = request.admission

@@ -20,7 +20,6 @@ from drumline.protocol.drain_messages import Vacate
 from drumline.protocol.move_messages import (
     CouldSpread,
     EndCopy,
-    FindIdleNodes,
     LeaseCopy,
     LeaseRelays,
     NoteMove,
@@ -97,7 +96,6 @@ class ProgramService:
             LeaseCopy: answering(moves.lease_copy),
             EndCopy: answering(moves.end_copy),
             CouldSpread: answering(moves.could_spread),
-            FindIdleNodes: answering(moves.idle_nodes),
             NoteMove: answering(moves.note),
             NoteCall: answering(state.calls.note),
             ReturnRun: answering(lambda request: runs.note_returned(run_of(request))),

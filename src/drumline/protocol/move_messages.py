@@ -55,12 +55,6 @@ class NoteMove(Request[None], id=308):
     slowness: dict[str, float] = {}  # How many times as long as elsewhere a turn took.
 
 
-class FindIdleNodes(Request[list[str]], id=310):
-    """The nodes that no gang or actor uses, and that are about as near and fast as the gang's. Best first."""
-
-    admission: AdmitGang  # Its `after` is the running generation.
-
-
 class CouldSpread(Request[bool], id=319):
     """Whether a gang that shares slots, or has a slow node, would step faster if it started again now."""
 

@@ -84,6 +84,10 @@ def push(sock: socket.socket) -> bool:
     return False
 
 
+def unacknowledged_bytes(sock: socket.socket) -> int:
+    return int(struct.unpack("i", fcntl.ioctl(sock, termios.TIOCOUTQ, bytes(4)))[0])
+
+
 def limit_rate(sock: socket.socket, bytes_per_s: int) -> None:
     """Have the kernel send evenly, at no more than this rate. 0 lifts the limit."""
     with contextlib.suppress(OSError):

@@ -23,16 +23,11 @@ from tests.faults.hosts import Hosts
 from tests.support.throttle import throttled
 from tests.support.waiting import wait_for
 
-# Run at the start of every process, since users cannot ask for either.
+# Run at the start of every process, since users cannot ask for it.
 APART = """
 import os
 from drumline import linux
 linux.machine_name = lambda: os.readlink("/proc/self/ns/net")
-"""
-HUBS_AT_ANY_COST = """
-from drumline.control import moves
-from drumline.training.driver.hubs import spares, trial
-moves.FARTHEST_HUB, spares.SHUNNED_S, trial.WINDOW_S, trial.MOST_SLOWER_WINDOWS = 1e9, 3, 0.05, None
 """
 
 
@@ -259,7 +254,6 @@ class Audit:
         self.strike_one([*self.homes() * 2, self.random.choice(self.nodes), "c0"])
 
     def idle_node(self):
-        """It may be adding up long sums."""
         self.strike_one(sorted(set(self.nodes) - set(self.homes())))
 
     def old_disk(self):
@@ -451,7 +445,7 @@ def campaign(folder, plan, seed):
         steps = {"ending": 900, "hubs": 1500}.get(plan, 3000)
         if plan == "hubs":
             settings["width"] = 30_000
-            hosts.customise(APART + HUBS_AT_ANY_COST)
+            hosts.customise(APART)
         elif draw([False, True]):
             hosts.customise(APART)
         audit = Audit(

@@ -40,7 +40,7 @@ def note_status(folder, status, name, workers):
 
 
 def runs_for(seed):
-    """Workers and replicas. One runs after the other. Three workers leave nodes idle, for spare hubs."""
+    """Workers and replicas. One runs after the other. Three workers leave nodes idle."""
     return {"twins": (4, 2), "single": (3 if seed % 3 == 1 else 8, 1)}
 
 

@@ -4,6 +4,7 @@ import os
 import queue
 import threading
 from concurrent.futures import Future, ThreadPoolExecutor
+from unittest import mock
 
 import numpy as np
 from msgspec.structs import replace
@@ -11,7 +12,7 @@ from msgspec.structs import replace
 import drumline as dl
 from drumline.training.collectives import _atomics
 from drumline.training.collectives.group import CollectiveGroup, Listener, Peer
-from drumline.training.collectives.relay import board
+from drumline.training.collectives.relay import board, districts
 from drumline.training.collectives.relay.layout import RelayPeer, first_layout, teams_of
 from drumline.training.collectives.relay.loop import Relay
 from drumline.training.collectives.relay.reports import RelayProgress
@@ -61,13 +62,15 @@ def run(size, fn, nodes=None, spans_hosts=False):
 class RelayedGang:
     """Plays the driver for relays that are threads. `nodes` has each rank's node, and each node is a host."""
 
-    def __init__(self, nodes):
+    def __init__(self, nodes, has_districts=False):
         self.peers = [Peer("127.0.0.1:0", f"n{node}", f"n{node}") for node in nodes]
         self.relays, self.progress, self.reports = {}, {}, []
         self._key, self._orders, self._threads = os.urandom(16), {}, {}
         self._is_over = threading.Event()
         listeners = [self._listener() for _ in teams_of(self.peers)]
-        self.layout = first_layout(self.peers, [each.address for each in listeners])
+        with mock.patch.object(districts, "HOP_MESSAGES", -99 if has_districts else districts.HOP_MESSAGES):
+            self.layout = first_layout(self.peers, [each.address for each in listeners])
+        assert self.layout.district_count > has_districts
         self._next_id = len(listeners)
         for id, listener in enumerate(listeners):
             self._start_relay(id, listener)
@@ -79,17 +82,15 @@ class RelayedGang:
         for id in list(self._orders):
             self.kill(id)
         for relay in self.relays.values():  # Members that still wait get a result that they refuse.
-            if relay.team:
-                _atomics.store(relay.team.board._memory, board._DELIVERED, 2**62, True)
+            _atomics.store(relay.team.board._memory, board._DELIVERED, 2**62, True)
         # A real relay's and member's files close with its process. Here they would add up to thousands.
         self._is_over.set()
         for relay in self.relays.values():
             relay._wires._dialler.shutdown()
             os.close(relay._wires._dial_bell)
             relay.poller.epoll.close()
-            if relay.team:
-                relay.team.board.close()
-                os.close(relay.team.pieces_fd)
+            relay.team.board.close()
+            os.close(relay.team.pieces_fd)
         self.relays.clear()
 
     def run(self, fn):

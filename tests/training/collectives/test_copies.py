@@ -12,7 +12,9 @@ from tests.support.waiting import wait_for
 from tests.training.collectives.gangs import RelayedGang, added_in_order, vector
 
 CALLS, FLAG = 120, 1
-SHAPES = pytest.mark.parametrize("nodes", ["aabbbc", "aabcdefghijj"], ids=["all to all", "hubs"])
+SHAPES = pytest.mark.parametrize(
+    "nodes", ["aabbbc", "aabcdefghijj", "AABCDEFGHH"], ids=["all to all", "hubs", "districts"]
+)
 
 
 def length(call):
@@ -63,7 +65,7 @@ def test_copies_that_race_get_the_same_sums_and_flags(nodes):
         if group.rank == 0 and random.random() < 0.3:
             group.flags |= FLAG
 
-    with RelayedGang(nodes) as gang:
+    with RelayedGang(nodes, nodes.isupper()) as gang:
         members = gang.start(steps(before=dawdle), twins(gang)) + gang.start(steps(before=dawdle))
         assert results_of(members) == [expected(len(nodes))] * 2 * len(nodes)
         [flagged] = {tuple(each.result()[1]) for each in members}
@@ -72,7 +74,7 @@ def test_copies_that_race_get_the_same_sums_and_flags(nodes):
 
 @SHAPES
 def test_nobody_waits_for_a_paused_copy_and_it_catches_up(nodes):
-    with RelayedGang(nodes) as gang:
+    with RelayedGang(nodes, nodes.isupper()) as gang:
         seconds, awake = twins(gang), threading.Event()
         gang.order(0, lambda _: awake.wait(60))
         paused = gang.start(steps(), [0])
@@ -85,7 +87,7 @@ def test_nobody_waits_for_a_paused_copy_and_it_catches_up(nodes):
 @SHAPES
 @pytest.mark.parametrize("at", [20, 41, 63])
 def test_a_copy_and_its_hub_are_lost_in_the_middle_of_a_call(nodes, at):
-    with RelayedGang(nodes) as gang:
+    with RelayedGang(nodes, nodes.isupper()) as gang:
         seconds = twins(gang)
         gang.start(steps(), [0])
         others = gang.start(steps(), range(1, len(seconds))) + gang.start(steps(), seconds)
@@ -99,7 +101,7 @@ def test_a_copy_and_its_hub_are_lost_in_the_middle_of_a_call(nodes, at):
 
 @SHAPES
 def test_a_newcomer_replays_the_results_and_takes_over_with_its_post(nodes):
-    with RelayedGang(nodes) as gang:
+    with RelayedGang(nodes, nodes.isupper()) as gang:
         joined, dropped = threading.Event(), threading.Event()
         old = gang.start(steps(before=waits_at(80, dropped)), [0])
         others = gang.start(steps(before=waits_at(10, joined)), range(1, len(gang.layout.teams)))
@@ -122,7 +124,7 @@ def test_a_dropped_copy_that_wakes_and_sends_reaches_no_sum(nodes):
     def wrong(group, call):
         return np.ones(length(call), "f4") if call >= 30 else None
 
-    with RelayedGang(nodes) as gang:
+    with RelayedGang(nodes, nodes.isupper()) as gang:
         seconds, awake, sent = twins(gang), threading.Event(), threading.Event()
         gang.start(steps(before=lambda *where: waits_at(30, awake)(*where) or wrong(*where)), [0])
         others = gang.start(steps(before=waits_at(30, sent)), [*range(1, len(seconds))])
@@ -141,7 +143,7 @@ def test_a_copy_that_contributes_something_else_gets_no_result(nodes):
     def wrong(group, call):
         return np.ones(length(call), "f4") if call == 33 and group.rank == 1 else None
 
-    with RelayedGang(nodes) as gang:
+    with RelayedGang(nodes, nodes.isupper()) as gang:
         new = gang.add_relay(0, "follows")
         newcomers, first = gang.start(steps(before=wrong), [new]), gang.start(steps())
         assert results_of(first) == [expected(len(nodes))] * len(nodes)
@@ -149,9 +151,10 @@ def test_a_copy_that_contributes_something_else_gets_no_result(nodes):
         assert gang.relays[new].team.delivered == 33 and not any(each.done() for each in newcomers)
 
 
-def test_a_lost_hub_is_replaced_by_one_that_finishes_its_open_call():
-    with RelayedGang("abcdefghij") as gang:
-        first, go = gang.add_relay(None), threading.Event()
+@pytest.mark.parametrize("has_districts", [False, True])
+def test_a_lost_hub_is_replaced_by_one_that_finishes_its_open_call(has_districts):
+    with RelayedGang("abcdefghij", has_districts) as gang:
+        first, go = gang.add_relay(5, "follows"), threading.Event()
         gang.change(hubs=[[first], *gang.layout.hubs[1:]])
         gang.await_links()
         members = gang.start(
@@ -161,5 +164,5 @@ def test_a_lost_hub_is_replaced_by_one_that_finishes_its_open_call():
         gang.kill(first)
         gang.drop(first)
         go.set()
-        gang.add_relay(None, post=0)
+        gang.add_relay(5, "follows", post=0)
         assert results_of(members) == [expected(10)] * 10

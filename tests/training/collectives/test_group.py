@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 import drumline as dl
 from drumline.rpc import handshake
@@ -20,6 +19,7 @@ from drumline.training.collectives.group import CollectiveGroup, Listener, Peer,
 from drumline.training.collectives.relay import exchange, layout, team_end
 from drumline.training.collectives.relay.layout import MOST_HUBS, first_layout, route_for
 from drumline.training.collectives.relay.reports import CallsUnmatched
+from drumline.training.collectives.relay.trees import Trees
 from drumline.training.collectives.waiting import BRIEF_SPIN_S, LONG_SPIN_S
 from tests.training.collectives.gangs import RelayedGang, added_in_order, run, vector
 
@@ -82,6 +82,26 @@ def test_every_route_adds_in_the_same_order_on_any_placement(route, nodes, is_fa
     sums = [added_in_order([vector(rank, count, "f4") for rank in range(len(nodes))]) for count in counts]
     outcomes = run(len(nodes), member, nodes, spans_hosts=route != "direct")
     assert outcomes == [[(s.tobytes(),) * 2 for s in sums]] * len(nodes)
+
+
+@pytest.mark.parametrize("nodes", ["abcdefgh", "aaabbbbbbcdeefghhi", "abcdefghiabcdefghi"])
+def test_districts_change_no_bit_and_lose_no_flag(nodes):
+    counts = [0, 1, 10_499, 40_001, 300_001, 7]
+
+    def member(group):
+        group.flags = 1 << group.rank % 8
+        return [group.all_reduce(vector(group.rank, n, "f4")).tobytes() for n in counts], group.agreed_flags
+
+    sums = [added_in_order([vector(rank, n, "f4") for rank in range(len(nodes))]).tobytes() for n in counts]
+    with RelayedGang(nodes, has_districts=True) as gang:
+        assert gang.run(member) == [(sums, 255)] * len(nodes)
+
+
+def test_a_whole_district_that_makes_another_call_is_named():
+    with RelayedGang(range(8), has_districts=True) as gang:
+        members = gang.start(lambda group: group.all_reduce(np.zeros(300_000 if group.rank > 5 else 1)))
+        assert "rank 6 " in gang.await_report(CallsUnmatched).message or "rank 7 " in str(gang.reports)
+        assert not any(each.done() for each in members)
 
 
 def test_a_node_sends_one_vector_and_shares_memory_with_no_other():
@@ -303,19 +323,21 @@ def test_the_route_follows_the_gang_and_the_vector(nodes, size, posts, is_all_to
 
 
 @pytest.mark.parametrize(
-    ("spares", "on_a_spare", "on_a_team"), [(0, 0, 2), (15, 2, 1), (24, 2, 0), (48, 1, 0)]
+    ("sizes", "teams_in", "most_sums"),
+    [([8] * 16, [16], 1), ([8] * 32, [8] * 4, 1), ([2] * 128, [16] * 8, 1), ([8] * 16 + [2] * 64, None, 1)],
 )
-def test_long_vectors_go_to_the_least_busy_machines(spares, on_a_spare, on_a_team):
-    first = first_layout([Peer("", str(node), str(node)) for node in range(32)], [""] * 32)
-    held = Counter(
-        hub for [hub] in replace(first, spares=tuple(range(32, 32 + spares))).holders()[MOST_HUBS:]
-    )
-    assert (max(held[hub] for hub in range(32, 80)), max(held[hub] for hub in range(32))) == (
-        on_a_spare,
-        on_a_team,
-    )
+def test_many_teams_get_even_districts_that_each_send_one_sum(sizes, teams_in, most_sums):
+    peers = [Peer("", str(node), str(node)) for node, size in enumerate(sizes) for _ in range(size)]
+    first = first_layout(peers, [""] * len(sizes))
+    counts = list(Counter(first.districts).values())
+    assert counts == (teams_in or counts) and max(counts) <= 2 * min(counts)
+    ranks = [[] for _ in counts]
+    for team, district in zip(first.teams, first.districts, strict=True):
+        ranks[district] += team
+    assert max(map(len, Trees(ranks).names)) == most_sums
 
 
+@pytest.mark.parametrize("has_districts", [False, True])
 @pytest.mark.parametrize("odd_rank", [0, 1, 2, 9, 14])
 @pytest.mark.parametrize(
     "odd_call",
@@ -326,11 +348,11 @@ def test_long_vectors_go_to_the_least_busy_machines(spares, on_a_spare, on_a_tea
         lambda g: g.all_reduce(np.zeros(3_000_000)),
     ],
 )
-def test_hubs_name_an_unmatched_call(odd_rank, odd_call):
+def test_hubs_name_an_unmatched_call(odd_rank, odd_call, has_districts):
     def member(group):
         return odd_call(group) if group.rank == odd_rank else group.all_reduce(np.zeros(5_000))
 
-    with RelayedGang([rank // 2 for rank in range(16)]) as gang:
+    with RelayedGang([rank // 2 for rank in range(16)], has_districts) as gang:
         members = gang.start(member)
         message = gang.await_report(CallsUnmatched).message
         assert f"rank {odd_rank} " in message and not any(each.done() for each in members)

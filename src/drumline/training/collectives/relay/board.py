@@ -92,10 +92,10 @@ class Board:
     def has_room_for(self, call: int) -> bool:
         return min(self._taken) > call - RESULTS_KEPT
 
-    def fill(self, call: int, start: int, payload: Bytes | Spilled) -> None:
+    def fill(self, call: int, start: int, payload: memoryview | Spilled) -> None:
         """One slice of a result that there is room for."""
         at = self._results_at + call % RESULTS_KEPT * SEGMENT_BYTES + start
-        self._memory[at : at + len(payload)] = payload.data
+        self._memory[at : at + len(payload)] = payload.data if isinstance(payload, Spilled) else payload
 
     def deliver(self, note: Note, flags: int) -> None:
         """All slices have been filled."""

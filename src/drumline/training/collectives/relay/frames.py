@@ -12,17 +12,22 @@ from drumline.training.collectives.stamp import CALL, POSITION
 
 Bytes = NDArray[np.uint8]
 STAMP_BYTES = POSITION.size + CALL.size
-NO_BYTES: Bytes = np.empty(0, np.uint8)
+NO_BYTES = memoryview(bytearray())
+CALLS_KEPT = 2  # No team is further behind the newest call, so a new hub can finish any that is open.
 
 
 class Kind(IntEnum):
     PART = 0  # A team's partial sums of one slice, to a hub.
     SUM = 1  # A hub's answer.
     TURN = 2  # In place of a part, from a copy that only follows, so that the hub can time it.
-    PROPOSE = 3  # This and the rest pass between a team's copies. See `flags.py`.
-    ACCEPT = 4
-    CONFIRM = 5
-    CANCEL = 6
+    DISTRICT_PART = 3  # A district's partial sums of one slice, to a hub of another district.
+    NUDGE = 4  # From a team whose answer is overdue. This and the next two make TCP notice a lost packet.
+    HUB_NUDGE = 5  # From a hub that lacks a part.
+    ECHO = 6
+    PROPOSE = 7  # This and the rest pass between a team's copies. See `flags.py`.
+    ACCEPT = 8
+    CONFIRM = 9
+    CANCEL = 10
 
 
 class Header(NamedTuple):
@@ -42,7 +47,8 @@ class Header(NamedTuple):
     # Of an answer's payload and flags. In a part, of the whole result of the call before.
     sum_digest: int = 0
     stamp: bytes = b""
+    district: int = 0  # Whose part it is.
 
 
-HEADER = struct.Struct(f"<BqBBBHH?qQQ{STAMP_BYTES}s")
-Send = Callable[[int, Header, Bytes], None]  # To a relay, by its id. The payload must not change afterwards.
+HEADER = struct.Struct(f"<BqBBBHH?qQQ{STAMP_BYTES}sB")
+Send = Callable[[int, Header, memoryview], None]  # To a relay, by its id. The payload must not change later.

@@ -1,17 +1,17 @@
 """A hub's work: it adds each team's first part as that arrives, and answers every copy. No I/O."""
 
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from time import perf_counter
 
 from xxhash import xxh3_64_intdigest
 
 from drumline.training.collectives._loop import combine
-from drumline.training.collectives.relay.frames import Bytes, Header, Kind, Send
+from drumline.training.collectives.relay.frames import CALLS_KEPT, Header, Kind, Send
 from drumline.training.collectives.relay.layout import Layout
 from drumline.training.collectives.relay.reports import Arrivals, CallsUnmatched, Report, ResultsDiffer
-from drumline.training.collectives.relay.trees import Trees
+from drumline.training.collectives.relay.trees import Join, Name, Trees
 from drumline.training.collectives.stamp import describe, mismatch
 
 ANSWERS_TIMED = 4
@@ -25,7 +25,17 @@ class _Sum:
     previous: int = 0
     last_at: float = 0
     digests: dict[int, int] = field(default_factory=dict)  # By team, of the parts that counted.
-    waiting: dict[tuple[int, int], Bytes] = field(default_factory=dict)  # Subtrees, for their siblings.
+    districts: set[int] = field(default_factory=set)  # Whose parts have counted.
+    # Subtrees that wait for their siblings: in the sum of this hub's district, and in the whole sum.
+    local: dict[Name, memoryview] = field(default_factory=dict)
+    waiting: dict[Name, memoryview] = field(default_factory=dict)
+
+
+@dataclass(slots=True)
+class _DistrictPart:
+    header: Header
+    payload: memoryview
+    sent_to: set[tuple[int, int]] = field(default_factory=set)  # Posts and relays.
 
 
 class Hub:
@@ -33,81 +43,146 @@ class Hub:
 
     def __init__(self, layout: Layout, trees: Trees, send: Send, tell: Callable[[Report], None]) -> None:
         self._trees, self._send, self._tell = trees, send, tell
+        self._districts = count = layout.district_count
+        self._local_posts = len(layout.hubs) if count > 1 else 0  # These serve one district each.
+        self._teams_in = [
+            [team for team, its in enumerate(layout.districts) if its == district]
+            for district in range(count)
+        ]
+        ranks_in = [[rank for team in teams for rank in layout.teams[team]] for teams in self._teams_in]
+        self._upper = Trees(ranks_in) if count > 1 else trees
+        self._local_joins = {
+            name: join for name, join in trees.joins.items() if name not in self._upper.joins
+        }
         self._open: defaultdict[int, dict[int, _Sum]] = defaultdict(dict)  # By post and call.
+        self._kept: defaultdict[int, deque[_DistrictPart]] = defaultdict(lambda: deque(maxlen=CALLS_KEPT))
         self._answered: dict[int, int] = {}  # By post, the newest call.
         self._answered_at: deque[tuple[int, float]] = deque(maxlen=ANSWERS_TIMED)
         self._arrivals: defaultdict[int, Arrivals] = defaultdict(Arrivals)
         self.use(layout)
 
     def use(self, layout: Layout) -> None:
-        self._teams = layout.teams
-        self._team_of = {id: peer.team for id, peer in layout.relays.items() if peer.team is not None}
+        self._layout = layout
+        self._team_of = {id: peer.team for id, peer in layout.relays.items()}
+        self._served = list(reversed(self._team_of.items()))  # The farthest machines have the last teams.
+        self._served_in = [
+            [each for each in self._served if each[1] in teams] for teams in map(set, self._teams_in)
+        ]
+        for kept in self._kept.values():
+            for part in kept:
+                self._share(part)
 
     def take_arrivals(self) -> dict[int, Arrivals]:
         taken, self._arrivals = self._arrivals, defaultdict(Arrivals)
         return dict(taken)
 
-    def on_part(self, relay: int, header: Header, payload: Bytes) -> None:
+    def awaited(self) -> set[int]:
+        """The relays from which an open sum still needs a part."""
+        relays: set[int] = set()
+        for post, sums in self._open.items():
+            is_local = post < self._local_posts
+            served = self._served_in[post % self._districts] if is_local else self._served
+            for sum in sums.values():
+                relays.update(relay for relay, team in served if team not in sum.digests)
+                for other in self._siblings_of(post) if is_local else ():
+                    if other % self._districts not in sum.districts:
+                        relays.update(self._layout.holders(other))
+        return relays
+
+    def on_part(self, relay: int, header: Header, payload: memoryview) -> None:
         """It may overwrite the payload."""
         call, post, team, now = header.call, header.post, self._team_of.get(relay), perf_counter()
         if team is None:
             return
-        # Not with a long vector, which keeps this relay too busy to read a part when it arrives.
-        if is_timed := post == 0 and (header.length > 0 or header.slices <= 1):
+        if self._is_timed(header):
             self._time_arrival(relay, call, now)
-        if call <= self._answered.get(post, -1) or header.kind == Kind.TURN:
+        if header.kind == Kind.TURN or not (sum := self._sum_for(header, team, now)):
             return
-        sums = self._open[post]
-        if (sum := sums.get(call)) is None:
-            sum = sums[call] = _Sum(header, team, last_at=now)
         if team in sum.digests or not self._agrees(sum, header, team):
             return
         sum.digests[team] = header.part_digest
-        sum.flags |= header.flags
-        if (total := self._add(sum, team, payload)) is not None:
-            self._answer(sum, total)
-            self._open[post] = {later: each for later, each in sums.items() if later > call}
-            if is_timed:
-                self._answered_at.append((call, now))
-                self._arrivals[relay].held_s += now - sum.last_at
+        if post >= self._local_posts:
+            _add(sum, sum.waiting, self._trees.joins, self._trees.names[team], payload)
+        else:
+            _add(sum, sum.local, self._local_joins, self._trees.names[team], payload)
+            if len(sum.digests) == len(self._teams_in[district := post % self._districts]):
+                self._end_district(sum, district)
+        if self._answer_if_whole(sum, now) and self._is_timed(header):
+            self._arrivals[relay].held_s += now - sum.last_at
         sum.last_at = now
+
+    def on_district_part(self, header: Header, payload: memoryview) -> None:
+        district, team, now = header.district, self._teams_in[header.district][0], perf_counter()
+        sum = self._sum_for(header, team, now)
+        if sum and district not in sum.districts and self._agrees(sum, header, team):
+            sum.districts.add(district)
+            _add(sum, sum.waiting, self._upper.joins, self._upper.names[district], payload)
+            self._answer_if_whole(sum, now)
+            sum.last_at = now
+
+    def _sum_for(self, header: Header, team: int, now: float) -> _Sum | None:
+        if header.call <= self._answered.get(header.post, -1):
+            return None
+        if header.call not in (sums := self._open[header.post]):
+            sums[header.call] = _Sum(header, team, last_at=now)
+        return sums[header.call]
 
     def _agrees(self, sum: _Sum, header: Header, team: int) -> bool:
         if header.sum_digest and header.sum_digest != (sum.previous or header.sum_digest):
             self._tell(ResultsDiffer(describe(header.stamp)))
             return False
         if header.stamp != sum.first.stamp:
-            one, other = self._teams[sum.first_team][0], self._teams[team][0]
+            one, other = self._layout.teams[sum.first_team][0], self._layout.teams[team][0]
             self._tell(CallsUnmatched(str(mismatch(one, sum.first.stamp, other, header.stamp))))
             return False
-        sum.previous = sum.previous or header.sum_digest
+        sum.previous, sum.flags = sum.previous or header.sum_digest, sum.flags | header.flags
         return True
 
-    def _add(self, sum: _Sum, team: int, payload: Bytes) -> Bytes | None:
-        """Add as far up the tree as the parts allow, so that little is left when the last one comes."""
-        names, joins, combiner = self._trees.names[team], self._trees.joins, (sum.first.op, sum.first.dtype)
-        length = len(payload) // len(names)
-        for index, name in enumerate(names):
-            own = payload[index * length : (index + 1) * length]
-            while (join := joins.get(name)) and (other := sum.waiting.pop(join.sibling, None)) is not None:
-                combine(combiner, *((own, other) if join.is_lower else (other, own)), own)
-                name = join.parent
-            if not join:
-                return own
-            sum.waiting[name] = own
-        return None
+    def _end_district(self, sum: _Sum, district: int) -> None:
+        names = self._upper.names[district]
+        payload = memoryview(b"".join([sum.local[name] for name in names]))
+        _, call, _, op, dtype, post, slices, *_, stamp, _ = sum.first
+        tail = len(payload), 0, sum.previous, stamp, district
+        header = Header(Kind.DISTRICT_PART, call, sum.flags, op, dtype, post, slices, False, *tail)
+        self._share(part := _DistrictPart(header, payload))
+        self._kept[post].append(part)
+        sum.districts.add(district)
+        for name in names:
+            _add(sum, sum.waiting, self._upper.joins, [name], sum.local[name])
 
-    def _answer(self, sum: _Sum, total: Bytes) -> None:
-        _, call, _, op, dtype, post, slices, is_all_to_all, *_, stamp = sum.first
-        self._answered[post] = call
-        digest = xxh3_64_intdigest(total.data, sum.flags) if any(sum.digests.values()) else 0
+    def _share(self, part: _DistrictPart) -> None:
+        for post in self._siblings_of(part.header.post):
+            for hub in self._layout.holders(post):
+                if (post, hub) not in part.sent_to:
+                    part.sent_to.add((post, hub))
+                    self._send(hub, part.header._replace(post=post), part.payload)
+
+    def _siblings_of(self, post: int) -> list[int]:
+        """The posts that have the same slice in the other districts."""
+        first, count = post - post % self._districts, self._districts
+        return [first + (post + turn) % count for turn in range(1, count)]
+
+    def _answer_if_whole(self, sum: _Sum, now: float) -> bool:
+        if (total := sum.waiting.get(self._trees.root)) is None:
+            return False
+        _, call, _, op, dtype, post, slices, is_all_to_all, *_, stamp, _ = sum.first
+        digest = xxh3_64_intdigest(total, sum.flags) if any(sum.digests.values()) else 0
         common = Kind.SUM, call, sum.flags, op, dtype, post, slices, is_all_to_all, len(total)
         plain = Header(*common, 0, digest, stamp)
-        for relay, team in reversed(self._team_of.items()):  # The farthest machines have the last teams.
+        for relay, team in self._served_in[post % self._districts] if sum.districts else self._served:
             if team == post or not is_all_to_all:
                 self._send(
                     relay, Header(*common, sum.digests[team], digest, stamp) if digest else plain, total
                 )
+        self._answered[post] = call
+        self._open[post] = {later: each for later, each in self._open[post].items() if later > call}
+        if self._is_timed(sum.first):
+            self._answered_at.append((call, now))
+        return True
+
+    def _is_timed(self, header: Header) -> bool:
+        """Not with a long vector, which keeps this relay too busy to read a part when it arrives."""
+        return header.post < self._districts and (header.length > 0 or header.slices <= 1)
 
     def _time_arrival(self, relay: int, call: int, now: float) -> None:
         for answered, at in self._answered_at:
@@ -115,3 +190,20 @@ class Hub:
                 arrivals = self._arrivals[relay]
                 arrivals.count += 1
                 arrivals.turn_s += now - at
+
+
+def _add(
+    sum: _Sum,
+    waiting: dict[Name, memoryview],
+    joins: Mapping[Name, Join],
+    names: Sequence[Name],
+    payload: memoryview,
+) -> None:
+    """Add as far up the tree as the parts allow, so that little is left when the last one comes."""
+    combiner, length = (sum.first.op, sum.first.dtype), len(payload) // len(names)
+    for index, name in enumerate(names):
+        own = payload[index * length : (index + 1) * length]
+        while (join := joins.get(name)) and (other := waiting.pop(join.sibling, None)) is not None:
+            combine(combiner, *((own, other) if join.is_lower else (other, own)), own)
+            name = join.parent
+        waiting[name] = own

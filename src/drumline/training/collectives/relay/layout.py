@@ -1,6 +1,5 @@
 """Which relays there are, which of them are hubs, and where a vector's slices go. Pure."""
 
-import heapq
 from collections import Counter
 from collections.abc import Sequence
 from functools import lru_cache
@@ -10,6 +9,7 @@ from msgspec import Struct
 
 from drumline.rpc.sockets import split_address
 from drumline.training.collectives.connect import Peer
+from drumline.training.collectives.relay.districts import districts_of
 
 # Every relay has a link to every hub, so this keeps the links from growing with the square of the nodes.
 # With more, long vectors also lost packets, and took longer.
@@ -19,7 +19,7 @@ HUBS_ON_FEW_HOSTS = 4
 LEAST_SLICE_BYTES = 12 * 2**10
 # Up to these, each team sends its whole sum to every other, which saves the way back.
 MOST_TEAMS_ALL_TO_ALL, MOST_BYTES_ALL_TO_ALL = 8, 512 * 2**10
-# From here on the links are the limit, and the slices are finer, so that spare hubs can take their share.
+# From here on the links are the limit, and the slices are finer, so that adding overlaps sending.
 LONG_BYTES, LONG_POSTS_PER_HUB = 2**20, 2
 
 # The copy that leads speaks for its team. One that counts contributes too. One that follows only compares.
@@ -28,7 +28,7 @@ Standing = Literal["leads", "counts", "follows"]
 
 class RelayPeer(Struct, frozen=True):
     address: str
-    team: int | None  # None if it is only a hub.
+    team: int
     standing: Standing = "leads"
 
 
@@ -39,32 +39,20 @@ class Layout(Struct, frozen=True):
     relays: dict[int, RelayPeer]
     hubs: list[list[int]]  # For each post, the relays that hold it.
     version: int = 0
-    spares: tuple[int, ...] = ()  # Of the relays without a team, those that are ready to hold posts.
+    districts: tuple[int, ...] = ()  # Each team's.
+
+    @property
+    def district_count(self) -> int:
+        return max(self.districts, default=0) + 1
 
     def partners(self, relay: int) -> set[int]:
-        copies, team = (
-            {id for id, peer in self.relays.items() if peer.team is not None},
-            self.relays[relay].team,
-        )
-        hubs = {hub for holders in self.hubs for hub in holders} | (self.relays.keys() - copies)
-        own = set() if team is None else hubs | set(self.copies_of(team))
-        return (own | copies if relay in hubs else own) - {relay}
+        hubs = {hub for holders in self.hubs for hub in holders}
+        own = self.relays if relay in hubs else self.copies_of(self.relays[relay].team)
+        return hubs.union(own) - {relay}
 
-    def holders(self) -> list[list[int]]:
-        """`hubs`, and after them the posts of long vectors. Each goes to the least busy machine."""
-        teams, posts, dealt = len(self.teams), LONG_POSTS_PER_HUB * len(self.hubs), []
-        # In posts. A team's machine also carries its own vector, less the slices that it adds itself.
-        own, step = posts / teams, (teams - 2) / teams
-        loads = [(1.0, 1.0, [spare]) for spare in self.spares]
-        loads += [(own + step, step, holders) for holders in self.hubs]
-        heapq.heapify(
-            heap := [(load, place, step, holders) for place, (load, step, holders) in enumerate(loads)]
-        )
-        for _ in range(posts):
-            load, place, step, holders = heap[0]
-            heapq.heapreplace(heap, (load + step, place, step, holders))
-            dealt.append(holders)
-        return self.hubs + dealt
+    def holders(self, post: int) -> list[int]:
+        """The districts take the first posts in turn. After those come the posts of long vectors."""
+        return self.hubs[post % len(self.hubs)]
 
     def copies_of(self, team: int) -> list[int]:
         return [id for id, peer in self.relays.items() if peer.team == team]
@@ -94,11 +82,11 @@ def first_layout(peers: Sequence[Peer], addresses: Sequence[str]) -> Layout:
     teams, hosts = teams_of(peers), len({peer.host for peer in peers})
     posts = min(len(teams), MOST_HUBS, max(hosts, HUBS_ON_FEW_HOSTS))
     relays = {team: RelayPeer(address, team) for team, address in enumerate(addresses)}
-    return Layout(teams, relays, [[team] for team in range(posts)])
+    return Layout(teams, relays, [[team] for team in range(posts)], 0, districts_of(teams, posts))
 
 
 class Route(NamedTuple):
-    """Every route has post 0, so its hub sees it if ranks make unmatched calls. No route changes a bit."""
+    """Every route has its district's first post, so hubs see unmatched calls. No route changes a bit."""
 
     slices: dict[int, tuple[int, int]]  # Their starts and ends, by post, in one team's order of sending.
     answers: int  # How many make a result.
@@ -106,17 +94,21 @@ class Route(NamedTuple):
 
 
 @lru_cache(256)
-def route_for(size: int, width: int, team: int, teams: int, hubs: int) -> Route:
+def route_for(
+    size: int, width: int, team: int, teams: int, hubs: int, district: int = 0, districts: int = 1
+) -> Route:
     def cut(first: int, count: int, in_round: int) -> dict[int, tuple[int, int]]:
         """Each team begins a round with another slice, so that they do not all send to one hub at once."""
         bounds = [size // width * index // count * width for index in range(count + 1)]
         order = (index - index % in_round + (index + team + 1) % in_round for index in range(count))
         return {first + index: (bounds[index], bounds[index + 1]) for index in order}
 
-    if teams <= min(hubs, MOST_TEAMS_ALL_TO_ALL) and (teams - 2) * size <= MOST_BYTES_ALL_TO_ALL:
+    is_small = teams <= min(hubs, MOST_TEAMS_ALL_TO_ALL) and districts == 1
+    if is_small and (teams - 2) * size <= MOST_BYTES_ALL_TO_ALL:
         return Route({post % teams: (0, size) for post in range(team + 1, team + 1 + teams)}, 1, True)
-    if size >= LONG_BYTES:  # Post 0 never moves to a spare hub, so its slice is empty.
-        slices = {0: (0, 0)} | cut(hubs, LONG_POSTS_PER_HUB * hubs, hubs)
+    if size >= LONG_BYTES:
+        slices = {district: (0, 0)} | cut(hubs, LONG_POSTS_PER_HUB * hubs, hubs)
     else:
-        slices = cut(0, count := min(hubs, max(size // LEAST_SLICE_BYTES, 1)), count)
+        count = min(hubs // districts, max(size // LEAST_SLICE_BYTES, 1))
+        slices = {index * districts + district: bounds for index, bounds in cut(0, count, count).items()}
     return Route(slices, len(slices))

@@ -8,10 +8,10 @@ from collections.abc import Callable
 from functools import partial
 
 from drumline.training.collectives.connect import Listener
-from drumline.training.collectives.relay.frames import Bytes, Header, Kind
+from drumline.training.collectives.relay.frames import Header, Kind
 from drumline.training.collectives.relay.hub import Hub
 from drumline.training.collectives.relay.layout import Layout
-from drumline.training.collectives.relay.reports import CopyHeld, LongSums, RelayProgress, Report
+from drumline.training.collectives.relay.reports import CopyHeld, RelayProgress, Report
 from drumline.training.collectives.relay.spill import Spill
 from drumline.training.collectives.relay.team_end import TeamEnd
 from drumline.training.collectives.relay.trees import Trees
@@ -37,12 +37,10 @@ class Relay:
         self.poller = Poller()
         self._id, self._tell = id, tell
         self._wires = Wires(id, listener, generation, self.poller, self._on_frame, self._on_member, tell)
-        self._to_itself: deque[tuple[Header, Bytes]] = deque()
+        self._to_itself: deque[tuple[Header, memoryview]] = deque()
         self._hub = Hub(layout, trees := Trees(layout.teams), self._send, tell)
-        self.team: TeamEnd | None = None
-        if layout.relays[id].team is not None:
-            self.team = TeamEnd(id, layout, trees, self._send, tell, spill)
-            self.poller.add(self.team.board.bell, self.team.on_offers)
+        self.team = TeamEnd(id, layout, trees, self._send, tell, spill)
+        self.poller.add(self.team.board.bell, self.team.on_offers)
         self._members: list[socket.socket] = []
         self._report_at, self._linked_version = 0.0, -1
         self.use(layout)
@@ -51,22 +49,25 @@ class Relay:
         self._version = layout.version
         self._wires.use({id: peer.address for id, peer in layout.relays.items()}, layout.partners(self._id))
         self._hub.use(layout)
-        if self.team:
-            self.team.use(layout)
+        self.team.use(layout)
 
     def run_once(self) -> None:
         """Wait for something to happen, and deal with it."""
-        team = self.team
-        lacks_room = team is not None and team.lacks_room
-        self.poller.run_once(ROOM_CHECK_S if lacks_room else max(self._report_at - time.monotonic(), 0))
-        if team and lacks_room:
+        team, patience, lacks_room = self.team, self.team.patience, self.team.lacks_room
+        wait_s = min(self._report_at, patience.until_s) - time.perf_counter()
+        self.poller.run_once(ROOM_CHECK_S if lacks_room else max(wait_s, 0))
+        if lacks_room:
             team.advance()
         while self._to_itself:  # After the frames for others have left.
             self._on_frame(self._id, *self._to_itself.popleft())
+        if (now := time.perf_counter()) >= patience.until_s:
+            patience.extend(now)
+            self._wires.nudge(team.awaited(), Kind.NUDGE)
+            self._wires.nudge(self._hub.awaited(), Kind.HUB_NUDGE)
         is_newly_linked = self._linked_version != self._version and self._wires.are_up
         if is_newly_linked:
             self._linked_version = self._version
-        if is_newly_linked or time.monotonic() >= self._report_at:
+        if is_newly_linked or now >= self._report_at:
             self._report()
 
     def lift_guards(self) -> None:
@@ -79,24 +80,32 @@ class Relay:
             sock.close()
         self._wires.close()
 
-    def _send(self, relay: int, header: Header, payload: Bytes) -> None:
+    def _send(self, relay: int, header: Header, payload: memoryview) -> None:
         if relay != self._id:
             self._wires.send(relay, header, payload)
         else:
-            self._to_itself.append((header, payload.copy() if header.kind == Kind.PART else payload))
+            own = memoryview(bytearray(payload)) if header.kind == Kind.PART else payload
+            self._to_itself.append((header, own))
 
-    def _on_frame(self, relay: int, header: Header, payload: Bytes) -> None:
-        if header.kind in (Kind.PART, Kind.TURN):
-            self._hub.on_part(relay, header, payload)
-        elif self.team and header.kind == Kind.SUM:
-            self.team.on_sum(relay, header, payload)
-        elif self.team:
-            self.team.agreement.on_frame(relay, header)
-            self.team.advance()
+    def _on_frame(self, relay: int, header: Header, payload: memoryview) -> None:
+        match header.kind:
+            case Kind.SUM:
+                self.team.on_sum(relay, header, payload)
+            case Kind.PART | Kind.TURN:
+                self._hub.on_part(relay, header, payload)
+            case Kind.DISTRICT_PART:
+                self._hub.on_district_part(header, payload)
+            case Kind.NUDGE:
+                self._wires.echo(relay)
+                self._wires.nudge(self._hub.awaited(), Kind.HUB_NUDGE)
+            case Kind.HUB_NUDGE:
+                self._wires.echo(relay)
+            case kind if kind >= Kind.PROPOSE:
+                self.team.agreement.on_frame(relay, header)
+                self.team.advance()
 
     def _on_member(self, sock: socket.socket) -> None:
-        if not (team := self.team):
-            return sock.close()
+        team = self.team
         if len(self._members) == team.board.members:  # A second set has taken the place of the first.
             self._members = []
             self.poller.remove(team.board.bell)
@@ -111,7 +120,7 @@ class Relay:
     def _on_guard(self, sock: socket.socket) -> None:
         with contextlib.suppress(OSError):
             if harm := sock.recv(LONGEST_HARM_BYTES):
-                if self.team and sock in self._members:
+                if sock in self._members:
                     self._tell(CopyHeld(harm.decode(errors="replace"), self.team.delivered))
                 return
         self.poller.remove(sock.fileno())
@@ -119,11 +128,10 @@ class Relay:
 
     def _report(self) -> None:
         # By the wall clock, which machines share, so that all pay in one step.
-        self._report_at = time.monotonic() + REPORT_EVERY_S - time.time() % REPORT_EVERY_S
+        self._report_at = time.perf_counter() + REPORT_EVERY_S - time.time() % REPORT_EVERY_S
         self._wires.check_health()
         team = self.team
-        counts = (team.received, team.delivered, team.backlog_bytes) if team else (0, 0, 0)
-        times = team.take_times() if team else (0, 0.0)
-        long_sums = team.take_long_sums() if team else LongSums()
-        arrivals, lacking = self._hub.take_arrivals(), team.lacking if team else None
-        self._tell(RelayProgress(self._linked_version, *counts, *times, arrivals, long_sums, lacking))
+        counts, times = (team.received, team.delivered, team.backlog_bytes), team.take_times()
+        self._tell(
+            RelayProgress(self._linked_version, *counts, *times, self._hub.take_arrivals(), team.lacking)
+        )

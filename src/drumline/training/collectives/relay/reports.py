@@ -1,6 +1,6 @@
 """What a relay tells the driver."""
 
-from msgspec import Struct, field
+from msgspec import Struct
 
 
 class Arrivals(Struct, array_like=True):
@@ -9,14 +9,6 @@ class Arrivals(Struct, array_like=True):
     count: int = 0
     turn_s: float = 0  # Summed: from the hub's last answer to the arrival.
     held_s: float = 0  # Summed: how long the hub waited for this copy alone.
-
-
-class LongSums(Struct, array_like=True):
-    """One copy's calls of the kind that spare hubs can shorten."""
-
-    count: int = 0
-    bytes: int = 0
-    waited_s: float = 0  # Summed: from the last member's vector until the result.
 
 
 class RelayProgress(Struct, frozen=True, tag=True):
@@ -28,8 +20,7 @@ class RelayProgress(Struct, frozen=True, tag=True):
     backlog_bytes: int
     calls: int
     own_s: float  # Summed over those calls: from one result until the last member's next vector.
-    arrivals: dict[int, Arrivals]  # By relay, if this one holds post 0.
-    long_sums: LongSums = field(default_factory=LongSums)
+    arrivals: dict[int, Arrivals]  # By relay, if this one holds a district's first post.
     lacking: int | None = None  # The call whose result the members wait for, if that is not here.
 
 

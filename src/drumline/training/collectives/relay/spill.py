@@ -6,8 +6,6 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from drumline.training.collectives.relay.frames import Bytes
-
 FILE_BYTES = 2**25
 
 
@@ -44,12 +42,12 @@ class Spill:
         self._folder = folder
         self._file: _File | None = None
 
-    def keep(self, payload: Bytes) -> Bytes | Spilled:
+    def keep(self, payload: memoryview) -> memoryview | Spilled:
         """It stays in memory if the disk refuses it."""
         try:
             if not self._file or self._file.length >= FILE_BYTES:
                 self._file = _File(self._folder())
-            if os.pwrite(self._file.fd, payload.data, start := self._file.length) < len(payload):
+            if os.pwrite(self._file.fd, payload, start := self._file.length) < len(payload):
                 return payload
         except OSError:
             return payload

@@ -15,27 +15,27 @@ from drumline.protocol.sum_tree import Tree
 from drumline.training.collectives._loop import combine_tree
 from drumline.training.collectives.relay.board import SEGMENT_BYTES, Board, Note
 from drumline.training.collectives.relay.flags import FlagAgreement
-from drumline.training.collectives.relay.frames import NO_BYTES, Bytes, Header, Kind, Send
+from drumline.training.collectives.relay.frames import CALLS_KEPT, NO_BYTES, Header, Kind, Send
 from drumline.training.collectives.relay.hub import ANSWERS_TIMED
-from drumline.training.collectives.relay.layout import LONG_BYTES, Layout, Route, route_for
-from drumline.training.collectives.relay.reports import CallsUnmatched, CopyDiffers, LongSums, Report
+from drumline.training.collectives.relay.layout import Layout, Route, route_for
+from drumline.training.collectives.relay.patience import Patience
+from drumline.training.collectives.relay.reports import CallsUnmatched, CopyDiffers, Report
 from drumline.training.collectives.relay.spill import Spill, Spilled
 from drumline.training.collectives.relay.trees import Trees
 from drumline.training.collectives.stamp import describe, mismatch
 
-CALLS_KEPT = 2  # No team is further behind the newest call, so a new hub can finish any that is open.
 MOST_BACKLOG_BYTES = 2**30
 MOST_IN_MEMORY_BYTES = 2**26
 WIDTHS = 4, 8, 8  # By type, as `_loop` numbers them.
 
-_Slices = dict[int, tuple[Header, Bytes | Spilled]]  # Of one result, by post.
+_Slices = dict[int, tuple[Header, memoryview | Spilled]]  # Of one result, by post.
 
 
 @dataclass(slots=True)
 class _Contribution:
     note: Note
     route: Route
-    parts: dict[int, tuple[Header, Bytes]] = field(default_factory=dict)  # By post.
+    parts: dict[int, tuple[Header, memoryview]] = field(default_factory=dict)  # By post.
     sent_to: set[tuple[int, int]] = field(default_factory=set)  # Posts and relays.
     filled: int = 0  # How many slices of the result are on the board.
 
@@ -58,7 +58,8 @@ class TeamEnd:
         self._spill = spill
         self._id, self._send, self._tell = id, send, tell
         team = layout.relays[id].team
-        assert team is not None
+        self._district = layout.districts[team] if layout.districts else 0
+        self._place = team, len(layout.teams), len(layout.hubs), self._district, layout.district_count
         self._team, self._ranks = team, layout.teams[team]
         self.board, self.agreement = Board.create(len(self._ranks)), FlagAgreement(send)
         self.pieces_fd = linux.memfd_create("drumline-pieces")  # Only the members map it.
@@ -67,7 +68,7 @@ class TeamEnd:
         self.received = self.delivered = self.backlog_bytes = 0
         self.lacks_room = False  # Until a member has taken an older result. Call `advance` again soon.
         self._calls, self._own_s, self._delivered_at = 0, 0.0, 0.0
-        self._long_sums, self._offered_at = LongSums(), 0.0
+        self.patience = Patience()
         self._offer: Note | None = None
         self._open: _Contribution | None = None
         self._kept: deque[_Contribution] = deque(maxlen=CALLS_KEPT)
@@ -81,8 +82,7 @@ class TeamEnd:
     def use(self, layout: Layout) -> None:
         self._layout, standing = layout, layout.relays[self._id].standing
         self._contributes = standing != "follows"
-        self._holders = layout.holders()
-        self._is_compared = sum(peer.team is not None for peer in layout.relays.values()) > len(layout.teams)
+        self._is_compared = len(layout.relays) > len(layout.teams)
         self.agreement.use(set(layout.copies_of(self._team)) - {self._id}, standing == "leads")
         for contribution in list(self._kept):
             for post in contribution.parts:
@@ -110,13 +110,16 @@ class TeamEnd:
         taken, self._calls, self._own_s = (self._calls, self._own_s), 0, 0.0
         return taken
 
-    def take_long_sums(self) -> LongSums:
-        taken, self._long_sums = self._long_sums, LongSums()
-        return taken
+    def awaited(self) -> set[int]:
+        """The hubs whose answers the members wait for."""
+        if not (own := self._open):
+            return set()
+        posts = () if own.route.is_all_to_all else own.parts.keys() - self._results.get(own.note.call, {})
+        return {hub for post in posts for hub in self._layout.holders(post)}
 
     def on_offers(self) -> None:
         offer, stamps = self.board.take_offers()
-        self._offered_at = now = perf_counter()
+        now = perf_counter()
         if self._delivered_at:
             self._calls, self._own_s = self._calls + 1, self._own_s + now - self._delivered_at
         elif offer.call:  # It begins in the middle of the generation.
@@ -129,7 +132,7 @@ class TeamEnd:
         self._offer = offer
         self.advance()
 
-    def on_sum(self, relay: int, header: Header, payload: Bytes) -> None:
+    def on_sum(self, relay: int, header: Header, payload: memoryview) -> None:
         call = self._answered[header.post, relay] = header.call
         if call < self.delivered:
             return
@@ -163,7 +166,7 @@ class TeamEnd:
         if (is_late := call in self._results) and self.agreement.is_undecided(call):
             self.agreement.settle(call, next(iter(self._results[call].values()))[0].flags)
         flags = self.agreement.flags_for(call, wanted, self.received, is_late)
-        route = route_for(size, WIDTHS[dtype], self._team, len(self._layout.teams), len(self._layout.hubs))
+        route = route_for(size, WIDTHS[dtype], *self._place)
         self._kept.append(contribution := _Contribution(offer, route))
         is_compared, added = self._is_compared or is_late, None
         for post, bounds in route.slices.items():
@@ -171,7 +174,7 @@ class TeamEnd:
                 payload = self._add((op, dtype), *(added := bounds))
                 tail = (
                     len(payload),
-                    xxh3_64_intdigest(payload.data) if is_compared else 0,
+                    xxh3_64_intdigest(payload) if is_compared else 0,
                     self._previous,
                     stamp,
                 )
@@ -181,16 +184,17 @@ class TeamEnd:
             contribution.parts[post] = header, payload
             self._send_part(contribution, post)
         self._open = contribution
+        self.patience.begin(perf_counter(), size, False)
         if not self._contributes and call + ANSWERS_TIMED > self.received:
-            for hub in self._holders[0]:
-                self._send(hub, Header(Kind.TURN, call, 0), NO_BYTES)
+            for hub in self._layout.holders(self._district):
+                self._send(hub, Header(Kind.TURN, call, 0, post=self._district), NO_BYTES)
 
-    def _add(self, combiner: tuple[int, int], start: int, stop: int) -> Bytes:
+    def _add(self, combiner: tuple[int, int], start: int, stop: int) -> memoryview:
         """One slice of the sum of each of the team's subtrees."""
         sums = np.empty((len(self._subtrees), stop - start), np.uint8)
         for index, steps in enumerate(self._subtrees):
             combine_tree(combiner, steps, self.board.all_slots, start, sums[index])
-        return sums.ravel()
+        return sums.ravel().data
 
     def _steps_of(self, tree: Tree) -> list[int]:
         if isinstance(tree, int):
@@ -200,14 +204,14 @@ class TeamEnd:
     def _send_part(self, contribution: _Contribution, post: int) -> None:
         """Even if the result is here: its hub may be lost before all have it, and another must finish."""
         header, payload = contribution.parts[post]
-        for hub in self._holders[post] if self._contributes else ():
+        for hub in self._layout.holders(post) if self._contributes else ():
             if (post, hub) not in contribution.sent_to and self._answered.get((post, hub), -1) < header.call:
                 contribution.sent_to.add((post, hub))
                 self._send(hub, header, payload)
 
     def _fill(self, own: _Contribution, slices: _Slices) -> None:
         """Each slice goes on the board as it comes, so that little is left when the last one does."""
-        note = own.note
+        note, is_first = own.note, not own.filled
         for header, payload in list(slices.values())[own.filled :]:
             if header.stamp != note.stamp or _differ(
                 header.part_digest, own.parts[header.post][0].part_digest
@@ -218,6 +222,10 @@ class TeamEnd:
             own.filled += 1
         if own.filled == own.route.answers:
             self._deliver(own, [header for header, _ in slices.values()])
+            self.patience.end(self._delivered_at)
+        elif is_first:
+            self.patience.end(now := perf_counter())
+            self.patience.begin(now, note.size, True)
 
     def _deliver(self, own: _Contribution, answers: list[Header]) -> None:
         note, flags = own.note, self.own_flags
@@ -232,10 +240,6 @@ class TeamEnd:
         if self.replayable is not None:
             self.replayable[note.call] = result
             self._replayable_bytes += note.size
-        if note.size >= LONG_BYTES and not own.route.is_all_to_all:
-            self._long_sums.count += 1
-            self._long_sums.bytes += note.size
-            self._long_sums.waited_s += self._delivered_at - self._offered_at
 
     def _forget_before(self, call: int) -> None:
         self.delivered = call

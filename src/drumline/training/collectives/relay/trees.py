@@ -5,12 +5,14 @@ from typing import NamedTuple
 
 from drumline.protocol.sum_tree import Tree, ranks_in, sum_tree
 
+Name = tuple[int, int]  # A subtree's first and last rank.
+
 
 class Join(NamedTuple):
-    """What a subtree's sum is added to. A subtree is named by its first and last rank."""
+    """What a subtree's sum is added to."""
 
-    sibling: tuple[int, int]
-    parent: tuple[int, int]
+    sibling: Name
+    parent: Name
     is_lower: bool
 
 
@@ -20,11 +22,11 @@ class Trees:
     def __init__(self, teams: Sequence[Sequence[int]]) -> None:
         self._team_of = {rank: team for team, ranks in enumerate(teams) for rank in ranks}
         self.subtrees: list[list[Tree]] = [[] for _ in teams]
-        self.names: list[list[tuple[int, int]]] = [[] for _ in teams]
-        self.joins: dict[tuple[int, int], Join] = {}
-        self._cut(sum_tree(len(self._team_of)))
+        self.names: list[list[Name]] = [[] for _ in teams]
+        self.joins: dict[Name, Join] = {}
+        self.root = self._cut(sum_tree(len(self._team_of)))
 
-    def _cut(self, tree: Tree) -> tuple[int, int]:
+    def _cut(self, tree: Tree) -> Name:
         ranks = ranks_in(tree)
         name, teams = (ranks[0], ranks[-1]), {self._team_of[rank] for rank in ranks}
         if isinstance(tree, int) or len(teams) == 1:

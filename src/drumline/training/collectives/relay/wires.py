@@ -1,8 +1,10 @@
 """A relay's links. Nothing here blocks, so a slow or paused peer holds up no other."""
 
+import errno
 import os
 import select
 import socket
+import time
 from collections import deque
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -11,13 +13,16 @@ from functools import partial
 import numpy as np
 
 from drumline.rpc.frames import ConnectionLostError
-from drumline.rpc.sockets import drop_written, new_socket
+from drumline.rpc.sockets import drop_written, new_socket, unacknowledged_bytes
+from drumline.rpc.tls import TlsSocket
 from drumline.training.collectives.connect import DIALS_AT_ONCE, Listener, dial_peer
 from drumline.training.collectives.link import Link, PeerLostError, lost
-from drumline.training.collectives.relay.frames import HEADER, NO_BYTES, Bytes, Header
+from drumline.training.collectives.relay.frames import HEADER, NO_BYTES, Header, Kind
 from drumline.training.collectives.relay.reports import LinkLost, Report
 
 MOST_UNSENT_BYTES = 512 * 2**20
+READ_BYTES = 2**16
+NUDGE_GAP_S = 0.002  # The least, on one link.
 
 
 class Poller:
@@ -49,9 +54,10 @@ class _Wire:
         self.is_dialled = self.is_lost = self.awaits_room = False
         self.unsent: deque[deque[bytes | memoryview]] = deque()
         self.unsent_bytes = 0
-        self._header_bytes = bytearray(HEADER.size)
-        self._header: Header | None = None
-        self._payload, self._unread = NO_BYTES, memoryview(self._header_bytes)
+        self.nudged_at = 0.0
+        self._begun = b""  # The start of a header.
+        self._header: Header | None = None  # Of a frame whose payload has not all come.
+        self._payload = self._unread = NO_BYTES
 
     def flush(self, sock: socket.socket) -> None:
         """One frame in each write, so that no TLS record spans two, and polling sees each."""
@@ -61,18 +67,32 @@ class _Wire:
             if not frame:
                 self.unsent.popleft()
 
-    def read(self, sock: socket.socket) -> tuple[Header, Bytes]:
-        while True:
+    def read(self, sock: socket.socket) -> list[tuple[Header, memoryview]]:
+        """The frames that are now whole. A short one takes one system call. A long one is read in place."""
+        if header := self._header:
             while self._unread:
                 if not (count := sock.recv_into(self._unread)):
                     raise ConnectionResetError
                 self._unread = self._unread[count:]
-            if header := self._header:
-                self._header, self._unread = None, memoryview(self._header_bytes)
-                return header, self._payload
-            self._header = header = Header._make(HEADER.unpack(self._header_bytes))
-            self._payload = np.empty(header.length, np.uint8)
-            self._unread = self._payload.data
+            frames, self._header = [(header, self._payload)], None
+            self._payload = self._unread = NO_BYTES
+            return frames
+        if not (arrived := os.read(sock.fileno(), READ_BYTES)):
+            raise ConnectionResetError
+        text = sock.cipher.decrypt(arrived) if isinstance(sock, TlsSocket) else bytearray(arrived)
+        if self._begun:
+            text[:0] = self._begun
+        rest, frames = memoryview(text), []
+        while len(rest) >= HEADER.size:
+            header = Header._make(HEADER.unpack_from(rest))
+            payload, rest = rest[HEADER.size : (end := HEADER.size + header.length)], rest[end:]
+            if len(payload) == header.length:
+                frames.append((header, payload))
+            else:
+                self._header, self._payload = header, np.empty(header.length, np.uint8).data
+                self._payload[: len(payload)], self._unread = payload, self._payload[len(payload) :]
+        self._begun = bytes(rest)
+        return frames
 
 
 class Wires:
@@ -84,7 +104,7 @@ class Wires:
         listener: Listener,
         generation: int,
         poller: Poller,
-        on_frame: Callable[[int, Header, Bytes], None],
+        on_frame: Callable[[int, Header, memoryview], None],
         on_member: Callable[[socket.socket], None],
         tell: Callable[[Report], None],
     ) -> None:
@@ -116,10 +136,10 @@ class Wires:
                 dial = self._dialler.submit(dial_peer, link, addresses[id], self._listener, self._generation)
                 dial.add_done_callback(partial(self._ring, link))
 
-    def send(self, relay: int, header: Header, payload: Bytes) -> None:
+    def send(self, relay: int, header: Header, payload: memoryview) -> None:
         if (wire := self._wires.get(relay)) is None or wire.is_lost:
             return
-        frame, size, sent = (HEADER.pack(*header), payload.data), HEADER.size + header.length, 0
+        frame, size, sent = (HEADER.pack(*header), payload), HEADER.size + header.length, 0
         if wire.link and not wire.unsent:
             try:
                 if (sent := wire.link.sock.sendmsg(frame)) == size:
@@ -135,6 +155,20 @@ class Wires:
             self._flush(wire, wire.link)
         elif wire.unsent_bytes > MOST_UNSENT_BYTES:
             self._lose(wire, lost(self._id, relay, TimeoutError()))
+
+    def nudge(self, relays: set[int], kind: Kind) -> None:
+        """TCP waits 200 ms to resend a lost packet, unless the peer acknowledges a later one."""
+        now = time.monotonic()
+        for relay in relays:
+            if (wire := self._wires.get(relay)) and not wire.unsent and now >= wire.nudged_at + NUDGE_GAP_S:
+                wire.nudged_at = now
+                self.send(relay, Header(kind, 0, 0), NO_BYTES)
+
+    def echo(self, relay: int) -> None:
+        """Its nudge has acknowledged all that it had, so anything else may be lost."""
+        wire = self._wires.get(relay)
+        if wire and wire.link and not wire.unsent and unacknowledged_bytes(wire.link.sock):
+            self.send(relay, Header(Kind.ECHO, 0, 0), NO_BYTES)
 
     def check_health(self) -> None:
         for wire in self._wires.values():
@@ -191,15 +225,15 @@ class Wires:
         if wire.awaits_room:
             self._flush(wire, link)
         try:
-            header, payload = wire.read(link.sock)
+            frames = wire.read(link.sock)
         except BlockingIOError:
             return
         except (OSError, ConnectionLostError) as error:
-            self._lose(
-                wire, lost(link.rank, link.peer, error) if isinstance(error, OSError) else _reset(link)
-            )
-            return
-        self._on_frame(link.peer, header, payload)
+            if isinstance(error, OSError) and error.errno != errno.EBADMSG:
+                return self._lose(wire, lost(link.rank, link.peer, error))
+            return self._lose(wire, _reset(link))
+        for header, payload in frames:
+            self._on_frame(link.peer, header, payload)
 
     def _flush(self, wire: _Wire, link: Link) -> None:
         try:

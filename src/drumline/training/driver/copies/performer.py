@@ -29,7 +29,6 @@ from drumline.training.driver.copies.fences import Fence
 from drumline.training.driver.copies.snapshots import RankSnapshots
 from drumline.training.driver.copies.state import CopiesState
 from drumline.training.driver.generation_state import MemberExited, NoBetterCause
-from drumline.training.driver.hubs.spares import SpareHubs
 from drumline.training.driver.run_state import RunState
 from drumline.training.messages import FromMember, HandOver, Launch, Sender, SnapshotTaken
 from drumline.training.move_messages import AwaitRelays, HandedOver, LeftLoop, StateDigested
@@ -104,7 +103,6 @@ class Copies:
         self._is_lent = self._shows_trouble = False
         self._muted: set[str] = set()
         self._loan = f"generation {host.number} of {self._name}"
-        self._hubs = SpareHubs(host, run, self._name, lambda: self._state.new_id(), self._rearrange)
 
     @property
     def leaders(self) -> list[ActorHandle]:
@@ -167,7 +165,6 @@ class Copies:
                 kill(actor)
         self._host.saver.close({*self._nodes.values(), *(lease.node for lease in self._first_leases)})
         self._relays.cancel()
-        self._hubs.stop()
         self._forget_trouble()
         loop, workers = asyncio.get_running_loop(), self._session.workers
         loop.call_later(END_WAIT_S, workers.muted.difference_update, self._muted)
@@ -290,13 +287,12 @@ class Copies:
         return self._state.teams[self._team_of[crew.ranks[0]]].leader.id == crew.id
 
     def _on_relay(self, connection: Connection, message: FromRelay) -> None:
-        report = self._hubs.on_relay(connection, message)
         if crew := self._crews.get(message.relay):
             crew.connection = connection
             while crew.unsent:
                 connection.notify(crew.unsent.pop(0))
             self._send_lease(crew, crew.fence.renew(message))
-            self.handle(m.Reported(crew.id, report))
+            self.handle(m.Reported(crew.id, message.report))
 
     def _on_answers(self, crew: Crew, answers: list[Any]) -> None:
         def first_obstacle(obstacles: Sequence[object]) -> str | None:
@@ -461,13 +457,8 @@ class Copies:
 
     # Steering and ending one.
 
-    def _rearrange(self) -> None:
-        if self._state.layout:
-            self._arrange(self._state.layout)
-
-    def _arrange(self, teams: Layout) -> None:
-        layout = self._hubs.add_to(teams)
-        for id in teams.relays:
+    def _arrange(self, layout: Layout) -> None:
+        for id in layout.relays:
             if (crew := self._crews[id]).is_relay_launched:
                 self._order(crew, RelayOrder(layout))
             elif crew.relay:

@@ -9,8 +9,9 @@ from itertools import count
 from drumline.errors import GangFailedError
 from drumline.protocol.move_messages import TOO_FEW_SLOTS
 from drumline.training.collectives.relay import reports
+from drumline.training.collectives.relay.frames import CALLS_KEPT
 from drumline.training.collectives.relay.layout import Layout, RelayPeer
-from drumline.training.collectives.relay.team_end import CALLS_KEPT, MOST_BACKLOG_BYTES
+from drumline.training.collectives.relay.team_end import MOST_BACKLOG_BYTES
 from drumline.training.driver.copies import choosing
 from drumline.training.driver.copies import messages as m
 from drumline.training.driver.copies.choosing import Backoff, Suspicion, Times
@@ -344,7 +345,7 @@ class CopiesState:
             copy.behind.append((self._now_s, progress.received))
         while copy.behind and copy.behind[0][1] <= progress.delivered:
             copy.behind.popleft()
-        if copy is self.teams[0].leader:
+        if copy is team.leader:  # Each district's first hub times its teams.
             for id, arrivals in progress.arrivals.items():
                 if found := self._find(id):
                     timed = Times(0, 0, arrivals.count, arrivals.turn_s, arrivals.held_s)
@@ -587,7 +588,7 @@ class CopiesState:
         }
         hubs = [[each.id for each in team.copies if each.is_trusted] for team in self.teams[: len(old.hubs)]]
         if (relays, hubs) != (old.relays, old.hubs):
-            self.layout = Layout(old.teams, relays, hubs, old.version + 1)
+            self.layout = Layout(old.teams, relays, hubs, old.version + 1, old.districts)
             self._out.append(m.Arrange(self.layout))
 
 

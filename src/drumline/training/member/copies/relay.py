@@ -1,4 +1,4 @@
-"""The actor that relays one copy's sums, or is only a hub. It runs none of the user's code."""
+"""The actor that relays one copy's sums. It runs none of the user's code."""
 
 import gc
 import os
@@ -45,9 +45,9 @@ class RelayActor:
                 self._keep_lease(order.lease)
             if order.layout:
                 relay.use(order.layout)
-            if relay.team and order.command == "hand over":
+            if order.command == "hand over":
                 relay.team.own_flags |= HAND_OVER_FLAG
-            elif relay.team and order.command == "accept":
+            elif order.command == "accept":
                 relay.team.replayable = None
             elif order.command == "lift":
                 relay.lift_guards()
@@ -56,7 +56,7 @@ class RelayActor:
             channel = Channel.open(launch.driver, self._worker.key)
             spill = Spill(lambda: current_worker().scratch)
             relay = Relay(launch.relay, launch.layout, self._listener, launch.sender.generation, tell, spill)
-            if relay.team and launch.sender.copy:
+            if launch.sender.copy:
                 relay.team.replayable = {}
             relay.poller.add(channel.fileno(), obey)
             gc.freeze()  # A full collection would hold up the whole gang.

@@ -1,1 +1,0 @@
-"""Hubs on machines that have no members, for long vectors. See journal/relays.md."""

@@ -1,0 +1,51 @@
+"""A lost packet is sent again without TCP's timer, which these tests set to a minute."""
+
+import subprocess
+import threading
+
+import numpy as np
+import pytest
+
+from drumline.training.collectives.relay import patience
+from tests.support.network import only_loopback
+from tests.training.collectives.gangs import RelayedGang
+
+LOSE_ONE = """
+table ip losses {{
+    chain input {{
+        type filter hook input priority 0
+        tcp sport {} tcp dport {} meta length > 1000 numgen inc mod 1000000 0 counter drop
+    }}
+}}
+"""
+
+
+@pytest.mark.parametrize(
+    ("nodes", "has_districts", "sender", "receiver"),
+    [(3, False, 1, 2), (9, False, 8, 0), (9, False, 0, 8), (9, True, 2, 3)],
+    ids=["all to all", "a part", "an answer", "between districts"],
+)
+@pytest.mark.parametrize("floats", [500, 10_499])
+def test_a_sum_does_not_wait_for_the_timer(nodes, has_districts, sender, receiver, floats, monkeypatch):
+    monkeypatch.setattr(patience, "LONGEST_S", 60)
+    ready = threading.Barrier(nodes + 1)
+
+    def member(group):
+        for _ in range(20):  # Until the links' windows take a frame in one packet.
+            group.all_reduce(np.ones(floats, "f4"))
+        ready.wait()
+        ready.wait()
+        return set(group.all_reduce(np.ones(floats, "f4")))
+
+    with only_loopback():
+        route = "ip route replace local 127.0.0.1 dev lo table local rto_min 60s"
+        subprocess.run(route.split(), check=True)
+        with RelayedGang(range(nodes), has_districts) as gang:
+            members = gang.start(member)
+            ready.wait(60)
+            sock = gang.relays[sender]._wires._wires[receiver].link.sock
+            rule = LOSE_ONE.format(sock.getsockname()[1], sock.getpeername()[1])
+            subprocess.run(["nft", "-f", "-"], input=rule, text=True, check=True)
+            ready.wait()
+            assert [each.result(30) for each in members] == [{nodes}] * nodes
+            assert "packets 1 " in subprocess.check_output(["nft", "list", "ruleset"], text=True)
