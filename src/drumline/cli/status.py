@@ -204,6 +204,7 @@ def _show_gangs(gangs: Sequence[GangStatus]) -> None:
             print(f"Run {gang.name or gang.run} has ended no step for {duration(gang.idle_s)}.")
         if gang.state == "running" and gang.members:
             _show_steps(gang)
+            _show_slow_steps(gang)
             _show_members(gang)
 
 
@@ -215,6 +216,17 @@ def _show_steps(gang: GangStatus) -> None:
     spans = [("over the run", gang.overall), ("now", gang.recent), *nodes[:SLOWEST_NODES]]
     if rows := [(name, *_in_ms(times)) for name, times in spans if times]:
         print_table(["mean rank", *STEP_COLUMNS], rows, title)
+
+
+def _show_slow_steps(gang: GangStatus) -> None:
+    rows = []
+    for each in gang.slow_steps:
+        worst = each.longest[0]
+        seconds = f"{each.lost_s:,.2f}", f"{worst.seconds:,.2f}"
+        rows.append((each.cause, f"{each.count:,}", *seconds, worst.step, worst.rank, worst.node))
+    if rows:
+        title = f"Steps of {gang.name or gang.run} that took over three times the median"
+        print_table(["cause", "steps", "lost, s", "longest, s", "at step", "rank", "node"], rows, title)
 
 
 def _show_members(gang: GangStatus) -> None:

@@ -216,6 +216,7 @@ class StatusBoard:
             recent=progress.recent if is_moving else None,
             overall=progress.overall,
             nodes=progress.nodes,
+            slow_steps=progress.slow_steps,
             slowest_rank=None if progress.stall or progress.idle_s else slowest_rank(members),
         )
 

@@ -9,6 +9,7 @@ from drumline.protocol.types import Caller
 from drumline.rpc.frames import Request
 
 GangState = Literal["queued", "reserving", "running", "finished", "failed", "cancelled"]
+SlowCause = Literal["rows", "work", "snapshot", "move", "late message"]
 
 
 class StageProgress(Struct):
@@ -46,6 +47,22 @@ class NodeTimes(Struct):
     overall: StepTimes
 
 
+class SlowStep(Struct):
+    step: int  # As `gang.step` was during it.
+    seconds: float
+    rank: int | None = None  # That the others waited for, if it was one.
+    node: str | None = None
+
+
+class SlowSteps(Struct):
+    """Those that took over three times the median, for one cause."""
+
+    cause: SlowCause
+    count: int = 0
+    lost_s: float = 0
+    longest: list[SlowStep] = []
+
+
 class MemberStatus(Struct):
     rank: int
     node: str
@@ -72,6 +89,7 @@ class GangProgress(Struct):
     recent: StepTimes | None = None
     overall: StepTimes | None = None
     nodes: list[NodeTimes] = []
+    slow_steps: list[SlowSteps] = []
 
 
 class Progress(Struct):
@@ -162,6 +180,7 @@ class GangStatus(Struct):
     slowest_rank: int | None = None  # If one has clearly kept the others waiting in recent steps.
     overall: StepTimes | None = None  # The mean rank's, over the run.
     nodes: list[NodeTimes] = []  # The slowest first.
+    slow_steps: list[SlowSteps] = []  # The dearest cause first.
     is_from_backup: bool = False  # The backup has it, so it needs no live node.
     is_deleted: bool = False
     ranked_at: float = 0  # Of a name's runs, the newest has the highest.

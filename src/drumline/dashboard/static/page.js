@@ -125,7 +125,15 @@ function showSteps({ gang, spans } = {}) {
     spans.length && ((width) => stepsOverRun(spans, width)),
     gang.members.some(({ recent }) => recent) && ((width) => rankTimes(gang, when, width)),
   ].filter(Boolean));
-  show("step-times", stepTable(gang, "recent", when), stepTable(gang, "overall", "over the run"));
+  show("step-times", stepTable(gang, "recent", when), stepTable(gang, "overall", "over the run"), slowSteps(gang));
+}
+
+function slowSteps({ slow_steps: causes }) {
+  if (!causes.length) return [];
+  const row = ({ cause, count: steps, lost_s: lost, longest: [worst] }) => [cause, cause, count(steps), lost.toFixed(2),
+    html("div", { class: "prose" }, `${worst.seconds.toFixed(2)} s at step ${count(worst.step)}${worst.node ? `, on ${worst.node}` : ""}`)];
+  return html("div", { "data-key": "slow" }, html("h3", {}, "Steps over three times the median"),
+    table(["Cause", "Steps", "Lost, s", "Longest"], causes.map(row)));
 }
 
 // The mean rank of the gang, and of its slowest nodes.

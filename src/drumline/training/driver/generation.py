@@ -226,7 +226,7 @@ class Generation:
             kill(member)
         self._copies.stop()
         self._show_stall(None)
-        self._recorder.tick()
+        self._recorder.tick(is_last=True)
         if output_wait_s and not self._session.thread.failure:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(output_wait_s):

@@ -11,6 +11,7 @@ from drumline.protocol.metric_history import MAX_NAME_LENGTH, NAMES_KEPT, Metric
 from drumline.protocol.status_messages import GangProgress, GetMetrics, RecordMetrics
 from drumline.runtime.session import Session
 from drumline.training.driver.inputs import Inputs
+from drumline.training.driver.slow_steps import SlowStepRecord
 from drumline.training.driver.step_times import StepTimesRecord
 from drumline.training.messages import MemberProgress
 
@@ -25,7 +26,7 @@ class Recorder:
     def __init__(
         self, session: Session, progress: GangProgress, inputs: Inputs, warn: Callable[[str, str], None]
     ) -> None:
-        self.history = MetricHistory()
+        self.history, self.slow_steps = MetricHistory(), SlowStepRecord(progress)
         self._session, self._progress, self._inputs, self._warn = session, progress, inputs, warn
         self._speedometer, self._times = Speedometer(), StepTimesRecord(progress)
         self._ranks: dict[str, int] = {}  # Each name comes from the lowest rank that reports it.
@@ -55,12 +56,14 @@ class Recorder:
     def measure_speed(self, report: MemberProgress) -> None:
         """Call it with each report of every rank, from one copy of each."""
         self._times.add(report)
+        self.slow_steps.add(report)
         if report.sender.rank == 0:
             rows_per_epoch = None if report.epoch else self._inputs.estimate_rows()
             self._speedometer.update(self._progress, report, rows_per_epoch)
 
-    def tick(self) -> None:
+    def tick(self, is_last: bool = False) -> None:
         """Call it about once a second while a generation runs, and as it ends."""
+        self.slow_steps.tick(is_last)
         self._speedometer.notice_idling(self._progress)
         if step := self._times.summarise(self.history):
             self.tell_leader(step)

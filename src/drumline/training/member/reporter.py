@@ -1,12 +1,16 @@
 """A member's counts, times and metrics, sent to the driver a few times a second."""
 
+import contextlib
 import time
 from array import array
 from collections import defaultdict
+from collections.abc import Iterator
 
 from drumline.linux import CoreWaits
+from drumline.protocol.status_messages import SlowCause
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.driver_link import DriverLink
+from drumline.training.member.step_clock import StepClock
 from drumline.training.messages import MemberMetrics, MemberProgress
 
 INTERVAL_S = 0.2
@@ -28,6 +32,21 @@ class Reporter:
         self.send_at = 0.0
         self._link, self._group, self._core_waits = link, group, CoreWaits()
         self._sent_at, self._waited_s = time.monotonic(), group.waited_s
+        self._clock, self._earlier_data_s = StepClock(not group.rank), 0.0
+
+    def end_step(self, step: int, rows: int) -> bool:
+        """Returns whether a report is due."""
+        now, group = time.monotonic(), self._group
+        self.rows += rows
+        self._clock.end_step(step, now, self._earlier_data_s + self.data_s, group.waited_s, group.calls)
+        return now >= self.send_at
+
+    @contextlib.contextmanager
+    def timing(self, chore: SlowCause) -> Iterator[None]:
+        """Its waits for other ranks do not count."""
+        began, chores = time.monotonic() - self._group.waited_s, self._clock.chores
+        yield
+        chores[chore] = chores.get(chore, 0) + time.monotonic() - self._group.waited_s - began
 
     def send(self, step: int) -> None:
         now, group = time.monotonic(), self._group
@@ -36,7 +55,9 @@ class Reporter:
         times = self.data_s, compute_s, all_reduce_s
         counts = group.epoch, self.epochs, step, self.rows
         rest = group.batch, self.batch_size, self._core_waits.take_s()
-        self._link.notify(MemberProgress(self._link.sender, *counts, *times, self._take_metrics(), *rest))
+        metrics, slow = self._take_metrics(), self._clock.take()
+        self._link.notify(MemberProgress(self._link.sender, *counts, *times, metrics, *rest, slow))
+        self._earlier_data_s += self.data_s
         self.rows, self.data_s, self._sent_at, self._waited_s = 0, 0.0, now, group.waited_s
         self.send_at = now + until_next_tick_s(INTERVAL_S)
 

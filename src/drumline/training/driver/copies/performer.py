@@ -28,6 +28,7 @@ from drumline.training.driver.copies.choosing import AMPLE_SLOTS
 from drumline.training.driver.copies.fences import Fence
 from drumline.training.driver.copies.snapshots import RankSnapshots
 from drumline.training.driver.copies.state import CopiesState
+from drumline.training.driver.copies.teams import Stage
 from drumline.training.driver.generation_state import MemberExited, NoBetterCause
 from drumline.training.driver.run_state import RunState
 from drumline.training.messages import FromMember, HandOver, Launch, Sender, SnapshotTaken
@@ -272,6 +273,8 @@ class Copies:
             # A member that waits for rows from a slow link is not slow itself.
             lacks_rows = self._is_lent or self._session.slow_links.is_timing
             self.handle(m.Ticked(progress.left_s, lacks_rows, rows_need_slots, epochs_left))
+            seconds = (team.second for team in self._state.teams if team.second and team.second.node)
+            self._run.recorder.slow_steps.is_moving = any(each.stage < Stage.COUNTING for each in seconds)
             if self._state.is_calm:
                 self._forget_trouble()
 
