@@ -78,3 +78,7 @@ What the run showed, in the order in which we would take it:
 5. The driver used 0.3 to 0.7 of a core in preprocessing, and up to a whole one as the rows began.
 
 `share` read 124 GB again for a machine whose share is 134, where it had thrashed before. Its rows took 273 s, against 2 × 133 for half the size before the redesign: it now fits, and is no faster.
+
+## Why is a GB twice as dear on the machines?
+
+With executors that reuse their pages, preprocessing costs 4.3 core-seconds a GB on one host, and `share` cost 8. Six machines of 4 cores with a kernel profile can say where the rest goes. The same run tries the three controllers that `full` needs.
