@@ -1,6 +1,7 @@
 """Submit the nightly job, at one of the large sizes, to a running cluster, and check its answer.
 
 While it runs, this prints the stages, the room in use and the machines' load. Other options go to the job.
+So `night DATA --workers 64 --slots 4` is the plain form on 64 workers, and with `--pieces` the tuned one.
 """
 
 import argparse
@@ -57,11 +58,14 @@ def main() -> None:
     parser.add_argument("size", choices=SIZES)
     parser.add_argument("data", type=Path, help="as for prepare.py")
     parser.add_argument("--copies", type=int, help="instead of the size's")
+    parser.add_argument("--workers", type=int, help="likewise, with the same rows in a step")
     parser.add_argument("--listen", default="127.0.0.1", help="this machine's address, for load.py")
     parser.add_argument("--every", type=float, default=5, metavar="SECONDS")
     parser.add_argument("--log", type=Path, default=Path("job.log"), help="for the job's own output")
     args, others = parser.parse_known_args()
     size = SIZES[args.size]._replace(copies=args.copies or SIZES[args.size].copies)
+    if args.workers:
+        size = size._replace(workers=args.workers, batch=size.batch * size.workers // args.workers)
     answer = (args.data / f"reference-{size.copies}.json").read_text()
     command = [sys.executable, "-m", "drumline", "submit", f"--env=PYTHONPATH={NIGHTLY}"]
     command += [PROGRAMS / "nightly_job.py", "--", args.data.resolve(), f"--answer={answer}"]

@@ -29,6 +29,7 @@ import drumline as dl
 MARK_EVERY = 32
 STALL_S = 0.0005  # Gathering a batch takes far less, so a longer call was waiting.
 MIXER, SHIFT = np.uint64(0x9E3779B97F4A7C15), np.uint64(29)
+CACHED_ROWS = 1024  # The activations of more leave the cache, and a row then takes up to twice as long.
 NIGHT_ROWS = 524_288  # In one of Fernhollow's steps.
 
 
@@ -57,9 +58,18 @@ class Audit:
         self.mixed_ids[:] = self.x_sums[:] = 0
 
 
+def backward(model: Model, rows: dict) -> np.ndarray:
+    x, y = rows["x"], rows["y"]
+    if len(y) <= CACHED_ROWS:
+        return model.backward(x, y)
+    starts = range(0, len(y), CACHED_ROWS)
+    return sum(model.backward(x[at : at + CACHED_ROWS], y[at : at + CACHED_ROWS]) for at in starts)
+
+
 def fit(gang: dl.Gang, epochs: int, batch_size: int, has_pieces: bool = False, then: int = 0) -> dict:
     night_batch = NIGHT_ROWS // gang.size if then else 0
     model, audit = Model(), Audit(max(batch_size, night_batch))
+    sums_of = partial(backward, model)
     clock = time.time  # A rank may change machines.
     # Four times for each step. In a variable, they would make every checkpoint larger than the last.
     main_thread().step_times = []
@@ -75,10 +85,7 @@ def fit(gang: dl.Gang, epochs: int, batch_size: int, has_pieces: bool = False, t
                 first_step_at = first_step_at or time.time()
             given = clock()
             if has_pieces:
-                computed, sums = (
-                    given,
-                    gang.map_reduce(lambda rows: model.backward(rows["x"], rows["y"]), batch),
-                )
+                computed, sums = given, gang.map_reduce(sums_of, batch)
             else:
                 sums = model.backward(batch["x"], batch["y"])
                 computed = clock()

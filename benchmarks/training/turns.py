@@ -30,6 +30,7 @@ sys.path[:0] = [str(NIGHTLY), str(PROGRAMS)]
 class Design:
     workers: int = 256
     pieces: int = 0  # Whether it calls `map_reduce`.
+    slots: int = 1  # For each worker.
     replicas: int = 1
     min_workers: int = 0  # For a cluster with fewer slots than workers.
     rows: int = 0  # Whether it trains on the logs. If not, a row is one byte, and the inputs are constant.
@@ -80,6 +81,7 @@ def take_turn(design: Design, rows: dl.Dataset | None) -> dict:
         )
     options = {"replicas": design.replicas} if design.replicas > 1 else {}
     options |= {"min_workers": design.min_workers} if design.min_workers else {}
+    options["slots_per_worker"] = design.slots
     began = time.time()
     result = dl.train(
         partial(fit, design=design), rows, workers=design.workers, shuffle=bool(design.rows), **options

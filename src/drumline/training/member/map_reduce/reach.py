@@ -24,7 +24,7 @@ MOST_BYTES, MOST_RESULTS = 2**23, 16
 OBJECT_BYTES, ENTRY_BYTES = 2**11, 2**8  # What the look at one counts as.
 
 
-class _UnreadableError(Exception):
+class UnreadableError(Exception):
     """There is too much, or something that cannot be pickled."""
 
 
@@ -40,7 +40,7 @@ class Reach:
         self._layout = b""
 
     def digest(self, fn: Any, result_bytes: int) -> int:
-        reader = _Reader(MOST_BYTES + MOST_RESULTS * result_bytes)
+        reader = Reader(MOST_BYTES + MOST_RESULTS * result_bytes)
         try:
             parts = self._parts_now(fn)
             if len(parts) != len(self._parts) or not all(map(is_, parts, self._parts)):
@@ -48,7 +48,7 @@ class Reach:
             reader.write(self._layout)
             for obj, kind in self._opaque:
                 reader.add_array(obj) if kind == "array" else reader.add_pickle(obj)
-        except _UnreadableError:
+        except UnreadableError:
             return UNKNOWN
         return reader.digest.intdigest()
 
@@ -65,7 +65,7 @@ class Reach:
                 parts += arrays.autograd_of(obj) or ()
         return parts
 
-    def _walk(self, fn: Any, reader: "_Reader") -> None:
+    def _walk(self, fn: Any, reader: "Reader") -> None:
         self._holders, self._parts, self._values, self._opaque = [], [], [], []
         order: dict[int, int] = {}
         children: list[Any] = []
@@ -87,11 +87,11 @@ class Reach:
             children += edges.values()
         # The walk yields an object once, so this shows which one each further name means.
         self._values.append([order.get(id(each)) for each in children])
-        layout = _Reader(MOST_BYTES)
+        layout = Reader(MOST_BYTES)
         layout.add_pickle(self._values, is_tree=True)
         self._layout, self._parts = layout.digest.digest(), self._parts_now(fn)
 
-    def _classify(self, reader: "_Reader", path: Path, obj: Any) -> Kind:
+    def _classify(self, reader: "Reader", path: Path, obj: Any) -> Kind:
         """It also notes what the walk passes over."""
         cls, kind = type(obj), kind_of(obj)
         if kind in ("array", "value") and dotted(path) in self._scratch:
@@ -113,14 +113,14 @@ class Reach:
         return kind
 
 
-class _Reader:
+class Reader:
     def __init__(self, most_bytes: int) -> None:
         self.digest, self._left_bytes = xxh3_64(), most_bytes
 
     def spend(self, size: int) -> None:
         self._left_bytes -= size
         if self._left_bytes < 0:
-            raise _UnreadableError
+            raise UnreadableError
 
     def write(self, data: Any) -> None:
         self.spend(memoryview(data).nbytes)
@@ -143,4 +143,4 @@ class _Reader:
             with warnings.catch_warnings(action="ignore"):
                 pickler.dump(obj)
         except Exception as error:  # A library's pickle may raise anything.
-            raise _UnreadableError from error
+            raise UnreadableError from error

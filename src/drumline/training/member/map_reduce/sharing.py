@@ -19,6 +19,7 @@ from drumline.errors import GangFailedError
 from drumline.training.collectives.exchange import COMBINERS, Array, Combiner
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.collectives.pieces import (
+    MOST_PIECES,
     MOST_RESULT_BYTES,
     SHELVES,
     Form,
@@ -29,10 +30,13 @@ from drumline.training.collectives.pieces import (
 )
 from drumline.training.collectives.relay.exchange import RelayExchange
 from drumline.training.collectives.stamp import DTYPES, SHOWN_DIMENSIONS, Call
+from drumline.training.collectives.waiting import SPIN_S
 from drumline.training.member.carried.baseline import is_same
 from drumline.training.member.map_reduce.constants import code_of, constants_of
+from drumline.training.member.map_reduce.helpers import Helpers
+from drumline.training.member.map_reduce.one_thread import one_thread
 from drumline.training.member.map_reduce.purity import Findings, Purity, Rows
-from drumline.training.member.map_reduce.reach import UNKNOWN, Reach
+from drumline.training.member.map_reduce.reach import MOST_BYTES, MOST_RESULTS, UNKNOWN, Reach
 from drumline.training.member.map_reduce.seeds import PieceSeeds
 
 Function = Callable[[Rows], Any]
@@ -41,6 +45,11 @@ STEP_SHELVES = 4  # For the loader's batches, which are shelved a step early. Th
 # A function is checked in its first calls, in its first of each epoch, and in one of this many.
 FIRST_CHECKS, CHECK_EVERY = 3, 1021
 UNSHARED_CALLS = 256  # After a call in which a helper's state was not known to be equal.
+# In each call, a member and its helpers must get one result for so many rows. That shows a library's state.
+PROBE_ROWS = 8
+LONG_BATCH_ROWS = 2**15  # Making the next batch takes longer than the network does for a sum.
+MOST_HELPED_FUNCTIONS = 4
+CALLS_ALONE_UNTIL_NOTICE = 100
 _PIECE = struct.Struct("<qq")
 
 
@@ -66,10 +75,13 @@ class MapReduce:
     """The bits never depend on who computed a piece: its rows, its seeds and its place in the sum are fixed.
 
     While steps use it, the loader's next batch is shelved during the wait for the sum. So the others can
-    compute all of a member's pieces before that member has even woken.
+    compute all of a member's pieces before that member has even woken. A member with several slots shares
+    its pieces with its own helpers instead.
     """
 
-    def __init__(self, group: CollectiveGroup, purity: Purity, seed: int, keeps_draw: bool) -> None:
+    def __init__(
+        self, group: CollectiveGroup, purity: Purity, seed: int, keeps_draw: bool, slots: int
+    ) -> None:
         self.is_computing = False
         # Until two copies of this rank have been compared, each call ends by computing the same piece in
         # both. Their scratch space would otherwise hold whichever piece each had taken last.
@@ -88,6 +100,10 @@ class MapReduce:
         self._reaches: dict[str, Reach] = {}  # By function.
         self._unshared_calls = 0  # For this many more, it computes just its own pieces.
         self._tensors: list[str] = []  # The columns that this call was given as tensors.
+        self._slots, self._one_thread = slots, one_thread if slots > 1 else contextlib.nullcontext
+        self._helpers: dict[str, Helpers] = {}  # By function, the most recently used last.
+        self._needs_whole_pieces: set[str] = set()  # The functions that raise for a few rows.
+        self._calls_alone = 0  # Less those with helpers.
 
     def on_batch(self, epoch: int, index: int, batch: Rows, is_last: bool) -> None:
         """The loader hands it out. `is_last` is of the whole run, and equal on all ranks."""
@@ -146,7 +162,7 @@ class MapReduce:
         found.step, found.epoch = place[:2]
         if is_due and not group.is_replaying:
             piece = {column: values[:length] for column, values in batch.items()}
-            with self._seeds:
+            with self._seeds, self._one_thread():
                 scratch = self.purity.check(fn, partial(self._try_out, fn), piece, found)
             self.purity.compare_constants(_constants(fn, found, piece_rows))
         found.calls += 1
@@ -156,7 +172,11 @@ class MapReduce:
             self._reaches[name] = Reach(found.overwritten)
         key = self._seed + repr((place, self._calls_in_place)).encode()
         call = _Call(fn, key, self._reaches[name], found.result_bytes)
-        if isinstance(relay := group.exchange, RelayExchange):
+        if self._slots > 1:
+            with one_thread():
+                self._compute_with_helpers(name, call, batch, shelf, shelved, piece_rows, terms)
+            result = self._add_directly(shelf, terms, count)
+        elif isinstance(relay := group.exchange, RelayExchange):
             position = group.begin_call()
             self._offer_batches(relay, position, call, shelf, form, piece_rows, terms)
             _check_unchanged(batch, digest)  # Now that the node no longer waits for this member.
@@ -166,13 +186,12 @@ class MapReduce:
         else:
             _check_unchanged(batch, digest)
             found.inputs.note_call(self.purity.roots(fn), found.result_bytes)
-            for _ in self._complete_batches(call, shelf, form, piece_rows, terms):
-                pass
+            self._compute_own(call, shelf, form, piece_rows, terms)
             self._check_help(call, batch, shelf, form, piece_rows)
             result = self._add_directly(shelf, terms, count)
         found.result_bytes = result.nbytes
         if self.is_compared:
-            with self._seeds:
+            with self._seeds, self._one_thread():
                 self._try_out(fn, {column: values[:length].copy() for column, values in batch.items()})
         if scratch and calls < FIRST_CHECKS and place[2]:
             self.purity.poison(scratch)
@@ -180,7 +199,79 @@ class MapReduce:
 
     @cached_property
     def _table(self) -> PieceTable:
-        return PieceTable(self._group.exchange.pieces_fd, len(self._group.team), self._member)
+        table = PieceTable(self._group.exchange.pieces_fd, len(self._group.team), self._member)
+        table.keeps_own = self._slots > 1
+        return table
+
+    def _compute_with_helpers(
+        self,
+        name: str,
+        call: _Call,
+        batch: Rows,
+        shelf: Shelf,
+        shelved: _Shelved,
+        piece_rows: int,
+        terms: int,
+    ) -> None:
+        group, found, (digest, form, rows) = self._group, self.findings[name], shelved
+        (count, length), helpers = cut(rows, piece_rows), self._helpers_of(name)
+        length = length if name in self._needs_whole_pieces else min(length, PROBE_ROWS)
+        probe = {column: values[:length].copy() for column, values in batch.items()}
+        order = pickle.dumps((probe, self._tensors, call.key, task := (shelf, form, piece_rows, terms)))
+        is_helped = count > 1 and helpers.begin(
+            call.fn, order, MOST_BYTES + MOST_RESULTS * found.result_bytes
+        )
+        try:
+            _check_unchanged(batch, digest)
+            found.inputs.note_call(self.purity.roots(call.fn), found.result_bytes)
+            answer = self._answer_to(name, call.fn, probe) if is_helped else b""
+            if is_helped and (rows >= LONG_BATCH_ROWS or not isinstance(group.exchange, RelayExchange)):
+                group.meanwhile()
+            self._compute_own(call, *task)
+            is_void = is_helped and not helpers.all_answer(answer)
+        except BaseException:
+            helpers.end()
+            raise
+        if is_void:
+            self._table.put(shelf, batch, rows, form, group.flags)
+            self._compute_own(call, *task)
+        if count > 1 and self._calls_alone < CALLS_ALONE_UNTIL_NOTICE:
+            self._calls_alone = max(0, self._calls_alone + (-1 if is_helped and not is_void else 1))
+            if self._calls_alone == CALLS_ALONE_UNTIL_NOTICE and not group.rank:
+                print(
+                    f"map_reduce's function uses one of {self._slots} slots, since {helpers.obstacle}",
+                    file=sys.stderr,
+                )
+
+    def _helpers_of(self, name: str) -> Helpers:
+        known, count = self._helpers, min(self._slots, MOST_PIECES) - 1
+        spin_s = min(self._group.spin_s, SPIN_S)
+        known[name] = known.pop(name) if name in known else Helpers(count, self._help, spin_s)
+        for each in list(known.values())[:-MOST_HELPED_FUNCTIONS]:
+            each.end(f"over {MOST_HELPED_FUNCTIONS} functions take turns")
+        return known[name]
+
+    def _answer_to(self, name: str, fn: Function, probe: Rows) -> bytes:
+        try:
+            return self._probe(fn, probe)
+        except Exception:
+            self._needs_whole_pieces.add(name)
+            return b"no helper's"
+
+    def _probe(self, fn: Function, rows: Rows) -> bytes:
+        with self._seeds:
+            return xxh3_64(self._try_out(fn, rows).tobytes()).digest()
+
+    def _help(self, fn: Function, order: bytes) -> bytes:
+        """It runs in a helper."""
+        probe, self._tensors, key, task = pickle.loads(order)
+        answer = self._probe(fn, {name: each.copy() for name, each in probe.items()})
+        self._compute_own(_Call(fn, key, Reach(()), 0), *task)
+        return answer
+
+    def _compute_own(self, call: _Call, shelf: Shelf, form: Form, piece_rows: int, terms: int) -> None:
+        for _ in self._complete_batches(call, shelf, form, piece_rows, terms):
+            pass
 
     def _offer_batches(
         self,

@@ -1,0 +1,139 @@
+"""The forks of a member that compute its pieces on its further slots. See journal/helpers.md."""
+
+import contextlib
+import gc
+import mmap
+import os
+import select
+import signal
+import warnings
+from collections.abc import Callable
+from time import monotonic
+from typing import Any, NamedTuple, NoReturn
+
+from drumline import linux
+from drumline.training.collectives import _atomics
+from drumline.training.member.map_reduce.memory import UnmirroredError
+from drumline.training.member.map_reduce.mirror import Mirror
+
+FREE_STARTS, SHARE_FOR_STARTS = 4, 0.02  # After these, starts and failures take this share of the time.
+# A fork can inherit a lock that another thread held. It gets this long, and a multiple of the member's time.
+PATIENCE_S, PATIENCE = 5.0, 10
+Work = Callable[[Any, bytes], bytes]  # Given the function and an order, it gives the answer.
+
+
+class _Process(NamedTuple):
+    pid: int
+    answers: int  # A pipe.
+    lifeline: int  # Likewise. It dies when this is closed.
+
+
+class Helpers:
+    """Those of one function. Nothing is lost with them, since the member can compute any piece itself."""
+
+    def __init__(self, count: int, work: Work, spin_s: float) -> None:
+        self.obstacle = ""  # Why they last had to end.
+        self._count, self._work, self._spin_s = count, work, spin_s
+        self._processes: list[_Process] = []
+        self._mirror: Mirror | None = None
+        self._bell = mmap.mmap(-1, mmap.PAGESIZE)
+        self._calls = self._starts = 0
+        self._began = self._next_start = 0.0
+
+    def begin(self, fn: Any, order: bytes, most_bytes: int) -> bool:
+        """Returns False if the member is on its own in this call."""
+        try:
+            if not self._mirror:
+                return self._start(fn, order, most_bytes)
+            self._mirror.send(fn, order)
+        except UnmirroredError as error:
+            had_started = bool(self._mirror)
+            self.end(f"it reaches {error}")
+            return had_started and self.begin(fn, order, most_bytes)
+        except OSError as error:
+            self.end(f"no helper could be started: {error}")
+            return False
+        self._ring()
+        return True
+
+    def all_answer(self, expected: bytes) -> bool:
+        """Waits until all are done. Unless it returns True, they have ended and their results are void."""
+        now = monotonic()
+        for process in self._processes:
+            (ready := select.poll()).register(process.answers, select.POLLIN)
+            while not ready.poll(0) and monotonic() < now + self._spin_s:
+                os.sched_yield()
+            is_ready = ready.poll(1e3 * (PATIENCE_S + PATIENCE * (now - self._began)))
+            if (answer := os.read(process.answers, len(expected)) if is_ready else b"") != expected:
+                self.end("it depends on a library's own state" if answer else "it fails in a forked process")
+                self._rest_after(self._began)
+                return False
+        return True
+
+    def end(self, obstacle: str = "") -> None:
+        self._mirror, self.obstacle = None, obstacle
+        while self._processes:
+            process = self._processes.pop()
+            with contextlib.suppress(OSError):  # The user's code may have reaped it.
+                os.kill(process.pid, signal.SIGKILL)
+                os.waitpid(process.pid, 0)
+            os.close(process.answers)
+            os.close(process.lifeline)
+
+    def _ring(self) -> None:
+        self._calls, self._began = self._calls + 1, monotonic()
+        _atomics.store(self._bell, 0, self._calls, True)
+
+    def _rest_after(self, began: float) -> None:
+        self._next_start = max(self._next_start, began) + (monotonic() - began) / SHARE_FOR_STARTS
+
+    def _start(self, fn: Any, order: bytes, most_bytes: int) -> bool:
+        if (began := monotonic()) < self._next_start and self._starts >= FREE_STARTS:
+            return False
+        self._starts, self._next_start = self._starts + 1, began
+        try:
+            (mirror := Mirror(fn, most_bytes)).send(fn, order)
+            for _ in range(self._count):
+                self._processes.append(self._fork(mirror))
+        finally:
+            self._rest_after(began)
+        self._mirror = mirror
+        self._ring()
+        return True
+
+    def _fork(self, mirror: Mirror) -> _Process:
+        (answers, their_answers), (their_lifeline, lifeline) = os.pipe(), os.pipe()
+        try:
+            with warnings.catch_warnings(action="ignore"):  # Python warns of other threads.
+                pid = os.fork()
+            if not pid:
+                self._serve(mirror, their_answers, their_lifeline)
+            return _Process(pid, answers, lifeline)
+        except OSError:
+            os.close(answers)
+            os.close(lifeline)
+            raise
+        finally:
+            os.close(their_answers)
+            os.close(their_lifeline)
+
+    def _serve(self, mirror: Mirror, answers: int, lifeline: int) -> NoReturn:
+        """Any exception ends it. If that was the function's own, the member meets it too."""
+        try:
+            gc.freeze()
+            linux.kill_when_closed(lifeline, os.getpid())
+            _disable_descriptors(but={1, 2, answers, lifeline})
+            while True:
+                self._calls += 1
+                _atomics.wait_until(self._bell, 0, self._calls, self._spin_s)
+                os.write(answers, self._work(*mirror.receive()))
+                mirror.rewind()
+        finally:
+            os._exit(1)
+
+
+def _disable_descriptors(but: set[int]) -> None:
+    """It must not use the member's sockets, or move its place in a file. The numbers stay taken."""
+    useless = os.open("/", os.O_PATH)
+    for fd in set(map(int, os.listdir("/proc/self/fd"))) - but - {useless}:
+        os.dup2(useless, fd, inheritable=False)

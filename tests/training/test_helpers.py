@@ -1,0 +1,250 @@
+"""With several slots, forks of a member compute its pieces. They must never use stale state."""
+
+import os
+import random
+import signal
+import sys
+import time
+from collections import namedtuple
+from functools import lru_cache, partial
+from types import SimpleNamespace
+
+import numpy as np
+import polars as pl
+import pytest
+
+import drumline as dl
+from drumline.training.driver import generation
+from drumline.training.member.map_reduce import helpers
+from tests.training.programs import crash_once_saved
+
+Pair = namedtuple("Pair", "a b")
+RATE = 1.0
+
+
+class Net:
+    scale = 1.0
+
+    def __init__(self, first=0.0):
+        self.flat = np.arange(6.0) + first
+        self.views, self.doubled = [self.flat[:3], self.flat[::-2]], None
+
+    def __call__(self):
+        if self.doubled is None:
+            self.doubled = 2 * self.flat
+        return [*self.views, self.doubled, self.scale, RATE]
+
+
+def in_place():
+    net = Net()
+    while True:
+        net.flat += 1
+        net.doubled = None
+        yield net
+
+
+def rebound():
+    weights, step = np.ones((2, 3)), 0
+    while True:
+        weights, step = (weights + 1).T, step + 1
+        yield lambda by=step: (weights * by, weights.strides, weights[:0])  # noqa: B023
+
+
+def there_and_back():
+    box = SimpleNamespace(value=(first := np.ones(2)), more={}, pair=Pair(0, 0))
+    while True:
+        yield partial(vars, box)
+        box.value, box.more["key"], box.new = np.zeros(2), 1, Pair(1, np.empty(0))
+        yield partial(vars, box)
+        box.value = first
+        del box.more["key"], box.new
+
+
+def globals_and_classes():
+    global RATE
+    net = Net()
+    while True:
+        RATE, Net.scale = RATE + 1, Net.scale * 2
+        yield net.__call__
+
+
+def new_scratch_with_views():
+    def fill(net):
+        net.views[0][:] = 7
+        return net.flat, net.flat.ctypes.data % 64
+
+    while True:
+        yield partial(fill, Net(random.random()))
+
+
+def cleared_caches():
+    weights = np.zeros(2)
+    bounded, endless = (lru_cache(size)(lambda by: weights * by) for size in (4, None))
+    while True:
+        weights += 1
+        bounded.cache_clear(), endless.cache_clear()
+        yield lambda: (bounded(2), endless(3))
+
+
+def members_of_a_set_and_keys():
+    nets, keyed = {one := Net()}, {(other := Net()): 1}
+    while True:
+        one.flat += 1
+        other.flat += 2
+        yield lambda: [net.flat for net in (*nets, *keyed)]
+
+
+def tensors():
+    torch = pytest.importorskip("torch")
+    net = torch.nn.Linear(2, 2)
+    for step in range(99):
+        net.weight.data.add_(1)
+        net.bias.data = net.bias.data + 1 if step % 3 else net.bias.data
+        net.bias.requires_grad_(step % 2 == 0).grad = torch.full((4,), step / 2)[::2] if step % 2 else None
+        net.train(step % 2 == 0).extra = torch.nn.Parameter(torch.rand(2))
+        yield lambda: (list(net.parameters()), net.bias.grad, net.training)
+
+
+def a_changing_set():
+    seen = set()
+    while True:
+        seen.add(len(seen))
+        yield lambda: seen
+
+
+def a_librarys_object():
+    data = bytearray(1)
+    while True:
+        data[0] += 1
+        yield lambda: data
+
+
+def a_moving_window():
+    whole = np.arange(20.0)
+    for start in range(99):
+        yield partial(np.copy, whole[start : start + 4])
+
+
+def a_librarys_setting():
+    for mode in ["ignore", "raise"] * 9:
+        with np.errstate(over=mode):
+            yield np.geterr
+
+
+FOLLOWED = [in_place, rebound, there_and_back, globals_and_classes, new_scratch_with_views, cleared_caches]
+FOLLOWED += [members_of_a_set_and_keys, tensors]
+FORKED_ANEW = [a_changing_set, a_librarys_object, a_moving_window, a_librarys_setting]
+
+
+def answer(fn, order=b""):
+    return repr(fn()).encode().ljust(2000)
+
+
+@pytest.mark.parametrize("steps", FOLLOWED + FORKED_ANEW)
+def test_a_helper_sees_what_the_member_would(steps, monkeypatch):
+    monkeypatch.setattr(helpers, "FREE_STARTS", 99)
+    monkeypatch.setattr(helpers, "PATIENCE_S", 60)
+    team, functions = helpers.Helpers(1, answer, 0), steps()
+    try:
+        for _, fn in zip(range(6), functions, strict=False):
+            assert team.begin(fn, b"", 2**23), team.obstacle
+            assert team.all_answer(answer(fn)), team.obstacle
+        assert team._starts == (1 if steps in FOLLOWED else 6), team.obstacle
+    finally:
+        team.end()
+        functions.close()
+
+
+def test_scratch_in_shared_memory_and_too_much_state_get_no_helpers(tmp_path):
+    for array in np.memmap(tmp_path / "shared", mode="w+", shape=8), np.zeros(2**21):
+        assert not helpers.Helpers(1, answer, 0).begin(partial(len, array), b"", 2**23)
+
+
+def rows():
+    return dl.range(2500).with_columns(x=(pl.col("id") % 97 / 97).cast(pl.Float32))
+
+
+def let_helpers_go_first(gang):
+    """Returns a function that says how often they were started."""
+    pieces, member = gang._steps.pieces, os.getpid()
+    compute = pieces._compute_own
+
+    def late(*arguments):
+        time.sleep(0.02 * (os.getpid() == member and pieces._slots > 1))
+        compute(*arguments)
+
+    pieces._compute_own = late
+    return lambda: [(each._starts, each.obstacle) for each in pieces._helpers.values()]
+
+
+def numpy_fit(gang, trouble, name=None):
+    starts, rng = let_helpers_go_first(gang), np.random.default_rng(0)
+    wide, weights = rng.random((3000, 40), np.float32), np.ones(40, np.float32)
+    gang.track(weights=weights)
+    os.environ["MEMBER"] = str(os.getpid())
+
+    def fn(piece):
+        piece["x"] *= 2
+        if (
+            trouble in ("killed", "stopped")
+            and gang.step == 3
+            and os.getpid() != int(os.environ["MEMBER"])
+            and len(piece["x"]) > 8
+        ):
+            os.kill(os.getpid(), signal.SIGKILL if trouble == "killed" else signal.SIGSTOP)
+        assert trouble != "needs many rows" or len(piece["x"]) > 8
+        hidden = np.sin(np.outer(piece["x"], wide @ weights)) @ wide
+        return hidden.sum(0) * (np.random.random() + gang.step + epoch.index + gang.rate + sys.hidden)
+
+    for epoch in gang.epochs(1):
+        for batch in epoch.batches(100):
+            if name:
+                crash_once_saved(gang, name, 5, at=7)
+            gang.rate, sys.hidden = 1 / (1 + gang.step), gang.step * (trouble == "a library's state")
+            weights += np.cos(gang.map_reduce(fn, batch, 25))
+    return weights.tobytes(), starts()
+
+
+@pytest.mark.parametrize("trouble", ["none", "killed", "stopped", "a library's state", "needs many rows"])
+def test_the_bits_are_those_of_one_slot(connected, trouble):
+    fit = partial(numpy_fit, trouble=trouble)
+    one, two = (dl.train(fit, rows(), workers=2, slots_per_worker=slots).values[0] for slots in (1, 2))
+    assert one[0] == two[0]
+    assert trouble != "none" or two[1] == [(1, "")]
+
+
+def test_the_bits_stay_through_relays_and_a_restart(connected, monkeypatch):
+    clean = dl.train(partial(numpy_fit, trouble=""), rows(), workers=3).values[0][0]
+    monkeypatch.setattr(generation, "spans_machines", lambda _: True)
+    fit = partial(numpy_fit, trouble="", name="helped")
+    result = dl.train(fit, rows(), workers=3, slots_per_worker=2, name="helped", checkpoint_every=5)
+    assert (result.generations, result.values[0][0]) == (2, clean)
+
+
+def test_an_exception_in_a_helpers_piece_is_raised_by_the_member(connected):
+    def fit(gang):
+        let_helpers_go_first(gang)
+        gang.map_reduce(lambda piece: np.array([1 // int(99 not in piece["x"])]), {"x": np.arange(100)}, 10)
+
+    with pytest.raises(Exception, match="by zero"):
+        dl.train(fit, workers=1, slots_per_worker=2, max_restarts=0)
+
+
+def test_pytorch_has_the_bits_of_one_slot(connected):
+    torch = pytest.importorskip("torch")
+    from drumline.torch import shared_backward
+
+    def fit(gang):
+        starts, nn = let_helpers_go_first(gang), torch.nn
+        net = nn.Sequential(nn.Linear(1, 2048), nn.Tanh(), nn.Dropout(), nn.Linear(2048, 8))
+        optimiser = torch.optim.SGD(net.parameters(), 0.001, momentum=0.9)
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(200):
+                shared_backward(
+                    gang, net, lambda r: net(torch.from_numpy(r["x"])[:, None]).square().mean(), batch, 50
+                )
+                optimiser.step()
+        return [each.tolist() for each in net.parameters()], starts(), torch.get_num_threads()
+
+    one, two = (dl.train(fit, rows(), workers=1, slots_per_worker=slots).values[0] for slots in (1, 2))
+    assert two == (one[0], [(1, "")], 2)
