@@ -2,9 +2,9 @@
 
 import os
 import random
+import select
 import signal
 import sys
-import time
 from collections import namedtuple
 from functools import lru_cache, partial
 from types import SimpleNamespace
@@ -14,8 +14,10 @@ import polars as pl
 import pytest
 
 import drumline as dl
+from drumline import linux
 from drumline.training.driver import generation
 from drumline.training.member.map_reduce import helpers
+from tests.support.waiting import wait_for
 from tests.training.programs import crash_once_saved
 
 Pair = namedtuple("Pair", "a b")
@@ -136,6 +138,13 @@ FOLLOWED += [members_of_a_set_and_keys, tensors]
 FORKED_ANEW = [a_changing_set, a_librarys_object, a_moving_window, a_librarys_setting]
 
 
+def await_answers(team):
+    for pid, answers, _ in team._processes:
+        (ready := select.poll()).register(answers, select.POLLIN)
+        while not ready.poll(100) and linux.stat_of(pid).state != "T":
+            pass
+
+
 def answer(fn, order=b""):
     return repr(fn()).encode().ljust(2000)
 
@@ -143,16 +152,33 @@ def answer(fn, order=b""):
 @pytest.mark.parametrize("steps", FOLLOWED + FORKED_ANEW)
 def test_a_helper_sees_what_the_member_would(steps, monkeypatch):
     monkeypatch.setattr(helpers, "FREE_STARTS", 99)
-    monkeypatch.setattr(helpers, "PATIENCE_S", 60)
     team, functions = helpers.Helpers(1, answer, 0), steps()
     try:
         for _, fn in zip(range(6), functions, strict=False):
             assert team.begin(fn, b"", 2**23), team.obstacle
+            await_answers(team)
             assert team.all_answer(answer(fn)), team.obstacle
         assert team._starts == (1 if steps in FOLLOWED else 6), team.obstacle
     finally:
         team.end()
         functions.close()
+
+
+def test_a_helper_that_sleeps_through_calls_is_not_awaited_and_then_has_the_newest_state():
+    team, functions = helpers.Helpers(1, answer, 0), rebound()
+    try:
+        assert team.begin(fn := next(functions), b"", 2**23)
+        await_answers(team)
+        assert team.all_answer(answer(fn))
+        os.kill(pid := team._processes[0].pid, signal.SIGSTOP)
+        wait_for(lambda: linux.stat_of(pid).state == "T")
+        assert team.begin(next(functions), b"", 2**23) and team.all_answer(b"none")
+        assert team.begin(fn := next(functions), b"", 2**23)
+        os.kill(pid, signal.SIGCONT)
+        await_answers(team)
+        assert team.all_answer(answer(fn)) and team._starts == 1
+    finally:
+        team.end()
 
 
 def test_scratch_in_shared_memory_and_too_much_state_get_no_helpers(tmp_path):
@@ -161,7 +187,7 @@ def test_scratch_in_shared_memory_and_too_much_state_get_no_helpers(tmp_path):
 
 
 def rows():
-    return dl.range(2500).with_columns(x=(pl.col("id") % 97 / 97).cast(pl.Float32))
+    return dl.range(3000).with_columns(x=(pl.col("id") % 97 / 97).cast(pl.Float32))
 
 
 def let_helpers_go_first(gang):
@@ -170,7 +196,8 @@ def let_helpers_go_first(gang):
     compute = pieces._compute_own
 
     def late(*arguments):
-        time.sleep(0.02 * (os.getpid() == member and pieces._slots > 1))
+        for team in pieces._helpers.values() if os.getpid() == member else ():
+            await_answers(team)
         compute(*arguments)
 
     pieces._compute_own = late

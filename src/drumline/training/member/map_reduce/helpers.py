@@ -19,6 +19,7 @@ from drumline.training.member.map_reduce.mirror import Mirror
 FREE_STARTS, SHARE_FOR_STARTS = 4, 0.02  # After these, starts and failures take this share of the time.
 # A fork can inherit a lock that another thread held. It gets this long, and a multiple of the member's time.
 PATIENCE_S, PATIENCE = 5.0, 10
+_LINE = 128
 Work = Callable[[Any, bytes], bytes]  # Given the function and an order, it gives the answer.
 
 
@@ -57,10 +58,12 @@ class Helpers:
         return True
 
     def all_answer(self, expected: bytes) -> bool:
-        """Waits until all are done. Unless it returns True, they have ended and their results are void."""
+        """Waits for those that took part. Unless it returns True, they have ended and their results are void."""
         now = monotonic()
-        for process in self._processes:
+        for seat, process in enumerate(self._processes):
             (ready := select.poll()).register(process.answers, select.POLLIN)
+            if self._claim(seat) and not ready.poll(0):  # It has not even woken, and now sits this call out.
+                continue
             while not ready.poll(0) and monotonic() < now + self._spin_s:
                 os.sched_yield()
             is_ready = ready.poll(1e3 * (PATIENCE_S + PATIENCE * (now - self._began)))
@@ -82,7 +85,13 @@ class Helpers:
 
     def _ring(self) -> None:
         self._calls, self._began = self._calls + 1, monotonic()
+        for seat in range(self._count):
+            _atomics.store(self._bell, _LINE * (1 + seat), 0)
         _atomics.store(self._bell, 0, self._calls, True)
+
+    def _claim(self, seat: int) -> bool:
+        """True once in a call: for that helper as it begins, or else for the member as it ends."""
+        return _atomics.add(self._bell, _LINE * (1 + seat), 1) == 1
 
     def _rest_after(self, began: float) -> None:
         self._next_start = max(self._next_start, began) + (monotonic() - began) / SHARE_FOR_STARTS
@@ -124,10 +133,11 @@ class Helpers:
             linux.kill_when_closed(lifeline, os.getpid())
             _disable_descriptors(but={1, 2, answers, lifeline})
             while True:
-                self._calls += 1
-                _atomics.wait_until(self._bell, 0, self._calls, self._spin_s)
-                os.write(answers, self._work(*mirror.receive()))
-                mirror.rewind()
+                _atomics.wait_until(self._bell, 0, self._calls + 1, self._spin_s)
+                self._calls = _atomics.add(self._bell, 0, 0)
+                if self._claim(len(self._processes)):  # It was forked before it joined that list.
+                    os.write(answers, self._work(*mirror.receive()))
+                    mirror.rewind()
         finally:
             os._exit(1)
 
