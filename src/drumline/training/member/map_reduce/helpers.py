@@ -58,7 +58,7 @@ class Helpers:
         return True
 
     def all_answer(self, expected: bytes) -> bool:
-        """Waits for those that took part. Unless it returns True, they have ended and their results are void."""
+        """Waits for those that took part. With False, they have ended and their results are void."""
         now = monotonic()
         for seat, process in enumerate(self._processes):
             (ready := select.poll()).register(process.answers, select.POLLIN)
