@@ -9,14 +9,14 @@ from model import Model
 import drumline as dl
 
 
-def feature_rows(data: str, logs: dl.Dataset | None = None) -> dl.Dataset:
+def feature_rows(data: str, logs: dl.Dataset | None = None, columns: list = f.ROW) -> dl.Dataset:
     if logs is None:
         logs = dl.read_csv(f"{data}/logs/*.csv", schema=f.LOG_SCHEMA)
     arrivals = logs.filter(f.IS_ARRIVAL).select(f.ARRIVAL_COLUMNS)
     segments = arrivals.repartition(by="trip_id").map_batches(f.segments)
     history = segments.group_by(f.HISTORY_KEYS).agg(f.HISTORY)
     routes = dl.read_csv(f"{data}/routes.csv")
-    return segments.join(history, on=f.HISTORY_KEYS).join(routes, on="route_id").select(f.ROW)
+    return segments.join(history, on=f.HISTORY_KEYS).join(routes, on="route_id").select(columns)
 
 
 def fit(gang: dl.Gang, epochs: int):

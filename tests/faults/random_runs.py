@@ -36,7 +36,7 @@ from tests.faults.schedule import (
     draw_with_sickness,
 )
 from tests.faults.sickness import SICKNESSES, SickHosts
-from tests.faults.trial import RESIZING, SMALL, Job, Trial, generate_logs, prepare
+from tests.faults.trial import RESIZING, SMALL, TABLES, Job, Trial, generate_logs, prepare
 from tests.support.cluster import Cluster
 from tests.support.network import namespaces_work
 
@@ -222,6 +222,7 @@ def main():
     parser.add_argument("--resizes", action="store_true", help="a gang of 7 that may share 2 slots")
     parser.add_argument("--links", action="store_true", help="break only links, in every way and for longer")
     parser.add_argument("--sick", action="store_true", help="leave nodes alive, but slow, full or failing")
+    parser.add_argument("--tables", action="store_true", help="give the model sharded tables")
     args = parser.parse_args()
     drawing = draw_with_move if args.moves else draw_with_links if args.links else draw
     drawing = draw_with_replicas if args.replicas else draw_with_sickness if args.sick else drawing
@@ -231,7 +232,8 @@ def main():
     with tempfile.TemporaryDirectory(dir=scratch) as shared:
         with open(Path(shared, "clean.txt"), "w") as story, contextlib.redirect_stdout(story):
             data = args.data.absolute() if args.data else generate_logs(Path(shared, "data"))
-            job = prepare(data, shared, epochs=args.epochs, **RESIZING if args.resizes else {})
+            shape = (RESIZING if args.resizes else {}) | (TABLES if args.tables else {})
+            job = prepare(data, shared, epochs=args.epochs, **shape)
         schedules = [drawing(seed, job.steps, job.epochs) for seed in args.seeds]
         if any(schedule.namespaces for schedule in schedules) and not namespaces_work():
             sys.exit("Some of these seeds need iproute2, nftables and the right to make network namespaces.")

@@ -13,7 +13,7 @@ from tests.faults.schedule import (
     draw_with_replicas,
     draw_with_sickness,
 )
-from tests.faults.trial import RESIZING, prepare
+from tests.faults.trial import RESIZING, TABLES, prepare
 from tests.support.network import namespaces_work
 from tests.support.seccomp import skip_without_file_guard
 
@@ -59,6 +59,12 @@ def test_faults_among_replicas_break_no_promise(job, tmp_path):
     outcome = run_seed(0, job, tmp_path, draw_with_replicas)
     assert outcome.problems == {}
     assert outcome.copies and outcome.faults
+
+
+def test_tables_keep_their_bits_under_random_faults(small_logs, tmp_path):
+    outcome = run_seed(3, prepare(small_logs, tmp_path, epochs=3, **TABLES), tmp_path)
+    assert outcome.problems == {}
+    assert outcome.faults
 
 
 def test_faults_that_crowd_a_gang_break_no_promise(small_logs, tmp_path):

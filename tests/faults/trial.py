@@ -24,6 +24,7 @@ REPOSITORY = HERE.parent.parent
 NIGHTLY = REPOSITORY / "examples" / "nightly"
 SMALL = {"nodes": 4, "slots": 2, "memory": "256MB"}
 RESIZING = {"workers": 7, "min_workers": 2}  # It cannot lose a node and stay whole.
+TABLES = {"workload": "tables_workload"}
 SAMPLE_INTERVAL_S = 0.25
 FINISH_PATIENCE_S = 300
 SHOW_PATIENCE_S = 20

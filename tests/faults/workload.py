@@ -53,7 +53,7 @@ class Start:
     __per_process__ = ("generation", "recorder", "token", "first_text")
 
 
-def fit(gang, job, folder, epochs, holds, attempt_id=None):
+def fit(gang, job, folder, epochs, holds, attempt_id=None, model_for=None):
     if "DRUMLINE_TRIAL" in os.environ:  # Its steps are of another run, which saves nothing for this one.
         (folder := folder / "trials").mkdir(exist_ok=True)
         holds = ()
@@ -64,7 +64,7 @@ def fit(gang, job, folder, epochs, holds, attempt_id=None):
         Recorder(folder, "member"),
         1 + xxhash.xxh32_intdigest(secret, rank) % (EXACT_IN_FLOAT32 - 1),
     )
-    model, lineage, last = Model(), [], {}
+    model, lineage, last = model_for(gang) if model_for else Model(), [], {}
     eaten = np.zeros(1, np.uint64)  # A chain of this rank's batches, so that each rank's state is its own.
     tracked = {"weights": model.weights, "velocity": model.velocity, "eaten": eaten}
     tracked |= {"lineage": lineage, "last": last}

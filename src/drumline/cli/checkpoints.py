@@ -80,14 +80,15 @@ def _only_match(name: str, known: list[GangStatus]) -> str:
 
 
 def export(name: Name, file: File, overwrite: Overwrite = False, dir: Dir = None) -> None:
-    """Write rank 0's tracked state from the newest saved checkpoint to a file."""
+    """Write rank 0's tracked state and the tables from the newest saved checkpoint to a file."""
 
     def load() -> tuple[int, State]:
         os.environ.update(endpoint_of(dir).variables)
         from drumline.training.api import load_checkpoint  # Slow: it imports NumPy and Polars.
 
         checkpoint = load_checkpoint(name)
-        return checkpoint.step, checkpoint.state
+        tables = {key: table.to_numpy() for key, table in checkpoint.tables.items()}
+        return checkpoint.step, _with_tables(checkpoint.state, tables)
 
     _write_state(name, load, file, overwrite)
 
@@ -99,7 +100,7 @@ def salvage(
     overwrite: Overwrite = False,
 ) -> None:
     """List the saved checkpoints in nodes' folders, or export one, with no controller."""
-    from drumline.training.checkpoints.salvage import saved_in, state_of
+    from drumline.training.checkpoints.salvage import saved_in, state_of, tables_of
 
     if (run is None) != (to is None):
         raise Error("--run and --to go together")
@@ -109,7 +110,17 @@ def salvage(
         return print_table(["run", "step", "final", "folder"], rows)
     if not (newest := next((copy for copy in found if copy.artifact.owner == run), None)):
         raise Error(f"these folders hold no saved checkpoint of the run {run!r}")
-    _write_state(run, lambda: (newest.artifact.step, state_of(newest)), to, overwrite)
+    _write_state(
+        run, lambda: (newest.artifact.step, _with_tables(state_of(newest), tables_of(newest))), to, overwrite
+    )
+
+
+def _with_tables(state: State, tables: State) -> State:
+    if tables and "tables" in state:
+        raise Error(
+            "the run tracks an object named 'tables', where a file has its tables: use dl.load_checkpoint"
+        )
+    return {**state, "tables": tables} if tables else state
 
 
 def _write_state(name: str, load: Callable[[], tuple[int, State]], file: Path, overwrite: bool) -> None:

@@ -162,10 +162,24 @@ class GangProcessGroup(dist.ProcessGroup):
         self._gang.barrier()
         return _Work([]).complete()
 
-    def _refuse(self, *_: object) -> NoReturn:
-        raise NotImplementedError("a gang has no send, recv or all_to_all: use all_gather or broadcast")
+    def alltoall(self, outputs: list[Tensor], inputs: list[Tensor], opts: Any = None) -> _Work:
+        for output, data in zip(outputs, self._gang.all_to_all(list(map(_bytes_of, inputs))), strict=True):
+            _fill(output, data)
+        return _Work(outputs).complete()
 
-    send = recv = recv_anysource = alltoall = all_to_all_single = _refuse
+    def all_to_all_single(
+        self, output: Tensor, input: Tensor, output_sizes: list[int], input_sizes: list[int], opts: Any = None
+    ) -> _Work:
+        def parts(tensor: Tensor, sizes: list[int]) -> list[Tensor]:
+            return list(torch.split(tensor, sizes or [len(tensor) // self._gang.size] * self._gang.size))
+
+        self.alltoall(parts(output, output_sizes), parts(input, input_sizes))
+        return _Work([output]).complete()
+
+    def _refuse(self, *_: object) -> NoReturn:
+        raise NotImplementedError("a gang has no send or recv: use all_to_all, all_gather or broadcast")
+
+    send = recv = recv_anysource = _refuse
 
     def getBackendName(self) -> str:
         return BACKEND

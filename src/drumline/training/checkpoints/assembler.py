@@ -44,7 +44,7 @@ class StagedCheckpoint:
     @property
     def resumable(self) -> bool:
         """A final snapshot counts despite an obstacle, which matters only if a resume has epochs to run."""
-        has_state = any(rank.state.tracked or rank.state.carried for rank in self.ranks)
+        has_state = any(rank.state.tracked or rank.state.carried or rank.state.tables for rank in self.ranks)
         return has_state and (self.final or not self.obstacle)
 
     @property

@@ -114,6 +114,42 @@ class Touched(Struct, frozen=True):
     most: int  # The most that one rank had to name.
 
 
+class RowPiece(Struct, frozen=True, array_like=True):
+    """Float32 rows of a table, by their keys: see `tables.layout`."""
+
+    array: int  # 0 for the values. The optimiser's state follows.
+    start: int
+    stop: int
+    digest: str
+
+
+class TableState(Struct, frozen=True):
+    """A table, with some or all of its rows."""
+
+    rows: int
+    width: int
+    kind: str  # Of its optimiser.
+    optimiser: str  # With its settings, as set-up left them.
+    updates: int
+    optimiser_steps: int
+    rate: float | None  # If the loop has changed it.
+    pieces: list[RowPiece] | None = None  # None if the code at that moment did not use the table.
+
+    def within(self, keys: range) -> "TableState":
+        pieces = self.pieces and [p for p in self.pieces if max(p.start, keys.start) < min(p.stop, keys.stop)]
+        return replace(self, pieces=pieces)
+
+
+Moment = Literal["origin", "start", "now"]  # As `init_from` gave it, as the epoch began, and at the snapshot.
+TablesByMoment = dict[Moment, dict[str, TableState]]
+
+
+def digests_in(tables: TablesByMoment) -> set[str]:
+    return {
+        piece.digest for named in tables.values() for each in named.values() for piece in each.pieces or ()
+    }
+
+
 class RankState(Struct, frozen=True):
     tracked: dict[str, Packed]
     anchors: Packed  # Which nested objects are restored in place: see `tracking`.
@@ -143,8 +179,10 @@ class RankState(Struct, frozen=True):
 
     per_rank: list[str] | None = None  # The names given to `track_per_rank`. New in format 5.
     series: int = 0  # Tells the run, and those that resume it, from all others. New in format 5.
+    tables: TablesByMoment = {}  # With this rank's rows.
 
     def digests(self) -> Iterator[str]:
+        """Those of its tables are left out, since they are read only where they are needed."""
         carried = self.carried.packed() if self.carried else ()
         others = self.anchors, self.generators, self.value, self.marks, self.shapes, self.set_up, self.made
         for packed in (*self.tracked.values(), *others, *carried):

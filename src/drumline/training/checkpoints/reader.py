@@ -14,8 +14,18 @@ from drumline.protocol.control_messages import NODE_RETURN_S, ListNodes, SavedCh
 from drumline.rpc.retry import attempts_async
 from drumline.runtime.session import Session
 from drumline.storage.artifact_client import OutOfReachError, read_part
-from drumline.training.checkpoints.format import Manifest, Packed, Position, RankState, decode_manifest
+from drumline.training.checkpoints.format import (
+    Manifest,
+    Packed,
+    Position,
+    RankState,
+    TablesByMoment,
+    TableState,
+    decode_manifest,
+    digests_in,
+)
 from drumline.training.messages import InitialState, Resumption
+from drumline.training.tables.layout import Layout
 
 T = TypeVar("T")
 
@@ -55,7 +65,13 @@ class CheckpointReader:
         initial = InitialState(
             self.saved.artifact.owner, state.tracked, state.anchors, pieces, state.set_up, state.codes
         )
-        return replace(initial, own=own, per_rank=state.per_rank or [], workers=len(ranks))
+        return replace(
+            initial, own=own, per_rank=state.per_rank or [], workers=len(ranks), tables=self.tables
+        )
+
+    @property
+    def tables(self) -> dict[str, TableState]:
+        return whole_tables(self.manifest.ranks).get("now", {})
 
     def position_for(self, workers: int) -> Position:
         """Where a gang of this size goes on."""
@@ -88,7 +104,20 @@ class CheckpointReader:
         else:
             other = ranks[-1] if rank == workers - 1 and len(ranks) > 1 else None
             share = Resumption(self.saved, self.position_for(workers), ranks[0], {}, 0, 0, True, other)
-        return replace(share, inline={each: inline[each] for each in share.digests() if each in inline})
+        tables = {
+            moment: {
+                name: each.within(Layout(each.rows).owned_by(rank, workers)) for name, each in named.items()
+            }
+            for moment, named in self._start_tables.items()
+        }
+        digests = share.digests() | digests_in(tables)
+        return replace(
+            share, inline={each: inline[each] for each in digests if each in inline}, tables=tables
+        )
+
+    @cached_property
+    def _start_tables(self) -> TablesByMoment:
+        return whole_tables(self._start[1])
 
     @cached_property
     def _start(self) -> tuple[Position, list[RankState]]:
@@ -107,6 +136,20 @@ class CheckpointReader:
         if digest in self.manifest.inline:
             return self.manifest.inline[digest]
         return await read_part(self.session.pool, self.saved.holders, self.saved.artifact, digest)
+
+
+def whole_tables(ranks: list[RankState]) -> TablesByMoment:
+    return {
+        moment: {
+            name: first
+            if first.pieces is None
+            else replace(
+                first, pieces=[each for rank in ranks for each in rank.tables[moment][name].pieces or ()]
+            )
+            for name, first in named.items()
+        }
+        for moment, named in ranks[0].tables.items()
+    }
 
 
 def _rows(position: Position, ranks: list[RankState]) -> list[int]:

@@ -9,6 +9,8 @@ from drumline.storage import artifact_files
 from drumline.storage.artifact_files import CHECKPOINT_FOLDER, ArtifactLayout
 from drumline.training.checkpoints.format import decode_manifest
 from drumline.training.checkpoints.packing import unpack
+from drumline.training.checkpoints.reader import whole_tables
+from drumline.training.tables.saved import saved_table
 
 
 def saved_in(folders: Iterable[Path]) -> list[ArtifactLayout]:
@@ -27,11 +29,22 @@ def saved_in(folders: Iterable[Path]) -> list[ArtifactLayout]:
 def state_of(copy: ArtifactLayout) -> dict[str, Any]:
     """Rank 0's tracked objects."""
 
-    def read(digest: str) -> bytes:
-        return artifact_files.read(copy.parts[digest], 0, copy.parts[digest].size)
-
-    manifest = decode_manifest(read(copy.artifact.root))
+    manifest = decode_manifest(_read(copy, copy.artifact.root))
     tracked = manifest.ranks[0].tracked
     stored = {digest for packed in tracked.values() for digest in packed.digests()} - manifest.inline.keys()
-    pieces = manifest.inline | {digest: read(digest) for digest in stored}
+    pieces = manifest.inline | {digest: _read(copy, digest) for digest in stored}
     return {name: unpack(packed, pieces) for name, packed in tracked.items()}
+
+
+def tables_of(copy: ArtifactLayout) -> dict[str, Any]:
+    manifest, arrays = decode_manifest(_read(copy, copy.artifact.root)), {}
+    for name, state in whole_tables(manifest.ranks).get("now", {}).items():
+        table = saved_table(name, copy.artifact.owner, state)
+        arrays[name] = table._assemble(
+            manifest.inline.get(each) or _read(copy, each) for *_, each in table._pieces
+        )
+    return arrays
+
+
+def _read(copy: ArtifactLayout, digest: str) -> bytes:
+    return artifact_files.read(copy.parts[digest], 0, copy.parts[digest].size)

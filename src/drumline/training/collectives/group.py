@@ -48,6 +48,7 @@ class CollectiveGroup:
         self.rank, self.size, self.generation = rank, len(peers), generation
         self.epoch = self.batch = self.calls = 0
         self.flags = self.agreed_flags = 0
+        self.mesh_call: int | None = None  # The number of the last call on the mesh, once that is open.
         # Runs while a round trip between nodes is under way. It must neither wait nor raise.
         self.meanwhile: Callable[[], object] = lambda: None
         self.background = Background()
@@ -136,7 +137,7 @@ class CollectiveGroup:
         return obj if offer and not (self.is_replaying and pickled != offer) else pickle.loads(pickled)
 
     def all_gather(
-        self, obj: Any, what: Literal["all_gather", "snapshot", "epochs"] = "all_gather"
+        self, obj: Any, what: Literal["all_gather", "snapshot", "epochs", "mesh"] = "all_gather"
     ) -> list[Any]:
         return list(map(pickle.loads, self._gather(Call(what), dumps(obj), self.rank, self.size)))
 
@@ -149,6 +150,13 @@ class CollectiveGroup:
 
     def reduce(self, call: bytes, combiner: Combiner, source: Array, target: Array) -> None:
         self._call_now(self.exchange.reduce, call, combiner, source, target)
+
+    def call_on_mesh(
+        self, call: bytes, carry_out: Callable[[bytes, int, float, Callable[[], None]], int]
+    ) -> None:
+        """`carry_out` takes the stamp and the flags, and then waits as an `Exchange` does."""
+        self.mesh_call = self.calls + 1
+        self._agree(self._wait_in(carry_out, self.begin_call() + call, self.flags))
 
     def begin_call(self, call: bytes = b"") -> bytes:
         """Returns its stamp, or with no `call` the first part of that."""

@@ -21,6 +21,9 @@ OPERATIONS = (
     "snapshot",
     "epochs",
     "map_reduce",
+    "mesh",
+    "all_to_all",
+    "tables",
 )
 MARKS = {
     "step": "finished a step with no collective call",
@@ -28,6 +31,7 @@ MARKS = {
     "return": "returned from the training function",
     "snapshot": "finished a step and began a checkpoint",
     "epochs": "began the loop over epochs",
+    "mesh": "called table or all_to_all",
 }
 DTYPES = ("", "float32", "float64", "int64")
 SHOWN_DIMENSIONS = 3
@@ -36,6 +40,8 @@ OTHER_CONSTANTS = (
     "rank's own batch. Take that from the rows that the function is given. All ranks must also pass the "
     "loader's batch, or all a dict of their own"
 )
+
+OTHER_TABLES = "with other lookups, updates or rates. All must make the same calls, even with no ids"
 
 POSITION = struct.Struct("<Iqqq")  # Generation, epoch, batch, sequence number.
 CALL = struct.Struct(f"<BBBIqq{SHOWN_DIMENSIONS}q")
@@ -68,6 +74,11 @@ def describe(stamp: bytes) -> str:
         what = MARKS[operation]
     elif operation == "broadcast":
         what = f"called broadcast(root={root})"
+    elif operation == "tables":
+        what = (
+            "exchanged the rows of tables"
+            + f" and an all_reduce of shape {tuple(shown[:dimensions])}" * bool(dtype)
+        )
     elif dtype:
         shape = (
             tuple(shown[:dimensions])
@@ -87,6 +98,8 @@ def mismatch(rank: int, mine: bytes, peer: int, theirs: bytes) -> Error:
         return FencedError(f"rank {peer} sent a frame of generation {other} to generation {generation}")
     if describe(mine) == describe(theirs) and "map_reduce" in describe(mine):
         return GangFailedError(f"ranks {rank} and {peer} {describe(mine)}, but {OTHER_CONSTANTS}")
+    if describe(mine) == describe(theirs) and "tables" in describe(mine):
+        return GangFailedError(f"ranks {rank} and {peer} {describe(mine)}, but {OTHER_TABLES}")
     sides = sorted([(rank, mine), (peer, theirs)])
     story = ", but ".join(f"rank {who} {describe(stamp)}" for who, stamp in sides)
     return GangFailedError(

@@ -8,12 +8,13 @@ from typing import Any
 
 from msgspec import Struct
 
+from drumline.errors import GangFailedError
 from drumline.protocol.control_messages import GenerationAborted
 from drumline.protocol.types import Artifact
 from drumline.runtime.api import ActorExit
 from drumline.training import messages
 from drumline.training.collectives.group import Peer
-from drumline.training.driver.stalls import RANKS_NAMED, TICK_S, StallDetector
+from drumline.training.driver.stalls import RANKS_NAMED, TICK_S, Routes, StallDetector
 from drumline.training.failures import AlreadyFinishedError, GenerationLostError, YieldedError, rebuild_error
 from drumline.training.messages import FromMember, MemberCutOff, MemberFailed
 
@@ -128,7 +129,7 @@ class GenerationState:
         self._awaited = set(range(len(nodes)))  # To start, and after the launch to connect.
         self._awaited_s = 0.0
         self._stalls = StallDetector(nodes, step_timeout_s)
-        self._is_stalled = False
+        self._is_stalled, self._routes = False, Routes()
         self._failure: MemberFailed | None = None  # The first.
         self._present: set[int] = set()
         self._has_sign_of_loss = False
@@ -144,6 +145,8 @@ class GenerationState:
             case messages.MemberHeartbeat():
                 rank, activity, line = event.sender.rank, event.activity, event.line
                 self._stalls.on_heartbeat(rank, activity, line, event.has_advanced, event.awaits_call)
+                if mismatch := self._routes.mismatch(rank, *event.calls):
+                    return self._end(GangFailedError(mismatch))
                 return self._on_connected(event.sender.rank)
             case Ticked() if self._awaited and not self._failure:
                 return self._on_start_tick()

@@ -18,6 +18,22 @@ class Stall(NamedTuple):
     is_overdue: bool  # `step_timeout` has passed.
 
 
+class Routes:
+    """Notices a call that one rank makes on the mesh and another does not. Their frames would never meet."""
+
+    def __init__(self) -> None:
+        self._newest = 0, 0  # The last call on the mesh that any rank has reported, and that rank.
+
+    def mismatch(self, rank: int, call: int, mesh_call: int) -> str | None:
+        self._newest = newest, other = max(self._newest, (mesh_call, rank))
+        if not mesh_call < newest <= call:
+            return None
+        return (
+            f"the ranks made unmatched collective calls: in call {newest}, rank {other} used a table or "
+            f"all_to_all, but rank {rank} did not. All must make the same calls, even with no ids."
+        )
+
+
 @dataclass
 class _Rank:
     activity: Activity = "outside steps"

@@ -36,7 +36,12 @@ CONNECT_AFTER_S_PER_RANK = 0.01  # So that the driver is not kept from launching
 
 
 def send_heartbeats(
-    driver: str, key: bytes, sender: Sender, progress: Callable[[], object], is_in_step: Callable[[], bool]
+    driver: str,
+    key: bytes,
+    sender: Sender,
+    progress: Callable[[], object],
+    is_in_step: Callable[[], bool],
+    calls: Callable[[], tuple[int, int]],
 ) -> None:
     """Watch the calling thread until the process ends, and answer the roll call.
 
@@ -61,7 +66,9 @@ def send_heartbeats(
         (answer := select.poll()).register(channel, select.POLLIN)
         while not answer.poll(1000 * until_next_tick_s(HEARTBEAT_S) + 1):
             activity, line, awaits_call = _look_at(watched, outer_frames, is_in_step())
-            channel.notify(MemberHeartbeat(sender, activity, line, last != (last := progress()), awaits_call))
+            channel.notify(
+                MemberHeartbeat(sender, activity, line, last != (last := progress()), awaits_call, calls())
+            )
         channel.finish(AwaitRollCall, roll_call)
         channel.notify(MemberPresent(sender))
 

@@ -127,7 +127,7 @@ def _kind_of_instances(cls: Any) -> Kind | None:
     package = str(cls.__module__).partition(".")[0]
     if package in ("polars", "pyarrow"):
         return "whole" if hasattr(cls, "__next__") else "fixed"
-    if package in ("drumline", "logging"):
+    if package in ("drumline", "logging") and not (torch and issubclass(cls, torch.nn.Module)):
         return "fixed"
     is_open = (
         is_users(cls.__module__) or hasattr(cls, "load_state_dict") or issubclass(cls, argparse.Namespace)

@@ -134,6 +134,8 @@ class Copying:
         distributed = sys.modules.get("torch.distributed")
         if distributed and distributed.is_initialized() and distributed.get_backend() != "drumline":
             return "torch.distributed has connections of its own"
+        if self._group.mesh_call is not None:
+            return "it uses gang.table or all_to_all, whose connections a second copy cannot share"
         # A handler makes a call that waits for the file guard fail with EINTR, which `os.rename` would raise.
         for each in RECURRING_SIGNALS:
             if callable(signal.getsignal(each)):

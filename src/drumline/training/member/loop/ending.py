@@ -37,6 +37,7 @@ class Ending:
         self._ended_by: EndedBy = "own code"
 
     def keep(self, position: Position, rows: int, is_in_batches: bool, ended_by: EndedBy = "limit") -> None:
+        self._snapshots.tables.mark_end(True)
         state, pieces = self._snapshots.capture_end(position, rows, is_in_batches)
         self.kept, self._ended_by = LeftEpoch(position, replace(state, ended_by=ended_by)), ended_by
         self._pieces = self._snapshots.aside.keep("end", pieces)
@@ -49,9 +50,13 @@ class Ending:
         """Another `for` has taken up the epochs."""
         if self._ended_by == "own code":
             self.kept, self._pieces = None, {}
+            self._snapshots.tables.mark_end(False)
 
     def add_to(self, final: RankState, pieces: Pieces) -> tuple[RankState, Pieces]:
-        return replace(final, left_epoch=self.kept, ended_by=self._ended_by), {**self._pieces, **pieces}
+        kept, (tables, rows) = self.kept, self._snapshots.tables.at_end(final.tables)
+        if kept and kept.state:
+            kept = replace(kept, state=replace(kept.state, tables=kept.state.tables | tables))
+        return replace(final, left_epoch=kept, ended_by=self._ended_by), {**self._pieces, **rows, **pieces}
 
 
 def is_higher(first: Limits, now: Limits) -> bool:

@@ -30,11 +30,15 @@ class SavedPieces(Mapping[str, bytes]):
         self._holders = start.saved.holders[first:] + start.saved.holders[:first]
         missing = sorted(self._digests - self._in_memory.keys())
         random.Random(launch.sender.rank).shuffle(missing)
+        for digest in missing:
+            self._fetch(digest)
+
+    def read_once(self, digest: str) -> bytes:
+        """Past the store. Call it before this generation's first snapshot, which replaces the checkpoint."""
         try:
-            for digest in missing:
-                self._fetch(digest)
+            return self._in_memory.get(digest) or self._read(digest)
         except DataLostError as error:
-            link.halt(CheckpointUnreadable(launch.sender, str(error)))
+            self._link.halt(CheckpointUnreadable(self._link.sender, str(error)))
 
     def __getitem__(self, digest: str) -> bytes:
         if digest in self._in_memory or digest not in self._digests:
@@ -51,7 +55,7 @@ class SavedPieces(Mapping[str, bytes]):
         store, name = self._worker.store, self._prefix + digest
         with self._alone_on_node(name):
             if not store.holds(name):
-                piece = self._read(digest)
+                piece = self.read_once(digest)
                 if not store.put_if_room(name, piece, Keep.RECOVERY):
                     self._in_memory[digest] = piece
 

@@ -4,6 +4,7 @@ import math
 import time
 from collections import deque
 from collections.abc import Callable, Iterable
+from typing import Protocol
 
 import numpy as np
 from msgspec.structs import replace
@@ -12,7 +13,14 @@ from drumline.protocol.node_messages import ArtifactPart
 from drumline.protocol.store_messages import Keep
 from drumline.rpc.idle import is_readable
 from drumline.storage.object_client import Store
-from drumline.training.checkpoints.format import MAX_INLINE_BYTES, EpochStart, Packed, Position, RankState
+from drumline.training.checkpoints.format import (
+    MAX_INLINE_BYTES,
+    EpochStart,
+    Packed,
+    Position,
+    RankState,
+    TablesByMoment,
+)
 from drumline.training.checkpoints.packing import pack
 from drumline.training.checkpoints.sharing import Upload, uploads_of
 from drumline.training.collectives.group import CollectiveGroup
@@ -26,12 +34,21 @@ POLL_INTERVAL_S = 0.02
 START_SHARE = 0.005  # An epoch is short if copying its first state would take more of its time than this.
 
 
+class TableStates(Protocol):
+    def earlier(self, has_start: bool) -> TablesByMoment: ...
+    def now(self, pieces: dict[str, memoryview]) -> TablesByMoment: ...
+    def mark_end(self, is_over: bool) -> None: ...
+    def at_end(self, final: TablesByMoment) -> tuple[TablesByMoment, dict[str, Piece]]: ...
+
+
 class Snapshots:
     """Owns a member's snapshots until the driver has them. Only rank 0 keeps the time between them.
 
     A snapshot in mid-epoch also holds the epoch's first state, and any holds what `init_from` filled in
     and the record of set-up. These lasting pieces are handed over once, and later snapshots refer to them.
     """
+
+    tables: TableStates  # They set this.
 
     def __init__(
         self, launch: Launch, link: DriverLink, group: CollectiveGroup, store: Store, tracker: Tracker
@@ -95,6 +112,13 @@ class Snapshots:
         self.start = EpochStart(step, replace(state, origin=None))
         self._waiting["start"] = self._start_pieces = self.aside.keep(self._start_label, pieces)
         self.start_cost_s = time.monotonic() - began
+
+    def keep_earlier(self, pieces: Pieces, is_of_epoch: bool) -> None:
+        """Add a table's rows to the epoch's first state, or to the run's. Call before a snapshot has that."""
+        key, label = ("start", self._start_label) if is_of_epoch else ("first rows", "first")
+        self._waiting[key] = {**self._waiting.get(key, {}), **self.aside.keep(label, pieces)}
+        if is_of_epoch:
+            self._start_pieces = self._waiting[key]
 
     def inherit_start(self, start: EpochStart) -> None:
         """Other ranks may count on this one for a piece of it, and a new capture might not have that."""
@@ -176,6 +200,7 @@ class Snapshots:
             made=self._made[0],
             is_one_model=self.one_model.is_checked,
             per_rank=sorted(self.one_model.per_rank),
+            tables=self.tables.earlier(has_start=start is not None),
         )
         if start and (before := start.state.carried) and before.obstacle and state.carried:
             state = replace(state, carried=replace(state.carried, obstacle=before.obstacle))
@@ -185,6 +210,8 @@ class Snapshots:
         began = time.monotonic()
         self.serial += 1
         state, pieces = self._capture(position, rows, value)
+        now = self.tables.now(of_tables := dict[str, memoryview]())
+        state, pieces = replace(state, tables=state.tables | now), {**pieces, **of_tables}
         if value is not NO_VALUE:
             state, pieces = self.complete_final(state, pieces)
         if not state.epoch_start:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from drumline.errors import ResumeError
 from drumline.runtime.variables.api import redoing_set_ups
-from drumline.training.checkpoints.format import VERSION, Origin, Packed, RankState
+from drumline.training.checkpoints.format import VERSION, Moment, Origin, Packed, RankState
 from drumline.training.checkpoints.packing import pack, unpack
 from drumline.training.member.carried.arrays import Path, arrays_in, memory_of
 from drumline.training.member.carried.carrier import Capture, Carrier
@@ -58,6 +58,7 @@ class Tracker:
         self.unsaved: list[str] = []  # The files, locks and the like that the last capture left out.
         # After a change of size it wraps each restore: see `resizing`.
         self.resize: Callable[[RankState, Callable[[RankState], None]], None] | None = None
+        self.restore_tables: Callable[[Moment], None] = lambda _: None
         if saved and (origin := saved.origin):
             own = {digest: (pieces or {})[digest] for digest in origin.digests()}
             initial = InitialState(origin.run, origin.tracked, origin.anchors, own)
@@ -235,6 +236,7 @@ class Tracker:
             self._find_anchors(point)
         else:
             state = saved.epoch_start.state if saved.epoch_start and not is_here else saved
+            self.restore_tables("now" if state is saved else "start")
             restore = partial(self._restore, point=point, with_generators=is_here or state is not saved)
             self.resize(state, restore) if self.resize else restore(state)
         if saved and is_here:

@@ -40,6 +40,15 @@ def initial_states(names: Iterable[str], tracked: Mapping[str, Any], initial: In
                 "it is still saved and restored"
             )
     saved = {name: unpack(initial.tracked[name], initial.pieces) for name in tracked}
+    growth = growth_of(tracked, initial, saved)
+    return {name: _fitted(tracked[name], saved[name], growth, {}) for name in names}
+
+
+def growth_of(
+    tracked: Mapping[str, Any], initial: InitialState, saved: Mapping[str, Any] | None = None
+) -> Growth:
+    """Raises `ResumeError` unless the rows keep the earlier run's codes."""
+    saved = saved or {name: unpack(initial.tracked[name], initial.pieces) for name in tracked}
     growth = {
         sizes
         for name, obj in tracked.items()
@@ -47,7 +56,7 @@ def initial_states(names: Iterable[str], tracked: Mapping[str, Any], initial: In
         for sizes in _sizes(now, before, f"tracked {name!r}", initial.run)
     }
     _check_codes(tracked.values(), initial)
-    return {name: _fitted(tracked[name], saved[name], growth, {}) for name in names}
+    return growth
 
 
 def with_own(initial: InitialState, names: Iterable[str], per_rank: set[str], workers: int) -> InitialState:
