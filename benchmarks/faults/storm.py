@@ -52,7 +52,8 @@ class Fleet(SickHosts):
     def __init__(self, root: str, memory: str, options: tuple[str, ...]) -> None:
         super().__init__(root, nodes=NODES + SPARES, slots=SLOTS, memory=memory, controllers=ZONES)
         self._network.fix_neighbours()
-        self.env["PYTHONPATH"] = str(self.write(EACH_NODE_A_MACHINE, "hook/sitecustomize.py").parent)
+        hook = self.write(EACH_NODE_A_MACHINE, "hook/sitecustomize.py").parent
+        self.env["PYTHONPATH"] = f"{hook}:{self.env.get('PYTHONPATH', '')}".rstrip(":")
         self._options, self._spares = (*self._size, *options), deque(self.machines[-SPARES:])
         del self.machines[-SPARES:]
         self.zones = {id: int(id[1:]) % ZONES for id in self.machines}

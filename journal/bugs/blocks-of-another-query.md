@@ -15,3 +15,5 @@ program may have refitted the model that it reads. Two tests of adoption now giv
 with the same workload and limits.
 
 **Test.** The tests of rounds, retries and deleted blocks in `tests/training/test_rerun_identity.py`.
+
+**Later.** Such blocks [are kept](../kept-work.md) where all that their functions used is known.

@@ -127,6 +127,14 @@ TESTS(readlink) TESTS(realpath) TESTS(__realpath_chk) TESTS(canonicalize_file_na
 AND_64(TESTS_AT, fstatat) TESTS_AT(statx) TESTS_AT(faccessat) TESTS_AT(readlinkat)
 AND_64(OLD_TESTS, __xstat) AND_64(OLD_TESTS, __lxstat) AND_64(OLD_TESTS_AT, __fxstatat)
 
+/* A function that has spoken to a server may have changed it, or depend on it. */
+int drumline_has_connected;
+static __thread int is_own_connection;
+
+void drumline_expect_own_connection(void) { is_own_connection = 1; }
+
+WRAP(connect, if (!is_own_connection) drumline_has_connected = 1; is_own_connection = 0; CALL)
+
 /* The filter asks about a worker's listings, but not about a child's. O_EXCL marks one. */
 #define TELL_LISTING(folder, path) if (!python_end) drumline_tell(folder, (const char *)(path), O_EXCL)
 #define SCANS(name) WRAP(name, TELL_LISTING(AT_FDCWD, a); REPEAT((int)CALL < 0, 0))

@@ -34,6 +34,19 @@ def tell_of_test(path: str) -> None:
         _library.drumline_tell(_AT_FDCWD, os.fsencode(path), 0)
 
 
+def expect_own_connection() -> None:
+    if is_loaded:
+        _library.drumline_expect_own_connection()
+
+
+def take_connected() -> bool:
+    """Whether any other connection has been tried since the last call."""
+    flag = ctypes.c_int.in_dll(_library, "drumline_has_connected") if is_loaded else ctypes.c_int()
+    if has_connected := bool(flag.value):
+        flag.value = 0
+    return has_connected
+
+
 @functools.cache
 def span_of(function: str) -> tuple[int, int]:
     """The addresses of the code that was loaded with it."""

@@ -4,8 +4,6 @@ import pickle
 from collections.abc import Callable, Iterable
 from typing import TypeVar
 
-import polars as pl
-
 from drumline.data.logical.pinning import Pinned
 from drumline.data.logical.plan import Plan
 from drumline.data.reruns.callers import current_caller, lasting_digest, listings_of, reads_of
@@ -15,7 +13,7 @@ from drumline.data.reruns.description import (
     nodes_of,
     request_form,
 )
-from drumline.data.reruns.early_reads import LARGEST_ANSWER_BYTES
+from drumline.data.reruns.kept_work import KeptWork, pickled_answer
 from drumline.data.reruns.ledger import Ledger, ask
 from drumline.runtime.context import in_worker
 from drumline.runtime.reruns.job_log import job_log_of
@@ -24,8 +22,15 @@ from drumline.runtime.session import Session
 T = TypeVar("T")
 
 
-def answer(session: Session, pinned: Pinned, action: object, run: Callable[[], T]) -> T:
-    """`action` tells the queries of one plan apart. A result other than a number or a frame is not kept."""
+def answer(session: Session, pinned: Pinned, action: object, work: Callable[[str], T]) -> T:
+    """`action` tells the queries of one plan apart. A result other than a number or a frame is not kept.
+
+    `work` takes the prefix for its query.
+    """
+
+    def run() -> T:
+        return KeptWork(session, pinned, action).answer(work) if action != "batches" else work("")
+
     if not in_worker() and not job_log_of(session).is_kept:
         return run()
     reads = reads_of([files for _, files in listings_of(pinned)])
@@ -36,7 +41,7 @@ def answer(session: Session, pinned: Pinned, action: object, run: Callable[[], T
     if (kept := ask(session, Ledger.recorded_answer, caller, question, reads, has_functions)) is not None:
         result: T = pickle.loads(kept)
     else:
-        kept = _pickled(result := run())
+        kept = pickled_answer(result := run())
     ask(session, Ledger.record_answer, caller, question, reads, kept)
     return result
 
@@ -45,12 +50,3 @@ def check_read(session: Session, plans: Iterable[Plan]) -> None:
     """For a run's input, whose files are fixed."""
     files = [source.files() for source in fixed_sources(nodes_of(plans))]
     ask(session, Ledger.check_read, current_caller(), reads_of(files))
-
-
-def _pickled(result: object) -> bytes | None:
-    if isinstance(result, pl.DataFrame):
-        if result.estimated_size() > LARGEST_ANSWER_BYTES or pl.Object in result.dtypes:
-            return None
-    elif not isinstance(result, int):
-        return None
-    return pickled if len(pickled := pickle.dumps(result)) <= 2 * LARGEST_ANSWER_BYTES else None

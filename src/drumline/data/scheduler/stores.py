@@ -54,8 +54,7 @@ class Stores:
         session.routes.add(LostSource, lambda _, request: self._should_retry(request))
         self._prefix = f"{session.caller.job}/{GROUP_PREFIX}"
         if session.caller.attempt and is_submitted():
-            for node in session.nodes:
-                session.spawn_unchecked(self._drop_leftovers(node))
+            self.drop_groups(map(prefix_of_attempt, range(session.caller.attempt)))
 
     def address(self, node: str) -> str:
         return self._addresses[node]
@@ -193,11 +192,15 @@ class Stores:
         self._changed()
         return not lost
 
-    async def _drop_leftovers(self, node: str) -> None:
-        """Those that only an earlier attempt could use."""
-        caller = self._session.caller
-        prefixes = tuple(f"{caller.job}/{prefix_of_attempt(each)}" for each in range(caller.attempt))
-        names = (info.name for info in await self.ask(node, ListObjects(self._prefix)))
+    def drop_groups(self, prefixes: Iterable[str], spared: Iterable[str] = ()) -> None:
+        """Of earlier attempts, on every node."""
+        whole = [tuple(f"{self._session.caller.job}/{each}" for each in some) for some in (prefixes, spared)]
+        for node in self._session.nodes:
+            self._session.spawn_unchecked(self._drop_on(node, *whole))
+
+    async def _drop_on(self, node: str, prefixes: tuple[str, ...], spared: tuple[str, ...]) -> None:
+        caller, listed = self._session.caller, await self.ask(node, ListObjects(self._prefix))
+        names = (info.name for info in listed if not info.name.startswith(spared))
         if groups := {name.rpartition("/")[0] for name in names if name.startswith(prefixes)}:
             await self.ask(node, DeleteObjects(caller, groups=list(groups)))
 

@@ -19,12 +19,15 @@ import drumline
 from drumline import libc_shim, linux, seccomp
 from drumline.errors import Error
 from drumline.protocol.types import NONCE_VARIABLE
+from drumline.rpc.sockets import on_new_socket
+from drumline.runtime.connecting import sessions
 from drumline.runtime.context import current_worker
 from drumline.runtime.ownership import PYTHONS_FOLDERS, is_users
 from drumline.runtime.reruns import file_watcher, glances, uses
 from drumline.runtime.reruns.file_watcher import Event, Leftover
 from drumline.runtime.session_calls import call_in_session
 from drumline.runtime.tasks import runner
+from drumline.runtime.tasks.remote import before_users_call
 from drumline.runtime.variables.api import capture
 
 _SYSTEM = "/proc /sys /dev /etc /run /var/cache ~/.cache"
@@ -191,6 +194,29 @@ class FileWatch:
         kind.__getitem__, kind.__iter__ = get_watched, iterate_watched
 
 
+class _QueryWatch(FileWatch):
+    """It also tells of the first connection, call or child process that is not Drumline's own."""
+
+    def __init__(self) -> None:
+        self._has_effect = False
+        super().__init__(None, {})
+        sys.addaudithook(self._on_contact)
+        before_users_call.append(self._on_effect)
+
+    def _events(self) -> Iterator[Event]:
+        if libc_shim.take_connected() or sessions:
+            self._on_effect()
+        return super()._events()
+
+    def _on_contact(self, event: str, arguments: tuple[Any, ...]) -> None:
+        if event in ("os.system", "os.posix_spawn", "os.fork", "subprocess.Popen"):
+            self._on_effect()
+
+    def _on_effect(self) -> None:
+        self._own += [(file_watcher.EFFECT, "", None)] * (not self._has_effect)
+        self._has_effect = True
+
+
 def any_watcher() -> socket.socket | None:
     """The link to this process's watcher. One that is started for this reports nothing. Raises `OSError`."""
     if current:
@@ -219,14 +245,20 @@ def _start_watcher(settings: bytes, rope: int) -> socket.socket:
 def enter_executor() -> None:
     global is_executor
     is_executor = True
+    on_new_socket.append(lambda _: libc_shim.expect_own_connection())
+    libc_shim.take_connected()
 
 
 def watch_stage(program: bytes) -> None:
     """In an executor, before it loads this pickle. A watch slows each open, so only user code gets one."""
     if current or NONCE_VARIABLE not in current_worker().environment.variables:
         return
-    if _BY_VALUE in program or any(name.encode() in program for name in capture().modules):
-        FileWatch(None, {})
+    if has_users_code(program):
+        _QueryWatch()
+
+
+def has_users_code(pickled: bytes) -> bool:
+    return _BY_VALUE in pickled or any(name.encode() in pickled for name in capture().modules)
 
 
 def watch_calls_for(call: int, leftovers: dict[str, Leftover]) -> None:

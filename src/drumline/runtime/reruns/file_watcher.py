@@ -24,9 +24,11 @@ MOST_FILES = 1024  # Any more are data.
 MOST_KEPT_BYTES = 64 << 10  # Of a file's content before its first write.
 MESSAGE_BYTES, _ORDER_BYTES = 1 << 17, 1 << 18
 READ, LISTED, WRITTEN, CREATED, REMOVED, APPENDED, PARTIAL, SET_ASIDE, BARRED, TESTED, CHILD = range(11)
+EFFECT = 11  # A query's function has written a file, or used a cache, a server, an actor or a child.
 _NOTICE = struct.Struct("<IId")  # Of a write: the ids of its job and path, and its time.
 _NOTICE_LISTS, _MOST_NOTICES = 8, 4  # A folder has little room for attributes.
 _COMPILED = re.compile(r"/__pycache__/([^/.]+)\.[^/]+\.pyc$")
+_UNWATCHED_DATA = re.compile(r"(/dev/shm|/run|/var/cache|.*/\.cache)/(?!.*/lib/python)")
 _NO_TEXT = re.compile("[\ud800-\udfff]")  # What bytes become that are not UTF-8.
 
 Stamp = tuple[int, int] | None  # Size and time of change, or None if there is no such file.
@@ -115,6 +117,7 @@ class Files:
         self._ignored: set[str] = set()
         self._trail: tuple[int, int] | None = None
         self.trailed: set[str] = set()
+        self._awaits_effect = only_reads
         self.begin_again(leftovers)
 
     def begin_again(self, leftovers: dict[str, Leftover]) -> None:
@@ -160,6 +163,10 @@ class Files:
         self.events += [(CHILD, "", None)] * (not self._has_child)
         self._has_child = True
 
+    def _on_effect(self) -> None:
+        self.events += [(EFFECT, "", None)] * self._awaits_effect
+        self._awaits_effect = False
+
     def _on_test(self, name: str, is_listing: bool, is_child: bool) -> int:
         """`ENOSPC` says that the caller need not tell of any more."""
         path = self.path_of(name)
@@ -175,8 +182,12 @@ class Files:
     def on_open(self, name: str, flags: int) -> int:
         if flags & os.O_ACCMODE == os.O_RDONLY:  # An import reads that in its source's place.
             name = _COMPILED.sub(r"/\1.py", name)
+        if self._awaits_effect and _UNWATCHED_DATA.match(name):
+            self._on_effect()
         if not (path := self.path_of(name)) or flags & os.O_PATH:
             return 0
+        if flags & os.O_ACCMODE != os.O_RDONLY:
+            self._on_effect()
         if self._trail:
             self._add_to_trail(path, flags, *self._trail)
         if flags & os.O_APPEND:
@@ -212,6 +223,7 @@ class Files:
 
     def _on_removal(self, name: str) -> int:
         if path := self.path_of(name):
+            self._on_effect()
             self.unchanged.pop(path, None)
             if stamp_of(path) and not self._only_reads:
                 self._written.discard(path)

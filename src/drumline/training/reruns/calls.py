@@ -15,6 +15,7 @@ from msgspec import structs
 
 from drumline.data.reruns.answers import check_read
 from drumline.data.reruns.description import have_functions
+from drumline.data.reruns.kept_work import drop_passed_work
 from drumline.data.reruns.queries import QueriesNote, queries_of
 from drumline.errors import Error, ResumeError
 from drumline.protocol.call_messages import RUN_ID, LoggedCall
@@ -90,6 +91,7 @@ class _Call:
 
     def run(self) -> FinishedRun:
         self._log.queries_begun += 1
+        drop_passed_work(self._log)
         self._matcher.check_twins()
         for match in self._matcher.matches():
             if self._log.claim(match.stored.call.index):
