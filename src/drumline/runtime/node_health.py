@@ -74,6 +74,7 @@ class NodeHealth:
         self.shunned: dict[str, Trouble] = {}
         self.broken_links: list[tuple[str, str]] = []  # Pairs whose workers could not talk once.
         self.links_down: set[tuple[str, str]] = set()  # Those of them whose nodes still cannot.
+        self.gang_nodes: dict[object, set[str]] = {}  # Of each of this program's running gangs.
         self.on_change: list[Callable[[], None]] = []  # Of the avoided nodes, or of the links that are down.
         self._crashed_at: dict[str, list[float]] = {}
         self._failed_reads: dict[str, dict[str | None, _Failures]] = {}  # By source, and then by reader.

@@ -3,11 +3,13 @@
 import itertools
 import random
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
 from drumline.data.operators.work import Output, Part
 from drumline.data.scheduler import scheduler as s
+from drumline.data.scheduler.capacity import spared_for_gangs
 from drumline.data.scheduler.stage import Needs, Stage
 from drumline.data.scheduler.stragglers import OVERDUE_S
 from drumline.errors import DataLostError, WorkerCrashedError
@@ -314,6 +316,27 @@ def test_rows_that_are_read_again_lie_evenly_however_the_slots_do(evenly, most):
     world.settle()
     assert not world.scan.missing
     assert most <= max(Counter(world.scan.holders).values()) <= most * 1.1
+
+
+@pytest.mark.parametrize(
+    ("gang", "room", "hosts", "is_awaited", "is_spared"),
+    [
+        pytest.param({"n0"}, 2**40, 4, False, True, id="others are idle"),
+        pytest.param({"n0"}, 2**40, 4, True, False, id="the gang waits"),
+        pytest.param({"n0"}, 1, 4, False, False, id="no room"),
+        pytest.param({"n0"}, 2**40, 1, False, False, id="one host"),
+        pytest.param({"n0", "n1"}, 2**40, 4, False, False, id="few others"),
+    ],
+)
+def test_a_gangs_machines_make_its_rows_only_if_they_must(gang, room, hosts, is_awaited, is_spared):
+    nodes = {f"n{i}": SimpleNamespace(host=i % hosts, store_capacity=room) for i in range(4)}
+    world = World(nodes=4, slots=1, width=100)
+    world.scheduler.demand("gang", world.scan, range(100))
+    world.scheduler.even_out(world.scan, True)
+    world.scheduler.confine(world.scan, {}, is_awaited)
+    world.scheduler.spare(lambda _: spared_for_gangs(nodes, [gang], 1000))
+    world.settle()
+    assert not world.scan.missing and gang.isdisjoint(world.scan.holders) == is_spared
 
 
 def test_even_shares_wait_for_no_node_that_is_slow_or_gone():

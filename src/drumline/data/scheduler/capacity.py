@@ -1,7 +1,7 @@
 """How many executors are worth running at once, and how many bytes are worth leaving uncompressed."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 
 from drumline.protocol.types import NodeInfo
 
@@ -23,6 +23,16 @@ def useful_slots(nodes: Iterable[NodeInfo]) -> int:
 def ample_room(nodes: Iterable[NodeInfo]) -> int:
     """So many bytes come nowhere near to spilling."""
     return sum(node.store_capacity for node in nodes) // 2
+
+
+def spared_for_gangs(nodes: Mapping[str, NodeInfo], gangs: Iterable[set[str]], row_bytes: float) -> set[str]:
+    """The nodes on the gangs' hosts, if the other nodes have ample room for their rows, and else none.
+
+    A member is delayed by whatever makes or serves rows on its machine, and the whole gang with it.
+    """
+    hosts = {nodes[id].host for gang in gangs for id in gang if id in nodes}
+    others = {id: node for id, node in nodes.items() if node.host not in hosts} if hosts else {}
+    return nodes.keys() - others.keys() if ample_room(others.values()) > row_bytes else set()
 
 
 def room_for_plain_rows(nodes: Collection[NodeInfo]) -> int:

@@ -7,13 +7,14 @@ import pickle
 import time
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Protocol, cast
 from weakref import WeakKeyDictionary
 
 from drumline.data.operators.executor import Executor
 from drumline.data.operators.work import Output, Partition, SharedObject, Task
 from drumline.data.scheduler import scheduler as decisions
-from drumline.data.scheduler.capacity import ample_room, room_for_plain_rows, useful_slots
+from drumline.data.scheduler.capacity import ample_room, room_for_plain_rows, spared_for_gangs, useful_slots
 from drumline.data.scheduler.cramped import CrampedNodes
 from drumline.data.scheduler.evacuation import Evacuation
 from drumline.data.scheduler.executor_leases import ExecutorLeases
@@ -186,6 +187,8 @@ class Engine:
 
     def _tick(self) -> None:
         self._ticking = False
+        gangs = self.session.health.gang_nodes.values()
+        self.scheduler.spare(partial(spared_for_gangs, self.session.nodes, gangs))
         self.scheduler.tick(time.monotonic())
         self.wake()
 

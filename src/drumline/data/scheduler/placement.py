@@ -11,6 +11,7 @@ from drumline.data.scheduler.stage import Stage
 # How long a gang may wait for a slot on a node with room. After that, any node makes rows and may spill them.
 LONGEST_STALL_S = 3.0
 MOST_OF_EVEN_SHARE = 1.1
+MOST_RESTING = 1 / 3  # Of the executors. With more on the gang's nodes, it would soon wait for rows.
 
 
 class PlacementPolicy:
@@ -21,12 +22,18 @@ class PlacementPolicy:
         self.limits: Mapping[str, int] = {}  # The most bytes of its outputs for each live node.
         self.is_awaited = False
         self.evenly = False
+        self.spared: Set[str] = set()  # The gang's own nodes, if the rows fit elsewhere.
         self._stalled_since: float | None = None
         self._has_given_up = False
 
     def tick(self, is_stalled: bool, now: float) -> None:
         self._stalled_since = (self._stalled_since or now) if is_stalled and self.is_awaited else None
         self._has_given_up |= now - (self._stalled_since or now) > LONGEST_STALL_S
+
+    def resting(self, executors: Mapping[str, int]) -> Set[str]:
+        """The nodes that take no task for now, given the number of executors on each."""
+        own = sum(executors.get(node, 0) for node in self.spared)
+        return set() if self.is_awaited or own > MOST_RESTING * sum(executors.values()) else self.spared
 
     def is_better_elsewhere(self, node: str, running: int) -> bool:
         if self._has_given_up or self._fits(node, running):

@@ -2,7 +2,7 @@
 
 import statistics
 from collections import Counter, defaultdict
-from collections.abc import Collection, Hashable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Hashable, Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -131,6 +131,11 @@ class Scheduler:
         """Let tasks wait for an executor on a node that has less than its share of the stage's outputs."""
         if stage in self._stages:
             self._policies.setdefault(stage, PlacementPolicy(stage)).evenly = evenly
+
+    def spare(self, nodes_for: Callable[[float], Set[str]]) -> None:
+        """`nodes_for` gives the nodes that should not make a gang's rows, if those have so many bytes."""
+        for stage, policy in self._policies.items():
+            policy.spared = nodes_for(stage.usual_bytes * len(stage.needs))
 
     def withdraw(self, owner: Hashable) -> None:
         if self._demands.pop(owner, None):
@@ -430,13 +435,18 @@ class Scheduler:
             more = max(self.slots // RACING_SHARE + 1 - racing, 0)
             self._overdue[:more] = self._race(self._overdue[:more], now)
         policy = self._policy_in_force() if queue.has_ready and self._idle else None
-        at_work = self._nodes_at_work() - self._stragglers.slow if policy and policy.evenly else set()
+        resting = policy.resting(self._staffed) if policy and policy.spared else set()
+        at_work = (
+            self._nodes_at_work() - self._stragglers.slow - resting if policy and policy.evenly else set()
+        )
         for may_steal in (False, True):
             self._held_back = 0
             for executor in self._idle_by_pace() if queue.has_ready else ():
                 node = self._executors[executor].node
                 if queue.retries and self._health.keeps_failing(node):
                     self._held_back += 1  # Failing is quick, so it would take one task after another.
+                elif node in resting:
+                    self._held_back += 1
                 elif task := self._take(executor, queue, may_steal, policy, at_work):
                     self._start(executor, task, now)
                     queue.fill()

@@ -4,6 +4,7 @@ import asyncio
 from collections import OrderedDict
 from collections.abc import Iterable
 
+from drumline.data.scheduler.capacity import spared_for_gangs
 from drumline.data.scheduler.executors import Engine
 from drumline.data.scheduler.stage import Stage
 from drumline.errors import Error, OutOfSpaceError
@@ -67,7 +68,7 @@ class SecondCopies:
     async def _keep_copying(self, node: str) -> None:
         while self._waiting and node in self._session.nodes:
             is_usable = node not in self._session.health.shunned and node not in self._session.drains.nodes
-            if not is_usable or not (taken := self._take_for(node)):
+            if not is_usable or self._is_spared(node) or not (taken := self._take_for(node)):
                 await asyncio.sleep(RETRY_S)
                 continue
             holder, task = taken
@@ -76,6 +77,19 @@ class SecondCopies:
                 self.on_change([task])
                 await asyncio.sleep(pause_s)
         self._busy.discard(node)
+
+    def _is_spared(self, node: str) -> bool:
+        """A gang's own node is, while the others can take every copy, each far enough from its first."""
+        nodes, gangs, stage = self._session.nodes, self._session.health.gang_nodes.values(), self._stage
+        if self._has_warned or not any(node in gang for gang in gangs):
+            return False
+        spared = spared_for_gangs(nodes, gangs, 2 * stage.usual_bytes * len(stage.needs))
+        others = nodes.keys() - spared - self._session.health.avoided - set(self._session.drains.nodes)
+        has_zones = len({each.zone for each in nodes.values()}) > 1
+        return (
+            bool(spared)
+            and len({nodes[id].zone if has_zones else machine_of(nodes[id]) for id in others}) > 1
+        )
 
     def _take_for(self, node: str) -> tuple[str, int] | None:
         nodes = self._session.nodes

@@ -124,7 +124,8 @@ class Copies:
         placed = [(ranks, peers[ranks[0]].node) for ranks in teams]
         obstacle = None if spec.member.deterministic else unchecked
         self._state = CopiesState(placed, self._run.judge, spec.replicas > 1, obstacle)
-        self._host.tasks.spawn(self._tick())
+        ticking = self._host.tasks.spawn(self._tick())
+        ticking.add_done_callback(lambda _: self._session.health.gang_nodes.pop(self, None))
 
     async def start_relays(self) -> dict[int, str] | None:
         """Those of the first copies. Returns the address of each rank's, or None if one has been lost."""
@@ -263,6 +264,7 @@ class Copies:
 
     async def _tick(self) -> None:
         while True:
+            self._session.health.gang_nodes[self] = {team.leader.node for team in self._state.teams}
             await asyncio.sleep(m.TICK_S)
             slots = sum(node.slots for node in self._session.nodes.values())
             is_tight = slots < AMPLE_SLOTS * len(self._first_leases) * self._run.spec.slots_per_worker
