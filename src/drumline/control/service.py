@@ -24,7 +24,7 @@ from drumline.protocol.move_messages import (
     LeaseRelays,
     NoteMove,
 )
-from drumline.protocol.types import NodeInfo
+from drumline.protocol.types import Libraries, NodeInfo
 from drumline.rpc.frames import FencedError
 
 # These read checkpoints, or give out numbers that a newer disk may have given out already. See `Vouching`.
@@ -75,6 +75,7 @@ class ProgramService:
         self.handlers: dict[type, Callable[[RequestId, Any], None]] = {
             messages.OpenJob: jobs.open,
             messages.Submit: jobs.submit,
+            messages.GetLibraries: answering(self._libraries),
             messages.Attach: self._attach,
             messages.ConfirmAttempt: answering(self._confirm),
             messages.CloseJob: answering(self._close_job),
@@ -118,6 +119,10 @@ class ProgramService:
         self._jobs.attach(call, request)
         if request.is_driver:
             self._runs.driver_attached(request.caller.job)
+
+    def _libraries(self, request: messages.GetLibraries) -> Libraries | None:
+        job = self._jobs.with_key(request.key)
+        return job.record.program.libraries if job and job.record.program else None
 
     def _confirm(self, request: messages.ConfirmAttempt) -> None:
         self._jobs.confirm(request.caller)

@@ -14,6 +14,7 @@ from drumline.node.config import NodeConfig
 from drumline.node.drivers import Drivers
 from drumline.node.folder import NodeFolder
 from drumline.node.forker import Forkers
+from drumline.node.interpreters import Interpreters
 from drumline.node.membership import LeaderSession
 from drumline.node.memory_watch import MemoryWatch
 from drumline.node.paths import states_of
@@ -88,12 +89,14 @@ class NodeDaemon:
         self._sampler = Sampler(self._tasks)
         self._forkers = Forkers(self._processes, stay_warm=config.store_capacity >= STAY_WARM_STORE_BYTES)
         self._forkers.plain.expect_work(False)
+        self._interpreters = Interpreters(config.id, folder.path / "libraries", self._processes, self._tasks)
         self._store = StoreService(
             folder.store, config.store_capacity, key, config.host, self._advertise, self._check_caller
         )
         self._workers = Workers(
             self._tasks,
             self._forkers,
+            self._interpreters,
             self._wards,
             self._site_of,
             self._check_caller,
@@ -114,7 +117,14 @@ class NodeDaemon:
             lambda artifact: membership.notify(UnnotedCopies([artifact])),
         )
         self._drivers = Drivers(
-            self._tasks, config, folder, self._processes, self._wards, pool, self._report_driver_end
+            self._tasks,
+            config,
+            folder,
+            self._processes,
+            self._interpreters,
+            self._wards,
+            pool,
+            self._report_driver_end,
         )
         self._drivers.on_done = self._drop_scratch
 
@@ -250,7 +260,8 @@ class NodeDaemon:
     def _drop_ended_jobs(self) -> None:
         self._store.keep_only_jobs(jobs := self._attempts.jobs)
         self._drop_scratch()
-        self._forkers.keep_only_jobs(jobs)
+        self._forkers.keep_only_jobs(jobs, self._interpreters.latest)
+        self._interpreters.keep_only_jobs(jobs)
 
     def _drop_scratch(self) -> None:
         self._folder.keep_only_jobs({*self._attempts.jobs, *self._drivers.running})

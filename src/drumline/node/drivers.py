@@ -18,12 +18,14 @@ from drumline import libc_shim, linux, seccomp
 from drumline.errors import Error
 from drumline.node import disk, program_files, program_log
 from drumline.node.config import NodeConfig
-from drumline.node.environment import driver_environment
+from drumline.node.environment import driver_environment, path_for
 from drumline.node.folder import NodeFolder
+from drumline.node.interpreters import Interpreters
 from drumline.node.processes import Exit, Process, Processes
 from drumline.node.wards import Wards
 from drumline.protocol import sealed_variables
 from drumline.protocol.control_messages import DriverEnded
+from drumline.protocol.libraries import UseLibraries, as_variables
 from drumline.protocol.node_messages import DriverOrder, LogChunk, ReadLog
 from drumline.protocol.types import Caller
 from drumline.rpc.background import BackgroundTasks
@@ -76,11 +78,12 @@ class Drivers:
         config: NodeConfig,
         folder: NodeFolder,
         processes: Processes,
+        interpreters: Interpreters,
         wards: Wards,
         pool: ConnectionPool,
         report: Callable[[DriverEnded], Awaitable[None]],
     ) -> None:
-        self._tasks, self._config, self._folder = tasks, config, folder
+        self._tasks, self._config, self._folder, self._interpreters = tasks, config, folder, interpreters
         self._processes, self._wards, self._pool, self._report = processes, wards, pool, report
         self.running: Counter[str] = Counter()  # By job, until the files that they saved are safe.
         self.on_done: Callable[[], None] = lambda: None
@@ -114,9 +117,11 @@ class Drivers:
         return disk.off_loop(program_log.read, self._log_of(request.caller), request.offset)
 
     async def _run(self, order: DriverOrder, driver: _Driver) -> None:
-        problem = None
+        problem = python = None
+        own = order.program.libraries
         try:
-            code = await self._run_process(order, driver)
+            python = await self._interpreters.python_for(UseLibraries(order.caller, own, {}) if own else None)
+            code = await self._run_process(order, driver, python)
         except (Error, OSError, ValueError) as error:
             problem = f"node {self._config.id} could not start {order.program.script}: {_why(error)}"
             log.error("%s", problem)
@@ -126,10 +131,10 @@ class Drivers:
             await asyncio.sleep(FAILED_START_PAUSE_S)
             code = None
         with contextlib.suppress(Error):  # A refusal means that the attempt was over already.
-            await self._report(DriverEnded(order.caller, code, problem))
+            await self._report(DriverEnded(order.caller, code, problem, lacks_libraries=python is None))
         driver.reported = True
 
-    async def _run_process(self, order: DriverOrder, driver: _Driver) -> int | None:
+    async def _run_process(self, order: DriverOrder, driver: _Driver, python: str) -> int | None:
         caller, program, log_path = order.caller, order.program, self._log_of(order.caller)
         unpacked = self._folder.scratch_of(caller.job) / f"program.{caller.attempt}"
         async with asyncio.timeout(HUNG_DISK_S):
@@ -138,6 +143,7 @@ class Drivers:
         if digest := sealed_variables.key_digest_in(variables := program.variables):
             key = await read_part(self._pool, order.holders, program.artifact, digest)
             variables = sealed_variables.unseal(variables, key)
+        own = as_variables(program.libraries) | path_for(python) if program.libraries else {}
         files = await asyncio.wait_for(
             disk.off_loop(program_files.unpack, archive, unpacked), LONGEST_UNPACKING_S
         )
@@ -152,9 +158,18 @@ class Drivers:
         thread.shutdown(wait=False)
         with open(theirs, "wb") as output, contextlib.ExitStack() as handed:
             link = self._wards.open_link(handed)
-            environment = driver_environment(self._config.controllers, self._config.id, caller, variables)
+            environment = (
+                driver_environment(self._config.controllers, self._config.id, caller, variables) | own
+            )
             driver.process = self._processes.start(
-                [sys.executable, "-P", "-m", _STARTER, str(unpacked / program.script), *program.arguments],
+                [
+                    python or sys.executable,
+                    "-P",
+                    "-m",
+                    _STARTER,
+                    str(unpacked / program.script),
+                    *program.arguments,
+                ],
                 cwd=program.working_dir if _may_enter(program.working_dir) else unpacked,
                 env=libc_shim.added_to(environment) if link else environment,
                 stdout=output,

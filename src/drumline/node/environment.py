@@ -32,6 +32,11 @@ def worker_environment(threads: int) -> dict[str, str]:
     return _ALLOCATORS | dict(os.environ) | jemalloc | _REPEATABLE | _PLAIN_OUTPUT | counts
 
 
+def path_for(python: str) -> dict[str, str]:
+    """A job with its own libraries finds their commands first."""
+    return {"PATH": os.pathsep.join([os.path.dirname(python), *os.get_exec_path()])} if python else {}
+
+
 def driver_environment(
     controllers: Sequence[str], node: str, caller: Caller, variables: dict[str, str]
 ) -> dict[str, str]:

@@ -9,7 +9,7 @@ from collections.abc import Collection
 import msgspec
 
 from drumline import libc_shim
-from drumline.node.environment import worker_environment
+from drumline.node.environment import path_for, worker_environment
 from drumline.node.processes import Process, Processes
 from drumline.node.warm_parent import MAX_MESSAGE_BYTES, Fork
 from drumline.protocol.node_messages import WorkerInfo
@@ -23,9 +23,15 @@ class _Parent:
         self.sock, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self.sock.setblocking(False)
         with theirs:
-            command = [sys.executable, "-P", "-m", "drumline.node.warm_parent", str(theirs.fileno())]
+            command = [
+                preload.python or sys.executable,
+                "-P",
+                "-m",
+                "drumline.node.warm_parent",
+                str(theirs.fileno()),
+            ]
             command += ["ahead" if loads_ahead else "on-demand", *preload.libraries]
-            environment = libc_shim.added_to(worker_environment(preload.threads))
+            environment = libc_shim.added_to(worker_environment(preload.threads) | path_for(preload.python))
             self.process = processes.start(command, env=environment, pass_fds=[theirs.fileno()])
 
     def reap(self, pid: int) -> None:
@@ -116,7 +122,7 @@ class Forkers:
         """Drumline's own modules disturb no worker, so they need no parent of their own."""
         own = [name for name in preload.libraries if name.startswith("drumline.")]
         others = tuple(name for name in preload.libraries if name not in own)
-        forker = self._for_preload(site.lease.caller.job, Preload(others, preload.threads))
+        forker = self._for_preload(site.lease.caller.job, Preload(others, preload.threads, preload.python))
         return await forker.fork(Fork(site, own), outputs)
 
     def _for_preload(self, job: str, preload: Preload) -> Forker:
@@ -127,8 +133,9 @@ class Forkers:
         forker.expect_work(True)
         return forker
 
-    def keep_only_jobs(self, running: Collection[str]) -> None:
-        for forker, jobs in self._heavy.values():
+    def keep_only_jobs(self, running: Collection[str], warm_pythons: Collection[str] = ()) -> None:
+        kept = [Preload(python=python) for python in warm_pythons if self._stay_warm]
+        for preload, (forker, jobs) in self._heavy.items():
             jobs.intersection_update(running)
-            if not jobs:
+            if not jobs and preload not in kept:
                 forker.expect_work(False)

@@ -9,12 +9,16 @@ from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from typing import Literal
 
-from drumline.errors import WorkerCrashedError
+from msgspec.structs import replace
+
+from drumline.errors import InputError, WorkerCrashedError
 from drumline.node.forker import Forkers
+from drumline.node.interpreters import Interpreters
 from drumline.node.leases import LeaseTable
 from drumline.node.output import OutputPipe
 from drumline.node.processes import Exit, Process
 from drumline.node.wards import Wards
+from drumline.protocol.libraries import UseLibraries
 from drumline.protocol.node_messages import (
     SignalWorker,
     StartWorker,
@@ -24,12 +28,12 @@ from drumline.protocol.node_messages import (
     WorkerInfo,
     WorkerOutput,
 )
-from drumline.protocol.types import Caller, Lease, Preload, WorkerSite
+from drumline.protocol.types import PLAIN, Caller, Lease, Preload, WorkerSite
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection, Routes
 from drumline.rpc.frames import FencedError, Request
 
-LEASE_ARRIVAL_S = 3.0
+LEASE_ARRIVAL_S, LEASE_CHECK_S = 3.0, 0.25
 MAX_UNSENT_OUTPUT_BYTES = 2**20
 
 Stream = Literal["stdout", "stderr"]
@@ -37,8 +41,8 @@ STREAMS: tuple[Stream, ...] = ("stdout", "stderr")
 
 
 class _WorkerProcess:
-    def __init__(self, lease: Lease, listener: Connection, preload: Preload) -> None:
-        self.lease, self.preload = lease, preload
+    def __init__(self, lease: Lease, listener: Connection, request: StartWorker) -> None:
+        self.lease, self.request = lease, request
         self.listener = listener
         self.started: asyncio.Future[WorkerInfo] = asyncio.get_running_loop().create_future()
         self.process: Process | None = None
@@ -73,6 +77,7 @@ class Workers:
         self,
         tasks: BackgroundTasks,
         forkers: Forkers,
+        interpreters: Interpreters,
         wards: Wards,
         site_of: Callable[[Lease], WorkerSite],
         check_caller: Callable[[Caller], None],
@@ -80,6 +85,7 @@ class Workers:
     ) -> None:
         self._tasks, self._forkers, self._wards, self._site_of = tasks, forkers, wards, site_of
         self._check_caller, self._report_ended = check_caller, report_ended
+        self._interpreters = interpreters
         self._table = LeaseTable()
         self._running: dict[str, _WorkerProcess] = {}
         self._programs: dict[Connection, str] = {}  # The job of each session that has had a worker here.
@@ -99,6 +105,7 @@ class Workers:
     def add_routes(self, routes: Routes) -> None:
         routes.add(StartWorker, self._start)
         routes.add(WarmUp, self._warm_up)
+        routes.add(UseLibraries, lambda peer, use: self._warm_up(peer, WarmUp(use.caller, PLAIN, use)))
         routes.add(StopWorker, self._stop)
         routes.add(SignalWorker, self._signal)
 
@@ -183,15 +190,18 @@ class Workers:
             connection.on_close(partial(self._programs.pop, connection))
         if lease.id not in self._running:
             self._table.use(lease.id)
-            self._running[lease.id] = _WorkerProcess(lease, connection, request.preload)
+            self._running[lease.id] = _WorkerProcess(lease, connection, request)
             self._tasks.spawn(self._run(self._running[lease.id]))
         worker = self._running[lease.id]
         worker.listener = connection
         return await worker.started
 
-    def _warm_up(self, _: Connection, request: WarmUp) -> None:
+    async def _warm_up(self, _: Connection, request: WarmUp) -> None:
         self._check_caller(request.caller)
-        self._forkers.warm_up(request.caller.job, request.preload)
+        self._forkers.warm_up(request.caller.job, await self._preload_for(request))
+
+    async def _preload_for(self, request: StartWorker | WarmUp) -> Preload:
+        return replace(request.preload, python=await self._interpreters.python_for(request.libraries))
 
     def _stop(self, _: Connection, request: StopWorker) -> None:
         lease = self._lease_of(request.caller, request.lease)
@@ -209,14 +219,26 @@ class Workers:
     async def _run(self, worker: _WorkerProcess) -> None:
         try:
             worker.report_end(await self._run_process(worker))
-        except OSError as error:
+        except (OSError, InputError) as error:
             message = f"node {worker.lease.node} could not start a worker: {error}"
             worker.started.set_exception(WorkerCrashedError(message))
         del self._running[worker.lease.id]
         if worker.lease.id not in self._table.retired:
             self.end(worker.lease.id)
 
+    async def _preload_unless_ended(self, worker: _WorkerProcess) -> Preload:
+        """A build can take minutes, for which a lease that has ended must not keep its slots."""
+        with BackgroundTasks() as tasks:
+            building = tasks.spawn(self._preload_for(worker.request), is_awaited=True)
+            while not (await asyncio.wait([building], timeout=LEASE_CHECK_S))[0]:
+                if worker.lease.id not in self._table.held:
+                    raise OSError("its lease ended while the job's libraries were being built")
+            return building.result()
+
     async def _run_process(self, worker: _WorkerProcess) -> Exit:
+        preload = (
+            await self._preload_unless_ended(worker) if worker.request.libraries else worker.request.preload
+        )
         await self._wards.is_told.wait()
         with contextlib.ExitStack() as cleanup:
             with contextlib.ExitStack() as handed:
@@ -226,7 +248,7 @@ class Workers:
                     handed.callback(os.close, files[-1])
                 files += [end.fileno() for end in link[1:]]
                 site = self._site_of(worker.lease)
-                info, worker.process = await self._forkers.fork(site, worker.preload, files)
+                info, worker.process = await self._forkers.fork(site, preload, files)
                 if link or self._wards.guards_all or (site.lease.kind == "gang" and not site.lease.in_group):
                     await self._guard(worker, *link[:1])
             worker.started.set_result(info)

@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from drumline.errors import ClusterUnavailableError, Error, ResumeError
 from drumline.protocol.needs import Need
-from drumline.protocol.types import Artifact, Caller, Lease, NodeInfo, Program
+from drumline.protocol.types import Artifact, Caller, Lease, Libraries, NodeInfo, Program
 from drumline.rpc.frames import Request
 
 
@@ -128,6 +128,7 @@ class DriverEnded(Request[None], id=104):
     caller: Caller
     exit_code: int | None  # None if it was killed or stopped from outside: it starts again.
     problem: str | None = None  # Why its node could not start it.
+    lacks_libraries: bool = False  # That is the problem.
 
 
 class CopyLost(Request[None], id=105):
@@ -450,6 +451,12 @@ class Submit(Request[str], id=124):
     timeout_s: float | None = None
     priority: int = 0
     full: list[str] = []  # The nodes that had no room for the program.
+
+
+class GetLibraries(Request[Libraries | None], id=160):
+    """Those of the job that has this key, unless it has finished."""
+
+    key: str
 
 
 class CancelJob(Request[None], id=125):

@@ -5,6 +5,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from drumline.protocol.libraries import UseLibraries
 from drumline.protocol.types import PLAIN, Artifact, Caller, Lease, NodeInfo, Preload, Program
 from drumline.rpc.frames import Request
 
@@ -89,6 +90,7 @@ class StartWorker(Request[WorkerInfo], id=506):
     caller: Caller
     lease: str
     preload: Preload = PLAIN
+    libraries: UseLibraries | None = None
 
 
 class WarmUp(Request[None], id=507):
@@ -96,6 +98,7 @@ class WarmUp(Request[None], id=507):
 
     caller: Caller
     preload: Preload
+    libraries: UseLibraries | None = None
 
 
 class StopWorker(Request[None], id=508):

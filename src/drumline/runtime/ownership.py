@@ -15,10 +15,18 @@ from collections.abc import Sequence
 from importlib.machinery import PathFinder
 from pathlib import Path
 
+# An environment that a node has built for a job has the node's own behind it.
+_IS_BUILT = os.path.exists(os.path.join(sys.prefix, "pylock.toml"))
+_BEHIND = [entry for entry in sys.path if _IS_BUILT and entry.endswith(("site-packages", "dist-packages"))]
 # System package managers install here without leaving a record.
 PYTHONS_FOLDERS = tuple(
     os.path.join(folder, "")
-    for folder in (sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages())
+    for folder in (
+        sysconfig.get_path("stdlib"),
+        *site.getsitepackages(),
+        site.getusersitepackages(),
+        *_BEHIND,
+    )
 )
 # An install has its version in the name. What a build leaves in a source tree has none.
 _METADATA = re.compile(r"([^-]+)-.+\.(?:dist|egg)-info")

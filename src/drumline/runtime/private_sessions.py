@@ -72,7 +72,10 @@ def visit(session: Session, dir: Path, name: str) -> Iterator[Session]:
     """A session on another folder's cluster. This program's visits share it, and the last one ends it."""
     with _visits_lock:
         if dir not in _visits:
-            _visits[dir] = _visit(dir, name, _sizings.get(session.dir or dir, Sizing(None, None, None)))
+            visiting = _visit(dir, name, _sizings.get(session.dir or dir, Sizing(None, None, None)))
+            if use := session.workers.libraries:
+                visiting.use_libraries(use.libraries)
+            _visits[dir] = visiting
         _visitors[dir] += 1
     error = None
     try:

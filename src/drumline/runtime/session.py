@@ -13,8 +13,9 @@ from typing import Any, Literal, Self, TypeVar
 
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol.control_messages import CloseJob, Lend, ListNodes, OpenJob
+from drumline.protocol.libraries import UseLibraries
 from drumline.protocol.status_messages import Progress, ReportProgress
-from drumline.protocol.types import Caller
+from drumline.protocol.types import Caller, Libraries
 from drumline.protocol.versions import installed_versions
 from drumline.rpc.auth import Gate
 from drumline.rpc.connection import Server, serve
@@ -32,6 +33,7 @@ from drumline.runtime.messages import FindModule
 from drumline.runtime.modules import ModuleLibrary
 from drumline.runtime.node_health import NodeHealth
 from drumline.runtime.node_links import NodeLinks
+from drumline.runtime.own_libraries import build_on_nodes
 from drumline.runtime.session_calls import CallInSession, answer_call
 from drumline.runtime.shunning import Shunning
 from drumline.runtime.slow_links import SlowLinks
@@ -63,9 +65,12 @@ class Session(ClusterLink):
         key: bytes,
         caller: Caller | None = None,
         worker: WorkerContext | None = None,
+        has_own_libraries: bool = False,
     ) -> None:
         """Open a job, or with `caller` join one: as its submitted driver, or as one of its workers."""
         versions = {} if worker else installed_versions(sys.modules)
+        if has_own_libraries:  # Each node compares those, whatever it has itself.
+            versions = {"drumline": versions["drumline"]}
         job = caller or OpenJob(secrets.token_hex(16), _program_name(), versions)
         super().__init__(key, job, worker is None, versions)
         self.progress = Progress()
@@ -129,6 +134,16 @@ class Session(ClusterLink):
             return self.thread.run(work)
         finally:
             self.lend(leases, wait, False)
+
+    def use_libraries(self, libraries: Libraries) -> None:
+        """Call it before any work. If no node can build them, it closes the session and raises."""
+        use = self.workers.libraries = UseLibraries(self.caller, libraries, installed_versions(sys.modules))
+        try:
+            with self.waiting_for("the nodes to build its libraries"):
+                self.run(build_on_nodes(self, use))
+        except BaseException as error:
+            self.close(error)
+            raise
 
     def lend(self, leases: list[str], wait: str, is_waiting: bool) -> None:
         """Begin or end a wait of these leases' workers, during which batch work may use their slots."""

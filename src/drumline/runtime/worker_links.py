@@ -9,6 +9,7 @@ from typing import Any, Literal
 from drumline.daemons import allow_many_files
 from drumline.errors import ActorDiedError, Error
 from drumline.protocol.control_messages import GiveUpLease
+from drumline.protocol.libraries import UseLibraries
 from drumline.protocol.node_messages import (
     SignalWorker,
     StartWorker,
@@ -68,6 +69,7 @@ class WorkerLinks:
     """Every worker that is started here gets exactly one end, also if its node never reports one."""
 
     environment: Environment
+    libraries: UseLibraries | None = None
 
     def __init__(
         self,
@@ -138,7 +140,9 @@ class WorkerLinks:
         """Have every node start a warm parent now, since a later worker may be placed on any."""
         cluster, preload = self._cluster, Preload(libraries, threads)
         for node in cluster.nodes.values() if preload != PLAIN else ():
-            cluster.spawn_unchecked(cluster.pool.call(node.address, WarmUp(cluster.caller, preload)))
+            cluster.spawn_unchecked(
+                cluster.pool.call(node.address, WarmUp(cluster.caller, preload, self.libraries))
+            )
 
     def on_hang_up(self, lease: Lease) -> None:
         self._end_unless_told(lease, "exited", "its connection was lost")
@@ -157,7 +161,9 @@ class WorkerLinks:
     async def _start(self, link: WorkerLink, preload: Preload) -> None:
         cluster, lease = self._cluster, link.lease
         try:
-            started = await self._nodes.call(lease.node, StartWorker(cluster.caller, lease.id, preload))
+            started = await self._nodes.call(
+                lease.node, StartWorker(cluster.caller, lease.id, preload, self.libraries)
+            )
         except Error as error:
             return self._finish(WorkerEnded(lease.id, "lease ended", f"it could not start: {error}"))
         try:
