@@ -76,6 +76,8 @@ class Clock:
 class Cluster:
     """Stands for the session, its leases and its executors."""
 
+    id = "pool"
+
     def __init__(self, session, nodes: int, slots: int, data: Path) -> None:
         self._session, self.clock, self._draws = session, Clock(), random.Random(0)
         self.nodes = {id: NodeInfo(id, 1, id, id, id, slots, 2**32, slots) for id in map(str, range(nodes))}
@@ -100,13 +102,13 @@ class Cluster:
         stage = self.inputs[request.group][0]
         return np.full(count, len(keys) * stage.outputs[0].parts[0].size // count)
 
-    def add(self, on_grant, *_):
+    def add(self, on_grant, *_, **__):
         self._on_grant = on_grant
         return self
 
     def want(self, count: int) -> None:
         while self._size - len(self._free) < count:
-            self._on_grant(SimpleNamespace(id=str(next(self._leases)), node=self._free.pop(), slots=1))
+            self._on_grant(SimpleNamespace(id=str(next(self._leases)), node=self._free.pop(), pool=self.id))
 
     def release(self, lease) -> None:
         self._free.append(lease.node)
@@ -131,6 +133,8 @@ class Cluster:
         for task in pickle.loads(pickled)[0]:
             stage, flow = self.inputs[task.group]
             read = sum(flow.branches[each.branch].inputs[each.position].size for each in task.partitions)
+            for maps, merged in () if read else stage.needs[task.index].spans:
+                read = maps.usual_bytes * len(merged)
             make, seconds_a_gb = next(kind for word, kind in self._kinds.items() if word in stage.name)
             outputs.append(Output(tuple(make(read))))
             seconds += 0.005 + read / 1e9 * seconds_a_gb * self._paces[node] * self._draws.uniform(0.9, 1.1)
@@ -164,7 +168,8 @@ def kinds_of_stages(data: Path) -> dict:
         "sample": (lambda _: [Part(2, 0, "", b"", 1, b"1"), Part(1, 0, "", b"", 1, b"1")], 2),
         "routes": (routes, 10),
         "broadcast": (lambda read: (groups if read > 1e6 else routes)(read), 2),
-        "read_csv": (parts(arrivals, 0.19, piece=2**24), 2.7),
+        "merge maps": (parts(arrivals, piece=2**25), 0.6),
+        "read_csv": (parts(arrivals, 0.19, piece=2**24), 2.3),
         "split buckets": (parts(arrivals, piece=2**24), 5),
         "segments": (parts(segments, 1.2), 8),
         "rows": (parts(segments, 0.65, piece=5e6, chunking=Chunking(130_000, 73_000)), 7),

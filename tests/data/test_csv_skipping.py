@@ -42,7 +42,13 @@ def outcome(dataset, predicate, skips_lines):
     source, tally = dataset.plan.source, Tally()
     try:
         frames = list(
-            source.read(source.splits(source.pin(), 2**20), None, predicate, tally, ScanOptions(skips_lines))
+            source.read(
+                source.splits(source.pin(), 2**20),
+                None,
+                predicate,
+                tally,
+                ScanOptions(skips_lines, parses_plain_lines=skips_lines),
+            )
         )
     except dl.InputError as error:
         return pl.DataFrame(), str(error)
@@ -142,6 +148,6 @@ def test_the_native_loops_drop_exactly_the_plain_unwanted_lines(width):
         return len(fields) == width and is_plain and fields[tested] == "ping"
 
     lines = [",".join(map(field, range(width))) + draw.choice(["\n", "\r\n"]) for _ in range(3000)]
-    rules = bytes(csv_skipping._RULES[dtype] for dtype in types)
+    rules = bytes(csv_skipping.RULES[dtype] for dtype in types)
     kept = csv_skipping.skip_lines("".join(lines).encode(), b",", b'"', rules, tested, b"ping\n")
     assert kept.decode() == lines[0] + "".join(line for line in lines[1:] if not is_dropped(line))

@@ -108,6 +108,11 @@ class Version(IntEnum):
         return self >= Version.V0_6
 
     @property
+    def parses_plain_lines(self) -> bool:
+        """Whether plain CSV is parsed without Polars, whose frames have other sizes."""
+        return self >= Version.V0_6
+
+    @property
     def splits_lazily(self) -> bool:
         """Whether a shuffle by key plans its reducers from the first pass alone."""
         return self >= Version.V0_6

@@ -13,7 +13,7 @@ import polars as pl
 import polars.selectors as cs
 
 from drumline.data.io import csv_advice as advice
-from drumline.data.io import csv_empty_rows, csv_repeats, times
+from drumline.data.io import csv_empty_rows, csv_plain, csv_repeats, times
 from drumline.data.io import csv_values as values
 from drumline.data.io.csv_empty_rows import EmptyRows
 from drumline.data.io.csv_header import HeaderOptions
@@ -320,10 +320,15 @@ class CsvFormat:
             is_plain = {names[at] for at in syntax.zero_padded_fields(data) if at < len(names)}.isdisjoint(
                 guessed
             )
+        may_spare_polars = (
+            request.options.parses_plain_lines and self.empty_string_is_null and not self.null_values
+        )
 
         def quickly(rows: bytes, columns: Sequence[str]) -> pl.DataFrame | None:
             with suppress(pl.exceptions.PolarsError):
-                frame = self._polars(rows, layout, types, columns)
+                frame = csv_plain.parse(rows, layout, types, columns) if may_spare_polars else None
+                if frame is None:
+                    frame = self._polars(rows, layout, types, columns)
                 is_suspect = any(may_be_rounded(frame[name]) for name in guessed)
                 is_suspect = is_suspect or any(self._holds_null_value(each, layout) for each in frame)
                 if not (is_suspect or self._has_changed_times(rows, frame[needed], layout, unstated)):

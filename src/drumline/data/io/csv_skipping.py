@@ -5,37 +5,20 @@ only if it is sure to parse without complaint, so the rows and the errors are th
 """
 
 from collections import Counter
-from collections.abc import Collection, Mapping
+from collections.abc import Collection
 from functools import cached_property
-from typing import Any
 
 import polars as pl
 
-from drumline.data.io._skip_lines import skip_lines
+from drumline.data.io._plain_lines import skip_lines
 from drumline.data.io.csv_layout import Layout
-from drumline.data.io.csv_syntax import SEPARATORS
+from drumline.data.io.csv_plain import RULES, is_plain
 from drumline.data.io.files import ReadRequest
 from drumline.data.logical.expressions import conjuncts
 
 LEAST_BYTES = 256 * 2**10
 SAMPLES, SAMPLE_BYTES = 8, 2048
 MOST_TEXTS = 8
-
-# What `_skip_lines.c` takes for a plain value: a text, or a number of at most so many digits.
-_TEXT, _SIGNED, _FRACTION = 0, 0x40, 0x80
-_RULES: Mapping[Any, int] = {
-    pl.String: _TEXT,
-    pl.Float32: 15 | _SIGNED | _FRACTION,
-    pl.Float64: 15 | _SIGNED | _FRACTION,
-    pl.Int8: 2 | _SIGNED,
-    pl.Int16: 4 | _SIGNED,
-    pl.Int32: 9 | _SIGNED,
-    pl.Int64: 18 | _SIGNED,
-    pl.UInt8: 2,
-    pl.UInt16: 4,
-    pl.UInt32: 9,
-    pl.UInt64: 19,
-}
 
 
 class _Test:
@@ -68,16 +51,16 @@ class LineSkipper:
 
     def without_rejected(self, data: bytes, layout: Layout) -> bytes:
         """`data` itself, unless at least half of its lines seem to go."""
-        if len(data) < LEAST_BYTES or not self._tests or not _is_plain(layout):
+        if len(data) < LEAST_BYTES or not self._tests or not is_plain(layout):
             return data
         schema, needed, syntax = self._request.schema, set(self._request.needed), layout.syntax
         types = {name: schema[name].base_type() if name in needed else pl.String for name in layout.names}
-        if not all(dtype in _RULES for dtype in types.values()):
+        if not all(dtype in RULES for dtype in types.values()):
             return data
         for test in (test for test in self._tests if types.get(test.column) == pl.String):
             column = layout.names.index(test.column)
             if unwanted := self._unwanted(test, _sample(data, layout, column)):
-                rules = bytes(_RULES[dtype] for dtype in types.values())
+                rules = bytes(RULES[dtype] for dtype in types.values())
                 kept = skip_lines(data, syntax.separator, syntax.quote or b"\n", rules, column, unwanted)
                 # Every line with a quote stays. Where there is one, a line need not be a record.
                 return data if syntax.has_quotes(kept) else kept
@@ -88,13 +71,6 @@ class LineSkipper:
         rejected = test.rejected([text for text, _ in counts.most_common(MOST_TEXTS)])
         is_worthwhile = 2 * sum(counts[text] for text in rejected) >= len(sample)
         return "".join(f"{text}\n" for text in rejected).encode() if is_worthwhile else b""
-
-
-def _is_plain(layout: Layout) -> bool:
-    syntax, notation = layout.syntax, layout.notation
-    has_habits = syntax.comment or syntax.is_spaced or not notation.is_plain
-    is_usual = syntax.separator in SEPARATORS.encode() and syntax.quote in (b'"', b"'", None)
-    return syntax.eol == b"\n" and is_usual and not has_habits
 
 
 def _sample(data: bytes, layout: Layout, column: int) -> list[str]:

@@ -41,6 +41,7 @@ class ScanOptions(NamedTuple):
     # Rows that fail it will find no partner in a join. It calls Python, so it is costly to inspect.
     key_test: pl.Expr | None = None
     key_ranges: Sequence[KeyRange] = ()  # For leaving out row groups and folders. No row is tested by them.
+    parses_plain_lines: bool = False  # Without Polars, which gives the same rows another size.
 
 
 PLAIN_SCAN = ScanOptions()

@@ -68,7 +68,8 @@ class ReadSplit:
     def _options(self, context: Context) -> ScanOptions:
         tests = [join.key_tests(context, self.source.schema) for join in self.joins]
         ranges, key_test = [each for each, _ in tests if each], _all([each for _, each in tests])
-        return PLAIN_SCAN if context.version.is_old else ScanOptions(True, True, key_test, ranges)
+        options = ScanOptions(True, True, key_test, ranges, context.version.parses_plain_lines)
+        return PLAIN_SCAN if context.version.is_old else options
 
 
 def is_text(source: Source) -> bool:

@@ -1,4 +1,5 @@
-/* Drops the CSV lines that a filter rejects, before they are parsed. See journal/csv-line-skipping.md. */
+/* CSV lines whose fields can be read in only one way: drops those that a filter rejects, and parses the rest.
+   See journal/csv-line-skipping.md. */
 #define PY_SSIZE_T_CLEAN
 #define Py_LIMITED_API 0x030b0000
 #include <Python.h>
@@ -16,22 +17,37 @@ typedef struct {
     uint64_t numbers, signed_numbers, fractions; /* A bit for each of the first 64 columns. */
     int fewest_digits;
 } Test;
+typedef struct { uint64_t digits; Py_ssize_t decimals; } Number;
+
+static const int64_t POWERS[] = {1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15};
 
 /* No loop below passes a line feed, and the data ends in one. */
-static Bytes after_digits(Bytes at) {
-    while ((unsigned)(*at - '0') < 10) at++;
+static inline Bytes after_digits(Bytes at, Bytes end, uint64_t *value) {
+    for (int count = 8; end - at >= 8;) { /* Eight at a time: first to pairs, then to fours. */
+        uint64_t word;
+        memcpy(&word, at, 8);
+        word ^= 0x3030303030303030;
+        uint64_t others = (word | (word + 0x7676767676767676)) & 0x8080808080808080;
+        if (others && !(count = __builtin_ctzll(others) / 8)) return at;
+        word = (word << (64 - 8 * count)) * (10 << 8 | 1) >> 8 & 0x00ff00ff00ff00ff;
+        word = word * (100 << 16 | 1) >> 16 & 0x0000ffff0000ffff;
+        *value = *value * POWERS[count] + (word * (10000ull << 32 | 1) >> 32);
+        at += count;
+        if (others) return at;
+    }
+    while ((unsigned)(*at - '0') < 10) *value = *value * 10 + (*at++ - '0');
     return at;
 }
 
 /* The end of a plain number or an empty field, or NULL if the parser must judge it. */
-static Bytes after_number(Bytes start, unsigned char rule) {
-    Bytes first = start + (*start == '-' && rule & SIGNED), at = after_digits(first);
+static inline Bytes after_number(Bytes start, Bytes end, unsigned char rule, Number *number) {
+    Bytes first = start + (*start == '-' && rule & SIGNED), at = after_digits(first, end, &number->digits);
     if (at == first) return at == start ? at : NULL;
     if (*first == '0' && at - first > 1) return NULL;
     if (*at == '.' && rule & FRACTION) {
         Bytes fraction = at + 1;
-        if ((at = after_digits(fraction)) == fraction) return NULL;
-        first++;
+        if ((at = after_digits(fraction, end, &number->digits)) == fraction) return NULL;
+        number->decimals = at - fraction, first++;
     }
     return at - first <= (rule & DIGITS) ? at : NULL;
 }
@@ -52,13 +68,13 @@ static Bytes after_line_end(Bytes at) {
 }
 
 /* The start of the next line, if this one is unwanted and sure to parse without complaint. */
-static Bytes after_skipped_line(const Test *test, Bytes at) {
+static Bytes after_skipped_line(const Test *test, Bytes at, Bytes end) {
     for (Py_ssize_t column = 0; column < test->columns; column++) {
         if (column && *at++ != test->separator) return NULL;
         Bytes start = at;
         if (!test->rules[column])
             while (test->is_text[*at]) at++;
-        else if (!(at = after_number(at, test->rules[column])))
+        else if (!(at = after_number(at, end, test->rules[column], &(Number){0})))
             return NULL;
         if (column == test->tested && !is_unwanted(test, start, at - start)) return NULL;
     }
@@ -127,7 +143,7 @@ VECTORS static Bytes after_skipped_windows(const Test *test, Bytes line, Bytes e
         at += length, column += fields;
         if (stops) return column == test->columns ? after_line_end(at - 1) : NULL;
     }
-    return after_skipped_line(test, line);
+    return after_skipped_line(test, line, end);
 }
 
 /* Zen 1 and 2 have these instructions, but take hundreds of cycles for `pdep`. */
@@ -143,7 +159,7 @@ static Py_ssize_t copy_others(const Test *test, Bytes data, Bytes end, char *out
     int uses_windows = test->columns <= 64 && has_vectors();
     Py_ssize_t size = 0;
     for (Bytes line = data, next; line < end; line = next) {
-        next = uses_windows ? after_skipped_windows(test, line, end) : after_skipped_line(test, line);
+        next = uses_windows ? after_skipped_windows(test, line, end) : after_skipped_line(test, line, end);
         if (next && line > data) continue;
         next = (Bytes)memchr(line, '\n', end - line) + 1;
         memcpy(out + size, line, next - line);
@@ -185,7 +201,93 @@ static PyObject *skip_lines(PyObject *module, PyObject *args) {
     return kept;
 }
 
-static PyMethodDef methods[] = {{"skip_lines", skip_lines, METH_VARARGS}, {NULL}};
-static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_skip_lines", NULL, -1, methods};
+/* Arrow's buffers. A text is a view of 16 bytes, which holds it or says where it lies in the heap. */
+typedef struct { char *values, *is_valid; } Column;
+typedef struct { char *bytes; uint32_t size; } Heap;
 
-PyMODINIT_FUNC PyInit__skip_lines(void) { return PyModule_Create(&definition); }
+static inline void write_view(Bytes text, uint32_t length, Bytes end, char *view, Heap *heap) {
+    static const unsigned char KEPT[24] = {255, 255, 255, 255, 255, 255, 255, 255, 255, 255, 255, 255};
+    uint32_t words[4] = {length}, kept[3];
+    if (length > 12) {
+        memcpy(words + 1, text, 4), memcpy(heap->bytes + heap->size, text, length);
+        words[3] = heap->size, heap->size += length;
+    } else if (end - text >= 12) { /* A copy of a fixed length has no branches. */
+        memcpy(words + 1, text, 12), memcpy(kept, KEPT + 12 - length, 12);
+        for (int at = 0; at < 3; at++) words[at + 1] &= kept[at];
+    } else {
+        memcpy(view, words, 16), memcpy(view + 4, text, length);
+        return;
+    }
+    for (int at = 0; at < 4; at++) memcpy(view + 4 * at, words + at, 4);
+}
+
+static int fill_columns(const Test *test, Bytes at, Bytes end, Column *columns, Heap *heap) {
+    for (size_t row = 0; at < end; row++) {
+        for (Py_ssize_t index = 0; index < test->columns; index++) {
+            if (index && *at++ != test->separator) return 0;
+            Bytes start = at;
+            Number number = {0};
+            unsigned char rule = test->rules[index];
+            if (!rule)
+                while (test->is_text[*at]) at++;
+            else if (!(at = after_number(at, end, rule, &number)))
+                return 0;
+            Column *column = columns + index;
+            if (!column->values) continue;
+            if (at == start) column->is_valid[row / 8] &= ~(1 << row % 8);
+            if (!rule) {
+                write_view(start, at - start, end, column->values + 16 * row, heap);
+            } else if (rule & FRACTION) { /* With 15 digits both are exact, so this is the nearest float. */
+                double value = (double)(int64_t)number.digits / (double)POWERS[number.decimals & 15];
+                ((double *)column->values)[row] = *start == '-' ? -value : value;
+            } else {
+                ((uint64_t *)column->values)[row] = *start == '-' ? -number.digits : number.digits;
+            }
+        }
+        if (!(at = after_line_end(at))) return 0;
+    }
+    return 1;
+}
+
+static char *append_bytes(PyObject *list, Py_ssize_t size) {
+    PyObject *bytes = PyBytes_FromStringAndSize(NULL, size);
+    int has_failed = !bytes || PyList_Append(list, bytes);
+    Py_XDECREF(bytes);
+    return has_failed ? NULL : PyBytes_AsString(bytes);
+}
+
+static PyObject *parse(PyObject *module, PyObject *args) {
+    Test test = {0};
+    Bytes data, is_wanted;
+    Py_ssize_t size, flags, rows = 0;
+    if (!PyArg_ParseTuple(args, "y#ccy#y#", &data, &size, &test.separator, &test.quote, &test.rules, &test.columns,
+                          &is_wanted, &flags))
+        return NULL;
+    if (!size || size > INT32_MAX || data[size - 1] != '\n' || test.separator == '\n' || flags != test.columns)
+        return Py_NewRef(Py_None);
+    fill_tables(&test);
+    for (Bytes at = data; at < data + size; rows++) at = (Bytes)memchr(at, '\n', data + size - at) + 1;
+    PyObject *buffers = PyList_New(0), *result = NULL;
+    Column *columns = PyMem_Calloc(test.columns, sizeof *columns);
+    Heap heap = {PyMem_Malloc(size)};
+    int ok = buffers && columns && heap.bytes;
+    for (Py_ssize_t at = 0; ok && at < test.columns; at++)
+        if (is_wanted[at] && (ok = (columns[at].is_valid = append_bytes(buffers, (rows + 7) / 8)) &&
+                                   (columns[at].values = append_bytes(buffers, rows * (test.rules[at] ? 8 : 16)))))
+            memset(columns[at].is_valid, 0xff, (rows + 7) / 8);
+    if (ok) {
+        Py_BEGIN_ALLOW_THREADS;
+        ok = fill_columns(&test, data, data + size, columns, &heap);
+        Py_END_ALLOW_THREADS;
+        result = ok ? Py_BuildValue("nOy#", rows, buffers, heap.bytes, (Py_ssize_t)heap.size) : Py_NewRef(Py_None);
+    } else {
+        PyErr_NoMemory();
+    }
+    Py_XDECREF(buffers), PyMem_Free(columns), PyMem_Free(heap.bytes);
+    return result;
+}
+
+static PyMethodDef methods[] = {{"skip_lines", skip_lines, METH_VARARGS}, {"parse", parse, METH_VARARGS}, {NULL}};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_plain_lines", NULL, -1, methods};
+
+PyMODINIT_FUNC PyInit__plain_lines(void) { return PyModule_Create(&definition); }
