@@ -33,6 +33,7 @@ K = TypeVar("K")
 T = TypeVar("T")
 Keys = Mapping[str, Sequence[str]]
 REQUESTS_AHEAD = 8
+INDEX_REQUESTS_AHEAD = 32  # Their answers are too small to crowd a link, and a task waits for the last.
 # A position among the objects that were asked for, that object's first bytes, and a way to read it.
 InPlace = tuple[int, memoryview, buckets.Read]
 Asked = Future[socket.socket]  # Done once the request has been sent.
@@ -78,7 +79,8 @@ class ObjectReader:
             return buckets.find(head, read, start, stop)
 
         request_for = partial(ReadBuckets, group, start=start, stop=stop, index_only=True)
-        return self._read(keys_by_source, request_for, lambda _, found: found, f"{group}/".__add__, in_place)
+        name_of, ahead = f"{group}/".__add__, INDEX_REQUESTS_AHEAD
+        return self._read(keys_by_source, request_for, lambda _, found: found, name_of, in_place, ahead=ahead)
 
     def read_ranges(self, ranges: Sequence[Range]) -> list[memoryview]:
         def in_place(wanted: Range, whole: memoryview, read: buckets.Read) -> memoryview:
@@ -103,6 +105,7 @@ class ObjectReader:
         name_of: Callable[[K], str],
         in_place: Callable[[K, memoryview, buckets.Read], T],
         may_map: bool = False,
+        ahead: int = REQUESTS_AHEAD,
     ) -> dict[K, T]:
         found: dict[K, T] = {}
         wanted = dict(wanted)
@@ -115,11 +118,11 @@ class ObjectReader:
         sources = [source for source, keys in wanted.items() if keys]
         self._random.shuffle(sources)  # Otherwise all reducers would ask the same node at the same time.
         asked: deque[tuple[str, Request[R], Asked]] = deque()
-        dialers = ThreadPoolExecutor(REQUESTS_AHEAD)  # It starts threads only if there is a store to dial.
+        dialers = ThreadPoolExecutor(ahead)  # It starts threads only if there is a store to dial.
         failures = 0
         try:
             while sources or asked:
-                while sources and len(asked) < REQUESTS_AHEAD:
+                while sources and len(asked) < ahead:
                     request = request_for(list(wanted[source := sources.pop()]))
                     asked.append((source, request, self._ask(source, request, dialers)))
                 source, request, asking = asked[0]

@@ -2,11 +2,12 @@
 
 import gc
 import random
+from types import SimpleNamespace
 
 import pytest
 
 from drumline.node.store.budget import Budget, Do, Extent
-from drumline.protocol.store_messages import Keep, Range, UnreadableError
+from drumline.protocol.store_messages import Keep, Range, Reserve, UnreadableError
 from tests.node.store.test_store import MB, eventually, start_node  # noqa: F401
 
 DATA = random.Random(0).randbytes(3 * MB)
@@ -51,6 +52,17 @@ def test_ranges_from_the_same_host_are_not_kept(start_node):  # noqa: F811
     holder.store.put("j1/g/rows", [DATA], Keep.ROWS)
     read(holder, reader, [(0, MB)], kept=[0])
     eventually(lambda: reader.service.stored_bytes == 0)
+
+
+@pytest.mark.parametrize("free_mb", [1, 100])
+def test_replicas_do_not_fill_a_tight_disk(nodes, monkeypatch, free_mb):
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=free_mb * MB))
+    _, reader = nodes
+    for at in range(3):
+        reader.store.put(f"j1/g/{at}", [DATA[:MB]], Keep.RECOVERY)
+    reader.store.put("j1/g/own", [DATA[:MB]], Keep.ROWS)
+    place = reader.store._call(Reserve(reader.store._pins.client, MB, Keep.REPLICA, True))
+    assert (place is None, reader.service.spilled_bytes) == ((True, MB) if free_mb == 1 else (False, 2 * MB))
 
 
 def test_a_replica_gives_way_to_rows_and_is_then_fetched(nodes):

@@ -67,6 +67,7 @@ class Budget:
         self._object_bytes = 0
         self._leaving_bytes = 0
         self._disk_is_full = False
+        self.disk_is_tight = False  # Then a replica, which only saves time, has nothing spilled for it.
         self._resident: dict[Keep, dict[Extent, None]] = {keep: {} for keep in Keep}  # Oldest first.
         self._waiting: deque[Extent] = deque()
 
@@ -188,7 +189,8 @@ class Budget:
             elif keep is Keep.REPLICA:  # It also makes way for a producer whose disk is full.
                 may_leave = is_lower or (extent.memory_only and extent.keep is not keep)
             else:
-                may_leave = is_lower and not self._disk_is_full
+                lacks_disk = self._disk_is_full or (self.disk_is_tight and extent.keep is Keep.REPLICA)
+                may_leave = is_lower and not lacks_disk
             if may_leave:
                 yield from (victim for victim in reversed(resident) if not victim.pins)
 

@@ -209,7 +209,12 @@ class Space:
         except OSError:
             self._unlink(extent)
             return False
+        self._look_at_disk()
         return True
+
+    def _look_at_disk(self) -> None:
+        with contextlib.suppress(OSError):
+            self.budget.disk_is_tight = shutil.disk_usage(self.folder).free < len(self._arena) // 2
 
     def _disk_takes(self, size: int) -> bool:
         """A disk with free space may still refuse writes, so this tries one."""
@@ -225,3 +230,5 @@ class Space:
     def _unlink(self, extent: Extent) -> None:
         with contextlib.suppress(OSError):
             os.unlink(self.file_of(extent))
+        if self.budget.disk_is_tight:
+            self._look_at_disk()
