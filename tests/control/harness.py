@@ -232,15 +232,9 @@ class Bench:
                 return [Answered(peer, order, True)]
             case Notify(peer, Assign() as order):
                 self._by_peer[peer].leases, self._by_peer[peer].drivers = order.leases, order.drivers
-            case Notify(peer, PruneArtifacts(_, owner, keep, ended, spared)):
-                copies = self._by_peer[peer].copies
-                for artifact in [
-                    artifact
-                    for artifact in copies
-                    if artifact.owner == owner and artifact not in (keep, spared)
-                ]:
-                    if ended or not keep or artifact.order < keep.order:
-                        del copies[artifact]
+            case Notify(peer, PruneArtifacts() as order):
+                for artifact in order.select(copies := self._by_peer[peer].copies):
+                    del copies[artifact]
             case Notify(peer, DropCopies(_, artifacts) as order):
                 copies = self._by_peer[peer].copies
                 for artifact in [each for each in artifacts if copies.get(each, 0) is None]:

@@ -8,6 +8,7 @@ from model import Model
 from nightly import feature_rows
 
 import drumline as dl
+from drumline.training.checkpoints import assembler
 from tests.faults import workload
 
 ROWS = 100_003
@@ -36,5 +37,6 @@ class ModelWithTables(Model):
 
 
 def main():
+    assembler.VOLUME_BYTES = 2**19  # So that these small checkpoints are spread like large ones.
     fit = partial(workload.fit, model_for=ModelWithTables)
     workload.main(lambda data: feature_rows(data).map_batches(with_ids), fit)

@@ -2,11 +2,22 @@
 
 from pathlib import Path
 
+import msgspec
+
 import drumline as dl
+from drumline.protocol.types import Artifact
+from drumline.storage.artifact_client import digest_of
 from drumline.training.checkpoints.format import decode_manifest
 from drumline.training.checkpoints.reader import whole_tables
 from drumline.training.tables.layout import Layout
 from drumline.training.tables.shard import Shard
+
+
+def test_volumes_keep_their_names_and_other_artifacts_their_files():
+    whole = Artifact("r1", 0, 7, True, "ab", 3)
+    assert msgspec.json.encode(whole.with_volumes()[whole.home_of("f1")]) == (
+        b'{"owner":"r1/1","generation":0,"step":7,"final":true,"root":"%s"}' % digest_of(b"ab").encode()
+    )
 
 
 def test_three_ranks_find_every_row_and_its_state():

@@ -6,6 +6,7 @@ import logging
 import os
 import tempfile
 from collections.abc import Callable
+from functools import partial
 from typing import IO, TypeVar, TypeVarTuple
 
 import msgspec
@@ -23,7 +24,13 @@ from drumline.rpc.auth import Gate
 from drumline.rpc.connection import Connection, Routes, serve
 from drumline.rpc.pool import ConnectionPool
 from drumline.rpc.sockets import split_address
-from drumline.storage.artifact_client import READ_SILENCE_S, digest_of, read_part, store_artifact
+from drumline.storage.artifact_client import (
+    READ_SILENCE_S,
+    digest_of,
+    read_part,
+    store_artifact,
+    store_volumes,
+)
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -109,10 +116,12 @@ class Agent:
 
         await self._do(backup.begin, folder)
         if artifact := order.run.artifact:
-            for part in await self._parts_of(artifact, order.holders):
-                pending += await read_part(self._pool, order.holders, artifact, part.digest)
-                parts.append((part.digest, part.size))
-                await write_packs(PACK_BYTES)
+            for each, holders in zip(artifact.with_volumes(), [order.holders, *order.volumes], strict=True):
+                for part in await self._parts_of(each, holders):
+                    if each is artifact or part.digest != each.root:
+                        pending += await read_part(self._pool, holders, each, part.digest)
+                        parts.append((part.digest, part.size))
+                        await write_packs(PACK_BYTES)
         await write_packs(1)
         if (await self._do(backup.claims))[-1:] != [order.claim]:
             raise Error("the backup was emptied, or taken over by a newer cluster, during a copy")
@@ -141,13 +150,13 @@ class Agent:
             for digest, size in stored.history, *stored.parts:
                 extents[digest] = range(end, end := end + size)
             history = msgspec.msgpack.decode(os.pread(file.fileno(), stored.history[1], 0), type=RunHistory)
-            holders = await self._hand_to_nodes(stored, file, extents, order.nodes)
+            holders, *volumes = await self._hand_to_nodes(stored, file, extents, order.nodes)
         assert stored.run.artifact
-        return messages.CopyRestored(stored.run.artifact, holders, history)
+        return messages.CopyRestored(stored.run.artifact, holders, history, volumes)
 
     async def _hand_to_nodes(
         self, stored: StoredRun, file: IO[bytes], extents: dict[str, range], nodes: list[NodeInfo]
-    ) -> list[str]:
+    ) -> list[list[str]]:
         def read(_: Connection, request: ReadOffered) -> bytes:
             self._leader.notify(BackupProgress())
             span = extents[request.digest][request.offset :][: request.length]
@@ -160,4 +169,5 @@ class Agent:
         with contextlib.ExitStack() as stack:
             stack.callback(routes.subscribe(offer.topic, [ReadOffered], read))
             stack.callback(serve(gate, routes).close)
-            return await store_artifact(self._pool, nodes, None, stored.run.artifact, parts, offer=offer)
+            store = partial(store_artifact, self._pool, nodes, None, offer=offer)
+            return await store_volumes(store, nodes, stored.run.artifact, parts)

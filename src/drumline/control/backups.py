@@ -266,7 +266,9 @@ class Backups:
         record, state = self._runs.get(request.artifact.owner).record, self._state
         self.requested.pop(record.id, None)
         if record.saved != request.artifact and self._may_go_back(record):
-            return self._runs.go_back(request.artifact, request.holders, request.history.summaries)
+            return self._runs.go_back(
+                request.artifact, request.holders, request.volumes, request.history.summaries
+            )
         if record.saved != request.artifact:
             return self._progress(messages.BackupProgress("its copy is of another checkpoint", True))
         if record.restored:
@@ -274,7 +276,7 @@ class Backups:
             self._outbox.save(record)
             state.archive.store_summaries(record.id, request.history.summaries)
             state.archive.note_metrics(record.id, request.history.metrics, has_ended=True)
-        state.copies.keep(request.artifact, request.holders)
+        state.copies.keep(request.artifact, request.holders, request.volumes)
         state.events.add("run restored", record.id, f"step {request.artifact.step}, from the backup")
 
     def _may_go_back(self, record: RunRecord) -> bool:
@@ -407,7 +409,10 @@ class Backups:
         )
         history = messages.RunHistory(archive.metrics(record.id), archive.summaries(record.id))
         holders = self._state.copies.holders(saved) if saved else []
-        return messages.WriteCopy(claim, version_of(self._runs.all[record.id]), run, history, holders)
+        volumes = self._state.copies.located(saved).volumes if saved else []
+        return messages.WriteCopy(
+            claim, version_of(self._runs.all[record.id]), run, history, holders, volumes
+        )
 
 
 def _record_of(run: RunDescription, copy: messages.RunCopy) -> RunRecord:

@@ -54,15 +54,15 @@ class Confirming:
         record.confirmed = artifact if record.is_unconfirmed else None
         self._outbox.save(record)
         self._outbox.when_durable(self._tell_nodes)
-        holders = ", ".join(node.id for node in self._copies.holders(artifact))
+        holders = ", ".join(self._copies.nodes_of(artifact))
         self._events.add(CHECKPOINT_SAVED, record.id, f"step {artifact.step}, on {holders or 'its nodes'}")
         return True
 
     def node_reported(self, copies: list[messages.Replica]) -> None:
         """These records may be old, so an earlier leader may have confirmed any commit that a node noted."""
         for artifact in (copy.artifact for copy in copies if copy.revision is not None):
-            if self._copies.recorded(artifact.owner) == artifact and not self._copies.is_new(artifact.owner):
-                self.confirm(artifact)
+            if self._copies.recorded(artifact.owner) == artifact and not self._copies.is_new(artifact.run):
+                self.confirm(self._copies.recorded(artifact.run) or artifact)
 
     def prepare_for(self, request: object, is_current: bool) -> None:
         """Confirm or withdraw each commit that the answer could name. Raises `NotYet` if it is too soon."""

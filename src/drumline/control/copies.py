@@ -1,7 +1,7 @@
 """Keeps each saved artifact on three machines, in three zones if it can, and has older ones pruned."""
 
 import itertools
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 
 from drumline.control.effects import Notify, Order, Refuse, Reply, RequestId
@@ -10,7 +10,7 @@ from drumline.control.outbox import Outbox
 from drumline.control.schema import is_run_id
 from drumline.control.slots import SlotTable
 from drumline.errors import DataLostError
-from drumline.protocol.control_messages import Replica
+from drumline.protocol.control_messages import Replica, SavedCheckpoint
 from drumline.protocol.node_messages import CopyArtifact, DropCopies, NoteCommit, PruneArtifacts
 from drumline.protocol.separation import separation
 from drumline.protocol.types import Artifact, NodeInfo
@@ -44,10 +44,14 @@ class ReplicaSet:
     kept_at: float = 0
     earlier_holders: dict[str, None] = field(default_factory=dict)  # Of the last confirmed one before it.
     is_new: bool = False  # This leader has recorded it, so no lost history has one that supersedes it.
+    volumes: list["ReplicaSet"] = field(default_factory=list)
 
 
 class Copies:
-    """Owns each owner's newest artifact and its replicas. Older ones go only after it is acknowledged."""
+    """Owns each owner's newest artifact and its replicas. Older ones go only after it is acknowledged.
+
+    Each volume has a replica set of its own, for notes and repairs. The whole's confirms and prunes.
+    """
 
     def __init__(self, outbox: Outbox, membership: Membership, table: SlotTable, term: int) -> None:
         # Records that an artifact has been noted by enough holders. False means that it is too late.
@@ -72,6 +76,20 @@ class Copies:
         return owner in self._replica_sets and self._replica_sets[owner].is_new
 
     def holders(self, artifact: Artifact) -> list[NodeInfo]:
+        """There are none if one of its volumes has none."""
+        own, *volumes = map(self._own_holders, artifact.with_volumes())
+        return own if all(volumes) else []
+
+    def located(self, artifact: Artifact) -> SavedCheckpoint:
+        volumes = list(map(self._own_holders, artifact.with_volumes()[1:]))
+        return SavedCheckpoint(artifact, self.holders(artifact), volumes)
+
+    def nodes_of(self, artifact: Artifact) -> list[str]:
+        """Those that hold any of it, if together they hold all."""
+        found = list(map(self._own_holders, artifact.with_volumes()))
+        return list(dict.fromkeys(node.id for nodes in found for node in nodes)) if all(found) else []
+
+    def _own_holders(self, artifact: Artifact) -> list[NodeInfo]:
         replicas = self._replica_sets.get(artifact.owner)
         return (
             [member.info for member in replicas.holders.values()]
@@ -97,10 +115,10 @@ class Copies:
 
     def add_needed_holders(self, nodes: set[str], order: dict[str, int]) -> None:
         """Add the first holders that give every artifact enough copies on these nodes."""
-        for owner, replicas in self._replica_sets.items():
+        for replicas in self._replica_sets.values():
             kept = {id: member.info for id, member in replicas.holders.items() if id in nodes}
             for id in sorted(replicas.holders.keys() - nodes, key=lambda id: order.get(id, 0)):
-                if not self._will_do(kept, not is_run_id(owner)):
+                if not self._will_do(kept, not is_run_id(replicas.artifact.run)):
                     kept[id] = replicas.holders[id].info
                     nodes.add(id)
 
@@ -112,27 +130,32 @@ class Copies:
             staying = self._staying(replicas)
             noted = {id: info for id, info in replicas.noted.items() if id in staying}
             # A running gang's third copy may never catch up with its commits.
-            if not (is_safe := self._will_do(noted, not is_run_id(owner))):
-                owners.append(owner)
+            if not (is_safe := self._will_do(noted, not is_run_id(replicas.artifact.run))):
+                owners.append(replicas.artifact.run)
             if len(staying) < COPIES_WANTED or not is_safe:
                 self._unfinished[owner] = None
         return owners
 
-    def keep(self, artifact: Artifact, holders: Collection[str] = ()) -> None:
+    def keep(
+        self, artifact: Artifact, holders: Collection[str] = (), volumes: Sequence[Collection[str]] = ()
+    ) -> None:
         """The artifact's record is durable. It replaces the owner's last, whose waiters now wait for it."""
         replicas = ReplicaSet(artifact, self._outbox.revision, is_new=bool(holders), kept_at=self._outbox.now)
         if old := self._replica_sets.get(artifact.owner):
+            self._forget(old)
             replicas.waiters, replicas.unpruned = old.waiters, old.unpruned | dict.fromkeys(old.holders)
             replicas.third = next((node for node in [*old.holders, old.third] if node not in holders), None)
             replicas.base = old.artifact if replicas.third in old.holders else old.base
             replicas.earlier_holders = dict.fromkeys(old.holders) if old.is_confirmed else old.earlier_holders
-            self._forget(old)
-        self._replica_sets[artifact.owner] = replicas
-        self._unfinished[artifact.owner] = None
-        for node in holders:
-            # Skip a node that has just returned (see `_target`). Its registration will list its copy.
-            if (member := self._membership.live.get(node)) and member.is_ready:
-                self._add_holder(replicas, member, noted=False)
+        replicas.volumes = [ReplicaSet(each, replicas.revision) for each in artifact.with_volumes()[1:]]
+        for each in replicas, *replicas.volumes:
+            self._replica_sets[each.artifact.owner] = each
+            self._unfinished[each.artifact.owner] = None
+        for each, nodes in zip([replicas, *replicas.volumes], [holders, *volumes], strict=False):
+            for node in nodes:
+                # Skip a node that has just returned (see `_target`). Its registration will list its copy.
+                if (member := self._membership.live.get(node)) and member.is_ready:
+                    self._add_holder(each, member, noted=False)
 
     def go_back(self, lost: Artifact, before: Artifact | None, has_ended: bool, reason: str) -> None:
         """The record has durably gone back to the artifact before, which may be another owner's."""
@@ -142,7 +165,8 @@ class Copies:
         for reply, _ in old.waiters:
             self._outbox.at_once(Refuse(reply.call, FencedError(reason)))
         if before and before.owner == owner:
-            self.keep(before, dict.fromkeys(holders) | old.unpruned)  # A node that lacks it will say so.
+            likely = dict.fromkeys(holders) | old.unpruned  # A node that lacks it will say so.
+            self.keep(before, likely, [likely] * before.volumes)
             self._replica_sets[owner].is_new = old.is_new
         if has_ended:
             self.end(owner)
@@ -177,7 +201,7 @@ class Copies:
         """Keep one artifact while it is copied to the backup, and let the last such go."""
         last, self._spared = self._spared, None
         if artifact:
-            self._spared = artifact, [node.id for node in self.holders(artifact)]
+            self._spared = artifact, self.nodes_of(artifact)
         if last and (replicas := self._replica_sets.get(last[0].owner)):
             replicas.unpruned |= dict.fromkeys(last[1])
             self._prune(replicas)
@@ -230,15 +254,13 @@ class Copies:
     def found(self, member: MemberNode, copies: list[Replica]) -> list[Replica]:
         """Count or prune copies on a node. Returns those whose owners have nothing saved."""
         for copy in copies:
-            if not (replicas := self._replica_sets.get(copy.artifact.owner)):
-                continue
-            if copy.artifact == replicas.artifact:
-                self._unfinished[copy.artifact.owner] = None
-                self._add_holder(replicas, member, noted=copy.revision is not None)
-            else:
+            if self.recorded(owner := copy.artifact.owner) == copy.artifact:
+                self._unfinished[owner] = None
+                self._add_holder(self._replica_sets[owner], member, noted=copy.revision is not None)
+            elif replicas := self._replica_sets.get(copy.artifact.run):
                 replicas.unpruned[member.info.id] = replicas.earlier_holders[member.info.id] = None
                 self._prune(replicas)
-        return [copy for copy in copies if copy.artifact.owner not in self._replica_sets]
+        return [copy for copy in copies if copy.artifact.run not in self._replica_sets]
 
     def node_died(self, node: str) -> None:
         self._zones &= self._membership.zones
@@ -264,10 +286,11 @@ class Copies:
         owner = order.artifact.owner
         if isinstance(order, CopyArtifact) and owner in self._copying and self._copying[owner][0] is member:
             del self._copying[owner]
-        if not (replicas := self._replica_sets.get(owner)):
-            self.drop_on(member, owner)
-        elif replicas.artifact != order.artifact:
-            if succeeded and member.info.id == replicas.third:
+        is_newest = self.recorded(owner) == order.artifact
+        if not (replicas := self._replica_sets.get(owner if is_newest else order.artifact.run)):
+            self.drop_on(member, order.artifact.run)
+        elif not is_newest:
+            if succeeded and member.info.id == replicas.third and owner == replicas.artifact.owner:
                 replicas.base = max(
                     order.artifact, replicas.base or order.artifact, key=lambda each: each.order
                 )
@@ -306,7 +329,8 @@ class Copies:
                 self._prune(replicas)
                 del self._unfinished[owner]
                 is_safe = len(replicas.holders) >= COPIES_WANTED and len(self._hosts(replicas)) >= 2
-                if not (replicas.is_confirmed and is_safe and not self._lacking_zones(replicas)):
+                is_confirmed = self._replica_sets[replicas.artifact.run].is_confirmed
+                if not (is_confirmed and is_safe and not self._lacking_zones(replicas)):
                     self._stranded[owner] = None
 
     def _target(self, replicas: ReplicaSet) -> MemberNode | None:
@@ -390,22 +414,27 @@ class Copies:
             )
 
     def _acknowledge(self, replicas: ReplicaSet) -> None:
-        artifact = replicas.artifact
-        if not replicas.is_confirmed and self._will_do(replicas.noted, not is_run_id(artifact.owner)):
-            replicas.is_confirmed = self.confirm(artifact)
+        replicas = self._replica_sets[replicas.artifact.run]
+        if not replicas.is_confirmed and self._is_noted(replicas):
+            replicas.is_confirmed = self.confirm(replicas.artifact)
             if replicas.is_confirmed:
                 self._outbox.when_durable(lambda: self._answer_waiters(replicas))
 
+    def _is_noted(self, whole: ReplicaSet) -> bool:
+        for_program = not is_run_id(whole.artifact.owner)
+        return all(self._will_do(each.noted, for_program) for each in (whole, *whole.volumes))
+
     def _answer_waiters(self, replicas: ReplicaSet) -> None:
         owner = replicas.artifact.owner
-        if not self._will_do(replicas.noted, not is_run_id(owner)):  # A holder was lost meanwhile.
+        if not self._is_noted(replicas):  # A holder was lost meanwhile.
             replicas.is_confirmed = False
         elif self._replica_sets.get(owner) is replicas:
             replicas.acknowledged = True
             for reply, _ in replicas.waiters:
                 self._outbox.at_once(reply)
             replicas.waiters.clear()
-            replicas.unpruned |= dict.fromkeys(replicas.holders)
+            for each in replicas, *replicas.volumes:
+                replicas.unpruned |= dict.fromkeys(each.holders)
             self._prune(replicas)
 
     def _prune(self, replicas: ReplicaSet) -> None:
@@ -419,6 +448,9 @@ class Copies:
             replicas.unpruned = {node: None for node in replicas.unpruned if node == replicas.third}
 
     def _forget(self, replicas: ReplicaSet) -> None:
+        for volume in replicas.volumes:
+            replicas.unpruned |= dict.fromkeys(volume.holders)
+            self._forget(self._replica_sets.pop(volume.artifact.owner))
         owner = replicas.artifact.owner
         for node in replicas.holders:
             del self._owners_on[node][owner]

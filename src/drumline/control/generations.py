@@ -239,7 +239,7 @@ class Generations:
         artifact = gang.record.saved if gang else None
 
         def reply() -> None:  # An artifact's holders are known only once its commit is durable.
-            saved = SavedCheckpoint(artifact, self._copies.holders(artifact)) if artifact else None
+            saved = self._copies.located(artifact) if artifact else None
             self._outbox.at_once(Reply(call, build(saved)))
 
         self._outbox.when_durable(reply)

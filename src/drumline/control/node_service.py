@@ -108,7 +108,7 @@ class NodeService:
         """Have nodes delete what ended or was deleted while they were away."""
         unowned, self._unowned = self._unowned, []
         for member, copy in unowned:
-            owner = copy.artifact.owner
+            owner = copy.artifact.run
             if gang := self._runs.all.get(owner):
                 is_over = gang.record.state != "open" and not gang.owns_checkpoint
             elif is_run_id(owner):

@@ -72,7 +72,7 @@ class Runs:
 
     def is_never_saved(self, artifact: Artifact) -> bool:
         """Whether its generation is over, and did not commit it."""
-        if not (gang := self.all.get(artifact.owner)) or gang.is_live(artifact.generation):
+        if not (gang := self.all.get(artifact.run)) or gang.is_live(artifact.generation):
             return False
         saved = gang.record.saved if gang.owns_checkpoint else None
         return artifact.generation < gang.record.generations and (not saved or artifact.order > saved.order)
@@ -242,7 +242,9 @@ class Runs:
         """Those whose checkpoint is this run's."""
         return [gang for gang in self.all.values() if gang.checkpoint_owner == run]
 
-    def go_back(self, older: Artifact, holders: list[str], summaries: bytes) -> None:
+    def go_back(
+        self, older: Artifact, holders: list[str], volumes: list[list[str]], summaries: bytes
+    ) -> None:
         """On an operator's word. A holder of the lost checkpoint may still return, and is then ignored."""
         owner = self.all[older.owner].record
         assert owner.saved
@@ -257,7 +259,7 @@ class Runs:
             self._outbox.save(record)
         self._archive.store_summaries(owner.id, summaries)
         self._events.add("run restored", owner.id, reason)
-        self._outbox.when_durable(partial(self._copies.keep, older, holders))
+        self._outbox.when_durable(partial(self._copies.keep, older, holders, volumes))
         self._outbox.when_durable(partial(self._copies.end, owner.id))
 
     def delete_checkpoint(self, run: str, with_users: bool = False) -> None:
@@ -376,8 +378,11 @@ class Runs:
             raise Error(
                 f"run {record.id} cannot save step {artifact.step}: step {record.saved.step} is saved"
             )
-        holders = self._membership.unbroken(request.holders, request.incarnations)
-        if not self._copies.are_enough(holders):
+        holders, *volumes = (
+            self._membership.unbroken(each, request.incarnations)
+            for each in (request.holders, *request.volumes)
+        )
+        if len(volumes) != artifact.volumes or not all(map(self._copies.are_enough, (holders, *volumes))):
             # Recording it would give up a checkpoint that has two copies for one that has not.
             away = f", and it needs {lacking}" if (lacking := self._membership.lacking_machine()) else ""
             raise NotRecordedError(
@@ -395,7 +400,7 @@ class Runs:
 
         def announce() -> None:
             self._membership.saved_revision = self._outbox.revision
-            self._copies.keep(artifact, holders)
+            self._copies.keep(artifact, holders, volumes)
 
         self._outbox.when_durable(announce)
         self._jobs.note_checkpoint(self._jobs.running[record.job])

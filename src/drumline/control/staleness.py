@@ -17,16 +17,16 @@ _VERDICT_WITHOUT_COMMIT = re.compile(r"node \S+ knows more, as it (has reached|r
 def newer_copy(report: Register, state: ClusterState) -> str | None:
     """A saved checkpoint on the node that the records lack."""
     for artifact in (copy.artifact for copy in report.copies if copy.revision is not None):
-        gang = state.runs.all.get(artifact.owner)
+        gang = state.runs.all.get(artifact.run)
         if gang and artifact.generation in gang.record.withdrawn:
             continue
         if gang and gang.record.saved and gang.owns_checkpoint:
             # A run that went on from these records has a later generation, but steps never go back.
             is_newer = artifact.order > gang.record.saved.order or artifact.step > gang.record.saved.step
         else:  # Even for a run that has ended: this leader may have ended it, on old records.
-            is_newer = not gang.record.deleted if gang else state.runs.is_unissued(artifact.owner)
+            is_newer = not gang.record.deleted if gang else state.runs.is_unissued(artifact.run)
         if is_newer:
-            return f"it holds the saved step {artifact.step} of {artifact.owner}"
+            return f"it holds the saved step {artifact.step} of {artifact.run}"
     return None
 
 
@@ -47,8 +47,10 @@ def foreign_copy(report: Register, state: ClusterState) -> str | None:
     """A checkpoint that was saved in a lost history. Its run's id may have been given to another since."""
     limit = _latest_known(report, state)
     for copy in (copy for copy in report.copies if copy.revision and copy.revision > limit):
-        if is_run_id(owner := copy.artifact.owner) and copy.artifact != state.copies.recorded(owner):
-            return f"it holds the saved step {copy.artifact.step} of {owner}"
+        if is_run_id(run := copy.artifact.run) and copy.artifact != state.copies.recorded(
+            copy.artifact.owner
+        ):
+            return f"it holds the saved step {copy.artifact.step} of {run}"
     return None
 
 
@@ -130,7 +132,7 @@ def _is_other_term(report: Register, state: ClusterState) -> bool:
 
 def _runs_of(report: Register) -> list[str]:
     pools = (lease.pool for lease in report.leases if lease.kind == "gang")
-    return list(filter(is_run_id, [*pools, *(copy.artifact.owner for copy in report.copies)]))
+    return list(filter(is_run_id, [*pools, *(copy.artifact.run for copy in report.copies)]))
 
 
 def _highest_revision(report: Register) -> int:

@@ -179,7 +179,7 @@ class StatusBoard:
         saving = artifact if record.is_unconfirmed and artifact != record.confirmed else None
         if saving or (artifact and artifact.generation in record.withdrawn):
             artifact = record.confirmed if record.is_unconfirmed else record.saved
-        holders = [node.id for node in self._copies.holders(artifact)] if artifact else []
+        holders = self._copies.nodes_of(artifact) if artifact else []
         if saving and artifact and artifact.owner == record.id:
             holders = self._copies.earlier_holders(record.id)
         if record.is_unconfirmed and state == "finished":

@@ -175,7 +175,7 @@ class CheckpointStore:
 
     async def drop_unsaved(self, first: Artifact, until: Artifact) -> None:
         """On their writer's word that it has not committed these."""
-        alike = (each for each in self._held | self._doubted if each.owner == until.owner)
+        alike = (each for each in self._held | self._doubted if each.run == until.run)
         await self.drop_unsound([each for each in alike if first.order <= each.order < until.order])
 
     async def drop_unsound(self, artifacts: Sequence[Artifact]) -> None:
@@ -184,11 +184,8 @@ class CheckpointStore:
         await self._drop([each for each in artifacts if each in self.doubted or each in unnoted])
 
     async def prune(self, order: PruneArtifacts) -> None:
-        keep = order.keep
-        owned = (each for each in [*self._held, *self.doubted] if each.owner == order.owner)
-        others = (each for each in owned if each not in (keep, order.spared))
-        old = [each for each in others if order.ended or not keep or each.order < keep.order]
-        now, may_wait = time.monotonic(), keep and not order.ended  # Then a later order will take them.
+        old = order.select([*self._held, *self.doubted])
+        now, may_wait = time.monotonic(), order.keep and not order.ended  # A later order will take them.
         read = [each for each in old if may_wait and each in self._held and self._held[each].read_until > now]
         await self._drop([each for each in old if each not in read[:KEPT_FOR_READERS]])
 

@@ -82,6 +82,7 @@ class WriteCopy(Struct, tag=True):
     run: RunDescription
     history: RunHistory
     holders: list[NodeInfo]
+    volumes: list[list[NodeInfo]] = []
 
 
 class RestoreCopy(Struct, tag=True):
@@ -140,6 +141,7 @@ class CopyRestored(Request[None], id=1504):
     artifact: Artifact
     holders: list[str]
     history: RunHistory
+    volumes: list[list[str]] = []
 
 
 class BackupProgress(Request[None], id=1505):

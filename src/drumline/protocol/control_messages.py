@@ -266,6 +266,13 @@ def has_raised(error: str | None) -> bool:
 class SavedCheckpoint(Struct, frozen=True):
     artifact: Artifact
     holders: list[NodeInfo]  # The live ones, which may be none.
+    volumes: list[list[NodeInfo]] = []  # Likewise, of each of its volumes.
+
+    def source_of(self, digest: str) -> tuple[list[NodeInfo], Artifact]:
+        """The holders of the artifact or the volume that has this part, and that itself."""
+        if home := self.artifact.home_of(digest):
+            return self.volumes[home - 1], self.artifact.volume(home - 1)
+        return self.holders, self.artifact
 
 
 class Run(Struct, frozen=True):
@@ -386,6 +393,7 @@ class Commit(Request[None], id=119):
     summaries: bytes = b""  # As in `StoreSummaries`. They replace those of the last checkpoint.
     incarnations: dict[str, int] = {}  # Of the holders. One that has rejoined since may have an empty disk.
     full: list[str] = []  # The nodes that had no room for it.
+    volumes: list[list[str]] = []  # The holders of each of its volumes.
 
 
 class StoreSummaries(Request[None], id=130):

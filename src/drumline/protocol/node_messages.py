@@ -58,6 +58,13 @@ class PruneArtifacts(Request[None], id=504):
     ended: bool = False  # The owner is over, so higher orders go too.
     spared: Artifact | None = None  # It is being copied to the backup.
 
+    def select(self, artifacts: Iterable[Artifact]) -> list[Artifact]:
+        """Those to delete. Volumes go with their whole."""
+        keep = self.keep
+        kept = {each for whole in (keep, self.spared) if whole for each in whole.with_volumes()}
+        others = (each for each in artifacts if each.run == self.owner and each not in kept)
+        return [each for each in others if self.ended or not keep or each.order < keep.order]
+
 
 class UnnotedCopies(Request[None], id=505):
     """To the controller: these have had no commit note for a while. It notes or prunes what it can."""

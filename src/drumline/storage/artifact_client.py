@@ -4,7 +4,8 @@ import asyncio
 import contextlib
 import math
 import zlib
-from collections.abc import AsyncIterator, Callable, Container, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Container, Coroutine, Iterator, Sequence
+from typing import Any
 
 import xxhash
 
@@ -111,6 +112,29 @@ async def store_artifact(
                         with_room.remove(node)
                         goal = goal._replace(zones=separation(with_room).zones)
     return [node.id for node in to_separate([], holders)]
+
+
+async def store_volumes(
+    store: Callable[[Artifact, list[ArtifactPart], Sequence[str]], Coroutine[Any, Any, list[str]]],
+    nodes: Sequence[NodeInfo],
+    artifact: Artifact,
+    parts: list[ArtifactPart],
+    prefer: Sequence[Sequence[str]] = (),
+    busy: Container[str] = (),
+) -> list[list[str]]:
+    """Return the holders of the artifact, and of each of its volumes. `store` is a `store_artifact`."""
+    shares: list[list[ArtifactPart]] = [[]]
+    for volume in (all_of_them := artifact.with_volumes())[1:]:
+        shares.append([ArtifactPart(volume.root, len(artifact.root), inline=artifact.root.encode())])
+    for part in parts:
+        shares[artifact.home_of(part.digest)].append(part)
+    preferred = [list(prefer[at]) if at < len(prefer) else [] for at in range(len(shares))]
+    order = [node.id for node in _in_order_of_choice(nodes, artifact.owner, (), busy)]
+    for number, own in enumerate(preferred[1:]):  # Each volume begins at a pair of its own.
+        own += order[COPIES * number :]
+    with BackgroundTasks() as tasks:
+        stores = [tasks.spawn(each, is_awaited=True) for each in map(store, all_of_them, shares, preferred)]
+        return await asyncio.gather(*stores)
 
 
 def _first_cause(failures: list[Error], goal: Separation) -> Error:

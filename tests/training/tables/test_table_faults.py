@@ -4,6 +4,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from tests.support.waiting import wait_for
@@ -54,6 +55,42 @@ def test_a_run_with_tables_says_why_it_has_no_replicas(make_cluster):
     wait_for(lambda: "gang.table" in program.stderr, "the reason")
     (cluster.work / ".go").touch()
     assert "generations 1" in program.wait().stdout
+
+
+LARGE = """
+import os, sys
+import numpy as np
+import drumline as dl
+
+def fit(gang):
+    table = gang.table("large", 2_200_000, 8, ids="id", optimiser=dl.RowSGD(1), init=first)
+    for epoch in gang.epochs(int(sys.argv[1])):
+        for batch in epoch.batches(100):
+            table.update(np.full_like(table.lookup(batch), -1))
+            if (gang.generation, gang.step, gang.rank) == (0, 4, 0):
+                os._exit(1)
+
+def first(ids):
+    return ids[:, None] + np.arange(8)
+
+dl.train(fit, dl.range(1000), workers=2, name="large", checkpoint_every=2, resume="resume" in sys.argv)
+(expected := first(np.arange(2_200_000)))[:1000] += int(sys.argv[1])
+assert (dl.load_checkpoint("large").tables["large"].to_numpy() == expected).all()
+"""
+
+
+def test_a_large_table_is_spread_over_the_nodes_and_comes_back_from_the_backup(make_cluster, tmp_path):
+    cluster, backup = make_cluster(up=False), tmp_path / "backup"
+    cluster.cli("backup", "init", backup)
+    cluster.up(nodes=4, slots=1, memory="32MB", backup=backup)
+    assert "restarts from step" in cluster.run(LARGE, 1).stderr
+    folders = [cluster.disk(f"n{at}") for at in range(4)]
+    assert all(any(folder.glob("vault/*.part")) for folder in folders)
+    cluster.down()
+    cluster.cli("checkpoints", "salvage", *folders, "--run=r1", "--to", tmp_path / "salvaged.npz")
+    with np.load(tmp_path / "salvaged.npz") as file:
+        assert file["tables/large"][[999, 1000, -1], 0].tolist() == [1000, 1000, 2_199_999]
+    assert "from the backup" in make_cluster(nodes=2, slots=1, backup=backup).run(LARGE, 2, "resume").stderr
 
 
 @pytest.mark.parametrize("library", ["numpy", "torch"])

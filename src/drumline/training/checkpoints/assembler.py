@@ -16,6 +16,9 @@ from drumline.training.checkpoints.format import (
 from drumline.training.checkpoints.offer import Records
 from drumline.training.messages import SnapshotTaken
 
+# A checkpoint with tables is spread over pairs of nodes. Each is one more pair whose loss could lose it.
+VOLUME_BYTES, MOST_VOLUMES = 32 * 2**20, 16
+
 
 @dataclass(frozen=True)
 class StagedCheckpoint:
@@ -55,7 +58,7 @@ class StagedCheckpoint:
         sent = {part.digest for rank in self.ranks for part in (*rank.lasting, *rank.parts)}
         return all(sent.issuperset(rank.state.digests()) for rank in self.ranks)
 
-    def to_artifact(self, records: Records) -> tuple[Artifact, list[ArtifactPart]]:
+    def to_artifact(self, records: Records, nodes: int = 0) -> tuple[Artifact, list[ArtifactPart]]:
         """Return the artifact and its parts. Equal pieces appear once. A record's have no source."""
         inline: dict[str, bytes] = {}
         parts: dict[str, ArtifactPart] = {}
@@ -76,7 +79,10 @@ class StagedCheckpoint:
         )
         root = encode_manifest(manifest)
         sender = self.ranks[0].sender
-        artifact = Artifact(sender.run, sender.generation, self.position.step, self.final, digest_of(root))
+        size = sum(part.size for part in parts.values()) if states[0].tables else 0
+        volumes = min(size // VOLUME_BYTES, nodes // 2, MOST_VOLUMES)
+        place = sender.run, sender.generation, self.position.step, self.final
+        artifact = Artifact(*place, digest_of(root), volumes if volumes > 1 else 0)
         return artifact, [ArtifactPart(artifact.root, len(root), inline=root), *parts.values()]
 
 

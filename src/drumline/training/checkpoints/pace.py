@@ -24,7 +24,7 @@ class CheckpointPace:
         self._new_bytes = 0
         self.last_s = 0.0  # To take and save the last checkpoint.
 
-    def on_saved(self, staged: StagedCheckpoint, saving_s: float) -> None:
+    def on_saved(self, staged: StagedCheckpoint, saving_s: float, volumes: int = 0) -> None:
         # Count only the shortest wait. The other ranks also waited for a slower rank, as in any step.
         cost_s = max(rank.cost_s for rank in staged.ranks) + min(rank.waited_s for rank in staged.ranks)
         self.last_s = cost_s + saving_s
@@ -32,6 +32,7 @@ class CheckpointPace:
         self._needed_s.append(needed_s)
         sizes = {part.digest: part.size for rank in staged.ranks for part in (*rank.lasting, *rank.parts)}
         self._new_bytes = sum(size for digest, size in sizes.items() if digest not in self._last_digests)
+        self._new_bytes //= max(volumes, 1)  # Each has its own holders.
         self._last_digests = set(sizes)
 
     @property

@@ -135,7 +135,7 @@ class CheckpointReader:
     async def piece(self, digest: str) -> bytes:
         if digest in self.manifest.inline:
             return self.manifest.inline[digest]
-        return await read_part(self.session.pool, self.saved.holders, self.saved.artifact, digest)
+        return await read_part(self.session.pool, *self.saved.source_of(digest), digest)
 
 
 def whole_tables(ranks: list[RankState]) -> TablesByMoment:

@@ -5,6 +5,7 @@ import math
 import time
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import AbstractContextManager
+from functools import partial
 from typing import Protocol
 
 from drumline.errors import ClusterUnavailableError, DataLostError, Error, OutOfSpaceError
@@ -15,7 +16,7 @@ from drumline.protocol.types import Artifact
 from drumline.rpc.frames import FencedError
 from drumline.rpc.retry import attempts_async
 from drumline.runtime.session import Session
-from drumline.storage.artifact_client import store_artifact
+from drumline.storage.artifact_client import store_artifact, store_volumes
 from drumline.training.checkpoints.assembler import CheckpointAssembler, StagedCheckpoint
 from drumline.training.checkpoints.offer import OfferedRecords
 from drumline.training.checkpoints.pace import CheckpointPace
@@ -62,7 +63,7 @@ class Saver:
         self._awaited_answer: tuple[int, asyncio.Future[float]] | None = None
         self._stalled = False
         self._retry_at = self._retry_delay_s = 0.0
-        self._holders: list[str] = []
+        self._holders: list[list[str]] = []  # Of the last checkpoint, and of each of its volumes.
         self._records = OfferedRecords(session.routes, session.address)
         # None of the checkpoints from this one on has been committed, so their holders may delete them.
         self._first_unsaved: Artifact | None = None
@@ -124,7 +125,7 @@ class Saver:
                     return await self._save_final(staged)
                 if staged.resumable:
                     await self._try_to_save(staged)
-                self._owner.pace.on_saved(staged, time.monotonic() - began)
+                self._owner.pace.on_saved(staged, time.monotonic() - began, len(self._holders) - 1)
                 self._answer(staged.serial)
                 self._delete(staged)
                 self._delete_lasting_before(staged.serial)
@@ -176,30 +177,24 @@ class Saver:
         raise type(problem)(f"the final checkpoint could not be saved: {problem}")
 
     async def _artifact_of(self, staged: StagedCheckpoint) -> tuple[Artifact, list[ArtifactPart]]:
-        return staged.to_artifact(self._records.replace(await self._owner.records()))
+        records = self._records.replace(await self._owner.records())
+        return staged.to_artifact(records, len(self._session.drains.checkpoint_holders()))
 
     async def _save(self, artifact: Artifact, parts: list[ArtifactPart]) -> Artifact:
         session = self._session
         nodes, offer = session.drains.checkpoint_holders(), self._records.offer
         busy = {*self._member_nodes, *session.health.shunned}
-        self._holders = [node for node in self._holders if node not in session.health.shunned]
+        last = [[node for node in each if node not in session.health.shunned] for each in self._holders]
         unsaved = self._first_unsaved = self._first_unsaved or artifact
         full: list[str] = []
-        self._holders = await store_artifact(
-            session.pool,
-            nodes,
-            session.caller,
-            artifact,
-            parts,
-            self._holders,
-            busy,
-            offer,
-            unsaved,
-            full.append,
-        )
-        incarnations = {node.id: node.incarnation for node in nodes if node.id in self._holders}
+        store = partial(store_artifact, session.pool, nodes, session.caller)
+        store = partial(store, busy=busy, offer=offer, first_unsaved=unsaved, on_full=full.append)
+        healthy = [node for node in nodes if node.id not in session.health.shunned]
+        holders, *volumes = self._holders = await store_volumes(store, healthy, artifact, parts, last, busy)
+        used = set().union(*self._holders)
+        incarnations = {node.id: node.incarnation for node in nodes if node.id in used}
         summaries = self._owner.summaries_after(artifact)
-        commit = Commit(session.caller, artifact, self._holders, summaries, incarnations, full)
+        commit = Commit(session.caller, artifact, holders, summaries, incarnations, full, volumes)
         # The final commit ends the members. If it has to wait, they need not, since their state is stored.
         on_stall = self._retire_members if artifact.final else self._stall
         timer = asyncio.get_running_loop().call_later(COMMIT_STALL_S, on_stall)
@@ -212,7 +207,7 @@ class Saver:
         finally:
             timer.cancel()
             self._stalled = False
-        if len(zones := {node.zone for node in nodes if node.id in self._holders}) < separation(nodes).zones:
+        if len(zones := {node.zone for node in nodes if node.id in holders}) < separation(nodes).zones:
             text = (
                 f"is saved only in zone {zones.pop()!r} for now, since the disks of the other zones are full"
             )

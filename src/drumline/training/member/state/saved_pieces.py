@@ -21,13 +21,14 @@ class SavedPieces(Mapping[str, bytes]):
     """
 
     def __init__(self, worker: WorkerContext, launch: Launch, start: Resumption, link: DriverLink) -> None:
-        self._worker, self._link, self._artifact = worker, link, start.saved.artifact
+        self._worker, self._link, self._saved = worker, link, start.saved
         self._prefix = f"{launch.snapshot_group}/saved-"
         self._in_memory = dict(start.inline)
         self._digests = start.digests()
         # Ranks differ in their first holder and their order of pieces, which spreads the reads.
-        first = launch.sender.rank % len(start.saved.holders)
-        self._holders = start.saved.holders[first:] + start.saved.holders[:first]
+        for holders in filter(None, (start.saved.holders, *start.saved.volumes)):
+            first = launch.sender.rank % len(holders)
+            holders[:] = holders[first:] + holders[:first]
         missing = sorted(self._digests - self._in_memory.keys())
         random.Random(launch.sender.rank).shuffle(missing)
         for digest in missing:
@@ -61,10 +62,11 @@ class SavedPieces(Mapping[str, bytes]):
 
     def _read(self, digest: str) -> bytes:
         """The program has read the manifest, so it can pass on what this node's links cannot."""
-        if self._holders:
+        holders, artifact = self._saved.source_of(digest)
+        if holders:
             with contextlib.suppress(DataLostError):
-                return read_part_blocking(self._worker.key, self._holders, self._artifact, digest)
-        self._holders = []
+                return read_part_blocking(self._worker.key, holders, artifact, digest)
+        holders.clear()
         return self._link.channel.call(ReadSavedPiece(self._link.sender, digest))
 
     @contextlib.contextmanager
