@@ -90,6 +90,19 @@ def test_a_restarted_model_learns_as_in_one_process_and_scores_from_its_checkpoi
         scorer.load_state_dict(state | {"stops._extra_state": torch.tensor(3)})
 
 
+def test_a_batch_that_the_loop_leaves_untouched_is_no_update():
+    def fit(gang):
+        module = dt.Embedding(table := gang.table("ids", 100, 2, ids="id", optimiser=dl.RowAdam(0.1)))
+        for epoch in gang.epochs(2):
+            for count, batch in enumerate(epoch.batches(8)):
+                if count == 3:
+                    break
+                module(torch.from_numpy(batch["id"])).sum().backward()
+        return table.updates
+
+    assert dl.train(fit, dl.range(100), workers=2).values == [6, 6]
+
+
 def test_torch_distributed_has_all_to_all():
     def fit(gang):
         dt.init_process_group(gang)

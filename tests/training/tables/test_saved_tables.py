@@ -83,6 +83,19 @@ def test_an_edit_to_a_table_is_refused_unless_it_can_be_named(clean):
     assert 0 < (edited != clean).any(1).sum() <= len(SOME)
 
 
+def test_steps_that_update_a_table_differently_after_a_restart_stop_the_run():
+    def fit(gang):
+        table = gang.table("stops", 1000, 1, ids="stop", optimiser=ADAM)
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(5):
+                table.update(table.lookup(batch) + os.getpid())
+                if (gang.generation, gang.step) == (0, 11):
+                    os._exit(1)
+
+    with pytest.raises(dl.Error, match="the table 'stops'"):
+        dl.train(fit, trips(), workers=1, checkpoint_every=4)
+
+
 def count(gang, max_steps):
     table = gang.table(
         "stops", ROWS, 8, ids="stop", optimiser=dl.RowSGD(1), init=lambda ids: ids[:, None].repeat(8, 1)

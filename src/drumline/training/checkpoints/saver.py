@@ -190,11 +190,13 @@ class Saver:
         store = partial(store_artifact, session.pool, nodes, session.caller)
         store = partial(store, busy=busy, offer=offer, first_unsaved=unsaved, on_full=full.append)
         healthy = [node for node in nodes if node.id not in session.health.shunned]
-        holders, *volumes = self._holders = await store_volumes(store, healthy, artifact, parts, last, busy)
+        self._holders = await store_volumes(store, healthy, artifact, parts, last, busy)
         used = set().union(*self._holders)
         incarnations = {node.id: node.incarnation for node in nodes if node.id in used}
         summaries = self._owner.summaries_after(artifact)
-        commit = Commit(session.caller, artifact, holders, summaries, incarnations, full, volumes)
+        commit = Commit(
+            session.caller, artifact, self._holders[0], summaries, incarnations, full, self._holders[1:]
+        )
         # The final commit ends the members. If it has to wait, they need not, since their state is stored.
         on_stall = self._retire_members if artifact.final else self._stall
         timer = asyncio.get_running_loop().call_later(COMMIT_STALL_S, on_stall)
@@ -207,7 +209,10 @@ class Saver:
         finally:
             timer.cancel()
             self._stalled = False
-        if len(zones := {node.zone for node in nodes if node.id in holders}) < separation(nodes).zones:
+        if (
+            len(zones := {node.zone for node in nodes if node.id in self._holders[0]})
+            < separation(nodes).zones
+        ):
             text = (
                 f"is saved only in zone {zones.pop()!r} for now, since the disks of the other zones are full"
             )

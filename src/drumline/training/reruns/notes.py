@@ -204,7 +204,10 @@ def start_digest(spec: TrainSpec) -> str:
     """By its bits, since a task that runs again gives the same model another id."""
     if not isinstance(state := spec.initial, InitialState):
         return ""
-    return digest_of({name: list(packed.digests()) for name, packed in state.tracked.items()})
+    tables = {
+        f"table {name}": [piece.digest for piece in each.pieces or ()] for name, each in state.tables.items()
+    }
+    return digest_of({name: list(packed.digests()) for name, packed in state.tracked.items()} | tables)
 
 
 def options_of(spec: TrainSpec) -> list[object]:

@@ -11,7 +11,6 @@ from drumline.runtime.failures import in_one_line
 from drumline.runtime.reruns.job_log import unlogged_index
 from drumline.runtime.session import Session
 from drumline.training import repeats
-from drumline.training.checkpoints.format import Packed
 from drumline.training.checkpoints.reader import CheckpointReader
 from drumline.training.driver.coordinator import Coordinator
 from drumline.training.driver.inputs import Inputs
@@ -157,5 +156,5 @@ class _End(_Trial):
         return Same() if old == new else Differs(["its model"])
 
 
-async def _result(checkpoint: CheckpointReader) -> list[dict[str, Packed]]:
-    return [rank.tracked for rank in checkpoint.manifest.ranks]
+async def _result(checkpoint: CheckpointReader) -> list[object]:
+    return [(rank.tracked, rank.tables.get("now")) for rank in checkpoint.manifest.ranks]

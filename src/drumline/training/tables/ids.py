@@ -78,7 +78,7 @@ def sums_at(places: np.ndarray, rows: np.ndarray, count: int) -> np.ndarray:
 
 
 def distinct(keys: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """As `np.unique` with the inverse, in a fifth of its time: NumPy sorts far faster than it argsorts."""
+    """As `np.unique` with the inverse, in two thirds of its time: NumPy sorts faster than it argsorts."""
     pairs = np.empty((len(keys), 2), "<u4")
     pairs[:, 0], pairs[:, 1] = np.arange(len(keys), dtype=np.uint32), keys
     pairs.view("<u8").ravel().sort()

@@ -49,7 +49,7 @@ class Table:
 
     __slots__ = (
         *("_ahead", "_bounds", "_columns", "_held", "_is_held_applied", "_looked_up", "_name", "_next"),
-        *("_optimiser_steps", "_owner", "_rate", "_shard", "_unsent", "_updates"),
+        *("_of_step", "_optimiser_steps", "_owner", "_rate", "_shard", "_unsent", "_updates"),
     )
 
     def __init__(self, owner: Owner, name: str, columns: tuple[str, ...], shard: Shard, ranks: int) -> None:
@@ -58,6 +58,7 @@ class Table:
         self._rate = float(shard.optimiser.rate) if shard.optimiser else 0.0
         self._updates = self._optimiser_steps = 0
         self._unsent: deque[tuple[Update, float, int]] = deque()  # Each with its rate and optimiser's step.
+        self._of_step: deque[tuple[Update, float]] = deque(maxlen=4)  # Its last updates, with their rates.
         # Of the batch in hand and the next. All ranks have these or none has, so all know when to exchange.
         self._ahead: Ahead | None = None
         self._next: Ahead | None = None
@@ -196,6 +197,7 @@ class Table:
         self._updates += 1
         self._optimiser_steps += 1
         self._unsent.append((update, self._rate, self._optimiser_steps))
+        self._of_step.append((update, self._rate))
         self._ahead = self._next = self._looked_up = None
 
     def _apply_held(self, weight: int) -> None:

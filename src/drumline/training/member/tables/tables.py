@@ -9,10 +9,12 @@ from typing import Any, Protocol, TypeVar
 import numpy as np
 
 from drumline.runtime.arguments import whole_number
+from drumline.storage.artifact_client import digest_of
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.collectives.mesh.mesh import Mesh
 from drumline.training.collectives.mesh.rows import NO_KEYS, dense_lane, round_trip
 from drumline.training.collectives.stamp import Call
+from drumline.training.member.carried.digests import digest_of_parts
 from drumline.training.member.loop.epoch import Batch
 from drumline.training.member.map_reduce.purity import refuse_in_piece
 from drumline.training.member.map_reduce.sharing import MapReduce
@@ -127,6 +129,7 @@ class Tables:
         for table in self.all.values():
             table._ahead = table._next if table._next and table._next.batch is batch else None
             table._next, table._is_held_applied = None, False
+            table._of_step.clear()
         plans = {
             each: each._plan_ahead(batch) for each in self.all.values() if each._columns and not each._ahead
         }
@@ -135,13 +138,18 @@ class Tables:
             table._ahead = Ahead(batch, plan, fetched)
 
     def end_step(self) -> None:
-        self._apply_held()
+        """A step updates a PyTorch module's table even on a rank that has no gradients."""
+        for table in self.all.values() if self._step_rows is not None else ():
+            if table._held or not (table._held is None or table._is_held_applied):
+                table._apply_held(self._step_rows or 0)
         self._send()
         self._step_rows = None
 
     def close_step(self) -> None:
         """For a step that `break` left. It makes no collective call, since an exception may be leaving."""
-        self._apply_held()
+        for table in self.all.values():
+            if table._held:
+                table._apply_held(1 if self._step_rows is None else self._step_rows)
         self._step_rows = None
 
     def settle(self) -> None:
@@ -165,12 +173,16 @@ class Tables:
             result /= self._group.size
         return result
 
-    def _apply_held(self) -> None:
-        """A step updates a PyTorch module's table even on a rank that has no gradients."""
-        for table in self.all.values():
-            is_due = self._step_rows is not None and not table._is_held_applied
-            if table._held or (is_due and table._held is not None):
-                table._apply_held(1 if self._step_rows is None else self._step_rows)
+    def digests(self) -> dict[str, str]:
+        """Of the last step's updates. They stand for the tables in the check of repeated steps."""
+        return {
+            f"the table {name!r}": digest_of_parts(
+                f"{digest_of(keys.tobytes() + sums.tobytes())} {weight} {rate} {table._shard.optimiser}"
+                for (keys, sums, weight), rate in table._of_step
+            )
+            for name, table in self.all.items()
+            if table._of_step
+        }
 
     def _send(
         self,
