@@ -65,16 +65,17 @@ def test_a_volume_on_one_machine_is_not_recorded(saved):
 
 
 @pytest.mark.parametrize("has_new_leader", [False, True])
-def test_the_run_goes_back_if_a_volume_is_lost_before_it_is_confirmed(saved, has_new_leader):
+def test_a_lost_volume_takes_the_run_back_only_if_it_cannot_have_been_confirmed(saved, has_new_leader):
     bench, program, run = saved
     bench.nodes["n4"].is_slow = bench.nodes["n5"].is_slow = True
     answer = commit(program, run, 2)
     bench.kill("n4"), bench.kill("n5")
     if has_new_leader:
         bench.nodes["n4"].copies.clear(), bench.nodes["n5"].copies.clear()
-        bench.restart_controller()
-    assert find(bench).artifact.step == 1 and all(find(bench).volumes)
-    if not has_new_leader:
+        bench.restart_controller()  # Other nodes noted the commit, so the last leader may have confirmed it.
+        assert (find(bench).artifact.step, find(bench).holders) == (2, [])
+    else:
+        assert find(bench).artifact.step == 1 and all(find(bench).volumes)
         with pytest.raises(FencedError):
             answer.result()
 
