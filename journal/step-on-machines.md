@@ -5,3 +5,7 @@ Loopback has no round trip and wakes a process cheaply, so one host cannot say w
 ## Where do a turn's wake-ups go, and do two levels of hubs beat one?
 
 Twelve machines of 8 cores are the fewest that have hubs. The builds and a bare-socket step take turns on them.
+
+## Which way of waking gains a tenth of a millisecond, and are four slots as quick as four workers?
+
+Drift hid such small gains in the first run, so each step now draws its way at random. One host is too noisy to show a tenth in the second question.
