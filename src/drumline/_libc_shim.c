@@ -2,12 +2,15 @@
 
 A signal can fail any call while it waits for a seccomp supervisor, so such a call is made again. And the
 filter lets tests of paths pass, since Python makes so many, so those of other code are told to the watcher.
+Each new process also has itself tied to the warden.
 */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <pthread.h>
 #include <signal.h>
+#include <stdarg.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/prctl.h>
@@ -17,6 +20,9 @@ filter lets tests of paths pass, since Python makes so many, so those of other c
 
 /* Half of O_TMPFILE, which the kernel refuses before it looks at the path. */
 #define TELLING 020000000
+/* As a sixth argument, which no test has, it says that the filter need not ask. */
+#define TOLD 0x746F6C64
+#define GROUP_SIGNAL 64
 
 typedef long (*function)(long, ...);
 
@@ -45,6 +51,29 @@ static function next(const char *name) {
     return (function)found;
 }
 
+static function bare_call(void) {
+    static function found;
+    return found ? found : (found = next("syscall"));
+}
+
+/* The filter holds this call until SIGKILL is tied to the caller, and the kernel then refuses it. If nobody
+   answers, the warden may have ended, so a process that its signal has not been able to end does so itself. */
+static void tie(void) {
+    int before = errno;
+    while (bare_call()(SYS_rt_sigaction, (long)GROUP_SIGNAL, 1L, 0L, 0L) < 0 && errno == EINTR) continue;
+    unsigned long action[4] = {0};
+    sigset_t pending;
+    if (errno == ENOSYS && !sigpending(&pending)) {
+        bare_call()(SYS_rt_sigaction, (long)GROUP_SIGNAL, 0L, action, 8L);
+        if (action[0] || sigismember(&pending, GROUP_SIGNAL)) kill(getpid(), SIGKILL);
+    }
+    errno = before;
+}
+
+static pid_t tied; /* `vfork` runs no handler, so its child is tied as it starts a program. */
+static void tie_new(void) { tie(), tied = getpid(); }
+__attribute__((constructor)) static void tie_all(void) { tie_new(), pthread_atfork(NULL, NULL, tie_new); }
+
 /* In a worker and its forks, Python's own tests are watched in Python, which knows whom they serve. */
 void drumline_set_python(unsigned long start, unsigned long end) { python_start = start, python_end = end; }
 
@@ -53,7 +82,7 @@ void drumline_tell(int folder, const char *path, int flags) {
         !strncmp(path, "/usr/lib/", 9) || strstr(path, "/lib/python3."))
         return;
     int before = errno;
-    while (syscall(SYS_openat, folder, path, TELLING | flags, 0) < 0 && errno == EINTR) continue;
+    while (bare_call()(SYS_openat, folder, path, TELLING | flags, 0) < 0 && errno == EINTR) continue;
     has_told_enough = errno == ENOSPC;
     errno = before;
 }
@@ -61,7 +90,9 @@ void drumline_tell(int folder, const char *path, int flags) {
 /* Opening one waits for its other end, and a signal is meant to cut that short. */
 static int is_fifo(long folder, long path) {
     struct stat status;
-    int found = !syscall(SYS_newfstatat, folder, path, &status, 0) && S_ISFIFO(status.st_mode);
+    long failed;
+    while ((failed = bare_call()(SYS_newfstatat, folder, path, &status, 0L)) && errno == EINTR) continue;
+    int found = !failed && S_ISFIFO(status.st_mode);
     errno = EINTR;
     return found;
 }
@@ -113,17 +144,24 @@ AND_64(OPENS_INSIDE, freopen) AND_64(OPENS_INSIDE, mkstemp) AND_64(OPENS_INSIDE,
 AND_64(OPENS_INSIDE, mkstemps) AND_64(OPENS_INSIDE, mkostemps) OPENS_INSIDE(mkdtemp)
 OPENS_INSIDE(getpwnam) OPENS_INSIDE(getpwnam_r) OPENS_INSIDE(getpwuid) OPENS_INSIDE(getpwuid_r)
 OPENS_INSIDE(setlocale) OPENS_INSIDE(tzset)
+OPENS_INSIDE(fts_open) OPENS_INSIDE(fts_read) OPENS_INSIDE(fts_children)
+OPENS_INSIDE(fts64_open) OPENS_INSIDE(fts64_read) OPENS_INSIDE(fts64_children)
 
 #define TELL(folder, path, flags)                                                                        \
     if ((unsigned long)__builtin_return_address(0) - python_start >= python_end - python_start)          \
     drumline_tell(folder, (const char *)(path), flags)
-#define TESTS(name) WRAP(name, TELL(AT_FDCWD, a, 0); CALL)
-#define TESTS_AT(name) WRAP(name, TELL(a, b, 0); CALL)
-#define OLD_TESTS(name) WRAP(name, TELL(AT_FDCWD, b, 0); CALL)
-#define OLD_TESTS_AT(name) WRAP(name, TELL(b, c, 0); CALL)
+/* Calling this takes `TOLD` out of its register, where a later bare call would seem to have it. */
+static long do_nothing(long first, ...) { return first; }
+static volatile function overwrite = do_nothing;
+#define CALL_TOLD REPEAT((int)(result = real(a, b, c, d, e, (long)TOLD)) < 0, 0); overwrite(0, 0, 0, 0, 0, 0)
+#define RESOLVES(name) WRAP(name, TELL(AT_FDCWD, a, 0); REPEAT(!CALL, 0))
+#define TESTS(name) WRAP(name, TELL(AT_FDCWD, a, 0); CALL_TOLD)
+#define TESTS_AT(name) WRAP(name, TELL(a, b, 0); CALL_TOLD)
+#define OLD_TESTS(name) WRAP(name, TELL(AT_FDCWD, b, 0); CALL_TOLD)
+#define OLD_TESTS_AT(name) WRAP(name, TELL(b, c, 0); CALL_TOLD)
 
 AND_64(TESTS, stat) AND_64(TESTS, lstat) TESTS(access) TESTS(eaccess) TESTS(euidaccess) TESTS(chdir)
-TESTS(readlink) TESTS(realpath) TESTS(__realpath_chk) TESTS(canonicalize_file_name)
+TESTS(readlink) RESOLVES(realpath) RESOLVES(__realpath_chk) RESOLVES(canonicalize_file_name)
 AND_64(TESTS_AT, fstatat) TESTS_AT(statx) TESTS_AT(faccessat) TESTS_AT(readlinkat)
 AND_64(OLD_TESTS, __xstat) AND_64(OLD_TESTS, __lxstat) AND_64(OLD_TESTS_AT, __fxstatat)
 
@@ -134,6 +172,31 @@ static __thread int is_own_connection;
 void drumline_expect_own_connection(void) { is_own_connection = 1; }
 
 WRAP(connect, if (!is_own_connection) drumline_has_connected = 1; is_own_connection = 0; CALL)
+
+long syscall(long number, ...) {
+    va_list given; /* As a named parameter, the last would be a part of the stack that callers do not give. */
+    va_start(given, number);
+    long a = va_arg(given, long), b = va_arg(given, long), c = va_arg(given, long);
+    long d = va_arg(given, long), e = va_arg(given, long), f = va_arg(given, long);
+    va_end(given);
+    switch (number) {
+#ifdef SYS_stat
+    case SYS_stat: case SYS_lstat: case SYS_access: case SYS_readlink:
+        TELL(AT_FDCWD, a, 0);
+        break;
+#endif
+    case SYS_newfstatat: case SYS_statx: case SYS_faccessat: case SYS_readlinkat: case 439: /* faccessat2 */
+        TELL(a, b, 0);
+        break;
+    case 425: /* io_uring_setup */
+        break;
+    default:
+        return bare_call()(number, a, b, c, d, e, f);
+    }
+    long result;
+    REPEAT((result = bare_call()(number, a, b, c, d, e, (long)TOLD)) < 0, 0);
+    return overwrite(result, 0, 0, 0, 0, 0);
+}
 
 /* The filter asks about a worker's listings, but not about a child's. O_EXCL marks one. */
 #define TELL_LISTING(folder, path) if (!python_end) drumline_tell(folder, (const char *)(path), O_EXCL)
@@ -170,7 +233,7 @@ static int is_missing_from(const char *preloads) {
         strcpy(stpcpy(stpcpy(stpcpy(entry, VARIABLE), others), *others ? ":" : ""), own_path);           \
         entries[kept++] = entry, entries[kept] = NULL, environment = (long)entries;                      \
     }
-#define RUNS(name, environment) WRAP(name, KEEPING_LIBRARY(environment) CALL)
+#define RUNS(name, environment) WRAP(name, if (tied != getpid()) tie(); KEEPING_LIBRARY(environment) CALL)
 #define RUNS_SHELL(name)                                                                                 \
     WRAP(name, f = (long)environ; KEEPING_LIBRARY(f)                                                     \
          if (kept) setenv("LD_PRELOAD", entry + strlen(VARIABLE), 1); CALL)

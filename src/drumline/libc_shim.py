@@ -5,6 +5,7 @@ import functools
 import os
 
 TELLING, OF_LISTING = 0o20000000, os.O_EXCL  # The flags of an open by which it tells of a test.
+TOLD = 0x746F6C64  # The sixth argument of a test that it has dealt with.
 _AT_FDCWD = -100
 _library = ctypes.CDLL(None)
 is_loaded = hasattr(_library, "drumline_tell")

@@ -33,6 +33,12 @@ _X86_CALLS |= {"unlinkat": 263, "renameat": 264, "linkat": 265, "renameat2": 316
 _ARM_CALLS = {"mkdirat": 34, "unlinkat": 35, "linkat": 37, "renameat": 38, "truncate": 45, "ftruncate": 46}
 _ARM_CALLS |= {"openat": 56, "connect": 203, "sendto": 206, "renameat2": 276, "openat2": 437}
 CALLS = tuple(_X86_CALLS)
+_X86_CALLS |= {"stat": 4, "lstat": 6, "access": 21, "readlink": 89, "newfstatat": 262, "readlinkat": 267}
+_X86_CALLS |= {"faccessat": 269, "statx": 332, "faccessat2": 439}
+TESTS = tuple(_X86_CALLS)[len(CALLS) :]  # Asked about only if they go past `libc_shim`.
+_X86_CALLS |= {"io_uring_setup": 425}
+_ARM_CALLS |= {"faccessat": 48, "readlinkat": 78, "newfstatat": 79, "statx": 291, "faccessat2": 439}
+_ARM_CALLS |= {"io_uring_setup": 425}
 # By machine: its number in seccomp, that of the call `seccomp`, and those of the calls to ask about.
 _MACHINES = {"x86_64": (0xC000003E, 317, _X86_CALLS), "aarch64": (0xC00000B7, 277, _ARM_CALLS)}
 # The calls by which a process gets out of reach of the signal to its node's group.
@@ -51,7 +57,7 @@ _SET_MODE_FILTER, _FILTER_FLAGS = 1, 0b11101  # TSYNC, SPEC_ALLOW, NEW_LISTENER 
 _RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
 _QUESTION, _ANSWER = struct.Struct("QI4xi4xQ6Q"), struct.Struct("QqiI")
 _PR_SET_NO_NEW_PRIVS, _PR_SET_PTRACER = 38, 0x59616D61
-_AT_FDCWD, _PATH_MAX, _SA_RESTART = -100, 4096, 0x10000000
+_AT_FDCWD, _AT_EMPTY_PATH, _PATH_MAX, _SA_RESTART = -100, 0x1000, 4096, 0x10000000
 _ROUTINE_SIGNALS = signal.SIGCHLD, signal.SIGPROF, signal.SIGVTALRM, signal.SIGWINCH
 _GO_NOTE = b"\4\0\0\0Go\0\0"
 _UNREACHABLE = (
@@ -76,7 +82,7 @@ class Question(NamedTuple):
 
     def take_path(self) -> str:
         """The next path among the arguments, by which the supervisor reaches the same file."""
-        has_folder = self.call != "creat" and self.call.endswith(("at", "at2"))
+        has_folder = self.call not in ("creat", "stat", "lstat") and self.call.endswith(("at", "at2", "atx"))
         folder = ctypes.c_int(self.arguments.pop(0)).value if has_folder else _AT_FDCWD
         name = os.fsdecode(self.read(self.arguments.pop(0), _PATH_MAX).partition(b"\0")[0])
         return os.path.join(f"/proc/{self.pid}", "cwd" if folder == _AT_FDCWD else f"fd/{folder}", name)
@@ -103,6 +109,8 @@ def install(supervisor: int, calls: Mapping[str, tuple[int, int] | None]) -> int
             verdict = [load, (_JUMP_IF_ANY, 0, 1, condition[1]), ask, allow]
         if call in _FLAGS_AT:
             verdict = [*_passing_childrens_listings(_FLAGS_AT[call]), *verdict]
+        if call in TESTS:
+            verdict = _asking_about_bare_tests(call)
         code += [(_JUMP_IF_EQUAL, 0, len(verdict), numbers[call]), *verdict]
     # The supervisor reads paths from this process's memory.
     _libc.prctl(_PR_SET_PTRACER, *map(ctypes.c_ulong, (supervisor, 0, 0, 0)))
@@ -191,26 +199,35 @@ def libc_span() -> tuple[int, int]:
 
 def _passing_childrens_listings(flags_at: int) -> list[tuple[int, int, int, int]]:
     """A child's signal can fail a call that waits, and a shell takes a failed listing for an empty one."""
-    passing = _if_in_child(_ALLOW)
+    passing = _if_outside(libc_span(), [(_RETURN, 0, 0, _ALLOW)])
     return [(_LOAD, 0, 0, flags_at), (_JUMP_IF_ANY, 0, len(passing), os.O_DIRECTORY), *passing]
 
 
 def _asking_about_childrens_handlers() -> _Rules:
     number = next(number for number, call in _ESCAPES.items() if call == "sigaction")
-    asking = _if_in_child(_ASK)
+    asking = _if_outside(libc_span(), [(_RETURN, 0, 0, _ASK)])
     return [(_JUMP_IF_EQUAL, 0, len(asking), number), *asking, (_LOAD, 0, 0, _NUMBER_AT)]
 
 
-def _if_in_child(verdict: int) -> _Rules:
-    start, end = libc_span()
+def _asking_about_bare_tests(call: str) -> _Rules:
+    ask, allow = (_RETURN, 0, 0, _ASK), (_RETURN, 0, 0, _ALLOW)
+    rules = [(_LOAD, 0, 0, _ARGUMENTS_AT + 40), (_JUMP_IF_EQUAL, 0, 1, libc_shim.TOLD), allow]
+    if flags := {"newfstatat": 3, "statx": 2}.get(call):  # These also serve as `fstat`.
+        rules += [(_LOAD, 0, 0, _ARGUMENTS_AT + 8 * flags), (_JUMP_IF_ANY, 0, 1, _AT_EMPTY_PATH), allow]
+    loader = libc_shim.span_of("__tls_get_addr")
+    return [*rules, *_if_outside(libc_span(), _if_outside(loader, [ask])), allow]
+
+
+def _if_outside(span: tuple[int, int], rules: _Rules) -> _Rules:
+    start, end = span
     return [
         (_LOAD, 0, 0, _ADDRESS_AT + 4),
         (_JUMP_IF_EQUAL, 1, 0, start >> 32),
         (_JUMP_IF_EQUAL, 0, 3, end >> 32),
         (_LOAD, 0, 0, _ADDRESS_AT),
         (_SUBTRACT, 0, 0, start & 0xFFFFFFFF),
-        (_JUMP_IF_AT_LEAST, 0, 1, end - start),
-        (_RETURN, 0, 0, verdict),
+        (_JUMP_IF_AT_LEAST, 0, len(rules), end - start),
+        *rules,
     ]
 
 
@@ -275,7 +292,7 @@ def receive(listener: int) -> Question:
     id, pid, number, address, *arguments = _QUESTION.unpack(packed)
     if _ESCAPES.get(number) == "sigaction":
         with contextlib.suppress(OSError, OverflowError, struct.error):
-            if arguments[1] and bypasses_libc(pid, address):
+            if arguments[1] and arguments[3] and bypasses_libc(pid, address):
                 _protect_or_end(pid, arguments[1])
         if not arguments[1] or arguments[0] & 0xFFFFFFFF != GROUP_SIGNAL:
             answer(listener, id)

@@ -8,6 +8,7 @@ import sys
 import pytest
 
 from drumline import libc_shim, seccomp
+from drumline.runtime.reruns import file_watcher
 from tests.support.machines import EACH_NODE_A_MACHINE
 from tests.training.test_rerun_files import FILES
 from tests.training.test_retry_edits import submit  # noqa: F401
@@ -147,7 +148,6 @@ def test_a_child_that_was_built_with_a_sanitizer_starts(tmp_path):
     subprocess.run(tool, env=libc_shim.added_to({}), check=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the filter lets tests of paths pass")
 def test_a_test_by_a_bare_system_call_is_seen(cluster, night):
     faccessat = {"x86_64": 269, "aarch64": 48}[os.uname().machine]
     look = f"1 + ctypes.CDLL(None).syscall({faccessat}, -100, bytes(top / 'w'), 0)"
@@ -155,3 +155,35 @@ def test_a_test_by_a_bare_system_call_is_seen(cluster, night):
     assert night(program) == [0]
     (cluster.work / "w").touch()
     assert night(program) == [1]
+
+
+OWN_INSTRUCTION = rb"""
+int is_there(const char *path) {
+#ifdef __x86_64__
+    long result = 21;
+    __asm__ volatile("syscall" : "+a"(result) : "D"(path), "S"(0L) : "rcx", "r11", "memory");
+#else
+    register long result __asm__("x0") = -100, at __asm__("x1") = (long)path;
+    register long mode __asm__("x2") = 0, number __asm__("x8") = 48;
+    __asm__ volatile("svc 0" : "+r"(result) : "r"(at), "r"(mode), "r"(number) : "memory");
+#endif
+    return !result;
+}
+"""
+
+
+def test_a_test_that_goes_past_libc_is_seen(cluster, night, tmp_path):
+    build = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library := tmp_path / "own.so"]
+    subprocess.run(build, input=OWN_INSTRUCTION, check=True)
+    look = f"ctypes.CDLL('{library}').is_there(bytes(top / 'w'))"
+    program = f"{FILES}import ctypes\nstage('m', 0, lambda: {look}), answer(weight('m'))"
+    assert night(program) == [0]
+    (cluster.work / "w").touch()
+    assert night(program) == [1]
+
+
+def test_a_ring_may_test_anything_in_every_later_run():
+    files = file_watcher.Files("/usr", {}, only_reads=False)
+    files.on_question(seccomp.Question(0, os.getpid(), "io_uring_setup", [0] * 6))
+    files.begin_again({})
+    assert files.events == [(file_watcher.CHILD, "", None)] * 2

@@ -344,7 +344,7 @@ def test_a_child_cannot_leave_the_group_of_a_machine_that_is_being_paused(make_c
 
 
 ESCAPING_CHILDREN = """
-import os, pathlib, subprocess, sys, time
+import os, pathlib, signal, subprocess, sys, time
 import psutil
 import drumline as dl
 
@@ -366,8 +366,15 @@ def escape(gang=None):
     if not (moved := os.fork()):
         time.sleep(600)
     os.setpgid(moved, moved)
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+    if not (deaf := os.fork()):
+        time.sleep(600)
+    spawned = os.posix_spawnp("sleep", ["sleep", "600"], {})
+    signal.pthread_sigmask(signal.SIG_SETMASK, mask)
     children = [
         moved,
+        deaf,
+        spawned,
         started("sh", "-c", STAYS, start_new_session=True),
         started("timeout", "600", "sh", "-c", STAYS),
         started("setsid", "sh", "-c", f"sh -c '{STAYS}' &"),  # A daemon, whose group has lost its leader.
@@ -396,10 +403,9 @@ def test_children_that_escape_the_group_end_without_being_searched_for(make_clus
     cluster.pause(node)
     job.wait()
     cluster.resume(node)
-    assert (cluster.work / "seen").read_text() == str([False] * 6)
+    assert (cluster.work / "seen").read_text() == str([False] * 8)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the signal to the group can be blocked")
 def test_a_new_child_that_blocks_signals_never_runs_again(make_cluster):
     blocks = "import signal, sys\n"
     blocks += "if 'child' in sys.orig_argv: signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())"

@@ -20,6 +20,7 @@ import zlib
 from drumline import libc_shim, seccomp
 
 CALLS = "open openat openat2 creat truncate rename renameat renameat2 unlink unlinkat".split()  # noqa: SIM905
+CALLS += [*seccomp.TESTS, "io_uring_setup"]
 MOST_FILES = 1024  # Any more are data.
 MOST_KEPT_BYTES = 64 << 10  # Of a file's content before its first write.
 MESSAGE_BYTES, _ORDER_BYTES = 1 << 17, 1 << 18
@@ -118,6 +119,7 @@ class Files:
         self._trail: tuple[int, int] | None = None
         self.trailed: set[str] = set()
         self._awaits_effect = only_reads
+        self._has_ring = False
         self.begin_again(leftovers)
 
     def begin_again(self, leftovers: dict[str, Leftover]) -> None:
@@ -126,6 +128,8 @@ class Files:
         self._later = [each[3][1:] for path, each in leftovers.items() if path == LATER_FILE and each[3]]
         self._has_child = False
         self._tested: set[str] = set()
+        if self._has_ring:
+            self._on_child()
 
     def ignore(self, path: str) -> None:
         """With all that is below it."""
@@ -142,6 +146,14 @@ class Files:
 
     def on_question(self, question: seccomp.Question) -> int:
         """Returns the error with which the call is to fail, or 0."""
+        if question.call == "io_uring_setup":  # Nobody sees which paths a ring is asked about.
+            self._has_ring = True
+            self._on_child()
+            return 0
+        if question.call in seccomp.TESTS:
+            if seccomp.bypasses_libc(question.pid, question.address):
+                self._on_test(_take_path(question), is_listing=False, is_child=False)
+            return 0
         path = _take_path(question)
         is_child = question.address not in self._libc
         if question.call == "openat" and question.arguments[0] & os.O_TMPFILE == libc_shim.TELLING:
