@@ -19,6 +19,14 @@ def in_dict(name="main"):
     if name not in clients: clients[name] = connect()
     return clients[name]
 
+def in_get():
+    if (found := clients.get("other")) is None: found = clients["other"] = connect()
+    return found
+
+def if_wanted(is_wanted):
+    if "main" in clients: return "has it"
+    if is_wanted: clients["main"] = connect()
+
 idle = []
 def in_list():
     if not idle: idle.append(connect())
@@ -36,9 +44,7 @@ def in_singleton(): return Single().db
 REFUSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its place is not left empty")
 
 
-@pytest.mark.parametrize(
-    "way", ["property", *(pytest.param(each, marks=REFUSED) for each in ("dict", "list", "singleton"))]
-)
+@pytest.mark.parametrize("way", ["property", "dict", "get", "singleton", pytest.param("list", marks=REFUSED)])
 def test_a_worker_opens_its_own(shared_cluster, way):
     program = f"""
     import drumline as dl, m
@@ -48,3 +54,19 @@ def test_a_worker_opens_its_own(shared_cluster, way):
     """
     lines = [line for line in run(shared_cluster, program, m=MODULE) if line.startswith("outcome:")]
     assert lines == ["outcome: 1 1 1", "outcome: 1 1 1", "outcome: 2 2 2"]
+
+
+@pytest.mark.parametrize(
+    "use",
+    ["m.if_wanted(False)", "[each.commit() for each in m.clients.values()]", "bool(m.clients.get('main'))"],
+)
+def test_a_call_that_goes_on_without_a_client_is_refused(shared_cluster, use):
+    program = f"""
+    import drumline as dl, m
+    m.in_dict()
+    try:
+        dl.get(dl.remote(lambda: {use}).remote())
+    except Exception as error:
+        print("refused:", "m.clients" in str(error))
+    """
+    assert "refused: True" in run(shared_cluster, program, m=MODULE)

@@ -37,6 +37,7 @@ class Follower:
         self._sheets: dict[str, tuple[str, str]] = {}  # The keys of the caller's and its own, at that time.
         self._loaded: dict[str, Any] = {}  # By group.
         self._left_none: dict[Hole, str] = {}  # Connections that it lacks, with the group that last had each.
+        self._unsent: dict[Hole, str] = {}  # Likewise, those that it has no place for.
         self._lent: set[str] = set()  # Modules of whose objects functions have been given some.
         self._unknown: dict[str, bool] = {}  # Modules that the caller lacks, and if they changed others.
         self._thread = threading.local()
@@ -220,7 +221,8 @@ class Follower:
         for key, group in groups.items():
             self._settle_group(key, group, is_in_call)
         capturer.look(Look.QUICK)
-        unfilled.watch_modules(filter(self._is_callers, self._left_none))
+        unfilled.watch_modules(self._callers(self._left_none))
+        unfilled.offer_entries(self._callers(self._unsent))
         set_ups.note_flags(names if is_in_call else None)  # A call may have set others' flags itself.
         own = capturer.look(Look.QUICK)
         self._settled |= {place: (key, _item(place)) for key, group in groups.items() for place in group}
@@ -275,11 +277,15 @@ class Follower:
             hole.why is Why.CONNECTION and unfilled.has_no_connection(value)
         ):
             self._left_none |= dict.fromkeys((hole, *hole.others), group)
+        elif hole.why is Why.CONNECTION and hole.steps and type(value) is Unsent:
+            self._unsent[hole] = group
         return value
 
-    def _is_callers(self, hole: Hole) -> bool:
-        entries = self._copy.sheet(hole.module).entries if hole.module in self._copy.modules else {}
-        return hole.path in entries and entries[hole.path].group == self._left_none[hole]
+    def _callers(self, holes: dict[Hole, str]) -> Iterator[Hole]:
+        for hole, group in holes.items():
+            entries = self._copy.sheet(hole.module).entries if hole.module in self._copy.modules else {}
+            if hole.path in entries and entries[hole.path].group == group:
+                yield hole
 
 
 def _fill(hole: Hole) -> Any:

@@ -21,7 +21,7 @@ from drumline.runtime.variables.places import (
     parts_of_function,
 )
 from drumline.runtime.variables.recording import record
-from drumline.runtime.variables.uses import assigns_it, needs_it, takes_one_entry
+from drumline.runtime.variables.uses import assigns_it, may_add_to, needs_it, takes_one_entry
 from drumline.runtime.variables.watch import Look
 
 
@@ -35,6 +35,7 @@ class Gap:
     is_exposed: Callable[[], bool] = lambda: True  # To code that has that object.
     needs_a_flag: bool = False  # What the import made may be just what this process should have.
     was_filled: bool = False
+    missing_from: str = ""  # A dict's name. Code that goes on to add to that dict does not find this entry.
 
     @classmethod
     def at(cls, holder: Any, key: Any, label: str, is_elsewhere: Callable[[], bool] = lambda: True) -> "Gap":
@@ -87,8 +88,20 @@ class _Key(str):
 
     def __eq__(self, other: object) -> bool:
         if (is_equal := str.__eq__(self, other)) is True and self.gaps and not own_look.depth:
-            self._on_look_up(sys._getframe(1))
+            self._on_look_up(frame := sys._getframe(1))
+            return not self._hides_from(frame)
         return is_equal
+
+    def _hides_from(self, frame: FrameType) -> bool:
+        for gap in self.gaps:
+            if (
+                gap.missing_from
+                and gap.matters()
+                and may_add_to(gap.missing_from, frame.f_code, frame.f_lasti)
+            ):
+                used.add(gap)
+                return True
+        return False
 
     def _on_look_up(self, frame: FrameType) -> None:
         for gap in self.gaps:

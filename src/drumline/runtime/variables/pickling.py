@@ -196,10 +196,31 @@ class _CarefulPickler(_ValuePickler):
                 return self._sets.setdefault(id(obj), (len(self._sets), obj))[0], type(obj), *members
         return None
 
+    def reducer_override(self, obj: Any) -> Any:
+        reduced, kind = super().reducer_override(obj), type(obj)
+        if reduced is NotImplemented and _has_only_its_own_new(kind):
+            holes = (self._holes.get(id(each)) for each in attributes_of(obj).values())
+            if any(hole and hole.why is Why.CONNECTION for hole in holes):
+                return _blank, (kind,), obj.__getstate__()
+        return reduced
+
     def pickled(self, value: Any) -> Pickle:
         result = super().pickled(value)
         result.objects.extend(each for _, each in self._sets.values())
         return result._replace(may_stay=any(each.why is Why.CONNECTION for each in self._holes.values()))
+
+
+def _has_only_its_own_new(kind: type) -> bool:
+    """Of the methods by which a class of the user's can say how it is unpickled."""
+    if not all(is_users(each.__module__) for each in kind.__mro__[:-1]):
+        return False
+    names = {name for each in kind.__mro__[:-1] for name in vars(each)}
+    return names & {"__new__", "__reduce__", "__reduce_ex__", "__getnewargs__", "__getstate__"} == {"__new__"}
+
+
+def _blank(kind: type) -> Any:
+    """A singleton's `__new__` would open a connection, without the arguments that the user's code gives."""
+    return object.__new__(kind)
 
 
 def _has_no_order(value: Any) -> bool:

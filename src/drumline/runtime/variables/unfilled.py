@@ -140,6 +140,22 @@ def watch_modules(lacking: Iterable[Hole]) -> None:
     _watch_listed()
 
 
+def offer_entries(unsent: Iterable[Hole]) -> None:
+    """Code that adds a missing client to a dict opens its own. Any other code finds the `Unsent` there."""
+    for hole in unsent:
+        if module := capturer.modules.get(hole.module):
+            *way, key = hole.path[-1], *hole.steps
+            holder = functools.reduce(gaps.peek, way, module.places.holders.get(hole.path[:-1]))
+            if type(holder) is dict:
+                label = ".".join(map(str, (hole.module, *hole.path, *hole.steps)))
+                is_open = functools.partial(_is_unsent, holder, key)
+                gaps.watch(holder, key, Gap(label, is_open, is_exposed=lambda: False, missing_from=way[-1]))
+
+
+def _is_unsent(holder: dict[Any, Any], key: Any, _: Look) -> bool:
+    return type(holder.get(key)) is Unsent
+
+
 def has_no_connection(value: Any) -> bool:
     """For this worker's own value, in a place where its caller's has one."""
     return type(value) is not Unsent and not pickle_of([Variable("", ("",), value)], {}).may_stay

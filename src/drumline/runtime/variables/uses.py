@@ -38,6 +38,15 @@ def assigns_it(frame: FrameType) -> bool:
     return is_users(frame.f_globals.get("__name__")) and _use(frame.f_code, frame.f_lasti).is_assigned
 
 
+@functools.lru_cache(1024)
+def may_add_to(name: str, code: CodeType, offset: int) -> bool:
+    """Whether this look-up is a read, after which its function stores an entry in the dict of that name."""
+    steps = list(dis.get_instructions(code))
+    at = sum(each.offset <= offset for each in steps) - 1
+    loads = (i for i in range(at + 1, len(steps)) if steps[i].argval == name)
+    return _use(code, offset).is_read and any(_taker(steps[i + 1 :]) == "STORE_SUBSCR" for i in loads)
+
+
 def takes_one_entry(frame: FrameType, value: Any) -> bool:
     use = _use(frame.f_code, frame.f_lasti)
     return (
