@@ -29,4 +29,12 @@ The nightly example and two writes with functions made 367 questions, none of th
 
 The first version read `/proc/self/maps` between installing the filter and handing its listener over, so every watched worker waited for ever.
 
-A signal can still fail `dlopen`, the opens inside other functions of libc that are not wrapped, those of a static program where Yama keeps the watcher out of its memory, and a guarded copy's `connect`. A test by a bare system call is unseen in the worker itself, and in a child that opens its files through libc.
+A signal can still fail `dlopen`, the opens inside other functions of libc that are not wrapped, those of a static program where Yama keeps the watcher out of its memory, and a guarded copy's `connect`.
+
+## Tests that go past the library
+
+The filter now asks about a test unless it comes from the worker's libc or loader, is an `fstat`, or has a mark in its unused sixth argument, which the library sets on those that it has told of. So a child's tests cost no second question.
+The library also wraps `syscall`, and a process that sets up an `io_uring` counts as having tested anything, in every later run too. A small run of the nightly example made 87 questions, all about opens.
+A bare test can now get `EINTR`, as a bare open could.
+
+With seven named parameters, the wrapper of `syscall` wrote to a part of the stack that its caller had not given.

@@ -60,3 +60,9 @@ A process can have one seccomp supervisor. So when the watch of files or a copy'
 Children from before that keep the first filter, whose calls then fail. That is safe, and is listed as a known issue. The other price is `no_new_privs`, which submitted programs did not have before.
 
 Two more windows closed with it. A node learned whether it had other hosts only half a second after it joined, so now it asks at once and starts nothing before. A worker that began on a lone host has no filter, so the leader now kills a silent neighbour's processes however many hosts have joined since.
+
+## A child that blocks signals
+
+The group's signal can be blocked. So [the library before libc](libc-shim.md) makes the held `sigaction` call, with arguments that the kernel refuses, in each fork, before a `vfork` child's `exec`, and as a program is loaded.
+The process is then tied by `SIGKILL` before any code of its own runs. If the warden ended while it waited, it kills itself. A static program's forks load no library, and have only the group's signal and the search.
+A group for each worker would cover those too, but then a signal to the node's group would no longer reach its workers.

@@ -56,6 +56,8 @@ static function bare_call(void) {
     return found ? found : (found = next("syscall"));
 }
 
+function drumline_bare_call(void) { return bare_call(); }
+
 /* The filter holds this call until SIGKILL is tied to the caller, and the kernel then refuses it. If nobody
    answers, the warden may have ended, so a process that its signal has not been able to end does so itself. */
 static void tie(void) {

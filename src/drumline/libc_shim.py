@@ -48,6 +48,12 @@ def take_connected() -> bool:
     return has_connected
 
 
+def span_of_bare_call() -> tuple[int, int]:
+    """Of libc's own `syscall`, which code can reach through a handle of libc."""
+    start = ctypes.CFUNCTYPE(ctypes.c_ulong)(("drumline_bare_call", _library))() if is_loaded else 0
+    return start, start + 64
+
+
 @functools.cache
 def span_of(function: str) -> tuple[int, int]:
     """The addresses of the code that was loaded with it."""

@@ -214,8 +214,8 @@ def _asking_about_bare_tests(call: str) -> _Rules:
     rules = [(_LOAD, 0, 0, _ARGUMENTS_AT + 40), (_JUMP_IF_EQUAL, 0, 1, libc_shim.TOLD), allow]
     if flags := {"newfstatat": 3, "statx": 2}.get(call):  # These also serve as `fstat`.
         rules += [(_LOAD, 0, 0, _ARGUMENTS_AT + 8 * flags), (_JUMP_IF_ANY, 0, 1, _AT_EMPTY_PATH), allow]
-    loader = libc_shim.span_of("__tls_get_addr")
-    return [*rules, *_if_outside(libc_span(), _if_outside(loader, [ask])), allow]
+    rules += _if_outside(libc_span(), _if_outside(libc_shim.span_of("__tls_get_addr"), [ask]))  # The loader.
+    return [*rules, *_if_outside(libc_shim.span_of_bare_call(), [allow]), ask]
 
 
 def _if_outside(span: tuple[int, int], rules: _Rules) -> _Rules:

@@ -34,7 +34,7 @@ _SYSTEM = "/proc /sys /dev /etc /run /var/cache ~/.cache"
 # A container often has the user's files in /usr/src or /usr/local.
 _INSTALLED = r"(/usr(/local)?)?/(s?bin|lib(32|64|exec)?|share|include|etc|cuda[^/]*)/"
 _BY_VALUE = b"_make_function"  # In a pickle, how cloudpickle builds a function of the script.
-_LIBC_TESTS = "(l?stat|fstatat)(64)?|statx|access|faccessat|syscall"
+_LIBC_TESTS = "(l?stat|fstatat)(64)?|statx|access|faccessat"
 _PACKAGE = Path(drumline.__file__).parent
 _ENVIRONMENT_MODULES = "os", "posixpath", "collections.abc"
 _OPENING_MODULES = "codecs", "configparser", "pathlib", "pathlib._abc", "pathlib._local"

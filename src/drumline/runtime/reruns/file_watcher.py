@@ -151,9 +151,7 @@ class Files:
             self._on_child()
             return 0
         if question.call in seccomp.TESTS:
-            if seccomp.bypasses_libc(question.pid, question.address):
-                self._on_test(_take_path(question), is_listing=False, is_child=False)
-            return 0
+            return self._on_test(_take_path(question), is_listing=False, is_child=False)
         path = _take_path(question)
         is_child = question.address not in self._libc
         if question.call == "openat" and question.arguments[0] & os.O_TMPFILE == libc_shim.TELLING:
