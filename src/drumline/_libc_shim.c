@@ -175,6 +175,13 @@ void drumline_expect_own_connection(void) { is_own_connection = 1; }
 
 WRAP(connect, if (!is_own_connection) drumline_has_connected = 1; is_own_connection = 0; CALL)
 
+/* A ring counts as having tested any path. Each event loop of libuv asks for one, but works without it. */
+static int is_in_libuv(void *address) {
+    Dl_info found;
+    const char *file = dladdr(address, &found) && found.dli_fname ? found.dli_fname : "";
+    return strstr(file, "/uvloop/") || strstr(file, "/libuv") || strstr(file, "/libtorch");
+}
+
 long syscall(long number, ...) {
     va_list given; /* As a named parameter, the last would be a part of the stack that callers do not give. */
     va_start(given, number);
@@ -191,6 +198,7 @@ long syscall(long number, ...) {
         TELL(a, b, 0);
         break;
     case 425: /* io_uring_setup */
+        if (is_in_libuv(__builtin_return_address(0))) return errno = ENOSYS, -1;
         break;
     default:
         return bare_call()(number, a, b, c, d, e, f);
