@@ -97,7 +97,7 @@ class Night:
     def __init__(self, fleet: Fleet, data: Path, seconds: float, seed: int) -> None:
         self.fleet, self.seconds, self.random = fleet, seconds, random.Random(seed)
         self.faults, self.struck_at, self.went_back = 0, None, False
-        self.saved_step, self.saved_at = -1, []
+        self.saved_step, self.saved_at, self.timeline = -1, [], []
         for source in *NIGHTLY.glob("*.py"), *PROGRAMS.glob("*.py"):
             shutil.copy(source, fleet.work)
         sizes = f"--scan-s={seconds / 3 * NODES * SLOTS * 0.8}", f"--train-s={seconds * 2 / 3 * 0.9}"
@@ -148,6 +148,14 @@ class Night:
     def _poll(self) -> None:
         if not (answer := self.fleet.cli("status", "--json", check=False)).returncode:
             self.status = json.loads(answer.stdout)
+            stages = (
+                f"{each['done']}+{each['redone_tasks']}"
+                for job in self.status["jobs"]
+                for each in job["stages"]
+            )
+            self.timeline.append(
+                f"{time.time() - self.began:.0f} s: tasks done and redone {' '.join(stages)}"
+            )
             step = max((gang["saved_step"] or -1 for gang in self.status["gangs"]), default=-1)
             self.went_back |= step < self.saved_step
             self.saved_at += [time.time()] * (step > self.saved_step)
@@ -217,7 +225,7 @@ def run(case: str, data: Path, args: argparse.Namespace) -> dict:
         if args.logs:
             args.logs.mkdir(exist_ok=True)
             told = [fleet.cli(command, check=False).output for command in ("events", "status")]
-            (args.logs / f"{case}.log").write_text("\n".join([night.job.output, *told]))
+            (args.logs / f"{case}.log").write_text("\n".join([night.job.output, *night.timeline, *told]))
         return figures
 
 

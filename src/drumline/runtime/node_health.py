@@ -169,6 +169,11 @@ class NodeHealth:
         is_flapping = len(self._recent_absences(node, now)) > RETURNS_AWAITED
         return now - self._stayed_away_at > ABSENCE_MEMORY_S and not is_flapping
 
+    def is_churning(self, now: float) -> bool:
+        """Whether nodes have lately been lost at different times."""
+        times = [at for node in self._left_at for at in self._recent_absences(node, now)]
+        return bool(times) and max(times) - min(times) > RETURN_S
+
     def note_progress(self) -> None:
         """A task has finished for the first time."""
         self._at_cap = None

@@ -1,0 +1,46 @@
+"""While machines keep being lost, a shuffle's maps get second copies."""
+
+from drumline.runtime.node_health import ABSENCE_MEMORY_S, NodeHealth
+from tests.data.engine.test_recovery import go, start
+
+
+def test_only_losses_that_follow_each_other_closely_are_churn():
+    (health := NodeHealth()).note_absence("n0", 0)
+    health.note_absence("n1", 1)
+    assert not health.is_churning(1), "they were lost together"
+    health.note_absence("n2", 10)
+    assert health.is_churning(10) and not health.is_churning(ABSENCE_MEMORY_S + 2)
+
+
+def test_a_further_loss_makes_no_map_again_and_the_copies_go_with_their_query(make_cluster):
+    program = """
+        import threading
+        from drumline.data.scheduler.executors import engine_of
+
+        async def are_copied():
+            stages = engine_of(session)._stages.values()
+            return any(len(stage.seconds) == len(stage.needs) for stage in stages if "scanned" in stage.name)
+
+        def announce():
+            while not session.run(are_copied()):
+                time.sleep(0.02)
+            print("copied", flush=True)
+
+        def held(frame):
+            wait_for_fault()
+            return frame
+
+        session.health.is_churning = lambda now: True
+        threading.Thread(target=announce, daemon=True).start()
+        schema = {"id": pl.Int64, "k": pl.Int64, "f": pl.Float64}
+        rows = dl.range(600_000, 48).map_batches(scanned, schema=schema).repartition(12, by="k")
+        assert rows.map_batches(held).collect()["id"].sum() == sum(range(600_000))
+        assert not any(stage.redone_tasks for stage in session.progress.stages if "scanned" in stage.name)
+        print("collected", flush=True)
+        time.sleep(600)
+    """
+    running = start(cluster := make_cluster(nodes=3, slots=2, zones=3), program).wait_for_output("copied")
+    cluster.kill(max(cluster.status()["nodes"], key=lambda node: node["store_bytes"])["id"])
+    go(cluster)
+    running.wait_for_output("collected")
+    cluster.wait_for_status(lambda status: sum(node["store_bytes"] for node in status["nodes"]) < 100_000)
