@@ -28,6 +28,13 @@ from tests.support.machines import EACH_NODE_A_MACHINE
 
 NODES, SPARES, ZONES, SLOTS = 24, 18, 3, 2
 POLL_S, RECOVERY_S, LONGEST_RUN = 2.0, 20.0, 5  # The last is in clean runs.
+# The stores are scaled down with the rows. A node with a real one keeps its libraries loaded between workers.
+STAYS_WARM = """
+import sys
+if "node" in sys.orig_argv:
+    from drumline.node import daemon
+    daemon.STAY_WARM_STORE_BYTES = 0
+"""
 HOG = """
 import contextlib, time
 import drumline as dl
@@ -52,7 +59,7 @@ class Fleet(SickHosts):
     def __init__(self, root: str, memory: str, options: tuple[str, ...]) -> None:
         super().__init__(root, nodes=NODES + SPARES, slots=SLOTS, memory=memory, controllers=ZONES)
         self._network.fix_neighbours()
-        hook = self.write(EACH_NODE_A_MACHINE, "hook/sitecustomize.py").parent
+        hook = self.write(EACH_NODE_A_MACHINE + STAYS_WARM, "hook/sitecustomize.py").parent
         self.env["PYTHONPATH"] = f"{hook}:{self.env.get('PYTHONPATH', '')}".rstrip(":")
         self._options, self._spares = (*self._size, *options), deque(self.machines[-SPARES:])
         del self.machines[-SPARES:]
