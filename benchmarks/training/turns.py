@@ -70,7 +70,12 @@ def fit(gang: dl.Gang, design: Design) -> dict:
             ends[gang.step] = time.time()
             if gang.step + 1 == design.steps:
                 weights = hashlib.sha256(model.weights.tobytes()).hexdigest()[:8]
-                return {"ends": ends if gang.rank == 0 else None, "weights": weights, "rows": (summed, seen)}
+                return {
+                    "ends": ends if gang.rank == 0 else None,
+                    "weights": weights,
+                    "rows": (summed, seen),
+                    "cpu_s": time.thread_time(),
+                }
     raise AssertionError("the rows ran out")
 
 
@@ -96,6 +101,7 @@ def take_turn(design: Design, rows: dl.Dataset | None) -> dict:
         "p99": np.percentile(took, 99),
         "worst": took.max(),
     }
+    figures["member_cpu"] = np.mean([each["cpu_s"] for each in result.values]) / design.steps * 1e3
     figures["last_half"] = took[len(took) // 2 :].mean()
     if design.series:
         seconds = first["ends"][design.warm + 1 :].astype(int)

@@ -15,6 +15,7 @@ import pytest
 
 import drumline as dl
 from drumline import linux
+from drumline.training.collectives.waiting import Waiting
 from drumline.training.driver import generation
 from drumline.training.member.map_reduce import helpers
 from tests.support.waiting import wait_for
@@ -22,6 +23,7 @@ from tests.training.programs import crash_once_saved
 
 Pair = namedtuple("Pair", "a b")
 RATE = 1.0
+ALONE = Waiting(0, [SimpleNamespace(host="")])
 
 
 class Net:
@@ -152,7 +154,7 @@ def answer(fn, order=b""):
 @pytest.mark.parametrize("steps", FOLLOWED + FORKED_ANEW)
 def test_a_helper_sees_what_the_member_would(steps, monkeypatch):
     monkeypatch.setattr(helpers, "FREE_STARTS", 99)
-    team, functions = helpers.Helpers(1, answer, 0), steps()
+    team, functions = helpers.Helpers(1, answer, ALONE), steps()
     try:
         for _, fn in zip(range(6), functions, strict=False):
             assert team.begin(fn, b"", 2**23), team.obstacle
@@ -165,7 +167,7 @@ def test_a_helper_sees_what_the_member_would(steps, monkeypatch):
 
 
 def test_a_helper_that_sleeps_through_calls_is_not_awaited_and_then_has_the_newest_state():
-    team, functions = helpers.Helpers(1, answer, 0), rebound()
+    team, functions = helpers.Helpers(1, answer, ALONE), rebound()
     try:
         assert team.begin(fn := next(functions), b"", 2**23)
         await_answers(team)
@@ -181,9 +183,22 @@ def test_a_helper_that_sleeps_through_calls_is_not_awaited_and_then_has_the_newe
         team.end()
 
 
+def test_members_and_helpers_that_fill_a_machine_sleep_on_a_core_each(monkeypatch):
+    bound = []
+    monkeypatch.setattr("drumline.training.collectives.waiting.usable_cores", lambda: 8)
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(range(8)))
+    monkeypatch.setattr(os, "sched_setaffinity", lambda _, cores: bound.extend(cores))
+    for process in range(8):
+        waiting = Waiting(process // 4, [SimpleNamespace(host="")] * 2)
+        waiting.expect_slow_network(0)
+        waiting.expect_helpers(4)
+        waiting.bind_to_own_core(process % 4)
+    assert bound == list(range(8))
+
+
 def test_scratch_in_shared_memory_and_too_much_state_get_no_helpers(tmp_path):
     for array in np.memmap(tmp_path / "shared", mode="w+", shape=8), np.zeros(2**21):
-        assert not helpers.Helpers(1, answer, 0).begin(partial(len, array), b"", 2**23)
+        assert not helpers.Helpers(1, answer, ALONE).begin(partial(len, array), b"", 2**23)
 
 
 def rows():

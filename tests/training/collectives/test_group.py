@@ -282,7 +282,7 @@ def test_members_poll_for_long_only_if_cores_are_spare(cores, light_s, monkeypat
         polls = []
         for size in 40_000, 600_000, 40_000:
             group.expect_batches(size)
-            polls.append(group._waiting.spin_s)
+            polls.append(group.spin_s)
         return polls
 
     monkeypatch.setattr("os.sched_getaffinity", lambda _: range(cores))

@@ -54,7 +54,7 @@ class CollectiveGroup:
         self.background = Background()
         self.library_waited_s = 0.0  # On the connections that a library has of its own.
         self._blocked_s = 0.0
-        self._waiting = Waiting(rank, peers)
+        self.waiting = Waiting(rank, peers)
         self._describe = lru_cache(256)(self._describe_reduction)
         self.team = team_of(rank, peers)
         self.log = CallLog()
@@ -76,7 +76,7 @@ class CollectiveGroup:
 
     @property
     def spin_s(self) -> float:
-        return self._waiting.spin_s
+        return self.waiting.spin_s
 
     @property
     def is_replaying(self) -> bool:
@@ -88,7 +88,7 @@ class CollectiveGroup:
     def expect_batches(self, size: int) -> None:
         """About this many bytes of rows will arrive for each step."""
         if isinstance(self.exchange, RelayExchange):
-            self._waiting.expect_slow_network(size)
+            self.waiting.expect_slow_network(size)
 
     def close(self) -> None:
         self.background.close()
@@ -202,7 +202,7 @@ class CollectiveGroup:
             self.log.add(result)
 
     def _wait_in(self, method: Callable[..., T], *arguments: Any) -> T:
-        started, waiting = perf_counter(), self._waiting
+        started, waiting = perf_counter(), self.waiting
         try:
             return method(*arguments, waiting.spin_s, self._on_long_wait)
         finally:
@@ -215,7 +215,7 @@ class CollectiveGroup:
 
     def _on_long_wait(self) -> None:
         self.meanwhile()
-        self._waiting.bind_to_own_core()
+        self.waiting.bind_to_own_core()
 
     def _deliver(self, result: Array, op: str, out: Array | None) -> Array:
         if op == "mean":

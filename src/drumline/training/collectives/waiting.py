@@ -22,12 +22,21 @@ class Waiting:
         # A member that polls on a crowded host keeps the one it waits for off the core.
         self.spin_s = 0 if self._cores_each < 1 else SPIN_S
 
+    def expect_helpers(self, processes: int) -> None:
+        """Each member of the host now computes in so many."""
+        self._place, self._neighbours = self._place * processes, self._neighbours * processes
+        self._cores_each /= processes
+        if self._cores_each < (1 if self.spin_s == SPIN_S else 1 / 2):
+            self.spin_s = 0
+        elif self.spin_s == LONG_SPIN_S:
+            self.spin_s = BRIEF_SPIN_S
+
     def expect_slow_network(self, batch_bytes: int) -> None:
         if self._cores_each >= 1 / 2:
             has_spare_cores = self._cores_each >= 2 and batch_bytes <= LIGHT_BATCH_BYTES
             self.spin_s = LONG_SPIN_S if has_spare_cores else BRIEF_SPIN_S
 
-    def bind_to_own_core(self) -> None:
+    def bind_to_own_core(self, helper: int = 0) -> None:
         """Call it before a long sleep, and `unbind` after, so that the user's code is never bound.
 
         A host's members wake together. If they fill it, Linux often puts two on one core, and the whole gang
@@ -38,7 +47,7 @@ class Waiting:
             allowed = os.sched_getaffinity(0)
             if len(allowed) > 1 and len(allowed) / 2 < self._neighbours <= 2 * len(allowed):
                 with contextlib.suppress(OSError):  # A sandbox may forbid it.
-                    os.sched_setaffinity(0, [sorted(allowed)[self._place % len(allowed)]])
+                    os.sched_setaffinity(0, [sorted(allowed)[(self._place + helper) % len(allowed)]])
                     self._allowed_cores = allowed
 
     def unbind(self) -> None:

@@ -13,6 +13,7 @@ from typing import Any, NamedTuple, NoReturn
 
 from drumline import linux
 from drumline.training.collectives import _atomics
+from drumline.training.collectives.waiting import SPIN_S, Waiting
 from drumline.training.member.map_reduce.memory import UnmirroredError
 from drumline.training.member.map_reduce.mirror import Mirror
 
@@ -32,9 +33,9 @@ class _Process(NamedTuple):
 class Helpers:
     """Those of one function. Nothing is lost with them, since the member can compute any piece itself."""
 
-    def __init__(self, count: int, work: Work, spin_s: float) -> None:
+    def __init__(self, count: int, work: Work, waiting: Waiting) -> None:
         self.obstacle = ""  # Why they last had to end.
-        self._count, self._work, self._spin_s = count, work, spin_s
+        self._count, self._work, self._waiting = count, work, waiting
         self._processes: list[_Process] = []
         self._mirror: Mirror | None = None
         self._bell = mmap.mmap(-1, mmap.PAGESIZE)
@@ -64,7 +65,7 @@ class Helpers:
             (ready := select.poll()).register(process.answers, select.POLLIN)
             if self._claim(seat) and not ready.poll(0):  # It has not even woken, and now sits this call out.
                 continue
-            while not ready.poll(0) and monotonic() < now + self._spin_s:
+            while not ready.poll(0) and monotonic() < now + (self._waiting.spin_s and SPIN_S):
                 os.sched_yield()
             is_ready = ready.poll(1e3 * (PATIENCE_S + PATIENCE * (now - self._began)))
             if (answer := os.read(process.answers, len(expected)) if is_ready else b"") != expected:
@@ -129,13 +130,16 @@ class Helpers:
     def _serve(self, mirror: Mirror, answers: int, lifeline: int) -> NoReturn:
         """Any exception ends it. If that was the function's own, the member meets it too."""
         try:
+            seat = len(self._processes)  # It was forked before it joined that list.
             gc.freeze()
             linux.kill_when_closed(lifeline, os.getpid())
             _disable_descriptors(but={1, 2, answers, lifeline})
             while True:
-                _atomics.wait_until(self._bell, 0, self._calls + 1, self._spin_s)
+                self._waiting.bind_to_own_core(1 + seat)  # Or it often wakes on the member's.
+                _atomics.wait_until(self._bell, 0, self._calls + 1, min(self._waiting.spin_s, SPIN_S))
+                self._waiting.unbind()
                 self._calls = _atomics.add(self._bell, 0, 0)
-                if self._claim(len(self._processes)):  # It was forked before it joined that list.
+                if self._claim(seat):
                     os.write(answers, self._work(*mirror.receive()))
                     mirror.rewind()
         finally:

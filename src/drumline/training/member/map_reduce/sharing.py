@@ -30,7 +30,6 @@ from drumline.training.collectives.pieces import (
 )
 from drumline.training.collectives.relay.exchange import RelayExchange
 from drumline.training.collectives.stamp import DTYPES, SHOWN_DIMENSIONS, Call
-from drumline.training.collectives.waiting import SPIN_S
 from drumline.training.member.carried.baseline import is_same
 from drumline.training.member.map_reduce.constants import code_of, constants_of
 from drumline.training.member.map_reduce.helpers import Helpers
@@ -245,8 +244,9 @@ class MapReduce:
 
     def _helpers_of(self, name: str) -> Helpers:
         known, count = self._helpers, min(self._slots, MOST_PIECES) - 1
-        spin_s = min(self._group.spin_s, SPIN_S)
-        known[name] = known.pop(name) if name in known else Helpers(count, self._help, spin_s)
+        if not known:
+            self._group.waiting.expect_helpers(1 + count)
+        known[name] = known.pop(name) if name in known else Helpers(count, self._help, self._group.waiting)
         for each in list(known.values())[:-MOST_HELPED_FUNCTIONS]:
             each.end(f"over {MOST_HELPED_FUNCTIONS} functions take turns")
         return known[name]
