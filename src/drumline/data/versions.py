@@ -113,6 +113,11 @@ class Version(IntEnum):
         return self >= Version.V0_6
 
     @property
+    def types_null_lists(self) -> bool:
+        """Whether a gang's block names the type of a column's lists even if they are all null."""
+        return self >= Version.V0_6
+
+    @property
     def splits_lazily(self) -> bool:
         """Whether a shuffle by key plans its reducers from the first pass alone."""
         return self >= Version.V0_6

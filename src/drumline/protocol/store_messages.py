@@ -199,6 +199,7 @@ class Gather(Request[Place], id=610):
     ranges: list[Range]
     is_ahead: bool  # The client will begin another before it needs this one, so there is no hurry.
     kept: list[int] = []  # The indexes of ranges that it will ask for again.
+    is_spare: bool = False  # It is far ahead, so the node may refuse it with `OutOfSpaceError`.
 
 
 class Release(Request[None], id=611):

@@ -206,13 +206,20 @@ class Store(ObjectReader):
     def _pin_own(self, name: str) -> m.Place:
         return self._call(m.Pin(self._pins.client, name, [], Keep.CACHED))
 
-    def gather(self, ranges: Sequence[Range], is_ahead: bool = False, kept: Sequence[int] = ()) -> Gathering:
+    def gather(
+        self,
+        ranges: Sequence[Range],
+        is_ahead: bool = False,
+        kept: Sequence[int] = (),
+        is_spare: bool = False,
+    ) -> Gathering:
         """Have the node read these ranges, back to back, into one temporary buffer."""
         for gathering in [gathering for gathering in self._cancelled if gathering.done()]:
             self._cancelled.remove(gathering)
             with contextlib.suppress(Error):
                 gathering.result()
-        request, channel = m.Gather(self._pins.client, list(ranges), is_ahead, list(kept)), self._channel()
+        request = m.Gather(self._pins.client, list(ranges), is_ahead, list(kept), is_spare)
+        channel = self._channel()
         try:
             return Gathering(self, channel, channel.begin(request))
         except BaseException:

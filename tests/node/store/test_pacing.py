@@ -114,3 +114,14 @@ def test_a_hurried_gather_gets_back_what_was_not_asked_for():
 def test_what_failed_goes_back_to_each_gather():
     _, left = gathers(4, 16, broken="3")
     assert [wanted.source for wanted in left] == ["3"] * 16
+
+
+def test_a_spare_read_hurries_only_the_last_but_one():
+    async def main():
+        pace, spreads = Pace(), []
+        for _ in range(5):
+            await asyncio.sleep(1)
+            spreads.append(pace.begin(is_ahead=True, is_spare=True))
+        return [each.is_over.is_set() for each in spreads[2:]]
+
+    assert run(main) == [True, False, False]

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from drumline.errors import OutOfSpaceError
 from drumline.node.store.budget import Budget, Do, Extent
 from drumline.protocol.store_messages import Keep, Range, Reserve, UnreadableError
 from tests.node.store.test_store import MB, eventually, start_node  # noqa: F401
@@ -98,3 +99,23 @@ def test_replicas_do_not_displace_each_other_but_yield_when_the_disk_is_full():
     replica, output = (Extent(7, MB, keep, memory_only=True) for keep in (Keep.REPLICA, Keep.RECOVERY))
     assert budget.request(replica) == [(Do.REFUSE, replica)]
     assert [do for do, _ in budget.request(output)] == [Do.FORGET, Do.GRANT]
+
+
+def test_a_spare_read_is_only_of_far_rows_and_displaces_no_rows(nodes, monkeypatch):
+    def spare(node):
+        return bytes(
+            node.store.gather([Range(holder.store.address, "j1/g/rows", 0, 2 * MB)], True, (), True).result()
+        )
+
+    holder, reader = nodes
+    assert spare(reader) == DATA[: 2 * MB]
+    with pytest.raises(OutOfSpaceError):
+        spare(holder)
+    with monkeypatch.context() as patch, pytest.raises(OutOfSpaceError):
+        patch.setattr("drumline.node.store.service.SPARE_DISK", 10**12)
+        spare(reader)
+    eventually(lambda: reader.service.stored_bytes == 0)
+    reader.store.put("j1/g/own", [bytes(reader.service._capacity * 3 // 4 - MB)], Keep.ROWS)
+    with pytest.raises(OutOfSpaceError):
+        spare(reader)
+    assert reader.service.spilled_bytes == 0

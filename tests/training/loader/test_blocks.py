@@ -10,7 +10,7 @@ import pytest
 
 from drumline.errors import PlanError
 from drumline.training.loader.arrays import arrange
-from drumline.training.loader.blocks import encode, layout_of, read_note
+from drumline.training.loader.blocks import Records, encode, layout_of, read_note
 from drumline.training.loader.versions import BLOCK_FORMATS
 
 DAY = dt.datetime(2020, 1, 2, 3, 4, 5)
@@ -60,10 +60,7 @@ def stored_block(frame, version):
 def read(frame, start, stop, order, version=2):
     stored, layout = stored_block(frame, version)
     records = np.frombuffer(stored, layout.record, stop - start, start * layout.record.itemsize)
-    offset, length = layout.heap_range(records) if layout.heap_columns else (0, 0)
-    arrays, rest = layout.decode(records, stored[offset : offset + length])
-    assert not rest
-    return arrange([arrays], layout.columns, np.array(order))
+    return arrange([Records(layout, records, stored)], layout.columns, np.array(order))
 
 
 @pytest.mark.parametrize(

@@ -24,7 +24,7 @@ IDS = np.arange(10_001)
         ({"x": np.tile(np.arange(700, dtype="f4"), (101, 1))}, True),
         ({"x": np.zeros((20, 9000), "u1")}, True),
         ({"noise": np.random.default_rng(0).integers(0, 2**64, len(IDS), "u8")}, False),
-        ({"id": IDS, "text": ["a"] * len(IDS)}, False),
+        ({"id": IDS, "text": ["a"] * len(IDS)}, True),
         ({"id": IDS[:100]}, False),
     ],
 )

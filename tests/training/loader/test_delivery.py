@@ -155,7 +155,7 @@ class Rig:
         self.service = self.run(start())
         stack.callback(lambda: self.run(self.service.close()))
         store = SimpleNamespace(
-            gather=lambda runs, is_ahead, kept: InstantGathering(self.stream.objects, runs, self.readable)
+            gather=lambda runs, *_: InstantGathering(self.stream.objects, runs, self.readable)
         )
         worker = SimpleNamespace(key=KEY, store=store, node=node, lease=SimpleNamespace(slots=1))
         monkeypatch.setattr(loader, "current_worker", lambda: worker)

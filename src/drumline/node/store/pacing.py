@@ -9,7 +9,7 @@ from itertools import pairwise
 from drumline.protocol.store_messages import Range, UnreadableError
 from drumline.rpc.background import BackgroundTasks
 
-LONGEST_SPREAD_S = 0.5
+LONGEST_SPREAD_S = 1.5
 SHARE_OF_GAP = 0.9
 # A request is for this long at the node's rate, and the source's kernel spreads its answer over that time.
 # Large requests cost less CPU, but gradients would queue behind their bursts. See journal/paced-reads.md.
@@ -51,22 +51,24 @@ class Pace:
 
     def __init__(self) -> None:
         self._begun_at: deque[float] = deque(maxlen=3)
-        self._latest: Spread | None = None
+        self._open: deque[Spread | None] = deque()
 
     @property
     def is_reading(self) -> bool:
         """Only a gang's members gather again and again."""
         return len(self._begun_at) > 1
 
-    def begin(self, is_ahead: bool) -> Spread | None:
-        if self._latest:
-            self._latest.hurry()
+    def begin(self, is_ahead: bool, is_spare: bool = False) -> Spread | None:
+        """A spare read is so far ahead that the one before it may take its time too."""
+        while len(self._open) > is_spare:
+            if earlier := self._open.popleft():
+                earlier.hurry()
         self._begun_at.append(asyncio.get_running_loop().time())
         gaps_s = [later - earlier for earlier, later in pairwise(self._begun_at)]
         # The shorter of two gaps, so that one long pause is ignored.
         gap_s = min(gaps_s) if is_ahead and len(gaps_s) == 2 else 0
-        self._latest = Spread(min(gap_s * SHARE_OF_GAP, LONGEST_SPREAD_S)) if gap_s else None
-        return self._latest
+        self._open.append(Spread(min(gap_s * SHARE_OF_GAP, LONGEST_SPREAD_S)) if gap_s else None)
+        return self._open[-1]
 
 
 class Pacer:

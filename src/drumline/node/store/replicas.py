@@ -4,12 +4,12 @@ import asyncio
 import contextlib
 import itertools
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from drumline.node.store.budget import Extent
 from drumline.node.store.catalog import Catalog
 from drumline.protocol.store_messages import Keep, Range
-from drumline.rpc.sockets import split_address
+from drumline.rpc.sockets import TURN_BYTES, split_address
 
 
 class Replicas:
@@ -37,7 +37,7 @@ class Replicas:
     def keep(self, ranges: Sequence[Range], kept: Sequence[int], gathered: Extent) -> None:
         """Copy the ranges with these indexes out of what was gathered, in the background."""
         starts = [0, *itertools.accumulate(wanted.length for wanted in ranges)]
-        new = {ranges[at]: starts[at] for at in kept if self._is_worth_keeping(ranges[at])}
+        new = {ranges[at]: starts[at] for at in kept if self.is_far(ranges[at])}
         # One copy at a time: each pins its read while room is made, which takes long on a slow disk.
         if new and gathered.offset is not None and (self._copying is None or self._copying.done()):
             self._catalog.space.budget.pin(gathered)
@@ -55,25 +55,30 @@ class Replicas:
                 return Range(copy.source, copy.name, copy.offset + skipped, wanted.length)
         return None
 
-    def _is_worth_keeping(self, wanted: Range) -> bool:
-        is_far = split_address(wanted.source)[0] != split_address(self._catalog.address)[0]
-        return is_far and self._find(wanted) is None
+    def is_far(self, wanted: Range) -> bool:
+        """Whether it must come from another machine."""
+        is_remote = split_address(wanted.source)[0] != split_address(self._catalog.address)[0]
+        return is_remote and self._find(wanted) is None
 
     async def _copy(self, starts: dict[Range, int], gathered: Extent) -> None:
         space = self._catalog.space
         extent = await space.reserve(sum(wanted.length for wanted in starts), Keep.REPLICA, memory_only=True)
         if extent is not None:
+            at = 0
+            for wanted, start in starts.items():
+                space.write(extent, at, space.in_arena(gathered, start, wanted.length))
+                if at // TURN_BYTES < (at := at + wanted.length) // TURN_BYTES:
+                    await asyncio.sleep(0)
             if not self._closed:
-                self._fill(extent, starts, gathered)
+                self._add(extent, starts)
             space.unpin(extent)
         space.unpin(gathered)
 
-    def _fill(self, extent: Extent, starts: dict[Range, int], gathered: Extent) -> None:
+    def _add(self, extent: Extent, ranges: Iterable[Range]) -> None:
         catalog, name, at = self._catalog, next(self._new_names), 0
         catalog.add_copy(name, extent)
         self._names.append(name)
-        for wanted, start in starts.items():
-            catalog.space.write(extent, at, catalog.space.in_arena(gathered, start, wanted.length))
+        for wanted in ranges:
             others = [each for each in self._copies[wanted.name] if catalog.find(each[1].name)]
             self._copies[wanted.name] = [
                 *others,

@@ -32,6 +32,7 @@ from drumline.storage.answers import Answer
 ARRIVAL_S = m.SILENT_SOURCE_S / 3
 # Second copies leave this share of the disk to spills and checkpoints, or the store's size if that is less.
 DISK_RESERVE = 0.1
+SPARE_DISK = 1 / 4  # Times the store's size. With less of the disk free, members do not read far ahead.
 # For second copies. Gradients queue behind the bytes of a member's node. See journal/machine-loss.md.
 COPY_BYTES_PER_S, COPY_BYTES_PER_S_IN_GANG = 64 * 2**20, 16 * 2**20
 
@@ -253,17 +254,39 @@ class StoreService:
 
     async def _gather(self, connection: Connection, request: m.Gather) -> m.Place:
         client, size = self._client(request.client), sum(wanted.length for wanted in request.ranges)
-        spread, job = client.pace.begin(request.is_ahead), client.caller.job
+        spread = None if request.is_spare else client.pace.begin(request.is_ahead)
 
         def fetch(offset: int, target: memoryview) -> Awaitable[None]:
             if len(target) == size:
                 return self._fetcher.gather(ranges, target, spread)
             return self._fetcher.gather(part_of(ranges, offset, len(target)), target)
 
-        with client.replicas.redirected(request.ranges) as ranges:
-            extent = await self._space.fill(size, None, fetch, partial(self.shortages.refused, job))
+        if request.is_spare:
+            extent = await self._gather_spare(client, request.ranges, size)
+        else:
+            with client.replicas.redirected(request.ranges) as ranges:
+                on_full = partial(self.shortages.refused, client.caller.job)
+                extent = await self._space.fill(size, None, fetch, on_full)
         client.replicas.keep(request.ranges, request.kept, extent)
         return self._hand_over(connection, request.client, extent)
+
+    async def _gather_spare(self, client: _Client, wanted: list[m.Range], size: int) -> Extent:
+        """It displaces no rows. Its memory stays pinned, so the disk must have room for other things."""
+        extent = None
+        if any(map(client.replicas.is_far, wanted)):
+            with contextlib.suppress(OSError):
+                if (await off_loop(shutil.disk_usage, self._space.folder)).free > self._capacity * SPARE_DISK:
+                    extent = await self._space.reserve(size, m.Keep.VALUE, memory_only=True)
+        if extent is None:
+            raise OutOfSpaceError(f"{self.address} reads no further ahead")
+        try:
+            with client.replicas.redirected(wanted) as ranges:
+                spread = client.pace.begin(is_ahead=True, is_spare=True)
+                await self._fetcher.gather(ranges, self._space.in_arena(extent, 0, size), spread)
+        except Exception:
+            self._space.unpin(extent)
+            raise
+        return extent
 
     async def _write(self, _: Connection, request: m.WritePlace) -> bool:
         extent = self._client(request.client).pinned[request.handle]

@@ -7,16 +7,14 @@ from itertools import islice
 
 from drumline.rpc.channel import Channel
 from drumline.runtime.context import current_worker
-from drumline.training.loader.arrays import join, no_rows
-from drumline.training.loader.blocks import Arrays, Columns
+from drumline.training.loader.arrays import join
+from drumline.training.loader.blocks import Arrays
 from drumline.training.loader.messages import CountRows, RowTicket
 from drumline.training.loader.plan import Rules
 from drumline.training.loader.reader import EpochEnd, Recipient, RowBatch, RowReader
 from drumline.training.loader.resizing import Resizes, batches_before, rows_before
 
 BUFFERS_AHEAD = 6
-BATCHES_AHEAD = 2
-FEWEST_ROWS_COPIED = 256  # At a time: each copy has a fixed cost for every column.
 READ_AHEAD_SHARE = 1 / 4  # The most of a store that its members' reading ahead may fill.
 
 
@@ -36,9 +34,10 @@ class Batches:
         self._rules = rules
         self._rank = rank
         self._size = size
-        self._most_ahead_bytes = most_ahead_bytes
-        reader.piece_rows = size * -(-FEWEST_ROWS_COPIED // size)
-        self._read_ahead_of(0)
+        buffer_bytes = max(rules.buffer_bytes, rules.ranges_per_buffer * rules.chunk_limit)
+        reader.batch_rows, ahead = size, reader.ahead
+        ahead.near_bytes, ahead.most_bytes = BUFFERS_AHEAD * buffer_bytes, most_ahead_bytes
+        ahead.takes_spares = reader.epochs is not None
         self._making = self._make(reader.row // size, start_step)
         self._prepared: RowBatch | Exception | None = None
         self._may_wait = True
@@ -81,7 +80,7 @@ class Batches:
                 lengths = rules.batch_lengths(cut.rows, self._rank, size, step)
                 if rules.tail_steps(size) > 1:  # Otherwise a rank may have yielded its last batch already.
                     self.steps = step + len(lengths)
-                yield from islice(_recut(held, lengths, cut.columns), max(0, start_step - step), None)
+                yield from islice(_recut(held, lengths, reader.no_rows(cut)), max(0, start_step - step), None)
 
     def _cut(self) -> Iterator[RowBatch | EpochEnd | None]:
         """Full batches, then any rows that are left, then the epoch's end."""
@@ -94,7 +93,6 @@ class Batches:
                 continue
             length, arrays = taken
             columns, at = list(arrays.items()), 0
-            self._read_ahead_of(sum(values.nbytes for values in arrays.values()) * size // length)
             if begun:
                 at = min(length, size - begun_rows)
                 begun.append({name: values[:at] for name, values in columns})
@@ -109,22 +107,17 @@ class Batches:
             if at < length:
                 begun, begun_rows = [{name: values[at:] for name, values in columns}], length - at
         if begun:
-            yield RowBatch(begun_rows, join([*begun, no_rows(taken.columns)]))
+            yield RowBatch(begun_rows, join([*begun, self._reader.no_rows(taken)]))
         yield taken
 
-    def _read_ahead_of(self, batch_bytes: int) -> None:
-        buffer_bytes = max(self._rules.buffer_bytes, self._rules.ranges_per_buffer * self._rules.chunk_limit)
-        wanted = max(BUFFERS_AHEAD * buffer_bytes, BATCHES_AHEAD * batch_bytes)
-        self._reader.ahead_bytes = min(wanted, self._most_ahead_bytes)
 
-
-def _recut(held: deque[RowBatch], lengths: list[int], columns: Columns) -> Iterator[RowBatch]:
+def _recut(held: deque[RowBatch], lengths: list[int], no_rows: Arrays) -> Iterator[RowBatch]:
     """An epoch's last batches. Only those whose rows change are copied."""
     kept = 0
     while held and held[0].length == lengths[kept]:
         yield held.popleft()
         kept += 1
-    rest, at = join([*(batch.arrays for batch in held), no_rows(columns)]), 0
+    rest, at = join([*(batch.arrays for batch in held), no_rows]), 0
     for length in lengths[kept:]:
         yield RowBatch(length, join([{name: values[at : at + length] for name, values in rest.items()}]))
         at += length
@@ -141,6 +134,7 @@ class Loader:
             on_node * max(1, worker.lease.slots), worker.node.slots
         )
         self._most_ahead_bytes = int(worker.node.store_capacity * share_of_node * READ_AHEAD_SHARE)
+        self.is_flat = False  # Whether the next pass gives `Lists`.
         self._reader: RowReader | None = None
         self._batches: Batches | None = None
         self._epoch_rows: int | None = None
@@ -163,9 +157,14 @@ class Loader:
         """Every rank gets the same number of batches. With `epochs=None`, rows are kept for another pass."""
         rules, start_step = self._recipient.ticket.rules, start_step - batches_before(resizes)
         reader, position = self._reader, (epoch, rules.first_step_read(start_step, size) * size, epochs)
-        if reader is None or (reader.epoch, reader.row, reader.epochs) != position or epochs is None:
+        if (
+            reader is None
+            or (reader.epoch, reader.row, reader.epochs) != position
+            or epochs is None
+            or reader.is_flat != self.is_flat
+        ):
             self.close()
-            self._reader = reader = RowReader(self._recipient, *position, resizes)
+            self._reader = reader = RowReader(self._recipient, *position, resizes, self.is_flat)
         self._batches = Batches(reader, rules, self._recipient.rank, size, start_step, self._most_ahead_bytes)
         return self._batches
 

@@ -7,25 +7,29 @@ their place and lengths. So any range of rows is one byte range of records, and 
 
 import math
 import pickle
+import struct
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import lru_cache
-from itertools import chain
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 import msgspec
 import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
+from drumline.data.stored_block import CURRENT, Version
 from drumline.errors import PlanError
-from drumline.training.loader.column_types import to_array
+from drumline.training.loader import _pick
+from drumline.training.loader.column_types import list_items, to_array
 from drumline.training.loader.labels import Label, label_of, sampled_rows
+from drumline.training.loader.lists import Lists, flattened, offsets_of
 
-Arrays = dict[str, NDArray[Any]]
-Stored = NDArray[Any] | list[bytes | None]  # One column of a block: a field of the records, or heap values.
+Arrays = dict[str, Any]  # Each is an array, or `Lists`.
+Stored = NDArray[Any] | Lists  # One column of a block: a field of the records, or heap values.
 Labels = tuple[Label, ...]  # Of the columns that look sorted by one.
 
 _NULL_LENGTH = -1
+_TEXT = "U"
 
 
 class Column(msgspec.Struct, array_like=True, frozen=True):
@@ -33,14 +37,14 @@ class Column(msgspec.Struct, array_like=True, frozen=True):
     dtype: str  # NumPy's.
     shape: tuple[int, ...]  # Of one row's value.
     stored: Literal["record", "text", "list", "pickle"]
-    item_dtype: str = ""  # Of a list.
+    item_dtype: str = ""  # Of a list. A column that has only nulls here may have another block's, or `_TEXT`.
 
-    def loader(self) -> Callable[[bytes], object]:
-        """For a value in the heap."""
-        if self.stored == "list":
-            dtype = np.dtype(self.item_dtype)
-            return lambda data: np.frombuffer(data, dtype).copy()
-        return bytes.decode if self.stored == "text" else pickle.loads
+    @property
+    def flat_type(self) -> np.dtype[Any] | None:
+        """Of the values, if it can be given as `Lists`."""
+        if self.stored == "text" or self.item_dtype == _TEXT:
+            return np.dtype(np.uint8)
+        return np.dtype(self.item_dtype) if self.item_dtype else None
 
 
 Columns = tuple[Column, ...]
@@ -59,31 +63,24 @@ class BlockLayout:
         self.record = np.dtype(fields)
         if not self.record.itemsize:
             self.record = np.dtype([*fields, ("padding", "u1", ())])
+        self._heap_fields = struct.Struct(f"<q{len(self.heap_columns)}i")
 
-    def heap_range(self, records: NDArray[np.void]) -> tuple[int, int]:
+    def heap_range(self, records: memoryview) -> tuple[int, int]:
         """The offset in its block, and the length, of the heap of some consecutive records."""
-        start, last = int(records[0]["heap_start"]), records[-1]
-        return start, int(last["heap_start"] + last["lengths"].clip(0).sum()) - start
+        fields = self._heap_fields
+        start = fields.unpack_from(records, self.record.itemsize - fields.size)[0]
+        last, *lengths = fields.unpack_from(records, -fields.size)
+        return start, last + sum([max(length, 0) for length in lengths]) - start
 
-    def decode(self, records: NDArray[np.void], heap: memoryview) -> tuple[Arrays, memoryview]:
-        """Return the columns, which may be views of the records, and the rest of the heap."""
-        arrays = {c.name: records[f"f{at}"] for at, c in enumerate(self.columns) if c.stored == "record"}
-        if not self.heap_columns:
-            return arrays, heap
-        lengths = records["lengths"]
-        ends = lengths.clip(0).cumsum().reshape(lengths.shape)
-        used = int(ends[-1, -1])
-        data = bytes(heap[:used])
-        for at, column in enumerate(self.heap_columns):
-            if column.dtype != "O":  # It has only nulls here: see `retype`.
-                arrays[column.name] = np.full((len(records), *column.shape), None, column.dtype)
-                continue
-            places = zip(ends[:, at].tolist(), lengths[:, at].tolist(), strict=True)
-            load = column.loader()
-            values = [None if n == _NULL_LENGTH else load(data[end - n : end]) for end, n in places]
-            flat = chain.from_iterable(values) if column.shape else values  # type: ignore[arg-type]
-            arrays[column.name] = np.fromiter(flat, object).reshape(len(records), *column.shape)
-        return arrays, heap[used:]
+    def move_heap(self, records: memoryview, distance: int) -> None:
+        starts = np.frombuffer(records, self.record)["heap_start"]
+        starts += distance
+
+
+class Records(NamedTuple):
+    layout: BlockLayout
+    rows: NDArray[np.void]
+    heap: memoryview  # Their `heap_start` is an offset in this.
 
 
 @lru_cache(maxsize=256)
@@ -109,17 +106,20 @@ def retype(note: bytes, shown: Mapping[str, bytes]) -> bytes:
     def typed(column: Column) -> Column:
         others = msgspec.msgpack.decode(shown[column.name], type=_Note).columns
         other = next(each for each in others if each.name == column.name)
-        has_nulls = np.dtype(other.dtype).kind in "fmM"
-        return Column(column.name, other.dtype, other.shape, column.stored) if has_nulls else column
+        if np.dtype(other.dtype).kind in "fmM":
+            return Column(column.name, other.dtype, other.shape, column.stored)
+        return msgspec.structs.replace(
+            column, item_dtype=_TEXT if other.stored == "text" else other.item_dtype
+        )
 
     read = msgspec.msgpack.decode(note, type=_Note)
     columns = tuple(typed(each) if each.name in shown else each for each in read.columns)
     return msgspec.msgpack.encode(_Note(columns, read.labels))
 
 
-def encode(frame: pl.DataFrame) -> tuple[list[Any], bytes]:
+def encode(frame: pl.DataFrame, version: Version = CURRENT) -> tuple[list[Any], bytes]:
     """Return a block's buffers, and the note that `read_note` reads."""
-    stored, rows = [store_column(series, to_array) for series in frame], sampled_rows(frame.height)
+    stored, rows = [_store(series, version) for series in frame], sampled_rows(frame.height)
     labels = [
         label
         for series, (column, values) in zip(frame, stored, strict=True)
@@ -130,15 +130,29 @@ def encode(frame: pl.DataFrame) -> tuple[list[Any], bytes]:
     return pack(stored, frame.height), msgspec.msgpack.encode(note)
 
 
+def _store(series: pl.Series, version: Version) -> tuple[Column, Stored]:
+    is_typed = version.types_null_lists or series.null_count() < len(series)
+    if not is_typed or (items := list_items(series)) is None:
+        return store_column(series, to_array)
+    return Column(series.name, "O", (), "list", items.dtype.str), _lists_of(items, series.list.len())
+
+
 def store_column(series: pl.Series, convert: Callable[[pl.Series], NDArray[Any]]) -> tuple[Column, Stored]:
     if isinstance(series.dtype, pl.String | pl.Categorical | pl.Enum):
-        return Column(series.name, "O", (), "text"), series.cast(pl.String).cast(pl.Binary).to_list()
+        text = series.cast(pl.String)
+        joined = np.frombuffer(text.str.join("").cast(pl.Binary).item(), np.uint8)
+        return Column(series.name, "O", (), "text"), _lists_of(joined, text.str.len_bytes())
     if (values := convert(series)).dtype != object:
         return Column(series.name, values.dtype.str, values.shape[1:], "record"), values
     if item_dtype := _list_item_dtype(series, values):
-        lists = [None if items is None else items.tobytes() for items in values]
-        return Column(series.name, "O", (), "list", item_dtype), lists
-    return Column(series.name, "O", values.shape[1:], "pickle"), list(_pickled(values))
+        return Column(series.name, "O", (), "list", item_dtype), flattened(values, np.dtype(item_dtype))
+    pickles = list(_pickled(values))
+    joined, lengths = np.frombuffer(b"".join(pickles), np.uint8), pl.Series(map(len, pickles), dtype=pl.Int64)
+    return Column(series.name, "O", values.shape[1:], "pickle"), _lists_of(joined, lengths)
+
+
+def _lists_of(values: NDArray[Any], lengths: pl.Series) -> Lists:
+    return Lists(values, offsets_of(lengths.fill_null(0).to_numpy()), lengths.is_null().to_numpy())
 
 
 def pack(stored: Sequence[tuple[Column, Stored]], rows: int) -> list[Any]:
@@ -146,23 +160,26 @@ def pack(stored: Sequence[tuple[Column, Stored]], rows: int) -> list[Any]:
     records = np.zeros(rows, layout_of(msgspec.msgpack.encode([column for column, _ in stored])).record)
     heaps = []
     for at, (_, values) in enumerate(stored):
-        if isinstance(values, list):
+        if isinstance(values, Lists):
             heaps.append(values)
         else:
             whole_rows(records[f"f{at}"])[:] = whole_rows(values)
     if not heaps:
         return [records.view(np.uint8).data]
-    for at, heap in enumerate(heaps):
-        records["lengths"][:, at] = [_NULL_LENGTH if value is None else len(value) for value in heap]
-    row_lengths = records["lengths"].clip(0).sum(axis=1)
-    records["heap_start"] = records.nbytes + row_lengths.cumsum() - row_lengths
-    by_row = chain.from_iterable(zip(*heaps, strict=True))
-    return [records.view(np.uint8).data, b"".join(filter(None, by_row))]
+    bounds = np.stack([each.offsets * each.values.itemsize for each in heaps], axis=1)
+    lengths, nulls = np.diff(bounds, axis=0), np.stack([each.nulls for each in heaps], axis=1)
+    offsets = offsets_of(lengths.ravel())
+    records["lengths"] = np.where(nulls, _NULL_LENGTH, lengths)
+    records["heap_start"] = records.nbytes + offsets[: -1 : len(heaps)]
+    by_column = np.concatenate([each.values.view(np.uint8) for each in heaps])
+    starts = bounds[:-1] + offsets_of(bounds[-1])[:-1]
+    _pick.join(by_column.data, starts.ravel(), offsets, by_row := np.empty_like(by_column))
+    return [records.view(np.uint8).data, by_row.data]
 
 
 def _sample(values: Stored, rows: NDArray[np.intp]) -> list[bytes | None]:
-    if isinstance(values, list):
-        return [values[row] for row in rows.tolist()]
+    if isinstance(values, Lists):
+        return [None if values.nulls[row] else values[row].tobytes() for row in rows.tolist()]
     sample = values[rows]
     return sample.reshape(-1).view(f"V{sample[0].nbytes}").tolist() if sample.size else []
 
@@ -193,6 +210,7 @@ def same_types(known: Columns | None, more: Columns) -> Columns:
     """Return the columns of a run, or raise `PlanError` if a further block has others."""
     if known is None:
         return more
+    merged = []
     for ours, theirs in paired(known, more):
         lists = {ours.item_dtype, theirs.item_dtype} - {""}
         if ours.dtype != theirs.dtype or len(lists) > 1:
@@ -200,7 +218,8 @@ def same_types(known: Columns | None, more: Columns) -> Columns:
                 f"column {ours.name!r} is {_type_name(ours)} in one block of rows and {_type_name(theirs)} "
                 "in another. Give it one type: cast it in the map_batches that makes it, or pass `schema`"
             )
-    return known
+        merged.append(theirs if ours.flat_type is None and theirs.flat_type is not None else ours)
+    return tuple(merged)
 
 
 def paired(known: Columns, more: Columns) -> list[tuple[Column, Column]]:

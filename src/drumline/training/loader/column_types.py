@@ -19,6 +19,15 @@ def empty_batch(schema: pl.Schema | None) -> dict[str, NDArray[Any]]:
     return {name: to_array(pl.Series(name, dtype=dtype)) for name, dtype in (schema or {}).items()}
 
 
+def list_items(series: pl.Series) -> NDArray[Any] | None:
+    """All items, row after row, if these are lists of plain numbers."""
+    if not (
+        isinstance(dtype := series.dtype, pl.List) and dtype.inner.is_numeric() and _is_plain(dtype.inner)
+    ):
+        return None
+    return _convert(series.drop_nulls().list.explode(empty_as_null=False), series)
+
+
 def _convert(series: pl.Series, column: pl.Series) -> NDArray[Any]:
     """`series` is the whole `column`, or the items or a field inside it."""
     dtype = series.dtype

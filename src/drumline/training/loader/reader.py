@@ -2,33 +2,32 @@
 
 import select
 import time
-from bisect import bisect_right
 from collections import deque
 from collections.abc import Iterator
 from functools import lru_cache
-from itertools import accumulate, islice
+from itertools import chain, takewhile
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from drumline.errors import OutOfSpaceError
 from drumline.protocol.store_messages import OwnNodeError, UnreadableError
 from drumline.rpc.channel import Channel
 from drumline.rpc.frames import ConnectionLostError
 from drumline.rpc.idle import is_readable
 from drumline.storage.object_client import Gathering, Store
-from drumline.training.loader.arrays import Picker, arrange
-from drumline.training.loader.blocks import Arrays, BlockLayout, Columns
+from drumline.training.loader.arrays import Piece, PieceLayout, arrange, as_lists, no_rows
+from drumline.training.loader.blocks import Arrays, Columns, Records
 from drumline.training.loader.buffer_read import BufferRead, Scratch
 from drumline.training.loader.messages import AskForRows, RowsAwaited, RowsReached, RowsUnreadable, RowTicket
+from drumline.training.loader.read_ahead import LARGEST_GROUP, ReadAhead
 from drumline.training.loader.resizing import Resizes
 
 BUFFERS_KNOWN_AHEAD = 16  # All ranks ask at once, and the driver answers them in turn.
-UNHURRIED_FROM = 2  # From this place in the queue, the node paces its reads to the rate of training.
-PAIRED_FROM = 4  # Those this far down are read two at a time, which halves the requests.
-MOST_GATHERS = 16  # Each has a connection to the node.
-# All ranks decompress in the same steps, since a step lasts as long as its slowest rank's.
-UNPACK_EVERY_ROWS = 2048
+MOST_OPEN_SPARES = 3
+FEWEST_ROWS_COPIED = 256  # At a time: each copy has a fixed cost for every column.
+LARGEST_PIECE_BYTES = 32 * 2**20  # A batch size may be far more than there are rows.
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.005, 0.2
 CHECK_NODE_AFTER_S = 5.0  # TCP may take a quarter of an hour to give up on a request.
 
@@ -53,29 +52,36 @@ class EpochEnd(NamedTuple):
 class RowReader:
     """Owns one rank's connection to the row service, and its reads from the node.
 
-    `epoch` and `row` say what `take` returns next. After any failure, it reads again from there, unless
-    its own node is out of reach: nobody else would notice that, so it raises `OwnNodeError`.
+    `epoch` and `row` say what `take` returns next. After any failure, it asks again for what has not arrived,
+    unless its own node is out of reach: nobody else would notice that, so it raises `OwnNodeError`.
     """
 
     def __init__(
-        self, recipient: Recipient, epoch: int, row: int, epochs: int | None, resizes: Resizes
+        self,
+        recipient: Recipient,
+        epoch: int,
+        row: int,
+        epochs: int | None,
+        resizes: Resizes,
+        is_flat: bool = False,
     ) -> None:
         self.epoch, self.row, self.epochs = epoch, row, epochs
         self.known_rows = 0  # Every rank has at least this many in the epoch of the rows taken last.
-        self.ahead_bytes = 0
-        self.piece_rows = 1
+        self.ahead, self.is_flat = ReadAhead(), is_flat
+        self.batch_rows = 1
         self._recipient = recipient
         self._resizes = {epoch: resizes}
         self._channel: Channel | None = None
         self._unreadable: str | None = None
         self._coming: deque[BufferRead | EpochEnd] = deque()
-        self._to_ask: tuple[int, int] | None = None  # An epoch and a row, or None after the last epoch.
+        self._to_ask: tuple[int, int] | None = epoch, row  # None after the last epoch.
         self._asked: int | None = None  # The id of the call for `_to_ask`.
         self._pieces: Iterator[RowBatch] = iter(())  # The rest of the current buffer.
-        # It doubles with each buffer. At a start, all ranks' later buffers would delay the first ones.
-        self._most_gathers = 1
+        self._spares: dict[Gathering, list[BufferRead]] = {}  # Those that the node has not answered.
         self._scratch = Scratch()
-        self._picker = lru_cache(maxsize=4)(Picker)
+        self._begun: Piece | None = None  # A batch that the next buffer will go on with.
+        self._owes_reads = False
+        self._piece_layout = lru_cache(maxsize=4)(PieceLayout)
         # An epoch's buffers have few lengths, and drawing an order costs more than applying it.
         self._buffer_order = lru_cache(maxsize=4)(recipient.ticket.rules.buffer_order)
 
@@ -92,35 +98,51 @@ class RowReader:
                 if end := self._take_buffer(self._channel or self._connect()):
                     return end
                 continue
-            except UnreadableError as error:
-                self._unreadable = error.source
             except OwnNodeError:
                 self.close()
                 self._recipient.store.check_node()
-            except ConnectionLostError:
-                pass
-            self.close()
+            except (UnreadableError, ConnectionLostError) as error:
+                self._recover(error)
             if may_wait:
                 time.sleep(pause_s)
             pause_s = min(2 * pause_s, LONGEST_RETRY_S)
 
+    def no_rows(self, end: EpochEnd) -> Arrays:
+        return as_lists(no_rows(end.columns), end.columns if self.is_flat else ())
+
     def close(self) -> None:
-        self._pieces, self._most_gathers = iter(()), 1
-        while self._coming:
-            read = self._coming.pop()
-            if isinstance(read, BufferRead) and read.gathering is not None:
-                read.gathering.cancel()
+        self._pieces, self._begun = iter(()), None
+        self._hang_up(0)
+        self._to_ask = self.epoch, self.row
+
+    def _recover(self, error: Exception) -> None:
+        """The rows that are here stay, so the gang trains on while lost ones are made again."""
+        if isinstance(error, UnreadableError):
+            self._unreadable = error.source
+        reads = ((at, read) for at, read in enumerate(self._coming) if isinstance(read, BufferRead))
+        self._hang_up(next((at for at, read in reads if not read.has_arrived()), len(self._coming)))
+
+    def _hang_up(self, kept: int) -> None:
+        self._spares.clear()
+        self.ahead.begin_slowly()
+        while len(self._coming) > kept:
+            if isinstance(read := self._coming.pop(), BufferRead):
+                self._to_ask = read.epoch, read.buffer.first_row
+                if read.gathering is not None:
+                    read.gathering.cancel()
         if self._channel is not None:
             self._channel.close()
             self._channel = None
 
     def _is_ready(self) -> bool:
-        return bool(self._coming) and (isinstance(first := self._coming[0], EpochEnd) or first.done)
+        if self._channel is None or not self._coming:
+            return False
+        return isinstance(first := self._coming[0], EpochEnd) or first.done
 
     def _connect(self) -> Channel:
         ticket = self._recipient.ticket
         self._channel = channel = Channel.open(ticket.address, self._recipient.key)
-        self._to_ask, self._asked = (self.epoch, self.row), None
+        self._asked = None
         if self._unreadable is not None:
             channel.notify(RowsUnreadable(ticket.topic, self._unreadable))
             self._unreadable = None
@@ -132,9 +154,13 @@ class RowReader:
             if not self._coming:
                 self._read_ahead(channel)
             if not self._coming:
+                self.ahead.begin_slowly()
                 channel.notify(RowsAwaited(self._recipient.ticket.topic, self._recipient.rank))
                 _wait_for_any(channel)
             elif isinstance(first := self._coming[0], EpochEnd):
+                if self._begun:
+                    self._pieces = self._end_begun()
+                    return None
                 if self._reads_next(self.epoch):
                     self._report(channel, self.epoch + 1, 0)
                 self.epoch, self.row = self.epoch + 1, 0
@@ -145,7 +171,7 @@ class RowReader:
                 return None
             else:
                 self._read_ahead(channel)
-                if not _wait_for_any(first.gathering, channel, timeout_s=CHECK_NODE_AFTER_S):
+                if not (first.done or _wait_for_any(first.gathering, channel, timeout_s=CHECK_NODE_AFTER_S)):
                     self._recipient.store.check_node()
 
     def _begin_buffer(self, channel: Channel, read: BufferRead) -> None:
@@ -154,38 +180,73 @@ class RowReader:
             order = self._buffer_order(self.epoch, part.rank, part.rows)[part.skipped :][: buffer.rows]
         else:
             order = self._buffer_order(self.epoch, self._recipient.rank, buffer.rows)
-        if plain := read.plain_records():
-            self._pieces = self._pick(*plain, order, buffer.first_row)
+        is_plain = len(segments := read.records()) == 1 and segments[0].layout.columns == read.columns
+        if is_plain:
+            self._pieces = self._pick(segments[0], order, buffer.first_row)
         else:
-            arrays = arrange(read.decode(), read.columns, order)
-            self._pieces = iter([self._unread(arrays, buffer.first_row, buffer.rows)])
-        read.gathering = None  # The buffer is unpinned once its last piece is copied.
+            arrays = as_lists(arrange(segments, read.columns, order), read.columns if self.is_flat else ())
+            self._pieces = map(self._unread, [arrays], [buffer.first_row], [buffer.rows])
+        if self._begun and not (is_plain and self._begun.layout.block is segments[0].layout):
+            self._pieces = chain(self._end_begun(), self._pieces)
+        self._coming.popleft()  # The buffer is unpinned once its last piece is copied.
+        self.ahead.took(buffer.size, time.monotonic())
+        self.ahead.batch_bytes = self.batch_rows * buffer.size // (part or buffer).rows
         if read.ends_answer:
             self._report(channel, self.epoch, buffer.first_row + buffer.rows)
-        self._coming.popleft()
-        self._most_gathers = min(2 * self._most_gathers, MOST_GATHERS)
-        self._read_ahead(channel)
+        # This step has done enough, if the next has little to do and is in good time.
+        self._owes_reads = (
+            is_plain
+            and self.ahead.is_steady
+            and self.row + 3 * self._piece_rows < buffer.first_row + buffer.rows
+        )
+        if not self._owes_reads:
+            self._read_ahead(channel)
 
-    def _pick(
-        self, layout: BlockLayout, records: NDArray[np.void], order: NDArray[np.intp], first_row: int
-    ) -> Iterator[RowBatch]:
-        """A piece at a time, so that each is still in the cache when it is used, and no step is long."""
-        while (read := self.row - first_row) < len(order):
-            start = read - self.row % self.piece_rows
-            piece = order[max(0, start) : start + self.piece_rows]
-            if self.row % UNPACK_EVERY_ROWS < self.piece_rows:
-                self._work_ahead(max(UNPACK_EVERY_ROWS, self.piece_rows) / (len(order) - read))
-            arrays = self._picker(layout, len(piece)).pick(records, piece)
-            yield self._unread(arrays, first_row + max(0, start), len(piece))
+    @property
+    def _piece_rows(self) -> int:
+        return self.batch_rows * -(-FEWEST_ROWS_COPIED // self.batch_rows)
+
+    def _end_begun(self) -> Iterator[RowBatch]:
+        begun, self._begun = self._begun, None
+        return iter([RowBatch(begun.rows, begun.arrays(self.is_flat))] if begun else [])
+
+    def _pick(self, records: Records, order: NDArray[np.intp], first_row: int) -> Iterator[RowBatch]:
+        """A piece at a time, so that each is still in the cache when it is used, and no step is long.
+
+        A piece that is one batch may span buffers.
+        """
+        rows, count = self._piece_rows, len(order)
+        spans = rows == self.batch_rows and rows * records.rows.itemsize <= LARGEST_PIECE_BYTES
+        layout = self._piece_layout(records.layout, rows if spans else min(rows, count))
+        while (read := self.row - first_row) < count:
+            start = read - self.row % rows
+            if start > 0:
+                self._work_ahead(rows / max(rows, count - read - rows))
+            piece, self._begun = self._begun or Piece(layout), None
+            piece.add(records, order[max(0, start) : start + rows])
+            if spans and start + rows > count:
+                self._begun = piece
+                return
+            end = first_row + min(start + rows, count)
+            yield self._unread(piece.arrays(self.is_flat), end - piece.rows, piece.rows)
 
     def _work_ahead(self, share: float) -> None:
-        """Decompress this share of what is left of the next buffer."""
-        assert self._channel is not None
-        # An answer may hold only one buffer. To lengthen a short queue, ask more than once for each buffer.
-        if len(self._coming) < BUFFERS_KNOWN_AHEAD // 2 and is_readable(self._channel.sock):
-            self._read_ahead(self._channel)
-        for read in islice((read for read in self._coming if isinstance(read, BufferRead)), 1):
-            read.unpack_ahead(min(1, share))
+        """Unpack this share of what is left of the next buffer."""
+        try:
+            if self._owes_reads and self._channel:
+                self._owes_reads = False
+                return self._read_ahead(self._channel)
+            # An answer may hold only one buffer. To lengthen a short queue, ask more than once for each.
+            is_short = len(self._coming) < BUFFERS_KNOWN_AHEAD // 2
+            if is_short and self._channel and is_readable(self._channel.sock):
+                self._read_ahead(self._channel)
+            for read in self._coming:
+                if isinstance(read, BufferRead):
+                    return read.unpack_ahead(share)
+        except OwnNodeError:
+            raise
+        except (UnreadableError, ConnectionLostError) as error:
+            self._recover(error)
 
     def _unread(self, arrays: Arrays, first_row: int, rows: int) -> RowBatch:
         """Sliced only after copying, so that a resumed run's batches are aligned like a clean one's."""
@@ -198,27 +259,53 @@ class RowReader:
             if self._asked is None:
                 raise ConnectionLostError("the driver hung up")
             self._receive(channel, self._asked)
-        if self._asked is None and self._to_ask is not None and len(self._coming) <= BUFFERS_KNOWN_AHEAD:
+        self._settle_spares()
+        store, reads = self._recipient.store, [read for read in self._coming if isinstance(read, BufferRead)]
+        if self._asked is None and self._to_ask is not None and self._knows_too_few(reads, self._to_ask[0]):
             topic, resizes = self._recipient.ticket.topic, self._resizes.get(self._to_ask[0], ())
             self._asked = channel.begin(AskForRows(topic, self._recipient.rank, *self._to_ask, resizes))
-        store, reads = self._recipient.store, [read for read in self._coming if isinstance(read, BufferRead)]
-        sizes = accumulate(read.buffer.size for read in reads[: self._most_gathers])
-        fitting = reads[: max(1, bisect_right(list(sizes), self.ahead_bytes))]
-        for place, read in enumerate(fitting):
-            read.advance(store)
-            if read.gathering is not None:
-                continue
-            if read.needs_heap or place < PAIRED_FROM:
-                BufferRead.start(store, [read], is_ahead=place >= UNHURRIED_FROM and not read.needs_heap)
-            elif len(pair := fitting[place : place + 2]) == 2:
-                BufferRead.start(store, pair, is_ahead=True)
+        for place, read in enumerate(reads):
+            if read.needs_heap:
+                read.advance(store)
+            if read.gathering is None and not self._start(reads, place):
+                break
+
+    def _knows_too_few(self, reads: list[BufferRead], epoch: int) -> bool:
+        if len(self._coming) <= BUFFERS_KNOWN_AHEAD:
+            return True
+        return epoch <= self.epoch + 1 and any(read.gathering for read in reads[-LARGEST_GROUP:])
+
+    def _start(self, reads: list[BufferRead], place: int) -> bool:
+        sizes = [read.buffer.size for read in reads]
+        if (group := self.ahead.next_group(sizes, place, reads[place].needs_heap)) is None:
+            return False
+        if group.is_spare and len(self._spares) == MOST_OPEN_SPARES:
+            return False
+        others = reads[place + 1 : place + group.buffers]
+        started = [reads[place], *takewhile(lambda read: not (read.gathering or read.needs_heap), others)]
+        gathering = BufferRead.start(self._recipient.store, started, group)
+        if group.is_spare:
+            self._spares[gathering] = started
+        return True
+
+    def _settle_spares(self) -> None:
+        for gathering in [each for each in self._spares if each.done()]:
+            try:
+                gathering.result()
+            except OutOfSpaceError:
+                self.ahead.refused()
+                for read in self._spares[gathering]:
+                    read.gathering = None
+            for read in self._spares.pop(gathering):
+                read.may_be_refused = False
 
     def _receive(self, channel: Channel, call_id: int) -> None:
         assert self._to_ask is not None
         answer, epoch = channel.finish(AskForRows, call_id), self._to_ask[0]
         self._asked = None
         self._coming += [
-            BufferRead(buffer, answer, self._scratch, self._reads_next(epoch)) for buffer in answer.buffers
+            BufferRead(buffer, answer, epoch, self._scratch, self._reads_next(epoch))
+            for buffer in answer.buffers
         ]
         if answer.epoch_rows is None:
             self._to_ask = epoch, answer.buffers[-1].first_row + answer.buffers[-1].rows

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from drumline.data.block_stream import BlockStream, Plan, open_block_stream
+from drumline.data.block_stream import BlockStream, Plan, open_block_stream, version_for
 from drumline.data.codes import Uses
 from drumline.errors import Error
 from drumline.protocol.types import NodeInfo
@@ -72,7 +72,8 @@ async def open_blocks(
         rules, saved = read_header(saved, rules)
     format = BLOCK_FORMATS[rules.version]
     compress = partial(chunks.compress, rules) if rules.chunk_bytes else None
-    return await open_block_stream(session, plan, format.encode, name, saved, compress, format.retype), rules
+    encode = partial(format.encode, version=version_for(saved))
+    return await open_block_stream(session, plan, encode, name, saved, compress, format.retype), rules
 
 
 class RowService:

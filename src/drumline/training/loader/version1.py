@@ -36,7 +36,7 @@ SIZES = {
 }
 
 
-def encode(frame: pl.DataFrame) -> tuple[list[Any], bytes]:
+def encode(frame: pl.DataFrame, version: object = None) -> tuple[list[Any], bytes]:
     stored = [store_column(series, _to_numpy) for series in frame]
     return pack(stored, frame.height), msgspec.msgpack.encode([column for column, _ in stored])
 

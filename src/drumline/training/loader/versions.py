@@ -1,11 +1,11 @@
 """What each version of the epoch plan uses, and how a run's record names its version and sizes."""
 
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 
-from drumline.data.block_stream import Encoder, Retyper
+from drumline.data.block_stream import Retyper
 from drumline.errors import ResumeError
 from drumline.training.loader import blocks, version1
 from drumline.training.loader.blocks import Columns, Labels
@@ -15,7 +15,9 @@ _TERMS = "workers", "seed", "shuffle"  # The controller keeps these, and checks 
 
 
 class BlockFormat(NamedTuple):
-    encode: Encoder
+    encode: Callable[
+        ..., tuple[list[Any], bytes]
+    ]  # Takes a frame, and the `version` of the dataset's record.
     read_note: Callable[[bytes], tuple[bytes, Labels]]
     merge_columns: Callable[[Columns | None, Columns], Columns]
     retype: Retyper | None = None

@@ -5,14 +5,21 @@ import weakref
 from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import Future
 from dataclasses import dataclass
-from typing import Protocol
+from typing import Any, Literal, Protocol
 
 import numpy as np
 
 from drumline.runtime.arguments import whole_number
 from drumline.training.loader.batches import Loader
 
-Batch = dict[str, np.ndarray]
+Batch = dict[str, Any]  # Each is an array, or `Lists`.
+ListForm = Literal["objects", "offsets"]
+
+
+def is_flat(lists: ListForm) -> bool:
+    if lists not in ("objects", "offsets"):
+        raise ValueError(f'lists must be "objects" or "offsets", not {lists!r}')
+    return lists == "offsets"
 
 
 @dataclass
@@ -58,16 +65,17 @@ class Epoch:
         self._steps = steps
         self._batches: Callable[[], Iterator[Batch] | None] | None = None  # A weak reference.
 
-    def batches(self, size: int, limit: int | None = None) -> "EpochBatches":
+    def batches(self, size: int, limit: int | None = None, *, lists: ListForm = "objects") -> "EpochBatches":
         """Yield this rank's remaining batches, as dicts of arrays by column that are the caller's to keep.
 
         Every rank gets the same number of batches. Each has at most `size` rows, and may have none.
         With `limit`, the epoch ends after that many batches, and its other rows are passed over.
+        With `lists="offsets"`, a column of text or of lists of numbers is one `dl.Lists`.
         """
         if "data" not in self._steps.loaders:
             raise RuntimeError("there are no batches, because dl.train was given no data")
         most = None if limit is None else whole_number(limit, "the limit of batches", 0)
-        return EpochBatches(self, whole_number(size, "the batch size", 1), most)
+        return EpochBatches(self, whole_number(size, "the batch size", 1), most, is_flat(lists))
 
     def _check_unread(self) -> None:
         if self._batches is not None:
@@ -102,8 +110,8 @@ class Epochs(Iterator[Epoch]):
 class EpochBatches(Iterator[Batch]):
     """An epoch's batches. `len` counts those before a restart too, and waits until all rows are made."""
 
-    def __init__(self, epoch: Epoch, size: int, limit: int | None) -> None:
-        self._epoch, self._size, self._limit = epoch, size, limit
+    def __init__(self, epoch: Epoch, size: int, limit: int | None, is_flat: bool) -> None:
+        self._epoch, self._size, self._limit, self._is_flat = epoch, size, limit, is_flat
         self._reading: Reading | None = None
         self._held: Iterator[Batch] | None = None
 
@@ -112,6 +120,7 @@ class EpochBatches(Iterator[Batch]):
         epoch = self._epoch
         if not self._reading:
             epoch._check_unread()
+            epoch._steps.loaders["data"].is_flat = self._is_flat
             self._reading = Reading(limit=self._limit)
         if not (batches := epoch._batches and epoch._batches()):
             epoch._batches = weakref.ref(batches := epoch._steps.batches(epoch, self._size, self._reading))

@@ -54,11 +54,12 @@ class Rows:
         resizes: Resizes = ()
         if dataset == "data" and not self._start.epoch and self._start.resizes:  # It is dealt as it began.
             resizes = (Resize(self._start.resizes[0].workers, 0, 0),)
+        self.loaders[dataset].is_flat = False
         batches = [batch for batch, _ in self.read(dataset, 0, None, SHARE_BATCH_ROWS, 0, resizes)]
         return join(batches or [empty_batch(pickle.loads(self._schemas)[dataset])])
 
-    def validation(self, size: int) -> Iterator[Batch]:
-        key = object()
+    def validation(self, size: int, is_flat: bool) -> Iterator[Batch]:
+        key, self.loaders["validation"].is_flat = object(), is_flat
         try:
             for batch, rows in self.read("validation", 0, None, size, 0, ()):
                 self.validating.pop(key, None)
