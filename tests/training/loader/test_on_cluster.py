@@ -10,6 +10,7 @@ import pytest
 
 import drumline as dl
 from drumline.training.driver import coordinator
+from drumline.training.loader.plan import EpochPlan, Rules
 from tests.support.waiting import wait_for
 
 
@@ -57,12 +58,10 @@ def test_rows_larger_than_a_buffer_arrive_whole(connected):
 
 @pytest.mark.parametrize(("workers", "steps"), [(2, 32), (4, 16)], ids=["small gang", "most slots"])
 def test_training_begins_before_the_last_partitions_are_made(connected, tmp_path, workers, steps):
-    made, training = tmp_path / "made", tmp_path / "training"
-    made.mkdir()
+    training, last = tmp_path / "training", EpochPlan(Rules(workers, 0, True), 0, 64, {}.get).order[40:]
 
     def hold_back_the_last(frame):
-        (made / str(frame["id"][0])).touch()
-        while len(list(made.iterdir())) > 40 and not training.exists():
+        while frame["id"][0] // 100 in last and not training.exists():
             time.sleep(0.01)
         return frame
 

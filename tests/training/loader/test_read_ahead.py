@@ -6,8 +6,22 @@ import pytest
 
 from drumline.errors import OutOfSpaceError
 from drumline.training.loader import batches
+from drumline.training.loader import reader as reading
 from drumline.training.loader.read_ahead import AHEAD_S, ReadAhead
 from tests.training.loader.test_delivery import frames_of, ids_of, rig, small_rules  # noqa: F401
+
+
+@pytest.fixture(autouse=True)
+def _prompt_driver(monkeypatch):
+    """These ranks do no work, so they would always be waiting for its next answer."""
+
+    def read_ahead(reader, channel):
+        usual(reader, channel)
+        if reader._asked is not None and reader.epoch == 0 and reader.row < 9000:
+            reading._wait_for_any(channel)
+
+    usual = reading.RowReader._read_ahead
+    monkeypatch.setattr(reading.RowReader, "_read_ahead", read_ahead)
 
 
 def leads(buffers_per_s, most_buffers):
