@@ -63,5 +63,5 @@ class ReadAhead:
         count = max(2, min(place // 2, int(bytes_per_s * GROUP_S) // max(sizes[place], 1), LARGEST_GROUP))
         if place + count > bisect_right(ends, min(bytes_per_s * AHEAD_S, self.most_bytes)):
             return None
-        self._rest = 2 * count // 3
+        self._rest = 7 * count // 8
         return Group(count, is_ahead=True, is_spare=True)
