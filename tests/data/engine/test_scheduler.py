@@ -353,3 +353,21 @@ def test_even_shares_wait_for_no_node_that_is_slow_or_gone():
                 world.finish(executor)
         world.decide()
     assert not world.scan.missing
+
+
+def test_a_gangs_lost_rows_are_spread_over_the_fastest_nodes_in_the_order_of_need():
+    world = World(nodes=0, width=240)
+    world.scheduler.slots, world.scan.is_urgent = 24, True
+    seconds, ends = {"n0": 1.8, "n1": 1, "n2": 1, "n3": 0.9, "n4": 1, "n5": 1}, {}
+    for node in [node for node in seconds for _ in range(4)]:
+        world.hire(node)
+    world.scheduler.demand("gang", world.scan, range(240))
+    while world.decide() or world.running:
+        ends = {each: ends.get(each, world.now + seconds[world.node_of[each]]) for each in world.running}
+        world.now = ends.pop(executor := min(ends, key=ends.get))
+        world.finish(executor)
+    lost = world.scheduler.held_by("n1")[:5]
+    world.scheduler.outputs_lost("n1", lost)
+    world.decide()
+    nodes = {task: world.node_of[executor] for executor, task in world.running.items()}
+    assert nodes[lost[0]] == "n3" and set(nodes.values()) == seconds.keys() - {"n0"}

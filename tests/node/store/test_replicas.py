@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from drumline.errors import OutOfSpaceError
+from drumline.node.store import pacing, sender
 from drumline.node.store.budget import Budget, Do, Extent
 from drumline.protocol.store_messages import Keep, Range, Reserve, UnreadableError
 from tests.node.store.test_store import MB, eventually, start_node  # noqa: F401
@@ -119,3 +120,20 @@ def test_a_spare_read_is_only_of_far_rows_and_displaces_no_rows(nodes, monkeypat
     with pytest.raises(OutOfSpaceError):
         spare(reader)
     assert reader.service.spilled_bytes == 0
+
+
+def test_buckets_leave_a_machine_at_a_limited_rate_only_while_its_gang_steps(nodes, monkeypatch):
+    def rate_for(node):
+        node.store.read_buckets("j1/g", {holder.store.address: ["map"]}, 0, 1)
+        return rates.pop()
+
+    (holder, reader), rates = nodes, []
+    holder.store.put_buckets("j1/g/map", {0: DATA}, Keep.ROWS)
+    monkeypatch.setattr(sender, "limit_rate", lambda _, rate: rates.append(rate))
+    monkeypatch.setattr(pacing, "LONGEST_SPREAD_S", 1000)
+    assert rate_for(reader) == 0
+    for _ in range(2):
+        read(holder, holder, [(0, 1)])
+    assert rate_for(reader) == sender.BESIDE_GANG_BYTES_PER_S
+    monkeypatch.setattr(pacing, "LONGEST_SPREAD_S", 0)
+    assert rate_for(reader) == 0

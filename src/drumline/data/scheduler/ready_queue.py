@@ -66,6 +66,12 @@ class ReadyQueue:
         return self._ready_count > 0
 
     @property
+    def remakes_rows(self) -> bool:
+        """Whether the next task makes something again that a gang needs."""
+        first = self._first(self._ready) if self._is_urgent else None
+        return first is not None and first.task[0].outputs[first.task[1]] is not None
+
+    @property
     def is_full(self) -> bool:
         return self._ready_count >= self._window
 

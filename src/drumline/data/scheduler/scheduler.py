@@ -24,6 +24,7 @@ MAX_CRASHES = 4
 RACING_SHARE = 8  # Up to one slot in this many runs backup attempts ahead of tasks that have not started.
 MOST_ATTEMPTS = 3  # At once. Another backup then replaces the oldest, and each is given twice as long.
 MAX_COPIES = 8
+NEIGHBOUR_COST = 0.2  # Tasks on one node share its link, its disk and its store's process.
 # A driver can hand single short tasks to about this many executors. More of them get several in one call.
 EXECUTORS_FED_SINGLY = 64
 LONGEST_BATCH_S = 1.5
@@ -536,7 +537,18 @@ class Scheduler:
         node = self._executors[executor].node
         return policy.is_better_elsewhere(node, self._running[node])
 
+    def _idle_for_recovery(self) -> list[str]:
+        """A recovery lasts as long as a chain of single tasks, so the first go where they end soonest."""
+        busy, costs = self._running.copy(), {}
+        for executor in self._idle:
+            node = self._executors[executor].node
+            costs[executor] = self._stragglers.paces.get(node, 1) * (1 + NEIGHBOUR_COST * busy[node])
+            busy[node] += 1
+        return sorted(costs, key=costs.__getitem__)
+
     def _idle_by_pace(self) -> list[str]:
+        if self._queue and self._queue.remakes_rows:
+            return self._idle_for_recovery()
         return sorted(
             self._idle, key=lambda executor: self._executors[executor].node in self._stragglers.slow
         )

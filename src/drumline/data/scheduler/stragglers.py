@@ -14,6 +14,7 @@ OVERDUE_WITHOUT_PEERS_S = 10.0
 SLOW_FACTOR = 2.5
 SLOW_BY_S = 0.02
 TASKS_REMEMBERED = 5
+PACE_TASKS = 8
 MAJORITY = math.ceil(TASKS_REMEMBERED / 2)
 
 
@@ -22,6 +23,7 @@ class Stragglers:
 
     def __init__(self) -> None:
         self.slow: set[str] = set()
+        self.paces: dict[str, float] = {}  # How long each node's tasks take, where the usual is 1.
         self._were_slow: dict[str, deque[bool]] = defaultdict(lambda: deque(maxlen=TASKS_REMEMBERED))
 
     def finished(self, stage: Stage, node: str, seconds: float) -> None:
@@ -32,12 +34,15 @@ class Stragglers:
         """An attempt took at least this long."""
         if stage.durations:
             usual_s = statistics.median(stage.durations)
+            pace = min(seconds / usual_s, SLOW_FACTOR) if usual_s else 1
+            self.paces[node] = (before := self.paces.get(node, 1)) + (pace - before) / PACE_TASKS
             self._were_slow[node].append(seconds > max(SLOW_FACTOR * usual_s, usual_s + SLOW_BY_S))
             (self.slow.add if sum(self._were_slow[node]) >= MAJORITY else self.slow.discard)(node)
 
     def forget(self, node: str) -> None:
         self.slow.discard(node)
         self._were_slow.pop(node, None)
+        self.paces.pop(node, None)
 
 
 def patience_s(stage: Stage) -> float:

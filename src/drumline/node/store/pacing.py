@@ -58,6 +58,11 @@ class Pace:
         """Only a gang's members gather again and again."""
         return len(self._begun_at) > 1
 
+    @property
+    def is_stepping(self) -> bool:
+        """Not while its gang stands still, as when it waits for lost rows."""
+        return self.is_reading and asyncio.get_running_loop().time() - self._begun_at[-1] < LONGEST_SPREAD_S
+
     def begin(self, is_ahead: bool, is_spare: bool = False) -> Spread | None:
         """A spare read is so far ahead that the one before it may take its time too."""
         while len(self._open) > is_spare:

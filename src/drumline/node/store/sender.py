@@ -27,6 +27,8 @@ from drumline.storage import buckets
 
 # A paused reader must not keep its pins for ever.
 STALLED_READER_S = 60.0
+# For each answer to a task, or gradients would queue behind its burst. See journal/seconds-ahead.md.
+BESIDE_GANG_BYTES_PER_S = 128 * 2**20
 
 # With its offset and length. A shuffle makes many, and a named tuple is slow to make.
 Piece = tuple[Extent, int, int]
@@ -118,11 +120,16 @@ class _Answer(Read):
 
 
 async def serve_reader(
-    catalog: Catalog, link: Link, await_arrival: AwaitArrival, sock: socket.socket
+    catalog: Catalog,
+    link: Link,
+    await_arrival: AwaitArrival,
+    is_training: Callable[[], bool],
+    sock: socket.socket,
 ) -> None:
     sock.setblocking(False)
     with sock:
         try:
+            is_remote = sock.family != socket.AF_UNIX and sock.getpeername()[0] != sock.getsockname()[0]
             while True:
                 header, body = await receive_frame_async(sock)
                 request = frames.decode_request(header, body, (ReadRanges, ReadBuckets, Swallow))
@@ -131,7 +138,10 @@ async def serve_reader(
                     continue
                 link.sample(sock)
                 answer = _Answer(catalog, link, sock, header.call_id)
-                limit_rate(sock, request.bytes_per_s if isinstance(request, ReadRanges) else 0)
+                if isinstance(request, ReadRanges):
+                    limit_rate(sock, request.bytes_per_s)
+                else:
+                    limit_rate(sock, BESIDE_GANG_BYTES_PER_S if is_remote and is_training() else 0)
                 try:
                     if isinstance(request, ReadBuckets):
                         await answer.buckets(request)

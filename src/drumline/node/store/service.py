@@ -70,7 +70,9 @@ class StoreService:
         self._space = self._catalog.space
         self.memory = self._space.memory
         self._fetcher = Fetcher(self._catalog, key)
-        self._server = Server(gate, partial(serve_reader, self._catalog, self.link, self._await_arrival))
+        self._server = Server(
+            gate, partial(serve_reader, self._catalog, self.link, self._await_arrival, self._is_training)
+        )
         self._clients: dict[int, _Client] = {}
         self._ids = itertools.count(1)
         self._arriving: dict[str, asyncio.Event] = {}
@@ -122,6 +124,9 @@ class StoreService:
         )
         connection.on_close(partial(self._forget_client, client))
         return m.Arena(client, self._space.arena_path, self._space.label)
+
+    def _is_training(self) -> bool:
+        return any(client.pace.is_stepping for client in self._clients.values())
 
     def _client(self, id: int) -> _Client:
         if id not in self._clients:
