@@ -11,7 +11,7 @@ from polars.testing import assert_frame_equal
 
 import drumline as dl
 from drumline.cli.exports import WRITERS
-from drumline.data import encoders
+from drumline.data import code_index, encoders
 
 pytestmark = pytest.mark.usefixtures("connected")
 
@@ -134,3 +134,32 @@ def test_encoders_come_back_from_a_checkpoint_and_its_export(rows, suffix):
         for name, encoder in fitted.items():
             loaded = type(encoder).from_state_dict(saved[name])
             assert_frame_equal(loaded.transform(rows).collect(), encoder.transform(ROWS), check_exact=True)
+
+
+@pytest.mark.parametrize("most_in_executor", [100, 0], ids=["small", "shared"])
+@pytest.mark.parametrize("item", [pl.Int32, pl.UInt64, pl.Int128, pl.String, pl.Categorical], ids=str)
+def test_a_vocabulary_codes_each_item_of_lists(connected, monkeypatch, item, most_in_executor):
+    def typed(columns):
+        between = pl.String if item == pl.Categorical else item
+        frame = pl.DataFrame(columns)
+        for each in (between, item):
+            frame = frame.cast({"id": each, "links": pl.List(each), "ends": pl.Array(each, 2)})
+        return frame
+
+    monkeypatch.setattr(encoders, "MOST_IN_EXECUTOR", most_in_executor)
+    encoders._code_table.cache_clear()
+    seen = typed({"id": [5, 0, 5], "links": [[70, 30, 70], [], [50, 70, 30]], "ends": [[1, 2], [2, 3], None]})
+    vocabulary = dl.Vocabulary.fit(dl.from_polars(seen), seen.columns)
+    assert vocabulary.state_dict() == dl.Vocabulary(vocabulary.values).state_dict()
+    new = typed({"id": [0, None, 9], "links": [[50, None, 8, 70], [], None], "ends": [[3, 9], None, [2, 1]]})
+    expected = [(2, [3, 0, 0, 1], [3, 0]), (0, [], None), (0, None, [1, 2])]
+    assert vocabulary.transform(new).rows() == expected
+    assert_frame_equal(vocabulary.transform(dl.from_polars(new)).collect(), vocabulary.transform(new))
+
+
+def test_texts_that_share_a_hash_keep_their_own_codes(monkeypatch):
+    monkeypatch.setattr(
+        code_index, "key_codes", lambda keys, _: keys[0].str.len_bytes().cast(pl.UInt64).to_numpy()
+    )
+    index = code_index.index_of(pl.DataFrame({"value": ["bb", "a", "cc", "aa"]}).with_row_index("code", 1))
+    assert index.find(pl.Series(["aa", "cc", "zz", "a", "bb", "zzz", ""])).to_list() == [4, 3, 0, 2, 1, 0, 0]

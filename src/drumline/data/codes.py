@@ -18,6 +18,7 @@ from drumline.data.logical.optimizer import Wanted, needs_of
 from drumline.data.logical.plan import Concat, Plan, Scan, walk
 from drumline.data.logical.recode import Recode
 from drumline.data.used_vocabularies import Uses as Uses
+from drumline.data.vocabulary_state import values_in
 from drumline.errors import PlanError
 from drumline.storage.artifact_client import digest_of
 
@@ -104,11 +105,11 @@ def column_of(key: str) -> str:
 
 def begins_with(values: Sequence[Any], codes: Sequence[Code]) -> bool:
     """Whether a vocabulary's values for a column keep all of these."""
-    table = _table_of(values)
+    table = _table_of(pl.Series(map(str, values), dtype=pl.String))
     return all(_has(table, code) for code in codes)
 
 
-def note_extension(values: Sequence[Any], kept: int) -> None:
+def note_extension(values: pl.Series, kept: int) -> None:
     """A digest cannot show that the first values are an earlier vocabulary's, so a footer must say so."""
     if 0 < kept < len(values):
         table = _table_of(values)
@@ -205,7 +206,7 @@ def _states_in(node: Plan) -> Collection[str]:
 
 
 def _tables_of(states: Collection[str]) -> list[tuple[str, pl.DataFrame]]:
-    columns = (item for state in sorted(states) for item in json.loads(state)["columns"].items())
+    columns = (item for state in sorted(states) for item in values_in(state).items())
     return [(name, _table_of(values)) for name, values in columns]
 
 
@@ -246,8 +247,8 @@ def _lines(origins: frozenset[_Origin]) -> frozenset[Line]:
     return frozenset(tuple(sorted(each, reverse=True)) for each in joined)
 
 
-def _table_of(values: Sequence[Any]) -> pl.DataFrame:
-    return pl.Series("value", list(map(str, values)), pl.String).to_frame().with_row_index("code", 1)
+def _table_of(values: pl.Series) -> pl.DataFrame:
+    return values.cast(pl.String).to_frame("value").with_row_index("code", 1)
 
 
 def _has(table: pl.DataFrame, code: Code) -> bool:

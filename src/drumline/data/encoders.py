@@ -3,20 +3,25 @@
 import json
 import math
 from collections.abc import Iterable, Mapping
+from functools import lru_cache, partial
 from typing import Any, ClassVar, Self, TypeVar
 
 import polars as pl
 
+from drumline.data.code_index import CodeIndex, index_of, indexed_codes
 from drumline.data.codes import KIND, note_extension
 from drumline.data.dataset import Dataset, check_count, check_dataset
-from drumline.data.logical.recode import Recode, codes
+from drumline.data.logical.recode import Recode, codes, recoded
 from drumline.data.used_vocabularies import note_use
+from drumline.data.vocabulary_state import parse, values_in, with_values
 from drumline.errors import PlanError
+from drumline.runtime.api import put
 
 Rows = TypeVar("Rows", Dataset, pl.DataFrame, pl.LazyFrame)
 
 STATE_VERSION = 1
-MAX_VOCABULARY = 1_000_000  # Values of one column. Each executor holds them all.
+MAX_VOCABULARY = 50_000_000  # Values of one column. The program holds them all.
+MOST_IN_EXECUTOR = 1_000_000
 
 _COUNT = "__drumline_count"
 # The widest range, as a share of the values' size, that is put down to rounding. See journal/warm-starts.md.
@@ -32,7 +37,7 @@ class _Encoder:
         self._json = json.dumps({"kind": self._KIND, "version": STATE_VERSION, "columns": columns})
 
     def __repr__(self) -> str:
-        return f"{type(self).__name__}({', '.join(self._columns)})"
+        return f"{type(self).__name__}({', '.join(parse(self._json).columns)})"
 
     @property
     def _columns(self) -> dict[str, Any]:
@@ -46,10 +51,10 @@ class _Encoder:
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Replaces what was fitted with what `state_dict` gave."""
         text = str(state.get("json", "{}"))  # A .npz file gives an array of one string.
-        saved = json.loads(text)
-        if saved.get("kind") != self._KIND:
+        saved = parse(text)
+        if saved.kind != self._KIND:
             raise ValueError(f"this is not the state of a {type(self).__name__}")
-        if saved["version"] > STATE_VERSION:
+        if saved.version > STATE_VERSION:
             raise ValueError(f"a newer release of Drumline saved this {type(self).__name__}")
         self._json = text
 
@@ -128,7 +133,7 @@ class Scaler(_Encoder):
 
 
 class Vocabulary(_Encoder):
-    """Turns text or integer ids into Int64 codes from 1, commonest first. Null and unknown values get 0."""
+    """Turns text or integer ids, also in lists, into Int64 codes from 1, commonest first. Others get 0."""
 
     _KIND = KIND
 
@@ -155,64 +160,95 @@ class Vocabulary(_Encoder):
         if max_size is not None:
             check_count("Vocabulary.fit", "max_size", max_size, least=1, most=MAX_VOCABULARY)
         schema, fitted = _chosen("Vocabulary.fit", data, columns), {}
-        earlier = extends.values if extends else {}
+        earlier = dict.fromkeys(schema, pl.Series()) | (values_in(extends._used()) if extends else {})
         for name, dtype in schema.items():
-            _check_kind("Vocabulary.fit", name, dtype, earlier.get(name, []))
+            _check_kind("Vocabulary.fit", name, dtype, earlier[name])
         data = data.select(_labels("Vocabulary.fit", name, dtype) for name, dtype in schema.items())
         if len(schema) > 1:
             data = data.materialize()
-        for name in schema:
-            counts = data.group_by(name).agg(pl.len().cast(pl.Int64).alias(_COUNT))
+        for name, dtype in schema.items():
+            labels = data.select(pl.col(name)).explode(name) if dtype.is_nested() else data
+            counts = labels.group_by(name).agg(pl.len().cast(pl.Int64).alias(_COUNT))
             counts = counts.drop_nulls().filter(pl.col(_COUNT) >= min_count)
             commonest = counts.sort(_COUNT, name, descending=[True, False])
-            kept, most = earlier.get(name, []), max_size or MAX_VOCABULARY + 1
-            values = list(dict.fromkeys([*kept, *commonest.head(most)[name]]))[: max(most, len(kept))]
+            kept, most = earlier[name], max_size or MAX_VOCABULARY + 1
+            values = commonest.head(most)[name]
+            if len(kept):
+                values = pl.concat([kept, values.cast(kept.dtype)]).unique(maintain_order=True)
+            fitted[name] = values = values.head(max(most, len(kept)))
             if len(values) > MAX_VOCABULARY:
                 raise PlanError(
                     f"Vocabulary.fit: {name!r} has more than {MAX_VOCABULARY:,} values. "
                     "Pass max_size= or min_count=, or hash the column into buckets."
                 )
-            fitted[name] = values
             note_extension(values, len(kept))
-        return cls(fitted)
+        return cls.from_state_dict({"json": with_values(cls({})._json, fitted)})
+
+    def _used(self) -> str:
+        note_use(self._json)
+        return self._json
 
     @property
     def values(self) -> dict[str, list[Any]]:
         """By column. The value at position `i` has the code `i + 1`."""
-        note_use(self._json)
+        self._used()
         return self._columns
 
     @property
     def sizes(self) -> dict[str, int]:
         """By column, the number of codes, with 0. That is the size of an embedding table."""
-        return {name: len(values) + 1 for name, values in self._columns.items()}
+        return {name: len(values) + 1 for name, values in values_in(self._json).items()}
 
     def transform(self, rows: Rows) -> Rows:
         """Replaces the columns with their codes."""
-        known = self.values
-        for name, dtype in _types("Vocabulary.transform", rows, known).items():
-            table = _code_table(name, dtype, known[name])
+        state, table_of = self._used(), _code_table.__wrapped__ if isinstance(rows, Dataset) else _code_table
+        for name, dtype in _types("Vocabulary.transform", rows, _names_in(state)).items():
+            table, index = table_of(state, name, dtype)
+            coder = partial(codes, table=table)
+            if index:
+                coder = partial(
+                    indexed_codes, put(index) if isinstance(rows, Dataset) else index, table["value"].dtype
+                )
             if isinstance(rows, Dataset):
-                rows = Dataset(Recode((rows.plan,), name, table))
+                rows = Dataset(Recode((rows.plan,), name, table, coder))
+            elif isinstance(rows, pl.LazyFrame):
+                rows = recoded(name, coder, rows)
             else:
-                rows = rows.with_columns(codes(pl.col(name), table))
+                rows = recoded(name, coder, rows.lazy()).collect(engine="in-memory")
         return rows
 
 
-def _code_table(name: str, dtype: pl.DataType, values: list[Any]) -> pl.DataFrame:
-    _check_kind("Vocabulary.transform", name, dtype, values)
-    if dtype == pl.Null:
-        values = []
+# A function calls `transform` for each of its frames, so these two are kept.
+
+
+@lru_cache(2)
+def _names_in(state: str) -> list[str]:
+    return list(parse(state).columns)
+
+
+@lru_cache(16)
+def _code_table(state: str, name: str, dtype: pl.DataType) -> tuple[pl.DataFrame, CodeIndex | None]:
+    _check_kind("Vocabulary.transform", name, dtype, values := values_in(state)[name])
+    if (item := _item_type(dtype)) == pl.Null:
+        values = values.clear().cast(pl.String)
     # A narrower integer type cannot hold all that was fitted.
-    column = pl.Series("value", values, pl.Int128 if dtype.is_integer() else pl.String)
-    column = column.cast(dtype, strict=False) if dtype.is_integer() else column
-    return column.to_frame().with_row_index("code", 1).drop_nulls()
+    column = values.cast(item, strict=False) if item.is_integer() else values
+    table = column.to_frame().with_row_index("code", 1).drop_nulls()
+    return table, index_of(table) if table.height > MOST_IN_EXECUTOR else None
 
 
-def _check_kind(operator: str, name: str, dtype: pl.DataType, values: list[Any]) -> None:
+def _check_kind(operator: str, name: str, dtype: pl.DataType, values: pl.Series) -> None:
     _labels(operator, name, dtype)
-    if values and dtype != pl.Null and dtype.is_integer() != isinstance(values[0], int):
+    if (
+        len(values)
+        and (item := _item_type(dtype)) != pl.Null
+        and item.is_integer() != values.dtype.is_integer()
+    ):
         raise PlanError(f"{operator}: {name!r} is {dtype}, but was fitted on values like {values[0]!r}.")
+
+
+def _item_type(dtype: pl.DataType) -> Any:
+    return dtype.inner if isinstance(dtype, pl.List | pl.Array) else dtype
 
 
 def _chosen(operator: str, data: Dataset, columns: str | pl.Expr | Iterable[str]) -> pl.Schema:
@@ -242,6 +278,10 @@ def _numbers(operator: str, name: str, dtype: pl.DataType) -> pl.Expr:
 
 
 def _labels(operator: str, name: str, dtype: pl.DataType) -> pl.Expr:
-    if not (dtype.is_integer() or dtype.base_type() in (pl.String, pl.Categorical, pl.Enum, pl.Null)):
-        raise PlanError(f"{operator}: {name!r} is {dtype}. Cast it to an integer or String first.")
-    return pl.col(name) if dtype.is_integer() else pl.col(name).cast(pl.String)
+    if (item := _item_type(dtype)).is_integer():
+        return pl.col(name)
+    if item.base_type() not in (pl.String, pl.Categorical, pl.Enum, pl.Null):
+        raise PlanError(
+            f"{operator}: {name!r} is {dtype}. Cast it to an integer or String first, or a list of those."
+        )
+    return pl.col(name).cast(pl.List(pl.String) if dtype.is_nested() else pl.String)

@@ -8,6 +8,7 @@ import polars as pl
 
 from drumline.data.io.source import Source
 from drumline.data.logical.plan import Aggregate, ByRow, MapBatches, Plan
+from drumline.data.logical.recode import Recode
 from drumline.data.operators.steps import Constructor, Operation
 
 Node = TypeVar("Node", bound=Plan)
@@ -90,7 +91,7 @@ def cut_loose(node: Node) -> Node:
 
 def operation(node: Plan) -> Operation:
     """The node's meaning, for executors."""
-    return Operation(node.operator, cut_loose(node).apply)
+    return Operation(node.operator, node.for_executors if isinstance(node, Recode) else cut_loose(node).apply)
 
 
 def function_label(node: MapBatches) -> str:
