@@ -28,7 +28,7 @@ def leads(buffers_per_s, most_buffers):
     """How many buffers have been asked for, after each that is taken."""
     ahead, lead, found = ReadAhead(), 0, []
     ahead.near_bytes, ahead.most_bytes, ahead.takes_spares = 600, 100 * most_buffers, True
-    for taken in range(1000):
+    for taken in range(2000):
         while group := ahead.next_group([100] * (lead + 16), lead, False):
             lead += group.buffers
             assert group.is_spare == (lead > 6)
