@@ -1,6 +1,7 @@
 """A process's client of its node's object store."""
 
 import contextlib
+import copy
 import mmap
 import os
 import socket
@@ -93,12 +94,13 @@ class Gathering:
                     place = self._channel.finish(m.Gather, self._call_id)
                 self._outcome = self._store._view(place)
             except Error as error:  # Its channel is closed now, and cannot be asked again.
-                self._outcome = error
+                self._outcome = error.with_traceback(None)
             except BaseException:
                 self._outcome = ConnectionLostError("the read was interrupted")
                 raise
         if isinstance(self._outcome, Exception):
-            raise self._outcome
+            # With a traceback, it would keep its caller's views pinned until the next garbage collection.
+            raise copy.copy(self._outcome)
         return self._outcome
 
     def cancel(self) -> None:
