@@ -260,7 +260,9 @@ def main() -> None:
             figures["pace_after_20_s"] = later / clean["later_steps_per_s"]
         print_figures(figures)
     if failed:
-        sys.exit(f"these lost a saved step, or did not end with the clean run's bits: {', '.join(failed)}")
+        sys.exit(
+            f"these lost a saved step, or did not end in time with the clean run's bits: {', '.join(failed)}"
+        )
 
 
 if __name__ == "__main__":

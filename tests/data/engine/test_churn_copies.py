@@ -2,6 +2,7 @@
 
 from drumline.runtime.node_health import ABSENCE_MEMORY_S, NodeHealth
 from tests.data.engine.test_recovery import go, start
+from tests.training.restarting import answer_of
 
 
 def test_only_losses_that_follow_each_other_closely_are_churn():
@@ -44,3 +45,16 @@ def test_a_further_loss_makes_no_map_again_and_the_copies_go_with_their_query(ma
     go(cluster)
     running.wait_for_output("collected")
     cluster.wait_for_status(lambda status: sum(node["store_bytes"] for node in status["nodes"]) < 100_000)
+
+
+def test_a_program_that_starts_again_finds_the_second_copies_too(make_cluster):
+    program = """
+session = dl.connect()
+session.health.is_churning = lambda now: not again
+stage = (rows := dl.range(60_000, 12).with_columns(x=c("id").hash()).materialize()).plan.result.stored.stage
+while not again and len(stage.seconds) < len(stage.needs):
+    time.sleep(0.02)
+again or os.kill(os.getpid(), signal.SIGKILL)
+answer(len(stage.needs) - len(stage.seconds))
+"""
+    assert answer_of(make_cluster(nodes=3, slots=2, zones=3), program) == [0]

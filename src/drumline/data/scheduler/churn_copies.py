@@ -3,7 +3,7 @@
 import time
 
 from drumline.data.scheduler.executors import Engine
-from drumline.data.scheduler.second_copies import SecondCopies
+from drumline.data.scheduler.second_copies import NO_ROOM_RETRY_S, SecondCopies
 from drumline.data.scheduler.stage import Stage
 from drumline.protocol.types import NodeInfo
 
@@ -16,21 +16,17 @@ class ChurnCopies:
     def __init__(self, engine: Engine) -> None:
         self._engine, self._session = engine, engine.session
         self._stages: dict[Stage, SecondCopies | None] = {}
+        self._next_look: dict[Stage, float] = {}
         self._stop_watching_nodes = self._session.on_nodes(self._on_nodes)
 
     def add(self, stage: Stage) -> None:
         self._stages[stage] = None
 
     def on_change(self, stage: Stage, tasks: list[int]) -> None:
-        if stage not in self._stages:
-            return
-        if (copies := self._stages[stage]) and stage.is_spare:
-            copies.close()
-            del self._stages[stage]
-        elif copies:
+        if copies := self._stages.get(stage):
             copies.on_change(tasks)
-        elif len(stage.recorded) <= len(tasks):  # Its first outputs show its size.
-            self._consider()
+        elif self._is_due() and any(stage.holders[task] for task in tasks):
+            self._consider([stage])  # Even a spare one, since a recovery is making it again.
 
     def close(self) -> None:
         self._stop_watching_nodes()
@@ -39,19 +35,25 @@ class ChurnCopies:
                 copies.close()
 
     def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
-        if died:
-            self._consider()
+        if died and self._is_due():
+            self._consider([stage for stage in self._stages if stage.recorded and not stage.is_spare])
 
-    def _consider(self) -> None:
-        if self._session.health.is_churning(time.monotonic()) and self._uncopied():
-            self._session.spawn(self._begin())
+    def _is_due(self) -> bool:
+        return self._session.health.is_churning(time.monotonic())
 
-    def _uncopied(self) -> list[Stage]:
-        single = (stage for stage, copies in self._stages.items() if not copies)
-        return [stage for stage in single if stage.recorded and not (stage.is_spare or stage.is_lazy)]
+    def _consider(self, stages: list[Stage]) -> None:
+        now = time.monotonic()
+        if stages := [
+            each for each in stages if self._lacks_copies(each) and now >= self._next_look.get(each, 0)
+        ]:
+            self._next_look |= dict.fromkeys(stages, now + NO_ROOM_RETRY_S)
+            self._session.spawn(self._begin(stages))
 
-    async def _begin(self) -> None:
+    def _lacks_copies(self, stage: Stage) -> bool:
+        return stage in self._stages and not self._stages[stage] and not stage.is_lazy
+
+    async def _begin(self, stages: list[Stage]) -> None:
         room = ROOM_SHARE * await self._engine.stores.spare_bytes()
-        for stage in self._uncopied():
+        for stage in filter(self._lacks_copies, reversed(stages)):
             if (size := stage.usual_bytes * (len(stage.needs) + len(stage.missing))) <= room:
                 self._stages[stage], room = SecondCopies(self._engine, stage), room - size

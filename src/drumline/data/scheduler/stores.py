@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Any
 
@@ -28,7 +29,7 @@ from drumline.protocol.store_messages import (
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.frames import ConnectionLostError, R, Request
 from drumline.runtime.context import is_submitted
-from drumline.runtime.node_health import Trouble
+from drumline.runtime.node_health import RETURN_S, Trouble
 from drumline.runtime.session import Session
 
 GROUP_PREFIX = "data-"
@@ -54,6 +55,7 @@ class Stores:
         session.routes.add(LostSource, lambda _, request: self._should_retry(request))
         self._prefix = f"{session.caller.job}/{GROUP_PREFIX}"
         if session.caller.attempt and is_submitted():
+            self._health.note_absence("", time.monotonic() - RETURN_S)  # The last attempt's node.
             self.drop_groups(map(prefix_of_attempt, range(session.caller.attempt)))
 
     def address(self, node: str) -> str:
@@ -206,12 +208,12 @@ class Stores:
 
     async def _adopt_from(self, node: str, prefix: str) -> None:
         with contextlib.suppress(Error):
-            self._offer(node, await self.ask(node, ListObjects(prefix)))
+            self._offer(node, await self.ask(node, ListObjects(prefix)), with_seconds=True)
 
     async def _list_objects(self, node: str) -> list[ObjectInfo]:
         return await self.ask(node, ListObjects(self._prefix)) if self._stages else []
 
-    def _offer(self, node: str, listed: list[ObjectInfo]) -> None:
+    def _offer(self, node: str, listed: list[ObjectInfo], with_seconds: bool = False) -> None:
         if not self.is_in_use(node):
             return
         names = {info.name for info in listed}
@@ -221,6 +223,12 @@ class Stores:
                 receipt = msgspec.msgpack.decode(info.note, type=Receipt)
                 if _is_all_there(stage.group, receipt.task, receipt.output, names):
                     self._scheduler.found(node, stage, receipt.task, receipt.output)
+                    if (
+                        with_seconds
+                        and receipt.task not in stage.seconds
+                        and stage.outputs[receipt.task] == receipt.output
+                    ):
+                        self._scheduler.copied(node, stage, receipt.task, receipt.output)
         self._changed()
 
 
