@@ -39,23 +39,40 @@ install_program() {
     fi
 }
 
-# Debian 12 has promtool only in the server's package, which would start a service. So it is only unpacked.
-install_promtool() {
-    command -v promtool >/dev/null && return
-    if ! command -v apt-get >/dev/null || apt-cache show promtool >/dev/null 2>&1; then
-        install_program promtool promtool ""
-        return
-    fi
-    echo "Installing promtool" >&2
-    local work
+# unpack_programs "DEBIAN_PACKAGES" FILES, for packages that would start a service if they were installed.
+unpack_programs() {
+    local packages=$1 work
+    shift
+    echo "Unpacking $packages" >&2
     work=$(mktemp -d)
     mkdir -p "$work/lists/partial"
     # Lists of its own need no root, and are there even where apt has never been updated.
     local apt=(apt-get -qq -o "Dir::State::Lists=$work/lists" -o "Dir::Cache=$work" -o APT::Sandbox::User="$(id -un)")
-    (cd "$work" && "${apt[@]}" update && "${apt[@]}" download prometheus && dpkg-deb --extract ./*.deb .) &&
-        install "$work/usr/bin/promtool" .venv/bin/promtool ||
-        echo "Cannot install promtool here, so the test that needs it will be skipped." >&2
+    (
+        bin=$PWD/.venv/bin
+        cd "$work" && "${apt[@]}" update && "${apt[@]}" download $packages || exit
+        for package in ./*.deb; do dpkg-deb --extract "$package" . || exit; done
+        for file; do install "$file" "$bin/$(basename "$file" -wlm)" || exit; done
+    ) || echo "Cannot unpack $packages here, so the tests that need them will be skipped." >&2
     rm -rf "$work"
+}
+
+# Debian 12 has it only in the server's package.
+install_promtool() {
+    command -v promtool >/dev/null && return
+    if ! command -v apt-get >/dev/null || apt-cache show promtool >/dev/null 2>&1; then
+        install_program promtool promtool ""
+    else
+        unpack_programs prometheus usr/bin/promtool
+    fi
+}
+
+install_slurm() {
+    command -v apt-get >/dev/null || return 0
+    # This one has only libraries.
+    compgen -G "/usr/lib/*/slurm-wlm/libslurmfull.so" >/dev/null || install_program libslurmfull slurm-wlm-basic-plugins ""
+    command -v slurmctld >/dev/null || unpack_programs "munge slurm-client slurmctld slurmd" \
+        usr/bin/{sbatch,scontrol,srun} usr/sbin/{munged,slurmd-wlm,slurmstepd-wlm,slurmctld-wlm}
 }
 
 install_for_tests() {
@@ -68,6 +85,9 @@ install_for_tests() {
     install_program nft nftables ""
     install_program systemd-analyze systemd ""
     install_program mkfs.ext4 e2fsprogs ""
+    install_program kube-apiserver "" 'kubernetes-server=1.34'
+    install_program kubectl-convert "" 'kubernetes-client=1.34'  # For a kubectl of the server's version.
     install_promtool
+    install_slurm
     wait $python
 }

@@ -4,7 +4,19 @@ import sys
 
 import typer
 
-from drumline.cli import backup, checkpoints, cluster, dashboard, demo, drain, hosts, jobs, runs, status
+from drumline.cli import (
+    backup,
+    checkpoints,
+    cluster,
+    dashboard,
+    demo,
+    drain,
+    hosts,
+    jobs,
+    runs,
+    slurm,
+    status,
+)
 from drumline.cli.common import Dir
 from drumline.cli.output import print_error
 from drumline.errors import Error
@@ -36,9 +48,21 @@ def _common_options(
 for _command in (
     *(demo.demo, cluster.up, cluster.down, status.status, dashboard.dashboard),
     *(jobs.submit, jobs.jobs, jobs.logs, jobs.cancel, jobs.events, runs.runs, runs.metrics),
-    *(hosts.controller, hosts.node, hosts.token, drain.drain, cluster.remove_node, cluster.confirm_records),
+    *(
+        hosts.controller,
+        hosts.node,
+        hosts.token,
+        hosts.ready,
+        drain.drain,
+        cluster.remove_node,
+        cluster.confirm_records,
+    ),
 ):
     app.command()(_command)
+
+# What follows its own options is for `submit`.
+app.command(context_settings={"ignore_unknown_options": True, "allow_interspersed_args": False})(slurm.slurm)
+app.command(hidden=True)(slurm.slurm_node)
 
 _checkpoints = typer.Typer(no_args_is_help=True)
 app.add_typer(_checkpoints, name="checkpoints", help="List, export and delete saved checkpoints.")

@@ -2,14 +2,15 @@
 
 from typing import Annotated
 
-from typer import Option
+from typer import Argument, Option
 
 from drumline.cli.cluster import Backup, Memory, Slots
-from drumline.cli.common import Dir
+from drumline.cli.common import Dir, ask
 from drumline.launch import hosts
 from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder
 from drumline.launch.local import Sizing
+from drumline.protocol.status_messages import GetStatus
 from drumline.rpc.handshake import UNENCRYPTED_PREFIX, opts_out
 
 Listen = Annotated[str | None, Option(metavar="IP", help="Listen here, if not where others reach this host.")]
@@ -51,6 +52,7 @@ def node(
     zone: Annotated[
         str | None, Option(metavar="NAME", help="Its rack or zone. Copies are kept in different ones.")
     ] = None,
+    port: Annotated[int, Option(min=0, max=65535, help="For a probe to find it. 0 picks a free one.")] = 0,
     dir: Dir = None,
 ) -> None:
     """Run one node of a cluster that spans hosts, in the foreground."""
@@ -62,7 +64,18 @@ def node(
         host,
         listen,
         zone,
+        port,
     )
+
+
+def ready(
+    name: Annotated[str, Argument(help="A node's id, or a controller's address.")], dir: Dir = None
+) -> None:
+    """For probes: exit with 0 if the leader counts on that node or controller."""
+    status = ask(dir, GetStatus())
+    serving = [node.id for node in status.nodes if node.state == "alive"]
+    if name not in serving + [each.address for each in status.controllers]:
+        raise LaunchError(f"{name} has not joined the cluster")
 
 
 def token(

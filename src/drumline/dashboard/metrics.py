@@ -84,6 +84,8 @@ class _Collector:
         yield _by_state("gangs", Counter[str](gang.state for gang in status.gangs))
         wanted = "Slots with which no job would wait, including those in use."
         yield _family("slots_wanted", wanted, [], [([], status.slots_wanted)])
+        needed = sum(node.state == "alive" and not node.spare for node in status.nodes)
+        yield _family("nodes_needed", "Live nodes that are not spare.", [], [([], needed)])
         yield from _of_fields("node", NODE_METRICS, ["node"], [([node.id], node) for node in status.nodes])
 
         # Only running work has series of its own, so that their number stays bounded.

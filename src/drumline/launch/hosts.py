@@ -59,7 +59,10 @@ def become_node(
     host: str | None,
     listen: str | None,
     zone: str | None = None,
+    port: int = 0,
+    is_task: bool = False,
 ) -> NoReturn:
+    """A task of a batch system ends when its standard input closes, and not on SIGTERM."""
     addresses = parse_addresses(controllers)
     if host == EVERY_INTERFACE:
         raise LaunchError(f"others cannot reach {EVERY_INTERFACE}: give it as --listen, not as --host")
@@ -87,6 +90,9 @@ def become_node(
         host=listen or host,
         advertise=host,
         zone=zone or "",
+        port=port,
+        lifeline_fd=0 if is_task else None,
+        obeys_sigterm=not is_task,
     )
     _become(config, folder, addresses, may_make_token=False)
 

@@ -54,14 +54,18 @@ async def _serve(config: NodeConfig, key: bytes, versions: dict[str, str]) -> No
             at_once.set()
         stopping.set()
 
-    call_on_stop(stop, config.lifeline_fd, on_sigterm=lambda: stop(may_drain=True))
+    call_on_stop(
+        stop,
+        config.lifeline_fd,
+        on_sigterm=lambda: stop(may_drain=True) if config.obeys_sigterm else stopping.set(),
+    )
     keep_log_short(config.log_file)
     folder = NodeFolder(Path(config.dir).resolve())
     mark_as_node(folder.path)
     node = NodeDaemon(config, folder, key, versions, stopping)
     running = asyncio.create_task(node.run())
     running.add_done_callback(lambda _: stop())
-    await stopping.wait()
+    await (stopping if config.obeys_sigterm else at_once).wait()
     if not at_once.is_set():
         either = asyncio.create_task(node.drain()), asyncio.create_task(at_once.wait())
         await asyncio.wait(either, timeout=DRAIN_S, return_when=asyncio.FIRST_COMPLETED)

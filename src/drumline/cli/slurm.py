@@ -1,0 +1,191 @@
+"""Runs one program on a cluster that lasts as long as a Slurm job."""
+
+import asyncio
+import contextlib
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from functools import partial
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+from typer import Argument, Option
+
+from drumline.cli.backup import sync_backup
+from drumline.cli.cluster import BACKUP_TIMEOUT_S, Backup, Memory, Slots
+from drumline.cli.common import Dir, ask, connected
+from drumline.cli.jobs import TERMINATED
+from drumline.cli.output import counted, note, print_error
+from drumline.errors import ClusterUnavailableError, Error
+from drumline.launch import hosts, ports
+from drumline.launch.discovery import Endpoint, given_token
+from drumline.launch.failures import LaunchError
+from drumline.launch.folder import ClusterFolder
+from drumline.launch.local import Sizing
+from drumline.protocol.backup_messages import CheckBackup
+from drumline.protocol.status_messages import GetStatus
+from drumline.rpc.retry import every
+from drumline.rpc.sockets import split_address
+
+JOIN_S, STOP_S, POLL_S = 300.0, 60.0, 0.2
+_DRUMLINE = sys.executable, "-P", "-m", "drumline"
+
+Scratch = Annotated[
+    Path | None, Option(metavar="FOLDER", help="On each machine's own disk.  [default: $TMPDIR, or /tmp]")
+]
+
+
+def slurm(
+    words: Annotated[list[str], Argument(metavar="[OPTIONS OF SUBMIT] PROGRAM.py [-- ARGS]")],
+    backup: Backup = None,
+    scratch: Scratch = None,
+    slots: Slots = None,
+    memory: Memory = None,
+    host: Annotated[
+        str | None, Option(help="Where the others reach this machine.  [default: as Slurm does]")
+    ] = None,
+    dir: Dir = None,
+) -> None:
+    """In an sbatch script: start a cluster on the allocation, run a program, and exit with its code."""
+    if not os.environ.get("SLURM_JOB_NUM_NODES"):
+        raise LaunchError("there is no Slurm allocation here: run this in a script that you give to sbatch")
+    Sizing(slots=slots, memory=memory)  # Refuses wrong values once, and not on each machine.
+    count, home = int(os.environ["SLURM_JOB_NUM_NODES"]), ClusterFolder(dir)
+    place = home.checked_backup(backup)
+    with home.locked():  # A requeued job needs the same token, for the secrets in its checkpoints.
+        token = given_token() or home.ensure_token()
+    address = f"{host or _own_address(count)}:{split_address(ports.choose_addresses(1)[0])[1]}"
+    os.environ.update(Endpoint([address], token).variables)
+    with contextlib.ExitStack() as cleanup:
+        children = _Children(cleanup)
+        folder = cleanup.enter_context(_temporary(scratch))
+        controller = children.start(
+            [*_DRUMLINE, "controller", *_options(dir=folder, address=address, backup=place)],
+            stop=signal.SIGINT,
+            # Slurm signals every process of a job at once, and this one must outlast the last copy.
+            preexec_fn=partial(signal.pthread_sigmask, signal.SIG_BLOCK, [signal.SIGTERM]),
+        )
+        nodes = children.start(
+            [*_srun(count), *_DRUMLINE, "slurm-node", *_options(scratch=scratch, slots=slots, memory=memory)],
+            stdin=subprocess.PIPE,
+        )
+        asyncio.run(_await_nodes(count, children, {"the controller": controller, "srun": nodes}))
+        if place and not children.is_terminated:
+            ask(None, CheckBackup(), BACKUP_TIMEOUT_S)
+        if children.is_terminated:
+            raise typer.Exit(TERMINATED)
+        note(f"drumline: {counted(count, 'node')} joined the controller at {address}")
+        code = children.run([*_DRUMLINE, "submit", *words])
+        try:
+            sync_backup(None, holds_saves=True)
+        except Error as error:
+            print_error(error)
+            code = code or 1
+    raise typer.Exit(code)
+
+
+def slurm_node(scratch: Scratch = None, slots: Slots = None, memory: Memory = None) -> None:
+    """Keep a node with this task's share of the machine, until the standard input closes."""
+    cores = int(os.environ["SLURM_CPUS_ON_NODE"])
+    megabytes = int(os.environ.get("SLURM_MEM_PER_NODE", 0)) or cores * int(
+        os.environ.get("SLURM_MEM_PER_CPU", 0)
+    )
+    sizing = Sizing(slots=slots or cores, memory=memory, memory_limit=f"{megabytes}MB" if megabytes else None)
+    controllers, id = os.environ["DRUMLINE_ADDRESS"], os.environ["SLURMD_NODENAME"]
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    with _temporary(scratch) as folder:
+        code = -signal.SIGKILL
+        while code == -signal.SIGKILL:
+            if not (node := os.fork()):
+                hosts.become_node(ClusterFolder(folder), controllers, sizing, id, None, None, is_task=True)
+            code = os.waitstatus_to_exitcode(os.waitpid(node, 0)[1])
+    raise typer.Exit(int(code != 0))
+
+
+class _Children:
+    """Stops each in the reverse order of their starts. SIGTERM ends only the one that `run` waits for."""
+
+    def __init__(self, cleanup: contextlib.ExitStack) -> None:
+        self._cleanup, self.is_terminated = cleanup, False
+        signal.signal(signal.SIGTERM, lambda *_: setattr(self, "is_terminated", True))
+
+    def start(self, command: list[str], stop: int | None = None, **options: Any) -> subprocess.Popen[bytes]:
+        child = subprocess.Popen(command, **options)
+        self._cleanup.callback(self._stop, child, stop)
+        return child
+
+    def run(self, command: list[str]) -> int:
+        child = self.start(command, stop=signal.SIGTERM)
+        while child.poll() is None and not self.is_terminated:
+            time.sleep(POLL_S)
+        self._stop(child, signal.SIGTERM)
+        return child.returncode if child.returncode >= 0 else 128 - child.returncode
+
+    def _stop(self, child: subprocess.Popen[bytes], number: int | None) -> None:
+        if number:
+            child.send_signal(number)
+        try:
+            child.communicate(timeout=STOP_S)
+        except subprocess.TimeoutExpired:
+            child.kill()
+            child.wait()
+
+
+def _srun(count: int) -> list[str]:
+    """One task on each machine, with all of its cores. The end of one ends no other."""
+    spread = f"--nodes={count}", f"--ntasks={count}", "--ntasks-per-node=1", "--whole", "--cpu-bind=none"
+    apart = "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--mpi=none"
+    return ["srun", *spread, *apart, "--overlap", "--export=ALL", "--input=all"]
+
+
+def _own_address(count: int) -> str:
+    """As the other machines see it. A host's own name often leads to loopback."""
+    asked = subprocess.run(
+        [*_srun(count), "printenv", "SLURM_LAUNCH_NODE_IPADDR"],
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        text=True,
+    )
+    if not (seen := re.findall(r"^\d+\.\d+\.\d+\.\d+$", asked.stdout, re.MULTILINE)):
+        raise LaunchError("srun gave no IPv4 address for this machine: give one with --host")
+    return str(max(seen, key=lambda each: (not each.startswith("127."), seen.count(each))))
+
+
+def _options(**values: object) -> list[str]:
+    return [f"--{name}={value}" for name, value in values.items() if value is not None]
+
+
+@contextlib.contextmanager
+def _temporary(scratch: Path | None) -> Iterator[str]:
+    folder = tempfile.mkdtemp(prefix=f"drumline-{os.environ['SLURM_JOB_ID']}-", dir=scratch)
+    try:
+        yield folder
+    finally:
+        if saved := list(Path(folder).glob("node/outputs/*")):
+            kept = tempfile.mkdtemp(prefix="drumline-outputs-", dir=scratch)
+            for path in saved:
+                path.rename(Path(kept, path.name))
+            note(f"drumline: the files saved in the program's copy are now in {os.uname().nodename}:{kept}")
+        shutil.rmtree(folder, ignore_errors=True)
+
+
+async def _await_nodes(count: int, children: _Children, needed: dict[str, subprocess.Popen[bytes]]) -> None:
+    deadline, alive = time.monotonic() + JOIN_S, 0
+    async with connected(None) as client:
+        async for _ in every(POLL_S):
+            with contextlib.suppress(ClusterUnavailableError):
+                alive = sum(node.state == "alive" for node in (await client.ask(GetStatus(), 1)).nodes)
+            if alive >= count or children.is_terminated:
+                return
+            for name, child in needed.items():
+                if child.poll() is not None:
+                    raise LaunchError(f"{name} ended with code {child.returncode} as the cluster started")
+            if time.monotonic() > deadline:
+                raise LaunchError(f"only {alive} of {counted(count, 'node')} joined in {JOIN_S:g} s")

@@ -1,0 +1,172 @@
+"""`drumline slurm` under real Slurm, with two of its nodes in network namespaces of their own."""
+
+import contextlib
+import json
+import os
+import re
+import shutil
+import socket
+import sys
+import tempfile
+from pathlib import Path
+
+import psutil
+import pytest
+
+from drumline.launch import ports
+from tests.support.network import Network
+from tests.support.processes import Program, clean_environment
+from tests.support.waiting import wait_for
+
+SCRIPT = Path(__file__).parents[2] / "deploy/night.sbatch"
+SETTINGS = """
+ClusterName=test
+SlurmctldHost={host}({0})
+SlurmUser=root
+AuthInfo=socket={dir}/munge
+StateSaveLocation={dir}
+SlurmdSpoolDir={dir}/%n
+SlurmctldPidFile={dir}/slurmctld.pid
+SlurmdPidFile={dir}/%n.pid
+ProctrackType=proctrack/linuxproc
+TaskPlugin=task/none
+MpiDefault=none
+MailProg=/bin/true
+SlurmdParameters=config_overrides
+SchedulerParameters=batch_sched_delay=0,sched_interval=1
+ReturnToService=2
+MessageTimeout=60
+KillWait=120
+NodeName=left NodeHostname={host} NodeAddr={0} Port=7001 CPUs=2 RealMemory=4000
+NodeName=right NodeHostname={host} NodeAddr={1} Port=7002 CPUs=2 RealMemory=4000
+PartitionName=all Nodes=ALL Default=YES
+"""
+PROGRAM = """
+import os, sys, time
+import numpy as np
+import drumline as dl
+
+def fit(gang):
+    total = np.zeros(1)
+    gang.track(total=total)
+    for epoch in gang.epochs(2):
+        for batch in epoch.batches(10):
+            total[:] = total * 0.9 + gang.all_reduce(np.array([float(batch["id"].sum())]))
+            if gang.step == 15 and os.environ.get("HOLD") and not os.environ.get("SLURM_RESTART_COUNT"):
+                time.sleep(600)
+
+def is_saved():
+    try:
+        return bool(dl.load_checkpoint(sys.argv[1]))
+    except dl.ResumeError:
+        return False
+
+dl.train(fit, dl.range(400), workers=4, name=sys.argv[1], resume=is_saved(), checkpoint_every=4)
+print("total", dl.load_checkpoint(sys.argv[1]).state["total"][0].hex())
+sys.exit(0 if os.environ.get("HOLD") else 7)
+"""
+
+
+class Slurm:
+    def __init__(self, dir, work, network):
+        self.dir, self.work, self.network = dir, work, network
+        self.env = clean_environment(SLURM_CONF=dir / "slurm.conf", HOME=work, TMPDIR=work / "scratch")
+        self.env["PATH"] = f"{Path(sys.executable).parent}:{self.env['PATH']}"
+
+    def start(self, *words, host=0, **env):
+        return Program([*self.network.on(host), *words], self.env | env, self.work)
+
+    def run(self, *words, **env):
+        return self.start(*words, **env).wait().stdout.strip()
+
+    def output(self, job):
+        path = self.work / f"slurm-{job}.out"
+        return path.read_text() if path.exists() else ""
+
+    def wait_for_state(self, job, *states):
+        def shown():
+            text = self.run("scontrol", "show", "job", job)
+            return any(f"JobState={state} " in text for state in states) and text
+
+        return wait_for(shown, f"job {job} to be {states}", 180)
+
+
+@pytest.fixture
+def slurm(tmp_path):
+    if os.geteuid() or not all(map(shutil.which, ("slurmctld", "slurmd", "sbatch", "munged"))):
+        pytest.skip("needs Slurm, MUNGE and root")
+    (tmp_path / "scratch").mkdir()
+    # The path of a Unix socket must be short.
+    with tempfile.TemporaryDirectory() as folder, contextlib.closing(Network(2)) as network:
+        slurm = Slurm(dir := Path(folder), tmp_path, network)
+        (dir / "slurm.conf").write_text(
+            SETTINGS.format(*network.addresses, dir=dir, host=socket.gethostname().partition(".")[0])
+        )
+        (dir / "key").write_bytes(os.urandom(64))
+        files = [f"--{name}-file={dir}/{name}" for name in ("key", "pid", "seed")]
+        try:
+            daemons = [slurm.start("munged", "--foreground", "--force", f"--socket={dir}/munge", *files)]
+            wait_for((dir / "munge").exists, "munged")
+            daemons.append(slurm.start("slurmctld", "-D"))
+            for host, name in enumerate(["left", "right"]):
+                daemons.append(
+                    slurm.start("slurmd", "-D", "-N", name, "-d", shutil.which("slurmstepd"), host=host)
+                )
+            yield slurm
+        finally:
+            for pid in [pid for host in network.hosts for pid in host.processes()]:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    psutil.Process(pid).kill()
+            print(*(daemon.output[-1000:] for daemon in daemons), *map(slurm.output, "12"), sep="\n")
+
+
+def test_a_job_passes_on_its_code_and_goes_on_from_its_backup_when_it_is_requeued(slurm):
+    (slurm.work / "night.py").write_text(PROGRAM)
+    slurm.run("drumline", "backup", "init", "backup")
+    clean = slurm.run("sbatch", "--parsable", "--mem=4000", SCRIPT, "monday")
+    assert "ExitCode=7:0" in slurm.wait_for_state(clean, "FAILED", "COMPLETED")
+    assert not list((slurm.work / "scratch").iterdir())
+    (total,) = re.findall(r"total \S+", slurm.output(clean))
+
+    job = slurm.run("sbatch", "--parsable", "--mem=4000", SCRIPT, "tuesday", HOLD="1")
+    (address,) = wait_for(
+        lambda: re.findall(r"joined the controller at (\S+)\n", slurm.output(job)), timeout=180
+    )
+    cluster = {"DRUMLINE_ADDRESS": address, "DRUMLINE_TOKEN": slurm.run("drumline", "token")}
+
+    def saved_steps():
+        return [
+            gang["saved_step"]
+            for gang in json.loads(slurm.run("drumline", "status", "--json", **cluster))["gangs"]
+        ]
+
+    wait_for(lambda: 12 in saved_steps(), "a checkpoint that the backup lacks", 180)
+    slurm.run("scontrol", "requeue", job)
+    slurm.wait_for_state(job, "PENDING")
+    assert not list((slurm.work / "scratch").iterdir())
+    slurm.run("scontrol", "update", f"JobId={job}", "StartTime=now")
+    assert "ExitCode=0:0" in slurm.wait_for_state(job, "FAILED", "COMPLETED")
+    assert "resumes from step 12, which is from the backup" in slurm.output(job)
+    assert total in slurm.output(job)
+
+
+def test_a_program_that_exits_with_0_on_slurms_signal_has_not_finished(make_cluster):
+    c = make_cluster(up=False)
+    (address,) = ports.choose_addresses(1)
+    c.env |= {"DRUMLINE_TOKEN": "made up", "DRUMLINE_ADDRESS": address}
+    task = {"SLURM_JOB_ID": "1", "SLURMD_NODENAME": "left", "SLURM_CPUS_ON_NODE": "1"}
+    with ports.claim([address]):
+        c.start_cli("controller", "--dir=c", f"--address={address}")
+        open_input = "sh", "-c", 'sleep 600 | "$@"', "sh"
+        c.start_cli("slurm-node", "--scratch=.", "--memory=32MB", env=task, prefix=open_input)
+        wait_for(lambda: not c.cli("ready", "left", check=False).returncode, "the node")
+    program = c.write(f"import os; os.kill({c.status()['nodes'][0]['pid']}, 15); print(os.getpid(), 'ends')")
+    job = c.start_cli("submit", program).wait_for_output("ends")
+    wait_for(lambda: not psutil.pid_exists(int(job.stdout.split()[0])), "the program's end")
+    c.cli("ready", "left")
+    assert c.status()["jobs"][0]["state"] == "running"
+
+
+def test_outside_an_allocation_it_says_where_it_belongs(make_cluster):
+    run = make_cluster(up=False).cli("slurm", "night.py", check=False, env={"SLURM_JOB_NUM_NODES": ""})
+    assert run.returncode == 1 and "sbatch" in run.stderr
