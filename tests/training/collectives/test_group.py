@@ -97,6 +97,19 @@ def test_districts_change_no_bit_and_lose_no_flag(nodes):
         assert gang.run(member) == [(sums, 255)] * len(nodes)
 
 
+@pytest.mark.parametrize("nodes", ["aabbaaaacc", "aaaabbbbccccddddeeee", "aaaaaaaabbbb"])
+def test_circles_of_one_node_keep_their_sums_apart(nodes):
+    counts = [0, 3, 10_499, 700_001, 5] * 3
+    sums = [
+        added_in_order([vector(rank, n, "f4") for rank in range(len(nodes))]).tobytes() for n in counts[:5]
+    ]
+
+    def member(group):
+        return [group.all_reduce(vector(group.rank, n, "f4")).tobytes() for n in counts] == sums * 3
+
+    assert run(len(nodes), member, nodes) == [True] * len(nodes)
+
+
 def test_a_whole_district_that_makes_another_call_is_named():
     with RelayedGang(range(8), has_districts=True) as gang:
         members = gang.start(lambda group: group.all_reduce(np.zeros(300_000 if group.rank > 5 else 1)))
@@ -190,8 +203,12 @@ def test_large_objects_of_uneven_sizes_are_gathered(size, per_node):
         (lambda g: g.all_reduce(np.zeros((2, 3), "f4")), "float32"),
     ],
 )
-def test_an_unmatched_call_names_the_rank(odd_rank, odd_call, words):
-    outcomes = run(5, lambda g: odd_call(g) if g.rank == odd_rank else g.all_reduce(np.zeros((2, 3))))
+@pytest.mark.parametrize("nodes", ["abcde", "aaaaa", "aabbcc"])
+def test_an_unmatched_call_names_the_rank(odd_rank, odd_call, words, nodes):
+    def member(group):
+        return odd_call(group) if group.rank == odd_rank else group.all_reduce(np.zeros((2, 3)))
+
+    outcomes = run(len(nodes), member, nodes)
     assert all(isinstance(outcome, dl.Error) for outcome in outcomes)
     named = [str(outcome) for outcome in outcomes if isinstance(outcome, dl.GangFailedError)]
     assert named and all(f"rank {odd_rank} " in text and words in text for text in named)
@@ -222,8 +239,9 @@ def test_a_frame_or_a_connection_of_another_generation_is_refused():
         assert join(late, 1).size == waiting.result().size
 
 
-def test_a_wait_ends_on_a_lost_peer():
-    error = run(2, lambda group: group.rank and group.barrier())[1]
+@pytest.mark.parametrize("nodes", ["ab", "aa"])
+def test_a_wait_ends_on_a_lost_peer(nodes):
+    error = run(2, lambda group: group.rank and group.barrier(), nodes)[1]
     assert isinstance(error, PeerLostError) and (error.peer, error.silent) == (0, False)
 
 
@@ -324,7 +342,7 @@ def test_the_route_follows_the_gang_and_the_vector(nodes, size, posts, is_all_to
 
 @pytest.mark.parametrize(
     ("sizes", "teams_in", "most_sums"),
-    [([8] * 16, [16], 1), ([8] * 32, [8] * 4, 1), ([2] * 128, [16] * 8, 1), ([8] * 16 + [2] * 64, None, 1)],
+    [([8] * 32, [32], 1), ([4] * 64, [8] * 8, 1), ([2] * 128, [16] * 8, 1), ([8] * 16 + [2] * 64, None, 1)],
 )
 def test_many_teams_get_even_districts_that_each_send_one_sum(sizes, teams_in, most_sums):
     peers = [Peer("", str(node), str(node)) for node, size in enumerate(sizes) for _ in range(size)]

@@ -6,15 +6,19 @@
 #define Py_LIMITED_API 0x030b0000
 #include <Python.h>
 #include <errno.h>
+#include <limits.h>
+#include <linux/futex.h>
 #include <poll.h>
 #include <sched.h>
 #include <stdint.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <time.h>
+#include <unistd.h>
 
-enum { MOST_STAMP_BYTES = 127, MOST_PARTS_AT_ONCE = 64, HEALTH_CHECK_MS = 250 };
+enum { MOST_STAMP_BYTES = 127, NOTE_BYTES = 128, MOST_PARTS_AT_ONCE = 64, HEALTH_CHECK_MS = 250 };
 enum { SUM, MIN, MAX };
 enum { FLOAT32, FLOAT64, INT64 };
 
@@ -41,7 +45,7 @@ static void combine(int op, int dtype, const char *lower, const char *upper, cha
 
 /* A call's state. Functions that return an int give 0, or -1 with a Python exception set. */
 
-enum { SEND, RECEIVE, PAYLOAD, WAIT, COMBINE, COPY }; /* As in schedule.py. */
+enum { SEND, RECEIVE, PAYLOAD, WAIT, COMBINE, COPY, MEET }; /* As in schedule.py. */
 enum { BUFFERS = 4, SPANS = 3 };
 
 typedef struct { int64_t buffer, start, size; } Span;
@@ -176,6 +180,31 @@ static int move_frames(Call *call, int count) {
     }
 }
 
+/* As `Schedule.meet` has it. Nobody is two meetings ahead, so two notes each are enough. */
+static int meet(Call *call, PyObject *circle, char *notes, size_t size, char *own) {
+    int64_t *arrivals = (int64_t *)notes, ranks = size / NOTE_BYTES / 2, seen;
+    uint32_t *futex = (uint32_t *)arrivals + (__BYTE_ORDER__ == __ORDER_BIG_ENDIAN__);
+    int64_t number = __atomic_load_n(arrivals, __ATOMIC_SEQ_CST) / ranks, awaited = (number + 1) * ranks;
+    size_t turn = number % 2 * NOTE_BYTES;
+    memcpy(own + turn, call->stamp, call->stamp_bytes);
+    own[turn + call->stamp_bytes] = call->flags;
+    if (__atomic_add_fetch(arrivals, 1, __ATOMIC_SEQ_CST) == awaited) syscall(SYS_futex, futex, FUTEX_WAKE, INT_MAX, 0, 0, 0);
+    struct timespec check = {0, HEALTH_CHECK_MS * 1000000L};
+    for (double deadline = now_s() + call->spin_s; (seen = __atomic_load_n(arrivals, __ATOMIC_SEQ_CST)) < awaited;)
+        if (now_s() < deadline) sched_yield();
+        else if (syscall(SYS_futex, futex, FUTEX_WAIT, (uint32_t)seen, &check, 0, 0) && errno != EAGAIN &&
+                 IN_PYTHON(call, PyObject_CallMethod(circle, "check_health", "L", (long long)awaited)))
+            return -1;
+    for (int place = 0; place < ranks; place++) {
+        const char *note = notes + (1 + 2 * place) * NOTE_BYTES + turn;
+        if (memcmp(note, call->stamp, call->stamp_bytes))
+            return IN_PYTHON(call, PyObject_CallMethod(circle, "refuse", "iy#y#", place, call->stamp, call->stamp_bytes,
+                                                       note, call->stamp_bytes));
+        call->flags |= note[call->stamp_bytes];
+    }
+    return 0;
+}
+
 /* Carrying out a schedule. */
 
 static char *address_of(const Call *call, Span span) {
@@ -201,6 +230,8 @@ static int carry_out(Call *call, const Instruction *next, const Instruction *end
             frame = call->frames, part = call->parts;
         } else if (next->code == COMBINE) {
             combine(call->op, call->dtype, second, address_of(call, next->spans[2]), first, size);
+        } else if (next->code == MEET) {
+            if (meet(call, call->wires[next->argument].link, first, size, second)) return -1;
         } else {
             memcpy(first, second, size);
         }
@@ -216,8 +247,10 @@ static int check(const Call *call, const Instruction *next, const Instruction *e
     for (int has_frame = 0; ok && next < end; next++) {
         int is_frame = next->code == SEND || next->code == RECEIVE;
         int sized = next->code == COMBINE ? 3 : next->code == COPY ? 2 : 1;
-        ok = (uint64_t)next->code <= COPY &&
-             (is_frame ? (uint64_t)next->argument < (uint64_t)links : next->code != PAYLOAD || has_frame);
+        ok = (uint64_t)next->code <= MEET &&
+             (next->code != MEET || (next->spans[0].size >= 3 * NOTE_BYTES && next->spans[0].size / NOTE_BYTES % 2 &&
+                                     next->spans[1].size == 2 * NOTE_BYTES)) &&
+             (is_frame || next->code == MEET ? (uint64_t)next->argument < (uint64_t)links : next->code != PAYLOAD || has_frame);
         has_frame = is_frame || next->code == PAYLOAD;
         for (const Span *span = next->spans; ok && span < next->spans + SPANS; span++)
             ok = (uint64_t)span->buffer < BUFFERS && span->start >= 0 && span->size >= 0 &&

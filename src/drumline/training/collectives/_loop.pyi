@@ -1,10 +1,11 @@
 from typing import Any
 
 from drumline.training.collectives.link import Link
+from drumline.training.collectives.stripes import Circle
 
 def run(
     instructions: bytes,
-    links: tuple[Link, ...],
+    links: tuple[Link | Circle, ...],
     stamp: bytes,
     flags: int,
     combiner: tuple[int, int],

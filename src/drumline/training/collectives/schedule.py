@@ -5,6 +5,8 @@ from enum import IntEnum
 from typing import NamedTuple
 
 CACHE_LINE_BYTES = 64
+NOTE_BYTES = 128  # As in `_loop.c`.
+CIRCLE = -1  # In place of a peer.
 
 
 class Buffer(IntEnum):
@@ -21,6 +23,7 @@ class _Code(IntEnum):  # As in `_loop.c`.
     WAIT = 3
     COMBINE = 4
     COPY = 5
+    MEET = 6
 
 
 class ByteSpan(NamedTuple):
@@ -71,6 +74,16 @@ class Schedule:
 
     def copy(self, source: ByteSpan, out: ByteSpan) -> None:
         self._add(_Code.COPY, 0, out, source)
+
+    def meet(self, notes: ByteSpan, place: int) -> None:
+        """Wait for the ranks that share this memory, and compare stamps and flags as frames would.
+
+        It has a counter, and then two notes for each of them, which are used in turn.
+        """
+        if CIRCLE not in self.peers:
+            self.peers.append(CIRCLE)
+        own = ByteSpan(notes.buffer, notes.start + (1 + 2 * place) * NOTE_BYTES, 2 * NOTE_BYTES)
+        self._add(_Code.MEET, self.peers.index(CIRCLE), notes, own)
 
     def _add_frame(self, code: _Code, peer: int, payload: tuple[ByteSpan, ...]) -> None:
         if peer not in self.peers:

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from drumline.protocol.sum_tree import Tree, ranks_in, sum_tree
 
 COUNTS = 4, 8
-HOP_MESSAGES = 12  # A hub deals with so many in the time that the way to another district takes.
+HOP_MESSAGES = 24  # A hub deals with so many in the time that the way to another district takes.
 FEWEST_HUBS = 2  # For each district.
 
 
