@@ -23,11 +23,15 @@ from tests.faults.hosts import Hosts
 from tests.support.throttle import throttled
 from tests.support.waiting import wait_for
 
-# Run at the start of every process, since users cannot ask for it.
+# Run at the start of every process, since users cannot ask for either.
 APART = """
 import os
 from drumline import linux
 linux.machine_name = lambda: os.readlink("/proc/self/ns/net")
+"""
+DISTRICTS_AT_ANY_SIZE = """
+from drumline.training.collectives.relay import districts
+districts.HOP_MESSAGES = -99
 """
 
 
@@ -418,6 +422,7 @@ PLANS = {
     "replicas": (5, 2, 2, 2, AMONG_REPLICAS),
     "three": (7, 3, 2, 2, AMONG_REPLICAS),
     "wide": (13, 10, 1, 2, AMONG_REPLICAS),
+    "districts": (13, 10, 1, 2, AMONG_REPLICAS),
     "ending": (5, 2, 2, 2, "near_the_end"),
     "files": (5, 2, 2, 2, "late_writer"),
     "dark": (5, 2, 2, 2, "blackout one scheduler_retry"),
@@ -446,6 +451,8 @@ def campaign(folder, plan, seed):
         if plan == "hubs":
             settings["width"] = 30_000
             hosts.customise(APART)
+        elif plan == "districts":
+            hosts.customise(APART + DISTRICTS_AT_ANY_SIZE)
         elif draw([False, True]):
             hosts.customise(APART)
         audit = Audit(

@@ -6,8 +6,9 @@ import threading
 import numpy as np
 import pytest
 
+from drumline.rpc import sockets
 from drumline.training.collectives.relay import patience
-from tests.support.network import only_loopback
+from tests.support.network import NEEDS, namespaces_work, only_loopback
 from tests.training.collectives.gangs import RelayedGang
 
 LOSE_ONE = """
@@ -20,6 +21,7 @@ table ip losses {{
 """
 
 
+@pytest.mark.skipif(not namespaces_work(), reason=NEEDS)
 @pytest.mark.parametrize(
     ("nodes", "has_districts", "sender", "receiver"),
     [(3, False, 1, 2), (9, False, 8, 0), (9, False, 0, 8), (9, True, 2, 3)],
@@ -28,6 +30,7 @@ table ip losses {{
 @pytest.mark.parametrize("floats", [500, 10_499])
 def test_a_sum_does_not_wait_for_the_timer(nodes, has_districts, sender, receiver, floats, monkeypatch):
     monkeypatch.setattr(patience, "LONGEST_S", 60)
+    monkeypatch.setattr(sockets, "TCP_RTO_MAX_MS", -1)  # No such option, so the timer has no bound.
     ready = threading.Barrier(nodes + 1)
 
     def member(group):

@@ -17,7 +17,8 @@ class Patience:
     def __init__(self) -> None:
         self.until_s = math.inf
         self._usual_s: defaultdict[tuple[int, bool], float] = defaultdict(lambda: FIRST_GUESS_S)
-        self._kind, self._began_s = (0, False), 0.0
+        self._kind: tuple[int, bool] | None = None  # Of the wait that is under way.
+        self._began_s = 0.0
 
     def begin(self, now_s: float, size: int, has_an_answer: bool) -> None:
         self._kind, self._began_s = (size.bit_length(), has_an_answer), now_s
@@ -28,5 +29,6 @@ class Patience:
         self.until_s = now_s + waited_s if waited_s < LONGEST_S else math.inf
 
     def end(self, now_s: float) -> None:
-        usual_s, self.until_s = self._usual_s[self._kind], math.inf
-        self._usual_s[self._kind] = usual_s * STEP if now_s - self._began_s > usual_s else usual_s / STEP
+        if kind := self._kind:
+            self._usual_s[kind] *= STEP if now_s - self._began_s > self._usual_s[kind] else 1 / STEP
+        self._kind, self.until_s = None, math.inf

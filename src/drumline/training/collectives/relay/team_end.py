@@ -184,7 +184,8 @@ class TeamEnd:
             contribution.parts[post] = header, payload
             self._send_part(contribution, post)
         self._open = contribution
-        self.patience.begin(perf_counter(), size, False)
+        if not is_late:
+            self.patience.begin(perf_counter(), size, False)
         if not self._contributes and call + ANSWERS_TIMED > self.received:
             for hub in self._layout.holders(self._district):
                 self._send(hub, Header(Kind.TURN, call, 0, post=self._district), NO_BYTES)
