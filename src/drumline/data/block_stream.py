@@ -149,6 +149,7 @@ class BlockStream(Query):
         stage = self._stage
         if stage is None or not stage.recorded or self._second_copies or training_s < self._no_room_until_s:
             return
+        has_lost_node |= self.engine.session.caller.attempt > 0  # The program's own.
         machines = {(node.zone, node.host) for node in self.engine.session.nodes.values()}
         if not copies_pay(len(machines), stage.usual_bytes * len(stage.needs), has_lost_node, training_s):
             return
@@ -202,9 +203,7 @@ class BlockStream(Query):
 
     async def record(self) -> list[bytes]:
         """Joined, these are `saved`. Most are the same objects as in the last call."""
-        while self._writer.take_section():
-            await asyncio.sleep(0)
-        return self._writer.pieces()
+        return await self._writer.all_pieces()
 
     def close(self) -> None:
         """Frees its executors and objects."""
