@@ -175,7 +175,7 @@ CPU time in the controller, for a gang of 64 with nodes of 16 cores, on a busy d
 ## The price of a machine, and rows off the gang's machines
 
 [`fleet`'s gang lay on 109 machines](bugs/needless-moves.md), so a partial sum now costs 100 µs in the model. That also makes it choose eight members of 2,048 rows on eight cores over six, as measured under Packing.
-[Districts](districts.md) came later, and make a further machine cheaper than that. We kept the price, since each machine is also another chance of a late turn. No run has compared the layouts since.
+Districts came later, and make a further machine cheaper than that. We kept the price, since each machine is also another chance of a late turn. No run has compared the layouts since.
 
 A gang's machines now rest from making its rows and taking second copies, if the others have the room and two thirds of the executors. On five logical nodes that were
 made to look like five hosts, 3 of 477 tasks ran beside members, where 40 of 478 had. Rows that are made before the gang is placed still lie anywhere. We did not measure what the step gains.
