@@ -11,3 +11,4 @@ Adding that count to a member's own time would have made sound nodes of a busy h
 So on a host where every node lacks cores most of the time, none is singled out.
 
 **Test.** `tests/training/test_suspects.py`. The earlier test on a live cluster needed idle cores, which a test may not count on.
+On a loaded host it still failed, since all four nodes lacked a core for half of each step. With 16 busy loops on the node's core, the gang moved, and without the fix it stayed.
