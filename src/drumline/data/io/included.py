@@ -16,7 +16,7 @@ _LARGEST_BYTES = 64 << 20  # The most that `submit` sends.
 
 
 def is_included(file: File) -> bool:
-    return bool(folder := _program_folder()) and file.path.startswith(folder) and file.size <= _LARGEST_BYTES
+    return file.size <= _LARGEST_BYTES and bool(folder := _program_folder()) and file.path.startswith(folder)
 
 
 def as_pinned(files: list[File]) -> list[File]:
@@ -29,6 +29,10 @@ def as_pinned(files: list[File]) -> list[File]:
         else file
         for file in files
     ]
+
+
+def may_name_included(pinned: bytes) -> bool:
+    return _PROGRAM.encode() in pinned
 
 
 def as_found(files: list[File]) -> list[File]:

@@ -11,7 +11,7 @@ import polars as pl
 
 from drumline.data.io.destination import Destination
 from drumline.data.io.folders import WILDCARD, FolderSearch, Leftovers, is_partition
-from drumline.data.io.included import as_found, as_pinned
+from drumline.data.io.included import as_found, as_pinned, may_name_included
 from drumline.data.io.local import LocalStorage
 from drumline.data.io.parquet_keys import NOTE as KEYS_NOTE
 from drumline.data.io.receipts import broken_copies, is_within
@@ -25,7 +25,7 @@ from drumline.data.io.staging import (
     is_uncommitted,
     markers_where,
 )
-from drumline.data.io.storage import File, Inode, Storage, absolute_path
+from drumline.data.io.storage import File, Storage, absolute_path
 from drumline.data.io.written_names import incomplete_writes, marked_by, shortfalls, written_by
 from drumline.errors import InputError, PlanError, ResumeError
 from drumline.garbage import making_lasting_objects
@@ -82,7 +82,7 @@ class Listing:
             S3Storage(storage_options or {}) if is_remote else LocalStorage(is_programs=not in_worker())
         )
         self._glob, self._leftovers = glob, leftovers
-        self._latest: tuple[bytes, bytes] | None = None  # The last pin, and its files' versions.
+        self._latest: tuple[bytes, list[File]] | None = None  # The last pin, and its files.
 
     def __getstate__(self) -> dict[str, Any]:
         return {**self.__dict__, "_latest": None}
@@ -192,7 +192,7 @@ class Listing:
         """Versions are left out: a run must resume from another host's copy, or from a restored one."""
         files = self.files()[0]
         pinned = encode_pins(files)
-        self._latest = pinned, msgspec.msgpack.encode([file.version for file in files])
+        self._latest = pinned, files
         return pinned
 
     def latest_files(self) -> list[File] | None:
@@ -202,11 +202,12 @@ class Listing:
     @making_lasting_objects()
     def pinned_files(self, pinned: bytes) -> list[File]:
         """With the versions that this process last listed, also for pins that an earlier one saved."""
-        files = decode_pins(pinned)
         if self._latest is None:
-            return files
-        latest, encoded = self._latest
-        versions = msgspec.msgpack.decode(encoded, type=list[Inode | str | None])
+            return decode_pins(pinned)
+        latest, listed = self._latest
+        if latest == pinned and not may_name_included(pinned):
+            return listed.copy()
+        files, versions = decode_pins(pinned), (file.version for file in listed)
         known = dict(zip(files if latest == pinned else decode_pins(latest), versions, strict=True))
         return [File(file.path, file.size, file.modified_ns, known.get(file)) for file in files]
 
