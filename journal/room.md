@@ -71,4 +71,4 @@ We ran 8.4 GB on eight nodes with 16 workers for two epochs, in alternate turns 
 | 256 MB | 0.5.0 | 4.1, 4.5, 3.2; 10.1, 15.1, 9.3 | 4.4, 5.2, 4.4; 13.7, 15.3, 11.1 |
 | 256 MB | 76d40d03, just before it | 4.6, 4.1, 3.5; 11.9, 10.2, 8.4 | 4.4, 3.8, 3.6; 20.9, 11.2, 8.7 |
 
-The noise is larger than most differences, and the last column has other changes too. But all six runs with small stores took longer in all, so this needs a quiet host.
+The noise is larger than most differences, and the last column has other changes too. But all six runs with small stores took longer in all. [Later pairs](cores-for-a-gigabyte.md#tight-had-not-regressed) showed no difference.

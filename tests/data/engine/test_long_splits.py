@@ -45,3 +45,13 @@ def test_the_parts_have_each_row_once(path, monkeypatch):
     assert ids == [*range(ROWS)] * 2
     assert len(splits) == 4
     assert max(lengths) <= sizes.MIB
+
+
+@pytest.mark.parametrize(("most", "tasks"), [(100, 4), (2, 2)])
+def test_they_are_twice_as_long_where_there_would_be_too_many(connected, path, monkeypatch, most, tasks):
+    monkeypatch.setattr(sizes, "HUGE_INPUT_BYTES", sizes.MIB)
+    monkeypatch.setattr(sizes, "LONG_SPLIT_BYTES", 4 * sizes.MIB)
+    monkeypatch.setattr(sizes, "MOST_LONG_SPLITS", most)
+    stored = dl.read_csv(path).materialize()
+    assert len(stored.plan.result.stored.stage.needs) == tasks
+    assert stored.collect()["id"].to_list() == list(range(ROWS))

@@ -51,7 +51,7 @@ def first_wrong(readings: Sequence[Reading]) -> File | None:
 
 def _is_right(reading: Reading) -> bool:
     listed, ranges = reading.listed, reading.ranges
-    account = _accounts.setdefault(_identity(listed), _Account(listed))
+    account = _accounts.get(key := _identity(listed)) or _accounts.setdefault(key, _Account(listed))
     with account.lock:
         if is_unchanged(account.file, reading.source):
             account.digests[ranges] = reading.digest

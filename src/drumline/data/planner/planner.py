@@ -255,7 +255,8 @@ class _Operators(NodePlanner):
             longest = sizes.LONG_SPLIT_BYTES if may_be_long else sizes.MAX_SPLIT_BYTES
             splits = source.splits(pinned, longest)
             total = sum(split.bytes for split in splits)
-            target = longest if may_be_long and total >= sizes.HUGE_INPUT_BYTES else sizes.split_bytes(total)
+            is_huge = may_be_long and total >= sizes.HUGE_INPUT_BYTES
+            target = sizes.long_split_bytes(total) if is_huge else sizes.split_bytes(total)
             if self.is_coarse and source.is_columnar:
                 target = sizes.columnar_split_bytes(
                     total, len(node.columns or source.schema), len(source.schema)

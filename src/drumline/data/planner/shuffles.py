@@ -30,7 +30,7 @@ from drumline.data.scheduler.stage import Site, Span, Stage
 from drumline.protocol.store_messages import Keep
 
 # Neighbouring maps that one node takes. A reader goes in map order, and so gets a megabyte for each request.
-MAPS_IN_A_RUN = 64
+MAPS_IN_A_RUN, MERGES_IN_A_RUN = 64, 4
 HOT_BUCKET = 4  # Times the mean size. A larger one is too much for one node.
 
 
@@ -179,7 +179,9 @@ class ShufflePlanner:
     def _merged_maps(self, flow: Flow, count: int) -> int:
         """Only a scan's maps can all run on one node. A successor would not learn what a function loaded."""
         is_scan = all(branch.is_raw for branch in flow.branches) and not self.follows_function
-        return self._choose("merged maps", sizes.merged_maps(count) if is_scan else 1)
+        longest = max((each.size for branch in flow.branches for each in branch.inputs), default=0)
+        length = sizes.ceil_div(sizes.merged_maps(count), 2 if longest > sizes.LONG_SPLIT_BYTES else 1)
+        return self._choose("merged maps", length if is_scan else 1)
 
     async def _merged_pass(self, length: int, role: str, flow: Flow, route: Route, count: int) -> Shuffle:
         """The maps are lazy: a node merges each run of them while the scan goes on, and deletes it."""
@@ -266,7 +268,8 @@ class ShufflePlanner:
 
 def maps_in_a_run(maps: int, slots: int, merged: int = 1) -> int:
     """It may depend on the cluster, since it decides only where outputs lie."""
-    return max(min(maps // slots, MAPS_IN_A_RUN) // merged, 1) * merged
+    most = MAPS_IN_A_RUN if merged == 1 else MERGES_IN_A_RUN * merged
+    return max(min(maps // slots, most) // merged, 1) * merged
 
 
 def _with_sites(firsts: list[Shuffle]) -> list[Shuffle]:

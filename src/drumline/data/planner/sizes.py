@@ -39,6 +39,7 @@ MANY_TASKS, TASK_BYTES = 2048, 128 * MIB
 REDONE_BYTES = 256 * MIB
 # Tasks of so much text are that large anyway, so each gets one split. Even cuts make most of them shorter.
 HUGE_INPUT_BYTES, LONG_SPLIT_BYTES = MAX_TASKS * REDONE_BYTES, REDONE_BYTES * 5 // 4
+MOST_LONG_SPLITS = 60_000
 
 
 def ceil_div(a: int, b: int) -> int:
@@ -48,6 +49,11 @@ def ceil_div(a: int, b: int) -> int:
 def split_bytes(input_bytes: int) -> int:
     """Raw input for each partition. A source reads it as several frames."""
     return min(max(2 * input_bytes // PARTS, 4 * MIB), MAX_SPLIT_BYTES)
+
+
+def long_split_bytes(input_bytes: int) -> int:
+    """Twice as long where the slots would finish tasks faster than one driver can record them."""
+    return LONG_SPLIT_BYTES * (2 if input_bytes > MOST_LONG_SPLITS * LONG_SPLIT_BYTES else 1)
 
 
 def columnar_split_bytes(input_bytes: int, columns_read: int, columns: int) -> int:

@@ -59,7 +59,7 @@ class ReadyQueue:
         self._ready_near: dict[str | None, list[_Entry]] = defaultdict(list)
         self._backlogs: Counter[str | None] = Counter()  # How many of those have not been taken.
         self._helped: dict[str, str | None] = {}  # By node: the one whose tasks it last took.
-        self._lazy_reads: Counter[Span] = Counter()  # By the tasks that have not started.
+        self._lazy_reads: dict[Stage, Counter[range]] = defaultdict(Counter)  # By tasks not yet started.
 
     @property
     def has_ready(self) -> bool:
@@ -111,8 +111,8 @@ class ReadyQueue:
 
     def forget(self, span: Span) -> bool:
         """Whether no waiting task reads these lazy outputs. If so, they may go, and the queue stays valid."""
-        self._lazy_reads = +self._lazy_reads
-        if any(map(span.overlaps, self._lazy_reads)):
+        start, stop = span.tasks.start, span.tasks.stop
+        if [read for read in self._lazy_reads[span.stage] if read.start < stop and start < read.stop]:
             return False
         self._seen.difference_update((span.stage, task) for task in span.tasks)
         return True
@@ -124,7 +124,9 @@ class ReadyQueue:
     def _begin(self, task: TaskId) -> None:
         self.waiting -= 1
         for span in task[0].needs[task[1]].lazy_spans():
-            self._lazy_reads[span] -= 1
+            (reads := self._lazy_reads[span.stage])[span.tasks] -= 1
+            if reads[span.tasks] <= 0:
+                del reads[span.tasks]
 
     def made(self, stage: Stage, task: int) -> None:
         unblocked = self._blocked.pop((stage, task), [])
@@ -221,7 +223,7 @@ class ReadyQueue:
         entry = _Entry(next(self._ranks), task, len(blockers))
         self.waiting += 1
         for span in task[0].needs[task[1]].lazy_spans():
-            self._lazy_reads[span] += 1
+            self._lazy_reads[span.stage][span.tasks] += 1
         for blocker in blockers:
             if isinstance(blocker, Span) and blocker not in self._blocked:
                 for index in blocker.missing():

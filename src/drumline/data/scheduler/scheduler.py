@@ -28,7 +28,7 @@ NEIGHBOUR_COST = 0.2  # Tasks on one node share its link, its disk and its store
 # A driver can hand single short tasks to about this many executors. More of them get several in one call.
 EXECUTORS_FED_SINGLY = 64
 LONGEST_BATCH_S = 1.5
-CALLS_PER_S = 400  # About a quarter of a core. Batches grow longer than that to stay below this.
+CALLS_PER_S = 250  # About a quarter of a core. Batches grow longer than that to stay below this.
 
 
 class RunTask(NamedTuple):
@@ -410,12 +410,14 @@ class Scheduler:
         for policy in self._policies.values():
             policy.tick(self._held_back > 0 and not self._attempts, now)
         patience = {each: patience_s(each) for each in running}
-        self._overdue = [
-            task
-            for task, attempts in self._attempts.items()
-            if now - (last := self._executors[attempts[-1]]).since
-            > patience[task[0]] * last.batch_size * 2 ** max(last.backups - 1, 0)
-        ]
+        behind = {
+            executor
+            for executor, state in self._executors.items()
+            if state.tasks
+            and now - state.since > (usual_s := patience[state.tasks[0][0]] * state.batch_size)
+            and now - state.since > usual_s * 2 ** (state.backups - 1)
+        }
+        self._overdue = [task for task, by in self._attempts.items() if by[-1] in behind] if behind else []
         late = [self._attempts[task][-1] for task in self._overdue]
         late += [each for attempts in self._attempts.values() if len(attempts) > 1 for each in attempts[:-1]]
         self._stalled = {self._executors[each].node for each in late}

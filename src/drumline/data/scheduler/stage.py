@@ -37,10 +37,6 @@ class Span(NamedTuple):
         while (task := self.stage.is_missing.find(True, task + 1, self.tasks.stop)) >= 0:
             yield task
 
-    def overlaps(self, other: "Span") -> bool:
-        own, theirs = self.tasks, other.tasks
-        return self.stage is other.stage and own.start < theirs.stop and theirs.start < own.stop
-
 
 class Needs(NamedTuple):
     whole: Sequence["Stage"] = ()  # Shuffles and broadcast sides.
