@@ -82,3 +82,9 @@ What the run showed, in the order in which we would take it:
 ## Why is a GB twice as dear on the machines?
 
 With executors that reuse their pages, preprocessing costs 4.3 core-seconds a GB on one host, and `share` cost 8. Six machines of 4 cores with a kernel profile can say where the rest goes. The same run tries the three controllers that `full` needs.
+
+They reached the first step on 420 GB after 109 s, which is 6.2 core-seconds a GB. The kernel had 15 to 21% of the time, and a fifth of it was idle in the split.
+
+## A rehearsal of `full`
+
+The machines for `full` can be had once, for 24 minutes. So its build and options run first on a thirtieth of them, with the same logs for each core. Is the epoch exact after a loss, and does it take under 11 minutes?
