@@ -22,6 +22,7 @@ def test_second_copies_of_six_terabytes_begin_only_if_all_fit(spare_gb, made, ha
     )
     stream = mock.Mock(_stage=stage, _second_copies=None, _no_room_until_s=0)
     stream.engine.session.nodes = {at: SimpleNamespace(zone="", host=at) for at in range(300)}
+    stream.engine.session.caller.attempt = 0
     stream.engine.stores.spare_bytes = mock.AsyncMock(return_value=300 * spare_gb * GB)
     for training_s in (1200, 1201):
         asyncio.run(BlockStream.consider_second_copies(stream, has_lost_node, training_s))
