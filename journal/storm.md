@@ -15,3 +15,29 @@ A reducer needs every map. Each loss took 2 to 3 s to notice and 7 s to make its
 | **Copy them after two losses within a minute, if they fit in half of the spare room** | No scan task was made again, through 33 losses |
 
 It uses the copies that rows already had. A second pass of a wide shuffle gets none, since it is read at once.
+
+## A program that starts again forgot its copies
+
+With a loss every 5 s, the program's own machine went before the rows had second copies. Its successor adopted only one copy of each output, and did not know that machines were being lost.
+One lost block then called for the maps again, and those were lost faster than they were made: over 100 were made again in one attempt. A successor now records both copies and counts its own loss,
+and a stage that a recovery makes again is copied too. **That case has not been measured since.**
+
+## The table so far
+
+Each figure is one run, with 2 GB of logs and `--seconds` of 60 to 90 in place of 300. Other work loaded the 32-core host to between 25 and 220, and equal clean runs took 112 to 176 s.
+So the paces are rough, and those over 100% are noise. Every run that finished had the clean run's bits, and lost no saved step.
+
+| Case | Pace over the job | Steps, from 20 s after the fault | Target |
+|---|---|---|---|
+| Short of memory: in preprocessing, under a member, outside the gang | 103%, 104%, 110% | 107%, 110%, 110% | 90% |
+| Stalled, likewise. The load rose during the last two | 100%, 74%, 88% | 104%, 86%, 84% | 90% |
+| Full disk, likewise | 105%, 104%, 105% | 105%, 110%, 108% | 90% |
+| Slow link | Not run to its end | | 90% |
+| A loss outside the gang every 10 s, before shuffles had copies | 84% | 98% | 90% |
+| Any machine every 10 s, before and after they had | 51% with 1 restart, 53% with 5 | 86%, 57% | 75% |
+| Any machine every 5 s | At step 519 of 3,129 after 450 s | | 50% |
+| SIGTERM every 10 s | 64% | 58% | |
+| A zone with the leader and the program | 78% | 86% | 67% |
+| A job that takes ever more memory. Its first step already came twice as late, before that job began | 52%, with no restart | 58% | 90% |
+
+In all but the full disks, nodes imported their libraries again for each new gang, as those with stores under 128 MB do. A restart then took up to 10 s on the loaded host. The benchmark now keeps them warm.
