@@ -10,8 +10,15 @@ from drumline.runtime.variables.recording import is_own, record
 
 
 def begin() -> None:
+    record.first_value = _first_value
     sys.meta_path.insert(0, _Finder())
     record.catch_up()
+
+
+def _first_value(value: object) -> object:
+    from drumline.runtime.variables.first_values import FirstValue  # Few programs need it.
+
+    return FirstValue(value)
 
 
 class _Finder:

@@ -31,13 +31,10 @@ class Imported:
         self.after: bytes | None = None
         self.environment: dict[bytes, bytes | None] | None = None  # What it read of that, likewise.
 
-    def note_listed(self) -> None:
+    def note_listed(self, first_value: Callable[[Any], Any]) -> None:
         """Once the import has ended, since its classes are pickled otherwise until then."""
-        if self._listed_values:
-            from drumline.runtime.variables.first_values import FirstValue
-
-            values, self._listed_values = self._listed_values, {}
-            self.listed = {path: FirstValue(value) for path, value in values.items()}
+        values, self._listed_values = self._listed_values, {}
+        self.listed = {path: first_value(value) for path, value in values.items()}
 
     def was_patched(self) -> bool:
         """IPython's autoreload gives functions new code, and imports nothing."""
@@ -65,6 +62,8 @@ class Imported:
 class Record:
     """A process's own modules."""
 
+    first_value: Callable[[Any], Any]  # Given by `finder.begin`, since making one reads this record.
+
     def __init__(self) -> None:
         self.modules: dict[str, Imported] = {}
         self.importing: set[str] = set()  # Those whose top is running.
@@ -84,7 +83,7 @@ class Record:
         finally:
             self.importing.discard(name)
             self.version += 1
-        imported.note_listed()
+        imported.note_listed(self.first_value)
         return imported
 
     def forget(self, name: str) -> None:
@@ -127,7 +126,7 @@ class Record:
     def _add(self, name: str, module: ModuleType) -> None:
         with contextlib.suppress(OSError), open(module.__file__ or "", "rb") as file:
             self.modules[name] = Imported(module, file.read())
-            self.modules[name].note_listed()
+            self.modules[name].note_listed(self.first_value)
         self.version += 1
 
 
