@@ -21,7 +21,7 @@ def trips():
     return dl.range(180).with_columns(stop=pl.col("id") % 20 * 37)
 
 
-def fit(gang, epochs=3, max_steps=None, dies_at=(), rows=ROWS, optimiser=ADAM, name="stops"):
+def fit(gang, epochs=3, max_steps=None, dies_at=(), rows=ROWS, optimiser=ADAM, name="stops", seen=None):
     """Set-up, the code above and below the batch loop, and that below the epochs all use the table."""
     table = gang.table(name, rows, 8, ids="stop", optimiser=optimiser)
     gang.track(totals=(totals := {}))
@@ -29,8 +29,8 @@ def fit(gang, epochs=3, max_steps=None, dies_at=(), rows=ROWS, optimiser=ADAM, n
     for epoch in gang.epochs(epochs, max_steps):
         table.rate *= 0.5
         table.update(above := table.lookup(SOME))
-        if not gang.rank:
-            print("above", epoch.index, first, above.sum(), flush=True)
+        totals[epoch.index] = first, float(above.sum())
+        assert not seen or totals[epoch.index] == seen[epoch.index]
         for batch in epoch.batches(10):
             table.update(table.lookup(batch) - batch["id"][:, None] / 100 + first)
             if (gang.generation, gang.step) in dies_at and not gang.rank:
@@ -52,15 +52,11 @@ def clean():
 
 
 @pytest.mark.parametrize("init_from", [None, "clean"])
-def test_restarts_keep_the_bits_and_code_that_runs_again_sees_what_it_saw(clean, capfd, init_from):
-    def lines():
-        return {line for line in capfd.readouterr().out.splitlines() if "above" in line}
-
-    lines()
-    expected, seen = train(f"calm{init_from}", init_from=init_from), lines()
-    assert (train(f"rough{init_from}", init_from=init_from, dies_at=[(0, 11), (1, 17)]) == expected).all()
-    assert lines() == seen and len(seen) == 3
-    assert (expected == clean).all() == (init_from is None)
+def test_restarts_keep_the_bits_and_code_that_runs_again_sees_what_it_saw(clean, init_from):
+    expected = train(f"calm{init_from}", init_from=init_from)
+    seen = dl.load_checkpoint(f"calm{init_from}").state["totals"]
+    rough = train(f"rough{init_from}", init_from=init_from, dies_at=[(0, 11), (1, 17)], seen=seen)
+    assert (rough == expected).all() and (expected == clean).all() == (init_from is None)
 
 
 @pytest.mark.parametrize("limit", [{"epochs": 2}, {"max_steps": 9}])

@@ -61,7 +61,9 @@ def fit_three(gang):
 
 @pytest.mark.parametrize("workers", [1, 3, 7, 17])
 def test_the_bits_are_those_of_one_process_and_a_step_is_one_call(connected, workers):
-    result = dl.train(fit_three, trips(workers * 20 + 1), workers=workers, name=f"three{workers}")
+    result = dl.train(
+        fit_three, trips(workers * 20 + 1), workers=workers, name=f"three{workers}", checkpoint_every=5
+    )
     wholes = {name: WholeTable(*shape, RULES[name]) for name, shape in SHAPES.items()}
     for step in zip(*result.values, strict=True):
         batches = [batch for batch, *_ in step]
