@@ -91,12 +91,12 @@ def test_first_values_go_by_the_seed_the_name_and_the_id_alone(connected):
     assert len(np.unique(one[0], axis=0)) == 5000 and 0.49 < -one.min() <= 0.5 and 0.49 < one.max() < 0.5
 
 
-@pytest.mark.parametrize("pool", ["sum", "mean"])
-def test_lists_of_any_lengths_are_pooled(connected, pool):
+@pytest.mark.parametrize(("pool", "options"), [("sum", {}), ("mean", {"lists": "offsets"})])
+def test_lists_of_any_lengths_are_pooled(connected, pool, options):
     def fit(gang):
         table = gang.table("links", 50, 2, ids="links", optimiser=SGD, init=partial(first_values, width=2))
         for epoch in gang.epochs(1):
-            for batch in epoch.batches(100):
+            for batch in epoch.batches(100, **options):
                 table.update(np.ones_like(found := table.lookup(batch, pool)))
         return dict(zip(batch["id"].tolist(), found, strict=True))
 
