@@ -81,7 +81,7 @@ def test_a_folder_that_may_be_an_unfinished_partition_is_refused(tmp_path, names
 def test_a_table_is_refused_by_name_from_above_or_within(tmp_path, log, source):
     write(tmp_path / "table" / log, "{}")
     pl.DataFrame({"n": [1]}).write_parquet(live := tmp_path / "table/data/day=1/a.parquet", mkdir=True)
-    with pytest.raises(dl.InputError, match=f"table is .*{LOGS[log]}.*list of the files"):
+    with pytest.raises(dl.InputError, match=f"table is .*{LOGS[log]}.*(Read|Export) it with"):
         dl.read_parquet(tmp_path / source)
     assert read(dl.read_parquet([live]))["n"].to_list() == [1]
 

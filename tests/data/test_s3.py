@@ -5,6 +5,7 @@ import http.client
 import itertools
 import json
 import os
+import random
 import shutil
 import subprocess
 import threading
@@ -26,6 +27,7 @@ from drumline.data.io.source import Tally
 from drumline.launch.ports import choose_addresses
 from drumline.rpc.sockets import split_address
 from tests.data import paused_writer
+from tests.data.lake import tables
 from tests.data.reading import read
 from tests.support.waiting import wait_for
 
@@ -261,3 +263,18 @@ def test_a_large_table_is_replaced_by_executors_and_deleted_in_batches(s3, conne
         dl.range(rows, 300).write_parquet(folder, overwrite=True, **options)
     assert written_ids(s3, "logs/large") == list(range(300))
     assert not S3Client(s3.options()).delete_many(["logs/large/missing"])
+
+
+def test_an_iceberg_table_is_read_with_its_catalogs_keys(s3, tmp_path):
+    names = {"endpoint": "aws_endpoint_url", "region": "aws_region"}
+    names |= {"access-key-id": "aws_access_key_id", "secret-access-key": "aws_secret_access_key"}
+    properties = {f"s3.{name}": s3.options()[ours] for name, ours in names.items()}
+    first = tables.rows(rng := random.Random(5), 0, 40)
+    table = tables.iceberg_table(tmp_path, first, warehouse="s3://logs/lake", **properties)
+    list(tables.iceberg_history(table, rng))
+    expected = tables.iceberg_rows(table).sort("id")
+    for rows in (
+        dl.read_iceberg(table),
+        dl.read_iceberg(table.metadata_location, storage_options=s3.options()),
+    ):
+        assert_frame_equal(read(rows).sort("id"), expected)

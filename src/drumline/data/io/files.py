@@ -22,9 +22,7 @@ from drumline.data.io.hive import (
     partition_schema,
     partition_values,
 )
-from drumline.data.io.listing import Listing, Piece, cut, decode_pins
-from drumline.data.io.local import LocalStorage
-from drumline.data.io.program_files import check_names
+from drumline.data.io.listing import Listing, Piece, cut
 from drumline.data.io.ranges import WHOLE_BYTES
 from drumline.data.io.s3_client import REQUESTS_AT_ONCE
 from drumline.data.io.source import FRAME_BYTES, PLAIN_SCAN, ScanOptions, Split, Tally
@@ -173,6 +171,10 @@ class FileSource:
         self.stated_options: Mapping[str, Any] = {}  # The reader's keyword arguments, as they were passed.
 
     @property
+    def listing(self) -> Listing:
+        return self._listing
+
+    @property
     def named_paths(self) -> Sequence[str]:
         """The paths, folders and globs that the reader was given. Executors lack them."""
         return self._listing.named
@@ -302,8 +304,8 @@ class FileSource:
 
     def pin(self) -> bytes:
         pinned = self._listing.pin()
-        if isinstance(self.storage, LocalStorage) and in_worker():
-            check_names(self._listing.files, decode_pins(pinned), self.storage.is_programs)
+        if in_worker():
+            self._listing.check_in_worker(pinned)
         return pinned
 
     def some_latest_files(self) -> list[File]:
@@ -321,7 +323,12 @@ class FileSource:
         return [file for file in files if not written_by(file.path) and file not in some]
 
     def splits(self, pinned: bytes, target_bytes: int) -> list[Split]:
-        return cut(self._listing.pinned_files(pinned), target_bytes)
+        return cut(self._listing.pinned_files(pinned), target_bytes) or [Split(0, [])]
+
+    def scanned_for(self, predicate: pl.Expr | None) -> Self:
+        other = copy.copy(self)
+        other._listing = self._listing.scanned_for(predicate)
+        return other
 
     def read(
         self,

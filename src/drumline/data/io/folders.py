@@ -40,10 +40,10 @@ _WRITERS_OWN = re.compile(
 _NUMBER_OR_DATE = re.compile("[0-9-]+|__HIVE_DEFAULT_PARTITION__")
 # By the folder that holds a table's log: what it is, and how to get at its rows.
 _TABLES = {
-    "_delta_log": ("a Delta Lake table", "pl.scan_delta(path).sink_parquet(...)"),
-    ".hoodie": ("a Hudi table", "Spark or the hudi package"),
-    "_spark_metadata": ("the output of a Spark stream", "Spark"),
-    "metadata": ("an Iceberg table", "pl.scan_iceberg(table).sink_parquet(...)"),
+    "_delta_log": ("a Delta Lake table", "Read it with dl.read_delta"),
+    ".hoodie": ("a Hudi table", "Export it with Spark or the hudi package"),
+    "_spark_metadata": ("the output of a Spark stream", "Export it with Spark"),
+    "metadata": ("an Iceberg table", "Read it with dl.read_iceberg"),
 }
 _SIGNS = ".", "_", "metadata", MARKER  # How the names begin that say what state a folder is in.
 
@@ -86,7 +86,7 @@ def is_partition(name: str) -> bool:
 
 
 def table_with_log(name: str, names_in_it: Callable[[], Iterable[str]]) -> tuple[str, str] | None:
-    """The kind of table that keeps its log in a folder of this name, and the tool that exports it."""
+    """The kind of table that keeps its log in a folder of this name, and how to get at its rows."""
     if name == "metadata" and not any(".metadata.json" in each for each in names_in_it()):
         return None
     return _TABLES.get(name)
@@ -211,7 +211,7 @@ class FolderSearch:
             if table := table_with_log(name := basename(log), partial(self._paths_in, log)):
                 raise InputError(
                     f"{folder} is {table[0]}, as its folder {name} shows. Not all of its files hold live "
-                    f"rows. Export the table with {table[1]}, or pass a list of the files to read."
+                    f"rows. {table[1]}."
                 )
 
     def _refuse_unfinished_job(self, folder: str, signs: Contents) -> None:

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from typing import Any, NamedTuple, get_args
@@ -14,6 +15,7 @@ from drumline.data.io.folders import WILDCARD, FolderSearch, Leftovers, is_parti
 from drumline.data.io.included import as_found, as_pinned, may_name_included
 from drumline.data.io.local import LocalStorage
 from drumline.data.io.parquet_keys import NOTE as KEYS_NOTE
+from drumline.data.io.program_files import check_names
 from drumline.data.io.receipts import broken_copies, is_within
 from drumline.data.io.s3 import S3Storage
 from drumline.data.io.s3_client import SCHEME
@@ -69,7 +71,7 @@ class Listing:
                 f"not {type(paths).__name__}. "
                 "For data in memory, use dl.from_polars."
             )
-        self.named = [_absolute(os.fspath(path)) for path in listed]
+        self.named = [absolute(os.fspath(path)) for path in listed]
         self._slashed = {
             name for name, path in zip(self.named, listed, strict=True) if str(path).endswith("/")
         }
@@ -195,6 +197,14 @@ class Listing:
         self._latest = pinned, files
         return pinned
 
+    def check_in_worker(self, pinned: bytes) -> None:
+        if isinstance(self.storage, LocalStorage):
+            check_names(self.files, decode_pins(pinned), self.storage.is_programs)
+
+    def scanned_for(self, predicate: pl.Expr | None) -> "Listing":
+        """Without files that are known to have no row for the filter. Only a table's log can know."""
+        return self
+
     def latest_files(self) -> list[File] | None:
         """Those of this process's last pin."""
         return decode_pins(self._latest[0]) if self._latest else None
@@ -266,11 +276,11 @@ def cut_pieces(pieces: Iterable[Piece], target_bytes: int) -> list[Split]:
     return [*splits, Split(run_bytes, run)] if run else splits
 
 
-def _absolute(path: str) -> str:
+def absolute(path: str) -> str:
     """Executors have working folders of their own."""
     scheme, is_url, rest = path.partition("://")
     if is_url and scheme in ("s3", "s3a"):
         return SCHEME + rest.rstrip("/")
     if is_url and scheme.isalnum() and scheme != "file":
         raise PlanError(f"{path}: only local paths and s3:// URLs can be read.")
-    return absolute_path(path.removeprefix("file://"))
+    return absolute_path(re.sub("^file:(//|(?=/))", "", path))  # Hadoop writes one slash.

@@ -133,7 +133,7 @@ def _largest_piece(split: Split, storage: Storage) -> tuple[Piece, Footer] | Non
     piece = max(split.place, key=lambda each: each.stop - each.start, default=None)
     if piece is not None and piece.file.size:
         with suppress(InputError, DataLostError), blamed(piece.file), storage.open(piece.file) as stream:
-            if (footer := _footer(piece.file, stream)).rows:
+            if (footer := footer_of(piece.file, stream)).rows:
                 return piece, footer
     return None
 
@@ -241,7 +241,7 @@ class _Reader:
         read = self._read_local if request.storage.is_local else self._read_remote
         with request.storage.open(piece.file) as stream:
             with blamed(piece.file):
-                footer = self._with_folder_keys(_footer(piece.file, stream))
+                footer = self._with_folder_keys(footer_of(piece.file, stream))
                 columns = self._present(piece.file, footer.columns)
                 groups = list(row_groups(footer, piece, columns)) if self._keys_pass(footer.columns) else []
                 numbers = [group.number for group in groups]
@@ -409,7 +409,7 @@ def _local_scan(footer: Footer) -> pl.LazyFrame:
 _last_read: dict[File, Footer] = {}
 
 
-def _footer(file: File, stream: io.BufferedReader) -> Footer:
+def footer_of(file: File, stream: io.BufferedReader) -> Footer:
     """The last file's is kept, or each split of a huge file would parse it again."""
     if (footer := _last_read.get(file)) is None:
         _last_read.clear()

@@ -23,7 +23,7 @@ def groups_that_may_pass(
         return groups
     types = pl.Schema(schema) if set(predicate.meta.root_names()) <= schema.keys() else None
     for test in all_of(predicate, types):
-        for name, operator, bound in _comparisons(test):
+        for name, operator, bound in comparisons(test):
             if groups and _is_stored_alike(footer, name, schema):
                 groups = _within_bound(footer, groups, name, operator, bound)
     return groups
@@ -64,7 +64,7 @@ def _within_bound(
     return [group for group, verdict in zip(groups, verdicts, strict=True) if verdict is not False]
 
 
-def _comparisons(test: pl.Expr) -> Iterator[tuple[str, str, Tree]]:
+def comparisons(test: pl.Expr) -> Iterator[tuple[str, str, Tree]]:
     """Inequalities between a column and a literal that hold for every row which passes."""
     match to_tree(test):
         case {"BinaryExpr": {"left": {"Column": name}, "op": op, "right": bound}} if op in _MIRRORED:

@@ -81,7 +81,9 @@ class S3Storage:
                 "listed one. Use a store or gateway that sends ETags."
             )
         # A file from a saved run's list may have gone since, and has no version then.
-        if now.size != file.size or (now.version != file.version if file.version else now[:3] != file[:3]):
+        is_other = now.version != file.version if file.version else now[:3] != file[:3]
+        is_logged = not file.version and not file.modified_ns  # By a table, which never uses a name twice.
+        if now.size != file.size or (is_other and not is_logged):
             raise changed(file, now)
         return data
 

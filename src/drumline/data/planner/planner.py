@@ -253,7 +253,8 @@ class _Operators(NodePlanner):
         def cut() -> list[Input]:
             may_be_long = self.query.version.has_long_splits and blocks.is_text(source)
             longest = sizes.LONG_SPLIT_BYTES if may_be_long else sizes.MAX_SPLIT_BYTES
-            splits = source.splits(pinned, longest)
+            pruned = source.scanned_for(node.predicate) if isinstance(source, FileSource) else source
+            splits = pruned.splits(pinned, longest)
             total = sum(split.bytes for split in splits)
             is_huge = may_be_long and total >= sizes.HUGE_INPUT_BYTES
             target = sizes.long_split_bytes(total) if is_huge else sizes.split_bytes(total)
@@ -263,7 +264,7 @@ class _Operators(NodePlanner):
                 )
             target = self.choose("split bytes", target)
             if target != longest and not source.fixed_blocks:
-                splits = source.splits(pinned, target)
+                splits = pruned.splits(pinned, target)
             return [Input(split, split.bytes) for split in splits]
 
         inputs = await asyncio.to_thread(cut)

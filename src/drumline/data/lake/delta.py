@@ -1,0 +1,125 @@
+"""Asks `deltalake` for a table's live files."""
+
+import zlib
+from collections.abc import Mapping
+from functools import partial
+from typing import Any
+from urllib.parse import unquote, urlsplit
+
+import numpy as np
+import polars as pl
+import pyarrow as pa
+
+from drumline.data.io.listing import absolute
+from drumline.data.io.s3_client import SCHEME
+from drumline.data.lake.columns import Column, column_of, types_of
+from drumline.data.lake.snapshot import Entry, Snapshot, require, s3_access, unsupported
+from drumline.errors import InputError
+
+_READER_VERSION = 3
+_FEATURES = {
+    "columnMapping",
+    "deletionVectors",
+    "timestampNtz",
+    "v2Checkpoint",
+    "vacuumProtocolCheck",
+    "variantType",  # Writers turn it on unasked. A column of that type is refused.
+    "variantType-preview",
+}
+_STATED_CHARACTERS = 16  # Writers cut texts short in their statistics, by default to twice this.
+_EXPORT = "Export it to Parquet with the engine that wrote it."
+
+
+class DeltaTable:
+    operator, option = "read_delta", "version"
+
+    def __init__(self, path: str, version: int | None, storage_options: Mapping[str, Any]) -> None:
+        self.location, self.storage_options = absolute(path), storage_options
+        self._opened = self._open(version)
+        self.id, self.state = str(self._opened.metadata().id), str(self._opened.version())
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {**vars(self), "_opened": None}
+
+    def _open(self, version: int | None) -> Any:
+        library = require(self.operator, "deltalake", "delta")
+        options = _library_options(self.storage_options) if self.location.startswith(SCHEME) else None
+        return library.DeltaTable(self.location, version, options)
+
+    def load(self, state: str) -> Snapshot:
+        table = self._opened if self._opened and state == self.state else self._open(int(state))
+        self._opened = None
+        self._check_features(table)
+        locate = partial(_locate, table.metadata().configuration.get("delta.columnMapping.mode", "none"))
+        fields, keys = pa.schema(table.schema().to_arrow()), table.metadata().partition_columns
+        # Only the log has a partition's values, even where its files have such a column.
+        columns = (Column(f.name, None, (), ()) if f.name in keys else column_of(f, locate) for f in fields)
+        actions = pl.DataFrame(pa.table(table.get_add_actions())).sort("path")
+        statistics = actions.select(pl.selectors.by_name("min", "max", require_all=False))
+        bounds = partial(_bounds, statistics, {field.name: locate(field)[1][0] for field in fields})
+        return Snapshot(types_of(fields), tuple(columns), self._entries(table, actions, keys), bounds)
+
+    def _check_features(self, table: Any) -> None:
+        if (protocol := table.protocol()).min_reader_version > _READER_VERSION:
+            raise unsupported(self, f"reader version {protocol.min_reader_version}", _EXPORT)
+        if unknown := sorted(set(protocol.reader_features or ()) - _FEATURES):
+            raise unsupported(self, f"the feature {unknown[0]}", _EXPORT)
+        if 'ype":"variant"' in table.schema().to_json():  # Also as `elementType` or `valueType`.
+            raise unsupported(self, "a column of the type variant", _EXPORT)
+
+    def _entries(self, table: Any, actions: pl.DataFrame, keys: list[str]) -> list[Entry]:
+        if actions.is_empty():
+            return []
+        marks = _deleted(table) if "deletionVectors" in (table.protocol().reader_features or ()) else {}
+        partitions = actions["partition"].to_list() if keys else [{}] * actions.height
+        root, entries = absolute(unquote(table.table_uri)), []  # The library's has no links.
+        for url, size, partition in zip(actions["path"], actions["size_bytes"], partitions, strict=True):
+            name, is_absolute = unquote(url), url.startswith("/") or bool(urlsplit(url).scheme)
+            path, theirs = (absolute(name) if is_absolute else f"{at}/{name}" for at in (self.location, root))
+            entries.append(Entry(path, size, {key: partition[key] for key in keys}, marks.pop(theirs, b"")))
+        if marks:
+            raise InputError(f"{min(marks)}: it has a deletion vector, but is not among the table's files.")
+        return entries
+
+
+def _locate(mode: str, field: pa.Field) -> tuple[int | None, list[str]]:
+    notes = (field.metadata if mode.lower() != "none" else None) or {}
+    id = notes.get(b"delta.columnMapping.id") if mode.lower() == "id" else None
+    return id and int(id), [notes.get(b"delta.columnMapping.physicalName", b"").decode() or field.name]
+
+
+def _deleted(table: Any) -> dict[str, bytes]:
+    found = {}
+    for batch in map(pa.record_batch, table.deletion_vectors()):
+        for url, vector in zip(batch["filepath"].to_pylist(), batch["selection_vector"], strict=True):
+            deleted = np.packbits(~vector.values.to_numpy(zero_copy_only=False))
+            found[absolute(unquote(url))] = zlib.compress(deleted.tobytes(), 1)
+    return found
+
+
+def _bounds(
+    statistics: pl.DataFrame, stored_names: Mapping[str, str], name: str, dtype: Any
+) -> tuple[pl.Series, pl.Series] | None:
+    ends = [end.struct.unnest().get_column(stored_names[name], default=None) for end in statistics]
+    if len(ends) < 2 or (low := ends[0]) is None or (high := ends[1]) is None or low.dtype != dtype:
+        return None
+    if dtype == pl.String:
+        return low, high.str.head(_STATED_CHARACTERS) + "\U0010ffff" * 2
+    if dtype == pl.Datetime:  # The log drops microseconds.
+        return low, high.dt.offset_by("1ms")
+    return low, high
+
+
+def _library_options(storage_options: Mapping[str, Any]) -> dict[str, str]:
+    endpoint, keys = s3_access(storage_options)
+    options = {
+        "aws_region": endpoint.region or "us-east-1",
+        "aws_endpoint_url": endpoint.url,
+        "aws_allow_http": "true",
+        "aws_virtual_hosted_style_request": str(endpoint.is_virtual_hosted and not endpoint.url).lower(),
+        "aws_skip_signature": None if keys else "true",
+    }
+    if keys:
+        options |= {"aws_access_key_id": keys.access_key, "aws_secret_access_key": keys.secret_key}
+        options["aws_session_token"] = keys.token
+    return {name.upper(): value for name, value in options.items() if value}

@@ -1,0 +1,114 @@
+"""One snapshot of a table, in the place of a folder's listing."""
+
+import copy
+from collections.abc import Iterator
+from contextlib import contextmanager
+from itertools import compress
+
+import polars as pl
+
+from drumline.data.io.files import NOTED_FOOTERS, FileSource, SchemaOptions
+from drumline.data.io.listing import Listing, decode_pins, encode_pins
+from drumline.data.io.source import Source
+from drumline.data.io.storage import File
+from drumline.data.lake.format import TableFile, TableFormat
+from drumline.data.lake.pruning import may_pass
+from drumline.data.lake.snapshot import Snapshot, Table
+from drumline.errors import Error, InputError, ResumeError
+from drumline.garbage import making_lasting_objects
+
+queried: set[tuple[str, str]] = set()  # The ids and states of the tables that this process has scanned.
+
+
+class TableListing(Listing):
+    """Its pin is a single made-up file, which names the table and the state. The log has the rest."""
+
+    def __init__(self, table: Table, state: str, is_stated: bool) -> None:
+        super().__init__(table.location, False, table.storage_options)
+        self.table, self.state, self.is_stated = table, state, is_stated
+        with library_errors(table.location), making_lasting_objects():
+            self.snapshot: Snapshot = table.load(state)
+        self._predicate: pl.Expr | None = None
+        self._files: list[File] | None = None
+
+    def __getstate__(self) -> dict[str, object]:
+        return super().__getstate__() | {"_files": None}  # Another host's copies have other inodes.
+
+    @making_lasting_objects()
+    def files(self) -> tuple[list[File], set[str]]:
+        if self._files is None:
+            files: list[File] = []
+            for entry in self.snapshot.entries:
+                files.append(file := TableFile(*self._found(File(entry.path, entry.size, 0))))
+                file.entry = entry._replace(delete_files=tuple(map(self._found, entry.delete_files)))
+            self._files = files
+        return self._files, set()
+
+    def _found(self, logged: File) -> File:
+        """With the size that the log gives. A file that is gone or has another fails when it is read."""
+        if logged.path.startswith("/") != self.storage.is_local:
+            raise InputError(f"{logged.path}: a table's files must be all local or all in S3.")
+        found = self.storage.find(logged.path) if self.storage.is_local else None
+        return found._replace(size=logged.size) if found else logged
+
+    def pin(self) -> bytes:
+        return encode_pins([File(f"<table>/{self.table.id}/{self.state}", 0, 0)])
+
+    def state_in(self, pinned: bytes) -> str | None:
+        """None if the pin is not of this table."""
+        table, _, state = "".join(file.path for file in decode_pins(pinned)[:1]).rpartition("/")
+        return state if table == f"<table>/{self.table.id}" else None
+
+    def pinned_files(self, pinned: bytes) -> list[File]:
+        own = self
+        if (state := self.state_in(pinned)) != self.state:
+            own = TableListing(self.table, state, False) if state and not self.is_stated else self
+            was, now = own.snapshot, self.snapshot
+            if own is self or (was.schema, was.columns) != (now.schema, now.columns):
+                began = described(self.table, state) if state else "another table"
+                raise ResumeError(f"the run began with {began}, not {described(self.table, self.state)}")
+        if self._predicate is None:
+            return own.files()[0]
+        return list(compress(own.files()[0], may_pass(own.snapshot, self._predicate)))
+
+    def scanned_for(self, predicate: pl.Expr | None) -> Listing:
+        queried.add((self.table.id, self.state))
+        self.files()
+        narrowed = copy.copy(self)
+        narrowed._predicate = predicate
+        return narrowed
+
+    def __copy__(self) -> "TableListing":
+        vars(other := object.__new__(TableListing)).update(vars(self))
+        return other
+
+    def check_in_worker(self, pinned: bytes) -> None:
+        """The log names the files, and each is compared with the program's when it is read."""
+
+
+def source_of(table: Table, state: str, is_stated: bool) -> FileSource:
+    listing = TableListing(table, state, is_stated)
+    format = TableFormat(table.operator, listing.snapshot.columns, described(table, state))
+    options = SchemaOptions(listing.snapshot.schema, None, NOTED_FOOTERS, False, None, None)
+    source = FileSource(listing, format, options)
+    source.stated_options = {"state": state.encode()}  # As a text, it might pass for a reading of the clock.
+    return source
+
+
+def listing_of(source: Source) -> TableListing | None:
+    listing = source.listing if isinstance(source, FileSource) else None
+    return listing if isinstance(listing, TableListing) else None
+
+
+def described(table: Table, state: str) -> str:
+    return f"{table.option}={state.partition(':')[0] or None} of {table.location}"
+
+
+@contextmanager
+def library_errors(name: object) -> Iterator[None]:
+    try:
+        yield
+    except Error:
+        raise
+    except Exception as error:  # The libraries' own have no common class.
+        raise InputError(f"{name}: the table cannot be read: {error}") from error

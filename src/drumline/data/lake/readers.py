@@ -1,0 +1,49 @@
+"""The functions that start a dataset from a table."""
+
+import os
+from collections.abc import Mapping
+from typing import Any
+
+from drumline.data.dataset import Dataset, check_count
+from drumline.data.lake.delta import DeltaTable
+from drumline.data.lake.iceberg import IcebergTable
+from drumline.data.lake.listing import library_errors, source_of
+from drumline.data.lake.snapshot import Table
+from drumline.data.lake.states import state_for_job
+from drumline.data.logical.plan import Scan
+from drumline.errors import PlanError
+
+
+def read_delta(
+    path: str | os.PathLike[str],
+    *,
+    version: int | None = None,
+    storage_options: Mapping[str, Any] | None = None,
+) -> Dataset:
+    """Reads one version of the Delta Lake table in a folder or at an `s3://` URL, by default the newest.
+
+    The dataset keeps that version, also when its job is restarted or its run resumed.
+    """
+    if not isinstance(path, str | os.PathLike):
+        raise PlanError(f"read_delta: needs the table's path, not {type(path).__name__}.")
+    if version is not None:
+        check_count("read_delta", "version", version, least=0)
+    with library_errors(path if version is None else f"{path}, version {version}"):
+        table = DeltaTable(os.fspath(path), version, storage_options or {})
+    return _dataset(table, is_stated=version is not None)
+
+
+def read_iceberg(
+    table: Any, *, snapshot_id: int | None = None, storage_options: Mapping[str, Any] | None = None
+) -> Dataset:
+    """Reads one snapshot of a `pyiceberg` table, or of a metadata file's, by default the current one.
+
+    The dataset keeps that snapshot, also when its job is restarted or its run resumed.
+    """
+    with library_errors(table if isinstance(table, str | os.PathLike) else "read_iceberg"):
+        opened = IcebergTable(table, snapshot_id, storage_options or {})
+    return _dataset(opened, is_stated=snapshot_id is not None)
+
+
+def _dataset(table: Table, is_stated: bool) -> Dataset:
+    return Dataset(Scan((), source_of(table, table.state if is_stated else state_for_job(table), is_stated)))
