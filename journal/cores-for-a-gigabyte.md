@@ -13,7 +13,9 @@ Each is one run on a busy host, where two runs of one build differed by up to 8%
 | Plain CSV lines are parsed in C | The scan alone, in turns: 1.59, 1.16 and 1.42, against 1.64, 1.83 and 1.65 |
 
 **On six real machines,** 420 GB then reached the first step in 109 s, which is **6.2 core-seconds a GB,** in one run before the parser. The kernel had 21% of the cores while splitting, where `share` had 36% and `fleet` 45%.
-The cores were then idle for a fifth of the time.
+The cores were then idle for a fifth of the time. With all changes, one run of 1.07 TB on 44 cores took 116 s, or **4.8**. Neither run shows what 300 machines add.
+
+**The whole still costs more than one Polars process,** which took 4.4 to 4.8 s a GB for all rows of 1 GB, on one thread of the busy host. `host` took 5.3 and 6.9 in all processes.
 
 ## Memory
 
@@ -38,6 +40,8 @@ These are the driver's CPU seconds in `benchmarks/scale/driver.py`, with 1,328 s
 - From 20 TB on, a split is twice as long, and half as many maps are merged. A lost machine's scan then takes about 0.6 s more.
 - Batches aim at 250 calls a second, not 400, since a call that reads local files costs over a millisecond.
 - Finding whether a lazy output still has a reader, and whether a task is overdue, had taken 12 and 7 s of a profile of 219.
+
+**With 4,800 slots the driver still sets the pace:** all rows took 144 s in that model, where the slots need 62.
 
 A submitted run also decoded its 152,000 files again for each use, which took about a fifth of the 19 s before its first task. The listing now keeps them.
 
