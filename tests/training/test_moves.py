@@ -116,7 +116,11 @@ def run_throttled(cluster, kind, awaited, program=PROGRAM, fault=slow, reason=""
     """
 
     def events():
-        return [each for each in cluster.json("events") if each["kind"] == awaited and reason in each["text"]]
+        found = [
+            each for each in cluster.json("events") if each["kind"] == awaited and reason in each["text"]
+        ]
+        # Before the delay begins, a busy host can make a node slow, and the gang rightly leaves it.
+        return [each for each in found if fault is not far or f"node {node} is" in each["text"]]
 
     program, released = cluster.write(program), cluster.work / "released"
     job = cluster.start(program, kind, released)
