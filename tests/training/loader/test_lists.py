@@ -1,5 +1,6 @@
 """With `lists="offsets"`, lists and text come flat, and hold what the objects would."""
 
+import os
 import pickle
 import random
 
@@ -83,6 +84,8 @@ def test_a_run_gets_them_for_a_functions_columns_that_begin_with_nulls(connected
         for epoch in gang.epochs(2):
             for batch in epoch.batches(64, lists="offsets"):
                 total += batch["links"].values.sum(), len(batch["text"].values)
+                if (gang.generation, gang.step) == (0, 12):
+                    os._exit(1)
         nulls = sum(batch["links"].nulls.sum() for batch in gang.validation(300, lists="offsets"))
         with pytest.raises(ValueError, match="offsets"):
             gang.validation(1, lists="flat")
