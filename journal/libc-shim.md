@@ -34,7 +34,7 @@ A signal can still fail `dlopen`, the opens inside other functions of libc that 
 ## Tests that go past the library
 
 The filter now asks about a test unless it comes from the worker's libc or loader, is an `fstat`, or has a mark in its unused sixth argument, which the library sets on those that it has told of. So a child's tests cost no second question.
-The library also wraps `syscall`, and a process that sets up an `io_uring` counts as having tested anything, in every later run too. A small run of the nightly example made 87 questions, all about opens.
+The library also wraps `syscall`, and a process that sets up an `io_uring` counts as having tested anything, in every later run too. So does one that has a ring open as the watch begins. A small run of the nightly example made 87 questions, all about opens.
 Every event loop of libuv sets up a ring, so a member that called a task lost its finished run. The library refuses libuv its ring.
 A bare test can now get `EINTR`, as a bare open could.
 

@@ -66,3 +66,4 @@ Two more windows closed with it. A node learned whether it had other hosts only 
 The group's signal can be blocked. So [the library before libc](libc-shim.md) makes the held `sigaction` call, with arguments that the kernel refuses, in each fork, before a `vfork` child's `exec`, and as a program is loaded.
 The process is then tied by `SIGKILL` before any code of its own runs. If the warden ended while it waited, it kills itself. A static program's forks load no library, and have only the group's signal and the search.
 A group for each worker would cover those too, but then a signal to the node's group would no longer reach its workers.
+An independent check (a model) reproduced the late write, also from a dynamic program that forks by a bare `clone`. So a group for each static program, which was judged only on paper, would close half of it, and would fail that program's own `setsid`.

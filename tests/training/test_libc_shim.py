@@ -1,5 +1,6 @@
 """Being watched changes nothing that a call returns, and native code's tests for files are seen."""
 
+import ctypes
 import os
 import shutil
 import subprocess
@@ -187,3 +188,17 @@ def test_a_ring_may_test_anything_in_every_later_run():
     files.on_question(seccomp.Question(0, os.getpid(), "io_uring_setup", [0] * 6))
     files.begin_again({})
     assert files.events == [(file_watcher.CHILD, "", None)] * 2
+
+
+@pytest.mark.parametrize("has_ring", [False, True])
+def test_so_may_one_from_before_the_watch(has_ring):
+    if (ring := ctypes.CDLL(None).syscall(425, 1, ctypes.create_string_buffer(120))) < 0:
+        pytest.skip("the kernel gives no io_uring here")
+    program = """import marshal, subprocess
+from drumline.runtime.reruns import file_watch
+(link := file_watch._start_watcher(marshal.dumps(("/", {}, False)), subprocess.DEVNULL)).send(b"?")
+print(marshal.loads(link.recv(1000)), flush=True)
+"""
+    with open(ring, "rb", buffering=0):
+        told = subprocess.check_output([sys.executable, "-c", program], pass_fds=[ring] * has_ring, text=True)
+    assert told.strip() == str((file_watcher.CHILD, "", None) if has_ring else None)

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import subprocess
 import time
 from pathlib import Path
 
@@ -419,3 +420,42 @@ def test_a_new_child_that_blocks_signals_never_runs_again(make_cluster):
     cluster.resume(node)
     wait_for(lambda: not is_running(child.pid), "its node to end it")
     assert not (cluster.work / "leaving").exists()
+
+
+DEAF_FORK = """
+#include <signal.h>
+#include <stdio.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+int main(void) {
+    sigset_t all;
+    sigfillset(&all), sigprocmask(SIG_BLOCK, &all, NULL);
+    if (!access("first", F_OK)) return 0;
+    if (FORK) return sleep(600);
+    FILE *first = fopen("first", "w");
+    fprintf(first, "%d", getpid()), fclose(first);
+    for (int turn = 0; turn < 60000 && access("go", F_OK); turn++) usleep(10000);
+    return !fopen("saved", "w");
+}
+"""
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="only the search ties a fork that goes past the library")
+@pytest.mark.parametrize(
+    "flags", [["-static", "-DFORK=fork()"], ["-DFORK=syscall(SYS_clone,SIGCHLD,0L)"]], ids=["static", "bare"]
+)
+def test_nor_does_one_that_was_forked_past_the_library(make_cluster, flags):
+    work = (cluster := with_hook(make_cluster, EACH_NODE_A_MACHINE + NO_SEARCH)).work
+    subprocess.run(["cc", *flags, "-xc", "-", "-o", work / "tool"], input=DEAF_FORK.encode(), check=True)
+    job = cluster.start_cli("submit", cluster.write(f"import os; os.system('cd {work}; ./tool')"))
+    child = int(wait_for(lambda: (work / "first").exists() and (work / "first").read_text(), "the child"))
+    node = next(node["id"] for node in cluster.status()["nodes"] if node["pid"] == os.getpgid(child))
+    cluster.pause(node)
+    job.wait()
+    (work / "go").touch()
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(child, signal.SIGCONT)  # Before its node, which would end it.
+    wait_for(lambda: not is_running(child), "it to end")
+    cluster.resume(node)
+    assert not (work / "saved").exists()

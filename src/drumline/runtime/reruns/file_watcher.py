@@ -146,9 +146,8 @@ class Files:
 
     def on_question(self, question: seccomp.Question) -> int:
         """Returns the error with which the call is to fail, or 0."""
-        if question.call == "io_uring_setup":  # Nobody sees which paths a ring is asked about.
-            self._has_ring = True
-            self._on_child()
+        if question.call == "io_uring_setup":
+            self.on_ring()
             return 0
         if question.call in seccomp.TESTS:
             return self._on_test(_take_path(question), is_listing=False, is_child=False)
@@ -168,6 +167,11 @@ class Files:
         if question.call == "openat2":
             return self.on_open(path, *struct.unpack("Q", question.read(question.arguments[0], 8)))
         return self.on_open(path, question.arguments[0] if "open" in question.call else os.O_WRONLY)
+
+    def on_ring(self) -> None:
+        """Nobody sees which paths an `io_uring` is asked about."""
+        self._has_ring = True
+        self._on_child()
 
     def _on_child(self) -> None:
         self.events += [(CHILD, "", None)] * (not self._has_child)
@@ -287,6 +291,15 @@ def _take_path(question: seccomp.Question) -> str:
     return os.path.join(os.readlink(start[0][:-1]), path[start.end() :]) if start else path
 
 
+def _holds_ring(pid: int) -> bool:
+    with contextlib.suppress(OSError):
+        for number in os.listdir(f"/proc/{pid}/fd"):
+            with contextlib.suppress(OSError):  # It has just been closed.
+                if os.readlink(f"/proc/{pid}/fd/{number}") == "anon_inode:[io_uring]":
+                    return True
+    return False
+
+
 def _content_of(path: str, stamp: Stamp) -> bytes | None:
     with contextlib.suppress(OSError):
         if stamp and stamp[0] <= MOST_KEPT_BYTES:
@@ -337,6 +350,8 @@ def main() -> None:
     if not received:
         return
     listener, files, has_rung = received[0], Files(*marshal.loads(settings)), False
+    if _holds_ring(os.getppid()):  # From before the filter.
+        files.on_ring()
     sources = select.poll()
     sources.register(listener, select.POLLIN)
     sources.register(worker, select.POLLIN)
