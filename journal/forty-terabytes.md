@@ -88,3 +88,8 @@ They reached the first step on 420 GB after 109 s, which is 6.2 core-seconds a G
 ## A rehearsal of `full`
 
 The machines for `full` can be had once, for 24 minutes. So its build and options run first on a thirtieth of them, with the same logs for each core. Is the epoch exact after a loss, and does it take under 11 minutes?
+
+## `full`
+
+Only 300 machines can say whether 40 TB reach their first step in 5 minutes, fit in their stores and disks, and give an exact epoch when a machine with members and rows is destroyed.
+`fleet` was not run again first, though it had missed two targets: both runs could not be had, and the rehearsal had halved the cost of a GB.
