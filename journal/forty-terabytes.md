@@ -87,9 +87,37 @@ They reached the first step on 420 GB after 109 s, which is 6.2 core-seconds a G
 
 ## A rehearsal of `full`
 
-The machines for `full` can be had once, for 24 minutes. So its build and options run first on a thirtieth of them, with the same logs for each core. Is the epoch exact after a loss, and does it take under 11 minutes?
+The machines for `full` can be had once, for 24 minutes. So its build and options run first on a thirtieth of them, with four fifths of the logs for each core. Is the epoch exact after a loss, and does it take under 11 minutes?
+
+On 9f8eb7b8, with 1.07 TB on nine machines and 44 cores, the first step came after 116 s, which is 4.8 core-seconds a GB. Eight workers took 82 ms for a step of 65,536 rows each.
+We destroyed the machine that had all of them. The longest 32 steps took 6.3 s, 194 GB were read again for a share of 195, and the epoch was exact.
 
 ## `full`
 
 Only 300 machines can say whether 40 TB reach their first step in 5 minutes, fit in their stores and disks, and give an exact epoch when a machine with members and rows is destroyed.
 `fleet` was not run again first, though it had missed two targets: both runs could not be had, and the rehearsal had halved the cost of a GB.
+
+It ran once, on 58b0f29f, with `map_reduce` and 65,536 rows for each worker. [Real machines](../docs/machines.md#forty-terabytes-on-300-machines) has the figures.
+**It made all rows, trained, saved checkpoints and came back from a destroyed machine. We stopped it at 6% of the epoch, so the epoch was never checked.**
+A step took 230 ms where the rehearsal had promised about 120. The epoch needed 17 more minutes, and the machines could be had for 10.
+
+| Seconds | Stage | What was seen |
+|---|---|---|
+| 0 to 18 | Listing 152,192 files, and planning | Idle |
+| 18 to 108 | The scan | 71% user, 20% kernel, 8% idle. It read 450 GB of logs a second |
+| 108 to 122 | Between stages | Mostly idle, while every machine dials every other |
+| 122 to 252 | Splitting and pairing stops | 25% kernel and 30% idle. Half idle from 185 to 215 s |
+| 252 to 270 | That stage's last tasks | Idle |
+| 270 to 304 | The history | Half of it is its last five tasks and the merges |
+| 304 to 316 | To the first step | **316 s, against a target of 300** |
+
+That is 10.4 core-seconds a GB, over twice the rehearsal's. Our estimate from it, 200 to 230 s, was wrong: the scan scaled, but the shuffle and the stages' ends did not.
+
+What only this size showed:
+
+1. **A healthy node was shunned, and 96 GB were read again with no fault.** Its readers failed during the first dials.
+2. **Checkpoints were rare.** The first came 47 s after the first step, and was of step 1.
+3. **The gang restarted itself three times in three minutes,** to leave nodes that were 1.35 to 1.5 times slower than the rest. The first time cost 156 steps and 25 s, and none made the step shorter.
+4. **A rank's own work took twice as long as in the rehearsal,** 137 ms against 70, and 175 to 200 on the slowest machine. We guess that so many virtual machines share their hosts' cores.
+
+After the machine's destruction the gang stepped again in about 14 s, at its old pace. But it had 125 steps to repeat, because of the second point.
