@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 from drumline.errors import Error
 
-_PR_SET_CHILD_SUBREAPER = 36
+_PR_SET_NAME, _PR_SET_CHILD_SUBREAPER = 15, 36
 _SYS_PIDFD_OPEN = 434  # The same on x86-64 and Arm.
 _SYS_STATX = {"x86_64": 332, "aarch64": 291}
 _AT_EMPTY_PATH, _STATX_BTIME = 0x1000, 0x800
@@ -112,6 +112,11 @@ class KillTimer:
 def adopt_orphans() -> None:
     """Become the parent of any descendant whose own parent ends. This lasts across `exec`."""
     _libc.prctl(_PR_SET_CHILD_SUBREAPER, *map(ctypes.c_ulong, (1, 0, 0, 0)))
+
+
+def name_process(role: str) -> None:
+    """For `ps` and `top`, in 15 bytes. Call it on the main thread. The command line stays as it is."""
+    _libc.prctl(_PR_SET_NAME, f"dl-{role}".encode(), *map(ctypes.c_ulong, (0, 0, 0)))
 
 
 def anonymous_bytes(pid: int | str = "self") -> int:

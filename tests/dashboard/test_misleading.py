@@ -52,6 +52,7 @@ def test_a_stage_that_was_not_needed_to_its_end_says_so(served, page, answers):
         "redone_tasks": 0,
         "seconds": 1,
         "ended": True,
+        "oldest": [],
     }
     answers["status"]["jobs"][0]["stages"] = [stage]
     page.goto(f"{served[0]}#job=j1")

@@ -7,7 +7,8 @@ import msgspec
 from drumline.control import schema
 from drumline.control.records.etcd.rejoin import Standing, can_follow
 from drumline.control.records.etcd.wal import LogEnd
-from drumline.protocol.types import Artifact, NodeInfo
+from drumline.protocol.status_messages import GangProgress, RunningTask, StageProgress
+from drumline.protocol.types import Artifact, Caller, NodeInfo
 
 STORED = Path(__file__).with_name("controller-records-2.bin")
 RECORDS = [
@@ -17,6 +18,21 @@ RECORDS = [
         "place", "/backup", 5, needs_listing=True, runs_listed=3, backup_id="0123", has_moved=True
     ),
 ]
+OF_A_HUNG_JOB = [
+    schema.JobRecord("j1", "key", "nightly.py", None, started_at=100.0, retried_at=170.0),
+    schema.OutputRecord("o1", Caller("j1", 1), 20, b"asking\n"),
+    schema.StagesRecord(
+        "j1",
+        [StageProgress("map", 4, running=1, oldest=[RunningTask([0], "n1", 77, "lease", 38.0, "asking")])],
+    ),
+    schema.ProgressRecord("r1", GangProgress("r1"), False, time=150.0),
+    schema.EventRecord("e1", 160.0, "leader elected", "cluster", "term 2", silent_since=150.0),
+]
+
+
+def test_a_hung_jobs_output_tasks_and_times_open():
+    stored = msgspec.msgpack.decode(STORED.with_name("controller-records-2-hung.bin").read_bytes())
+    assert [each for record in OF_A_HUNG_JOB for each in schema.load(stored, type(record))] == OF_A_HUNG_JOB
 
 
 def test_they_open():

@@ -31,7 +31,9 @@ async def test_a_node_does_without_the_compressors_that_its_workers_have(rig):
 async def test_workers_carry_on_under_a_new_leader(rig):
     node = await rig.start()
     await until(lambda: node.heard)
-    assert replace(node.heard[0], spare_memory_bytes=None) == Heartbeat(0, 0)
+    assert replace(
+        node.heard[0], spare_memory_bytes=None, free_disk_bytes=None, worker_memory_bytes=None
+    ) == Heartbeat(0, 0)
     worker = await node.new_worker()
     registration = await rig.change_leader(node, 2)
     assert (registration.node.incarnation, registration.leases) == (1, [worker.lease])

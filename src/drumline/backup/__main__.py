@@ -9,6 +9,7 @@ import uvloop
 from drumline.backup.agent import Agent
 from drumline.control.config import ControllerConfig
 from drumline.daemons import call_on_stop, start_logging
+from drumline.linux import name_process
 
 
 async def serve(config: ControllerConfig) -> None:
@@ -19,4 +20,5 @@ async def serve(config: ControllerConfig) -> None:
 
 settings = msgspec.json.decode(sys.argv[1], type=ControllerConfig)
 start_logging(f"{settings.id} backup")
+name_process("backup")
 uvloop.run(serve(settings))

@@ -13,6 +13,7 @@ from drumline.cli import (
     drain,
     hosts,
     jobs,
+    profile,
     runs,
     slurm,
     status,
@@ -46,7 +47,7 @@ def _common_options(
 
 
 for _command in (
-    *(demo.demo, cluster.up, cluster.down, status.status, dashboard.dashboard),
+    *(demo.demo, cluster.up, cluster.down, status.status, dashboard.dashboard, profile.profile),
     *(jobs.submit, jobs.jobs, jobs.logs, jobs.cancel, jobs.events, runs.runs, runs.metrics),
     *(
         hosts.controller,

@@ -1,7 +1,8 @@
-"""A submitted job's output, read from the node of each attempt in turn."""
+"""A submitted job's output, read from the node of each attempt in turn, or else from the controller."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
+from functools import partial
 
 from drumline.cli.common import ClusterClient
 from drumline.cli.output import note
@@ -32,6 +33,17 @@ async def relay_output(
     Unless `is_whole`, it begins with the job's last retry.
     """
     attempt = offset = failures = 0
+
+    async def relay(read: Callable[[ReadLog], Awaitable[LogChunk | None]]) -> bool:
+        """Returns whether it came to the end."""
+        nonlocal offset
+        while (chunk := await read(ReadLog(Caller(id, attempt), offset))) and chunk.data:
+            if chunk.offset > offset:
+                note(f"drumline: {chunk.offset - offset:,} bytes of older output are no longer kept")
+            write(attempt, chunk.data)
+            offset = chunk.offset + len(chunk.data)
+        return chunk is not None
+
     while True:
         # Read before the log, so that the log of an attempt that is over by then is whole.
         status = await client.ask(GetStatus(), LEADER_TIMEOUT_S) if follow else await client.ask(GetStatus())
@@ -42,17 +54,14 @@ async def relay_output(
         if attempt < len(job.attempt_nodes):
             node = job.attempt_nodes[attempt]
             address = next((n.address for n in status.nodes if n.id == node and n.state == "alive"), None)
-            while chunk := address and await _read(client, address, ReadLog(Caller(id, attempt), offset)):
-                if not chunk.data:
-                    break
-                if chunk.offset > offset:
-                    note(f"drumline: {chunk.offset - offset:,} bytes of older output are no longer kept")
-                write(attempt, chunk.data)
-                offset = chunk.offset + len(chunk.data)
-            if chunk is None and is_last_read:
+            has_answered = address is not None and await relay(partial(_read, client, address))
+            if is_last_read and not has_answered:
                 if address and (failures := failures + 1) < LAST_READ_TRIES:
                     continue
-                note(f"drumline: {node} is out of reach, so output of attempt {attempt} may be missing")
+                await relay(partial(_read_copy, client))
+                note(f"drumline: {node} is out of reach, so attempt {attempt}'s last output may be missing")
+            elif is_last_read and not offset:  # The node may have deleted the log, or have a new disk.
+                await relay(partial(_read_copy, client))
         if is_last_read and attempt >= job.attempt:
             return job
         if is_last_read:
@@ -72,6 +81,13 @@ async def read_tail(client: ClusterClient, id: str) -> str:
 
     await relay_output(client, id, keep, follow=False)
     return tail.decode(errors="replace") or "It printed nothing, or its node is out of reach."
+
+
+async def _read_copy(client: ClusterClient, request: ReadLog) -> LogChunk | None:
+    try:
+        return await client.ask(request)
+    except Error:  # The job's outcome is still to be told.
+        return None
 
 
 async def _read(client: ClusterClient, address: str, request: ReadLog) -> LogChunk | None:

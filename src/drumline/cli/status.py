@@ -25,6 +25,7 @@ from drumline.runtime.display import duration, epoch_of
 MAX_ROWS = 32
 RECENT_ENDED = 5
 SLOWEST_NODES = 8
+OLDEST_TASKS = 10
 STEP_COLUMNS = ["rows", "own work", "exchange", "step"]
 
 
@@ -92,7 +93,8 @@ def _show(current: Status) -> None:
     jobs = [job for job in current.jobs if job.state == "running" or job.id in ended]
     if jobs:
         show_jobs(jobs, "Jobs")
-    _show_stages([job for job in jobs if job.state == "running"])
+    _show_stages(running := [job for job in jobs if job.state == "running"])
+    _show_tasks(running)
     _show_gangs([gang for gang in current.gangs if gang.job in {job.id for job in jobs}])
 
 
@@ -109,6 +111,8 @@ def _show_nodes(nodes: Sequence[NodeStatus]) -> None:
             f"{size(node.store_bytes)} of {size(node.store_capacity)}",
             size(node.spilled_bytes),
             None if node.spare_memory_bytes is None else size(max(node.spare_memory_bytes, 0)),
+            None if node.worker_memory_bytes is None else size(node.worker_memory_bytes),
+            None if node.free_disk_bytes is None else size(node.free_disk_bytes),
             node.slowness and f"{1 / node.slowness:.2f}",
             None if node.round_trip_s is None else f"{node.round_trip_s * 1000:.1f} ms",
             node.address,
@@ -125,6 +129,8 @@ def _show_nodes(nodes: Sequence[NodeStatus]) -> None:
             "store",
             "spilled",
             "free memory",
+            "in workers",
+            "free disk",
             "speed",
             "round trip",
             "address",
@@ -157,12 +163,33 @@ def show_jobs(jobs: Sequence[JobStatus], title: str | None = None) -> None:
 
 def _show_stages(jobs: Sequence[JobStatus]) -> None:
     rows = [
-        (job.id, stage.name, f"{stage.done:,}/{stage.tasks:,}", f"{stage.rows:,}", stage.redone_tasks)
+        (
+            *(job.id, stage.name, f"{stage.done:,}/{stage.tasks:,}", f"{stage.rows:,}", stage.redone_tasks),
+            *(stage.running, duration(stage.seconds)),
+        )
         for job in jobs
         for stage in job.stages
     ]
     if rows:
-        print_table(["job", "stage", "tasks", "rows", "redone"], rows, "Stages")
+        print_table(["job", "stage", "tasks", "rows", "redone", "running", "time"], rows, "Stages")
+
+
+def _show_tasks(jobs: Sequence[JobStatus]) -> None:
+    tasks = [(job.id, stage.name, task) for job in jobs for stage in job.stages for task in stage.oldest]
+    rows = [
+        (
+            job,
+            stage,
+            task.tasks[0],
+            task.node,
+            task.pid,
+            duration(task.age_s),
+            task.output.rpartition("\n")[2],
+        )
+        for job, stage, task in sorted(tasks, key=lambda each: -each[2].age_s)[:OLDEST_TASKS]
+    ]
+    if rows:
+        print_table(["job", "stage", "task", "node", "pid", "age", "last output"], rows, "The oldest tasks")
 
 
 def state_of(gang: GangStatus) -> str:

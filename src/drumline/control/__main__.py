@@ -17,6 +17,7 @@ from drumline.control.records import open_records
 from drumline.control.server import ControllerServer
 from drumline.daemons import allow_many_files, call_on_stop, keep_log_short, start_logging
 from drumline.errors import Error
+from drumline.linux import name_process
 from drumline.protocol.backup_messages import SyncBackup
 from drumline.protocol.control_messages import NotLeaderError
 from drumline.protocol.leader_link import LeaderLink
@@ -35,6 +36,7 @@ SYNC_S = 25.0  # Container runtimes usually give 30 s.
 def run(config: ControllerConfig) -> None:
     """Serve until SIGTERM, SIGINT or the end of the lifeline. The token comes from $DRUMLINE_TOKEN."""
     start_logging(config.id)
+    name_process("controller")
     allow_many_files()
     try:
         uvloop.run(_serve(config, os.environ["DRUMLINE_TOKEN"]))

@@ -3,7 +3,7 @@
 A run's metrics are stored as a log of changes, so that a checkpoint adds only the points since the last.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -40,9 +40,10 @@ class Archive:
     is also stored every `STORE_INTERVAL_S`. The oldest ended runs lose their metrics first.
     """
 
-    def __init__(self, outbox: Outbox, stored: Mapping[str, bytes]) -> None:
-        self._outbox = outbox
+    def __init__(self, outbox: Outbox, stored: Mapping[str, bytes], wall_clock: Callable[[], float]) -> None:
+        self._outbox, self._wall_clock = outbox, wall_clock
         progress = load_progress(stored)
+        self.last_loaded_at = max((each.time for each in progress), default=0)
         self._runs = {each.id: _ArchivedRun(each.progress, has_ended=each.has_ended) for each in progress}
         for record in schema.load(stored, MetricsRecord):
             run = self._run(record.run)
@@ -92,6 +93,9 @@ class Archive:
         if now - self._unstored_stages.get(job, now) > STORE_INTERVAL_S:
             self.store_stages(job)
 
+    def clear_running_tasks(self, job: str) -> None:
+        self.note_stages(job, [replace(stage, running=0, oldest=[]) for stage in self.stages(job)])
+
     def store_run(self, id: str, has_ended: bool) -> None:
         if not (run := self._runs.get(id)):
             return
@@ -103,7 +107,7 @@ class Archive:
             metrics=run.metrics.latest(),
             name=None,
         )
-        self._outbox.save(ProgressRecord(id, brief, has_ended))
+        self._outbox.save(ProgressRecord(id, brief, has_ended, self._wall_clock()))
         if len(run.log) >= (2 if has_ended else CHANGES_PER_LOG):
             run.changed_from = 0
         if run.changed_from is not None:

@@ -15,6 +15,7 @@ from drumline.control.preemption import Preemption
 from drumline.control.records.interface import RESTORED_KEY
 from drumline.control.schema import ClusterRecord
 from drumline.control.service import NEEDS_CURRENT_RECORDS, ProgramService, check_size
+from drumline.control.stalls import Stalls
 from drumline.control.state import ClusterState
 from drumline.control.status import StatusBoard
 from drumline.control.vouching import Vouching
@@ -65,6 +66,7 @@ class Controller:
         state.jobs.may_start = lambda job: self._is_current or self._vouching.knows_job(job)
         self.board, self._moves = StatusBoard(state), Moves(state)
         self._preemption, self._draining = Preemption(state), Draining(state)
+        self._stalls = Stalls(state, lambda job: self.board.waiting_for(job, self._awaited_by))
         self._nodes = NodeService(state, self._retry_waiting)
         self._program_handlers = ProgramService(state, self._moves, self.board).handlers | {
             GetStatus: lambda call, _: outbox.reply(call, self.board.status(self._awaited_by)),
@@ -81,7 +83,8 @@ class Controller:
         self._rebuilt_at: float | None = None
         self._is_current = False  # The records are known to be the newest.
         self._waiting: list[Received] = []
-        state.events.add("leader elected", cluster.id, f"term {state.term}")
+        silent_since = max(state.events.last_loaded_at, state.archive.last_loaded_at) or None
+        state.events.add("leader elected", cluster.id, f"term {state.term}", silent_since)
         if RESTORED_KEY in stored:
             staleness.doubt_records("they were copied or restored from a backup", state)
         if may_be_old:
@@ -256,6 +259,7 @@ class Controller:
         pools.close_unclaimed(elapsed_s, self._state.jobs.is_attached)
         self._allocator.fit_adopted(waited_s=self._outbox.now - self._rebuilt_at)
         self._state.jobs.end_overdue(self._rebuilt_at, pools.has_actors)
+        self._stalls.ask_for_stacks()
         self._state.generations.refuse_overdue()
         self._moves.give_way()
         self._draining.review()

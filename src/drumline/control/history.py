@@ -24,10 +24,12 @@ class EventLog:
         self._saves = deque(record for record in records if record.kind == CHECKPOINT_SAVED)
         self._others = deque(record for record in records if record.kind != CHECKPOINT_SAVED)
         self._serial = number_of(records[-1].id) if records else 0
+        self.last_loaded_at = records[-1].time if records else 0
 
-    def add(self, kind: str, subject: str, text: str) -> None:
+    def add(self, kind: str, subject: str, text: str, silent_since: float | None = None) -> None:
         self._serial += 1
         record = EventRecord(f"e{self._serial}", self.wall_clock(), kind, subject, text[:MAX_TEXT_LENGTH])
+        record.silent_since = silent_since
         kept, limit = (self._saves, SAVES_KEPT) if kind == CHECKPOINT_SAVED else (self._others, EVENTS_KEPT)
         kept.append(record)
         self._outbox.save(record)
@@ -36,7 +38,7 @@ class EventLog:
 
     def after(self, serial: int) -> list[Event]:
         records = heapq.merge(self._saves, self._others, key=lambda record: number_of(record.id))
-        events = (Event(number_of(r.id), r.time, r.kind, r.subject, r.text) for r in records)
+        events = (Event(number_of(r.id), r.time, r.kind, r.subject, r.text, r.silent_since) for r in records)
         return [event for event in events if event.serial > serial]
 
 

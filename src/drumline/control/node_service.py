@@ -13,6 +13,7 @@ from drumline.control.state import ClusterState
 from drumline.errors import ClusterUnavailableError
 from drumline.protocol import control_messages as messages
 from drumline.protocol.control_messages import NodesChanged, NotLeaderError, Register, Replica
+from drumline.protocol.insight_messages import NoteOutput, NoteStacks
 from drumline.protocol.node_messages import Assign, UnnotedCopies
 
 NODES_TOLD_PER_TICK = 100
@@ -32,6 +33,8 @@ class NodeService:
         self._cluster, self._jobs, self._runs = state.cluster, state.jobs, state.runs
         self.handlers: dict[type, Callable[[MemberNode, Any], None]] = {
             UnnotedCopies: self._unnoted_copies,
+            NoteOutput: self._note_output,
+            NoteStacks: lambda _, note: state.jobs.note_stacks(note),
             messages.LeaseEnded: self._lease_ended,
             messages.DriverEnded: lambda _, request: state.jobs.driver_ended(request),
             messages.CopyLost: lambda node, request: state.copies.copy_lost(node.info.id, request.artifact),
@@ -203,6 +206,10 @@ class NodeService:
             self._outbox.when_durable(partial(self._copies.drop_unsound, member, unsaved))
         copies = [Replica(artifact, None) for artifact in artifacts]
         self._unowned += [(member, copy) for copy in self._copies.found(member, copies)]
+
+    def _note_output(self, _: MemberNode, note: NoteOutput) -> None:
+        if note.caller.job in self._jobs.all:
+            self._state.logs.note(note)
 
     def _lease_ended(self, member: MemberNode, request: messages.LeaseEnded) -> None:
         if held := self._allocator.table.leases.get(request.lease):

@@ -78,7 +78,7 @@ class JobRecord(Record):
     versions: dict[str, str] = {}  # Its driver's, which its nodes must share.
     started_at: float | None = None
     ended_at: float | None = None
-    traceback: str = ""
+    traceback: str = ""  # Or where it stood, if it was cancelled.
     user_key: str | None = None  # From `submit --key`.
     priority: int = 0
     deadline: float | None = None  # Seconds since 1970.
@@ -86,6 +86,7 @@ class JobRecord(Record):
     first_attempt: int = 0  # Of its last retry.
     nonce: str = ""  # Random, and the same in all attempts. Only jobs submitted after release 0.4.0 have one.
     release: int = 0  # That began it, as 6 for 0.6.0. Earlier ones noted none.
+    retried_at: float | None = None
 
     @property
     def may_go_on(self) -> bool:
@@ -218,6 +219,20 @@ class EventRecord(Record):
     kind: str
     subject: str
     text: str
+    silent_since: float | None = None
+
+
+class OutputRecord(Record):
+    """A stretch of a submitted program's log."""
+
+    folder = "output"
+    caller: Caller
+    offset: int
+    data: bytes
+
+    @property
+    def end(self) -> int:
+        return self.offset + len(self.data)
 
 
 class ProgressRecord(Record):
@@ -226,6 +241,7 @@ class ProgressRecord(Record):
     folder = "progress"
     progress: GangProgress
     has_ended: bool
+    time: float = 0  # When it was stored, in seconds since 1970.
 
 
 class MetricsRecord(Record):

@@ -29,6 +29,7 @@ from drumline.protocol import (
     control_messages,
     drain_messages,
     health_messages,
+    insight_messages,
     move_messages,
     node_messages,
     status_messages,
@@ -51,6 +52,7 @@ _MESSAGE_MODULES = (
     control_messages,
     drain_messages,
     health_messages,
+    insight_messages,
     move_messages,
     status_messages,
 )
@@ -75,6 +77,7 @@ class ControllerServer:
         self.on_backup: Callable[[], None] = lambda: None  # When it begins to lead a cluster that has one.
         self.routes = Routes()
         self.routes.add_deferred(node_messages.UnnotedCopies, self._receive)
+        self.routes.add_deferred(node_messages.ReadLog, self._receive)
         for kind in (each for module in _MESSAGE_MODULES for each in vars(module).values()):
             if isinstance(kind, type) and issubclass(kind, Request):
                 self.routes.add_deferred(kind, self._receive)

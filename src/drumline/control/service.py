@@ -24,6 +24,7 @@ from drumline.protocol.move_messages import (
     LeaseRelays,
     NoteMove,
 )
+from drumline.protocol.node_messages import ReadLog
 from drumline.protocol.types import Libraries, NodeInfo
 from drumline.rpc.frames import FencedError
 
@@ -110,6 +111,7 @@ class ProgramService:
             status.GetMetrics: answering(board.metrics),
             status.RecordMetrics: answering(board.record_metrics),
             status.GetTraceback: answering(board.traceback),
+            ReadLog: answering(state.logs.read),
         }
 
     def _attach(self, call: RequestId, request: messages.Attach) -> None:

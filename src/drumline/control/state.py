@@ -11,6 +11,7 @@ from drumline.control.copies import Copies
 from drumline.control.generations import Generations
 from drumline.control.history import EventLog
 from drumline.control.jobs import Jobs
+from drumline.control.kept_logs import KeptLogs
 from drumline.control.keys import Keys
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
@@ -44,7 +45,8 @@ class ClusterState:
             if job.record.state == "finished":  # Release 0.4.0 kept no key apart from its job.
                 self.keys.keep(job.record)
         jobs.on_new_key = self.keys.check_new
-        self.archive = Archive(outbox, stored)
+        self.archive = Archive(outbox, stored, wall_clock)
+        self.logs = KeptLogs(outbox, schema.load(stored, schema.OutputRecord))
         self.generations = Generations(outbox, events, nodes, self.allocator, copies, jobs)
         runs = schema.load(stored, schema.RunRecord)
         forgotten = next(iter(schema.load(stored, schema.ForgottenRecord)), schema.ForgottenRecord("runs"))
@@ -54,7 +56,7 @@ class ClusterState:
         self.calls = CallNotes(outbox, jobs, self.runs, schema.load(stored, schema.CallRecord))
         jobs.on_attempt_over, jobs.on_forgotten = self._attempt_over, self._forget_job
         self.allocator.pools.priority_of = jobs.priority_of
-        jobs.on_retry = lambda job: self.runs.prepare_retry(job, self.calls.indices(job))
+        jobs.on_retry = self._prepare_retry
 
     def skip_term(self, seen: int) -> None:
         """Go on under a higher number than this one, once that is durable."""
@@ -72,9 +74,15 @@ class ClusterState:
         self.outbox.save(cluster)
         return term
 
+    def _prepare_retry(self, job: str) -> None:
+        self.runs.prepare_retry(job, self.calls.indices(job))
+        self.archive.clear_running_tasks(job)
+
     def _attempt_over(self, job: schema.JobRecord, reason: str) -> None:
         self.allocator.pools.close_job(job.id)
         self.runs.attempt_over(job, reason)
+        if job.state != "cancelled":
+            self.archive.clear_running_tasks(job.id)
         if job.state != "running":
             if not job.may_go_on:
                 self.keys.keep(job)
@@ -86,3 +94,4 @@ class ClusterState:
             self.keys.keep(job)
         self.calls.forget(job.id)
         self.runs.forget_job(job.id)
+        self.logs.forget(job.id)

@@ -67,11 +67,7 @@ class StatusBoard:
 
     def status(self, held_for: Callable[[str], str | None] | None) -> Status:
         """`held_for` says for what the controller is holding back a job."""
-        lacking = {
-            job: SHORTAGES[shortage].format(node=id)
-            for id, member in self._membership.live.items()
-            for job, shortage in member.shortages.items()
-        }
+        lacking = self._shortages()
         whole = ((info, info.slots) for info in self._membership.infos())
         measured = {node.id: node for node in self._membership.candidates(whole, 1)}
         known = [record for record in self._membership.records.values() if record.state != "removed"]
@@ -86,6 +82,16 @@ class StatusBoard:
             [self._gang(gang) for gang in self._runs.all.values()],
             slots_wanted=wanted,
         )
+
+    def waiting_for(self, job: Job, held_for: Callable[[str], str | None]) -> str | None:
+        return held_for(job.record.id) or self._shortages().get(job.record.id) or self._waiting_for(job)
+
+    def _shortages(self) -> dict[str, str]:
+        return {
+            job: SHORTAGES[shortage].format(node=id)
+            for id, member in self._membership.live.items()
+            for job, shortage in member.shortages.items()
+        }
 
     def _node(self, record: NodeRecord, measured: Candidate | None, is_spare: bool) -> NodeStatus:
         info, member = record.info, self._membership.live.get(record.id)
@@ -108,6 +114,8 @@ class StatusBoard:
             store_bytes=member.store_bytes if member else 0,
             spilled_bytes=member.spilled_bytes if member else 0,
             spare_memory_bytes=member.spare_memory_bytes if member else None,
+            free_disk_bytes=member.free_disk_bytes if member else None,
+            worker_memory_bytes=member.worker_memory_bytes if member else None,
             processor=measured.processor if measured else None,
             slowness=measured.slowness if measured else None,
             round_trip_s=median_high(map(measured.round_trip_s, measured.round_trips)) if measured else None,
@@ -136,6 +144,7 @@ class StatusBoard:
             error=record.error,
             started_at=record.started_at,
             ended_at=record.ended_at,
+            retried_at=record.retried_at,
             key=record.user_key,
             priority=record.priority,
             timed_out=record.timed_out,

@@ -16,12 +16,15 @@ NODE_METRICS = [
     ("store_capacity_bytes", "store_capacity", "Bytes that the node's store may hold in memory."),
     ("store_bytes", "store_bytes", "Bytes in the store's memory."),
     ("spilled_bytes", "spilled_bytes", "Bytes of the store that are on disk."),
+    ("free_disk_bytes", "free_disk_bytes", "Bytes that are free on the disk of the node's folder."),
+    ("worker_memory_bytes", "worker_memory_bytes", "Resident bytes of the node's workers."),
     ("draining", "draining", "1 while the node is draining, or has been drained."),
     ("spare", "spare", "1 for the nodes that could all leave at no cost."),
 ]
 STAGE_METRICS = [
     ("tasks", "tasks", "Tasks of the stage."),
     ("done_tasks", "done", "Tasks that have finished."),
+    ("running_tasks", "running", "Tasks that are running."),
     ("rows", "rows", "Rows that the stage has made."),
     ("redone_tasks_total", "redone_tasks", "Tasks that ran again after a loss."),
 ]

@@ -19,8 +19,10 @@ from drumline.node.membership import LeaderSession
 from drumline.node.memory_watch import MemoryWatch
 from drumline.node.paths import states_of
 from drumline.node.processes import Processes
+from drumline.node.profiler import Profiler
 from drumline.node.sampler import Sampler
 from drumline.node.store.service import StoreService
+from drumline.node.usage import Usage
 from drumline.node.wards import Wards
 from drumline.node.workers import Workers
 from drumline.protocol.control_messages import (
@@ -33,6 +35,7 @@ from drumline.protocol.control_messages import (
     Register,
 )
 from drumline.protocol.health_messages import LinkIsBusy, NodeIsFull
+from drumline.protocol.insight_messages import Profile, TakeStacks
 from drumline.protocol.node_messages import (
     ECHO_TIMEOUT_S,
     Assign,
@@ -125,8 +128,11 @@ class NodeDaemon:
             self._wards,
             pool,
             self._report_driver_end,
+            membership.call,
         )
         self._drivers.on_done = self._drop_scratch
+        self._usage = Usage(folder.path)
+        self._profiler = Profiler(self._processes, self._workers, self._drivers)
 
         membership.obey(Assign, self._assign)
         membership.obey(
@@ -135,7 +141,9 @@ class NodeDaemon:
         membership.obey(CopyArtifact, self._checkpoints.copy)
         membership.obey(PruneArtifacts, self._checkpoints.prune)
         membership.obey(DropCopies, lambda order: self._checkpoints.drop_unsound(order.artifacts))
+        membership.obey(TakeStacks, lambda order: self._profiler.take_stacks(order, membership.notify))
         self._routes = Routes()
+        self._routes.add(Profile, lambda _, request: self._profiler.profile(request))
         self._routes.add(
             Echo, lambda _, echo: pool.ask(echo.via, Echo(), ECHO_TIMEOUT_S) if echo.via else echo.padding
         )
@@ -171,6 +179,7 @@ class NodeDaemon:
             self._tasks.spawn(self._checkpoints.recheck_forever())
             self._tasks.spawn(self._report_unnoted_copies())
             self._tasks.spawn(self._memory.run(self._workers.processes))
+            self._tasks.spawn(self._usage.run(self._workers.processes))
             await self._membership.keep()
         finally:
             await self._processes.kill_all()
@@ -217,6 +226,8 @@ class NodeDaemon:
             store.shortages.by_job(),
             self._sampler.collect(),
             self._memory.spare_bytes,
+            self._usage.free_disk_bytes,
+            self._usage.worker_memory_bytes,
         )
 
     def on_heartbeat_answered(self, heard: Heard) -> None:

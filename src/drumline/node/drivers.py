@@ -16,7 +16,7 @@ from pathlib import Path
 
 from drumline import libc_shim, linux, seccomp
 from drumline.errors import Error
-from drumline.node import disk, program_files, program_log
+from drumline.node import disk, log_copy, program_files, program_log
 from drumline.node.config import NodeConfig
 from drumline.node.environment import driver_environment, path_for
 from drumline.node.folder import NodeFolder
@@ -25,6 +25,7 @@ from drumline.node.processes import Exit, Process, Processes
 from drumline.node.wards import Wards
 from drumline.protocol import sealed_variables
 from drumline.protocol.control_messages import DriverEnded
+from drumline.protocol.insight_messages import NoteOutput
 from drumline.protocol.libraries import UseLibraries, as_variables
 from drumline.protocol.node_messages import DriverOrder, LogChunk, ReadLog
 from drumline.protocol.types import Caller
@@ -82,9 +83,11 @@ class Drivers:
         wards: Wards,
         pool: ConnectionPool,
         report: Callable[[DriverEnded], Awaitable[None]],
+        copy_output: Callable[[NoteOutput], Awaitable[None]],
     ) -> None:
         self._tasks, self._config, self._folder, self._interpreters = tasks, config, folder, interpreters
         self._processes, self._wards, self._pool, self._report = processes, wards, pool, report
+        self._copy_output = copy_output
         self.running: Counter[str] = Counter()  # By job, until the files that they saved are safe.
         self.on_done: Callable[[], None] = lambda: None
         self._assigned: dict[Caller, _Driver] = {}  # An ended one stays, so that it is not started twice.
@@ -93,6 +96,10 @@ class Drivers:
     def callers(self) -> list[Caller]:
         """Includes those whose end no leader has heard of, or a new leader would start them again."""
         return [caller for caller, driver in self._assigned.items() if not driver.reported]
+
+    def process_of(self, caller: Caller) -> Process | None:
+        process = driver.process if (driver := self._assigned.get(caller)) else None
+        return process if process and not process.ended.done() else None
 
     def add_routes(self, routes: Routes) -> None:
         routes.add(ReadLog, self._read_log)
@@ -156,6 +163,7 @@ class Drivers:
         thread = ThreadPoolExecutor(1, "log")
         recorded = asyncio.wrap_future(thread.submit(program_log.record, ours, log_path))
         thread.shutdown(wait=False)
+        self._tasks.spawn(log_copy.keep_copying(caller, log_path, recorded, self._copy_output))
         with open(theirs, "wb") as output, contextlib.ExitStack() as handed:
             link = self._wards.open_link(handed)
             environment = (

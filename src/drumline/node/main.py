@@ -79,6 +79,7 @@ async def _serve(config: NodeConfig, key: bytes, versions: dict[str, str]) -> No
 def run(config: NodeConfig) -> NoReturn:
     """Be a node until SIGTERM, SIGINT or the lifeline's end. The whole process group ends with it."""
     start_logging(config.id)
+    linux.name_process("node")
     linux.end_group_with_this_process()
     allow_many_files()
     os.environ.setdefault("UV_THREADPOOL_SIZE", "1")  # It only resolves names.

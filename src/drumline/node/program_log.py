@@ -74,6 +74,15 @@ def read(path: Path, offset: int) -> LogChunk:
     return LogChunk(offset, b"")
 
 
+def read_newest(path: Path, offset: int, limit_bytes: int) -> LogChunk:
+    """All from `offset` on, or the end of that."""
+    last = max(_starts(path), default=0)
+    offset = max(offset, last + _file(path, last).stat().st_size - limit_bytes)
+    chunk = read(path, offset)
+    rest = read(path, last).data if chunk.offset < last == chunk.offset + len(chunk.data) else b""
+    return LogChunk(chunk.offset, (chunk.data + rest)[:limit_bytes])
+
+
 def _append(path: Path, offset: int, data: bytes) -> int:
     used = offset % FILE_BYTES
     if not used and offset >= 2 * FILE_BYTES:

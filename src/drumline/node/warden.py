@@ -97,4 +97,5 @@ def serve(node: socket.socket, first_lease_s: float) -> None:
 
 
 if __name__ == "__main__":
+    linux.name_process("warden")
     serve(socket.socket(fileno=int(sys.argv[1])), float(sys.argv[2]))

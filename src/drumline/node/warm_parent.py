@@ -26,8 +26,9 @@ WORKER_MODULE = "drumline.runtime.worker"
 # Loaded once for the node, if it has memory to spare, so that no executor or member has to import them.
 # What these import is Drumline's own business, so it is not compared with the program's libraries.
 _ENGINES = "drumline.runtime", "drumline.data", "drumline.training"
+_EXECUTOR_MODULE = "drumline.data.operators.executor"
 AHEAD_MODULES = (
-    "drumline.data.operators.executor",
+    _EXECUTOR_MODULE,
     "drumline.data.logical.lowered",
     "drumline.data.operators.asof",
     "drumline.data.operators.expansion",
@@ -101,6 +102,7 @@ def serve(node: socket.socket, key: bytes, libraries: list[str], ahead: Sequence
             with contextlib.closing(Gate(key, site.host, advertise=site.advertise)) as gate:
                 if (pid := os.fork()) == 0:
                     node.close()
+                    linux.name_process(_role_of(order))
                     _be_worker(partial(main, site, key, gate), outputs, OOM_SCORES[site.lease.kind])
                 answer = WorkerInfo(gate.address, pid)
         except OSError as error:
@@ -108,6 +110,13 @@ def serve(node: socket.socket, key: bytes, libraries: list[str], ahead: Sequence
         for output in outputs:
             os.close(output)
         node.send(msgspec.msgpack.encode(answer))
+
+
+def _role_of(order: Fork) -> str:
+    lease = order.site.lease
+    if lease.kind == "gang" and not lease.in_group:
+        return "relay" if lease.rank < 0 else f"rank-{lease.rank}"
+    return "executor" if _EXECUTOR_MODULE in order.modules else "task" if lease.kind == "batch" else "actor"
 
 
 def _be_worker(main: Callable[[], object], outputs: list[int], oom_score: int) -> NoReturn:
@@ -136,6 +145,7 @@ def _be_worker(main: Callable[[], object], outputs: list[int], oom_score: int) -
 
 
 if __name__ == "__main__":
+    linux.name_process("forker")
     fd, mode, *names = sys.argv[1:]
     token = os.environ["DRUMLINE_TOKEN"].encode()
     serve(socket.socket(fileno=int(fd)), token, names, AHEAD_MODULES if mode == "ahead" else ())

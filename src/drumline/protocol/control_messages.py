@@ -116,6 +116,8 @@ class Heartbeat(Request[Heard], id=102):
     shortages: dict[str, Shortage] = {}  # By job.
     sample: SpeedSample | None = None
     spare_memory_bytes: int | None = None
+    free_disk_bytes: int | None = None
+    worker_memory_bytes: int | None = None
 
 
 class LeaseEnded(Request[None], id=103):

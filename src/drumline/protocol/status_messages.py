@@ -12,6 +12,15 @@ GangState = Literal["queued", "reserving", "running", "finished", "failed", "can
 SlowCause = Literal["rows", "work", "snapshot", "move", "late message"]
 
 
+class RunningTask(Struct):
+    tasks: list[int]  # Short ones are sent to an executor together.
+    node: str
+    pid: int
+    lease: str
+    age_s: float
+    output: str  # The last lines that its executor has printed since it began.
+
+
 class StageProgress(Struct):
     name: str
     tasks: int
@@ -22,6 +31,8 @@ class StageProgress(Struct):
     redone_input_bytes: int = 0
     seconds: float = 0
     ended: bool = False  # Its query has, perhaps without needing every task.
+    running: int = 0  # Executors that are at work on it.
+    oldest: list[RunningTask] = []  # A cancelled job keeps those that it had.
 
 
 class StepTimes(Struct, frozen=True, gc=False):
@@ -136,6 +147,8 @@ class NodeStatus(Struct):
     spare_memory_bytes: int | None = None  # How much more its processes could take.
     zone: str | None = None
     spare: bool = False  # All such nodes could leave at no cost.
+    free_disk_bytes: int | None = None  # Where its folder is.
+    worker_memory_bytes: int | None = None
 
 
 class JobStatus(Struct):
@@ -156,6 +169,7 @@ class JobStatus(Struct):
     timed_out: bool = False  # Why it was cancelled.
     first_attempt: int = 0  # Of its last retry.
     lacks_program: bool = False  # It is running, and no live node holds its program.
+    retried_at: float | None = None  # When its last retry began. `started_at` is of its first try.
 
 
 class GangStatus(Struct):
@@ -226,6 +240,7 @@ class Event(Struct):
     kind: str  # Such as "node died", "generation started" or "checkpoint saved".
     subject: str  # A node's, job's or run's id.
     text: str
+    silent_since: float | None = None  # For a new leader: the last time that its records know of.
 
 
 class GetEvents(Request[list[Event]], id=404):
@@ -237,6 +252,6 @@ class GetMetrics(Request[MetricHistory], id=405):
 
 
 class GetTraceback(Request[str], id=406):
-    """The whole error that ended a run or job, or "" if none is kept."""
+    """The whole error that ended a run or job, or where a cancelled job stood. "" if none is kept."""
 
     id: str

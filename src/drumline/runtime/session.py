@@ -6,7 +6,7 @@ import os
 import secrets
 import sys
 import threading
-from collections.abc import Coroutine, Iterator, Sequence
+from collections.abc import Callable, Coroutine, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
@@ -74,6 +74,7 @@ class Session(ClusterLink):
         job = caller or OpenJob(secrets.token_hex(16), _program_name(), versions)
         super().__init__(key, job, worker is None, versions)
         self.progress = Progress()
+        self.before_report: list[Callable[[], None]] = []  # These bring `progress` up to date.
         self.dir: Path | None = None  # A private cluster's folder.
         self.keeps_runs = False  # That folder outlasts the program, if it has named runs.
         self.is_shared = worker is not None  # If so, a `with` block did not open it, and leaves it open.
@@ -198,6 +199,8 @@ class Session(ClusterLink):
     async def _report_progress(self) -> None:
         assert self._display
         async for _ in every(REPORT_INTERVAL_S):
+            for update in self.before_report:
+                update()
             self.tell_leader(ReportProgress(self.caller, self.progress), unless_busy=True)
             self._display.refresh()
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import time
 from collections.abc import Callable
 from typing import Any, Literal
 
@@ -34,6 +35,7 @@ from drumline.runtime.tasks.numbered import Numbered
 NOTICE_GRACE_S = 2.0
 LAST_OUTPUT_TIMEOUT_S = 1.0
 REDIAL_PAUSE_S = 0.2
+LINES_KEPT, KEPT_LINE_LENGTH = 5, 200
 
 
 class WorkerLink:
@@ -45,6 +47,8 @@ class WorkerLink:
         self.connection: Connection | None = None
         self.end: asyncio.Future[WorkerEnded] = asyncio.get_running_loop().create_future()
         self.is_end_confirmed = False  # By its node.
+        self.pid = 0
+        self.last_lines: list[tuple[float, str]] = []  # Of its output, each with the time when it came.
 
     def send(self, message: Define | RunCalls) -> None:
         assert self.connection
@@ -170,6 +174,7 @@ class WorkerLinks:
             connection = await connect(started.address, cluster.key, cluster.routes, timeout_s=None)
         except ConnectionLostError:
             return self.on_hang_up(lease)
+        link.pid = started.pid
         connection.notify(Setup(self.environment, link.outlasts_resets))
         self._use(link, connection, started.address)
 
@@ -255,6 +260,9 @@ class WorkerLinks:
         if output.lease in self.muted:
             return
         link = self._links.get(output.lease)
+        if link:
+            new = [(time.monotonic(), line[:KEPT_LINE_LENGTH]) for line in output.lines[-LINES_KEPT:]]
+            link.last_lines = (link.last_lines + new)[-LINES_KEPT:]
         mark = f"[{link.label}] " if link and link.label else ""
         self._print(output.stream, "\n".join(mark + line for line in output.lines))
 

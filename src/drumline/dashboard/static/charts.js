@@ -111,7 +111,7 @@ export function stepsOverRun(spans, width) {
   return stacked("The mean rank over the run", columns, top, ["step 0", count(last)], width, { field: "slowest_s", name: "slowest rank" });
 }
 
-export function timeline(events, isOver, width) {
+export function timeline(events, isOver, width, elections) {
   if (!events.length) return html("p", { class: "faint" }, "No events for this run.");
   const start = events[0].time;
   const end = Math.max(events.at(-1).time, isOver ? start : Date.now() / 1000);
@@ -125,9 +125,16 @@ export function timeline(events, isOver, width) {
     if (/^(run|checkpoint) |aborted/.test(event.kind)) return [];
     if (event.kind !== "generation started") return svg("path", { class: "amber move", d: `M${left},24l5,8h-10z` }, about);
     const length = Math.max(1, x(turns[turns.indexOf(event) + 1]?.time ?? end) - left);
+    const outages = elections.map(({ silent_since: from, time }) => (
+      { from: Math.max(left, x(from)), to: Math.min(left + length, x(time)), text: `Outage: no controller recorded anything from ${date(from)} to ${date(time)}` }
+    )).filter(({ from, to }) => from < to);
     return [
       svg("rect", { class: "bar", x: left, y: 4, width: length, height: 20, rx: 3 }, about),
-      svg("text", { class: "on-bar", x: left + 6, y: 18 }, fitted(event.text, length)),
+      svg("text", { class: "on-bar", x: left + 6, y: 18 }, fitted(event.text, outages.length ? outages[0].from - left : length)),
+      outages.map(({ from, to, text }) => [
+        svg("rect", { class: "grey outage", x: from, y: 4, width: to - from, height: 20 }, hint(text)),
+        svg("text", { class: "on-outage", x: from + 6, y: 18 }, fitted("outage", to - from)),
+      ]),
     ];
   });
   return canvas(width, 66, marks,

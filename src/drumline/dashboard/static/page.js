@@ -15,7 +15,16 @@ const meter = (value, max, text) => [html("progress", { value, max: max || 1 }),
 const sum = (items, field) => items.reduce((total, item) => total + item[field], 0);
 const isOver = (item) => ["finished", "failed", "cancelled"].includes(item.state);
 const activeFirst = (items) => [...items.filter((item) => !isOver(item)), ...items.filter(isOver).reverse()];
-const took = (item) => item.started_at && duration((item.ended_at ?? Date.now() / 1000) - item.started_at);
+const since = (time, item) => duration((item.ended_at ?? Date.now() / 1000) - time);
+const took = (item) => item.started_at && since(item.started_at, item) + (item.retried_at ? ` (last try ${since(item.retried_at, item)})` : "");
+// The lowest comes first.
+const NODE_ORDERS = {
+  trouble: (node) => (node.state === "dead" ? 0 : node.draining ? 1 : node.spilled_bytes ? 2 : 3),
+  store: (node) => -(node.store_bytes + node.spilled_bytes) / node.store_capacity,
+  disk: (node) => node.free_disk_bytes ?? Number.MAX_VALUE,
+  workers: (node) => -(node.worker_memory_bytes ?? -1),
+  memory: (node) => node.spare_memory_bytes ?? Number.MAX_VALUE,
+};
 const epochOf = (gang) => (gang.epochs ? `${count(Math.min(gang.epoch + 1, gang.epochs))} of ${count(gang.epochs)}` : null);
 const titleOf = (gang) => `${gang.run} ${gang.name ?? ""}`.trim();
 
@@ -100,7 +109,8 @@ function showRun(runs, job, events) {
       job?.waiting_for ? ` Its job waits for ${job.waiting_for}.` : "") : [],
     gang.move ? html("p", { class: "faint" }, `It ${gang.move}.`) : []);
   const room = byId("timeline").clientWidth;
-  show("timeline", timeline(events.filter((event) => event.subject === gang.run), isOver(gang), room));
+  show("timeline", timeline(events.filter((event) => event.subject === gang.run), isOver(gang), room,
+    events.filter((event) => event.silent_since)));
   show("compared", runs.length > 1 ? runLegend(runs.map((run) => titleOf(run.gang))) : []);
 
   const names = [...new Set(runs.flatMap(({ metrics }) => [...metrics.keys()]))];
@@ -149,20 +159,23 @@ function stepTable(gang, span, when) {
 
 // A traceback and log are fetched once for each attempt, since only a retry can fail again.
 function showFailure(gang, job) {
-  const id = gang?.state === "failed" && (chosen().has("run") || !job) ? gang.run : job?.state === "failed" && job.id;
-  const hasLog = job?.state === "failed" && job.attempt_nodes.length > 0;
+  const isCutShort = ["failed", "cancelled"].includes(job?.state);
+  const id = gang?.state === "failed" && (chosen().has("run") || !job) ? gang.run : isCutShort && job.id;
+  const isCancelled = id === job?.id && job?.state === "cancelled";
+  const hasLog = isCutShort && job.attempt_nodes.length > 0;
   byId("failure").hidden = !id;
   if (!id) return;
   if (failure.id !== id || failure.hasLog !== hasLog || failure.attempt !== job?.attempt) {
-    const details = (failure = { id, hasLog, attempt: job?.attempt, scrolled: new Set() });
+    const details = (failure = { id, hasLog, attempt: job?.attempt, scrolled: new Set(isCancelled ? ["traceback"] : []) });
     const load = (part, path) => get(path, LOG_WAIT_MS)
       .catch((error) => `It could not be read: ${error.message}`).then((text) => (details[part] = text));
     load("traceback", `tracebacks/${id}`);
     if (hasLog) load("log", `jobs/${job.id}/log`);
   }
   const block = (part, heading) => [html("h3", {}, heading), html("pre", { id: part, tabindex: 0 }, failure[part] ?? "Loading…")];
-  show("failure", html("h2", {}, `Why ${id} failed`),
-    failure.traceback === "" ? html("p", { class: "prose" }, job?.error) : block("traceback", "Traceback"),
+  const title = isCancelled ? `Where ${id} stood ${job.timed_out ? "at its timeout" : "when it was cancelled"}` : `Why ${id} failed`;
+  show("failure", html("h2", {}, title),
+    failure.traceback === "" ? html("p", { class: "prose" }, job?.error) : block("traceback", isCancelled ? "What it was doing" : "Traceback"),
     hasLog ? block("log", `The end of ${job.id}'s log`) : html("p", { class: "faint" }, "A log is shown here once a submitted job has failed."));
   // The cause is at the end of both. From then on, the scrolling is the reader's.
   for (const part of ["traceback", "log"].filter((each) => failure[each] && !failure.scrolled.has(each))) {
@@ -175,21 +188,33 @@ function showStages(job) {
   const rows = (job?.stages ?? []).map((stage, index) => [
     index, prose(stage.name), meter(stage.done, stage.tasks,
       `${stage.ended && stage.done < stage.tasks ? "ended after " : ""}${count(stage.done)} of ${count(stage.tasks)}`),
-    count(stage.rows), count(stage.redone_tasks), duration(stage.seconds),
+    count(stage.rows), count(stage.redone_tasks), isOver(job) ? "" : count(stage.running), duration(stage.seconds),
   ]);
   show("stages-title", job ? `Stages of ${job.id} ${job.name}` : "Stages");
-  show("stages", table(["Stage", "Tasks", "Rows", "Redone", "Time"], rows, "No dataset is being computed."));
+  show("stages", table(["Stage", "Tasks", "Rows", "Redone", "Running", "Time"], rows, "No dataset is being computed."));
+}
+
+function showTasks(job) {
+  const tasks = (job?.stages ?? []).flatMap((stage) => stage.oldest.map((task) => ({ ...task, stage: stage.name })));
+  const rows = tasks.sort((a, b) => b.age_s - a.age_s).map(({ tasks: [first, ...more], ...task }) => [
+    task.lease, prose(task.stage), `${first}${more.length ? ` and ${more.length} more` : ""}`, task.node, task.pid,
+    duration(task.age_s), task.output && html("span", { class: "prose output" }, task.output),
+  ]);
+  show("tasks-title", rows.length ? `The oldest tasks that ${isOver(job) ? "were running at its end" : "are running"}` : []);
+  show("tasks", rows.length ? table(["Stage", "Task", "Node", "Pid", "Age", "Last output"], rows) : []);
 }
 
 function showNodes(nodes) {
   nodes.sort((a, b) => a.id.length - b.id.length || (a.id < b.id ? -1 : 1)); // So that n2 comes before n10.
-  const trouble = (node) => (node.state === "dead" ? 3 : node.draining ? 2 : node.spilled_bytes ? 1 : 0);
+  const place = NODE_ORDERS[byId("node-order").value];
+  const measured = (number) => (number === null ? null : bytes(Math.max(number, 0)));
   const matching = nodes.filter((node) => node.id.includes(byId("node-filter").value.trim()));
   show("node-map", nodeMap(nodes, byId("node-map").clientWidth));
-  showTable("nodes", ["Node", "State", "Slots", "Store", "Spilled"], matching.sort((a, b) => trouble(b) - trouble(a)), (node) => [
+  const headings = ["Node", "State", "Slots", "Store", "Spilled", "Free disk", "Workers' memory", "Free memory"];
+  showTable("nodes", headings, matching.sort((a, b) => place(a) - place(b)), (node) => [
     node.id, node.id, state(node.draining ? "draining" : node.state), `${node.slots_used} of ${node.slots}`,
     meter(node.store_bytes, node.store_capacity, `${bytes(node.store_bytes)} of ${bytes(node.store_capacity)}`),
-    bytes(node.spilled_bytes),
+    bytes(node.spilled_bytes), ...[node.free_disk_bytes, node.worker_memory_bytes, node.spare_memory_bytes].map(measured),
   ], "No node matches.");
 }
 
@@ -231,6 +256,7 @@ async function refresh() {
     showJobs(jobs, job);
     showFailure(gang, job);
     showStages(job);
+    showTasks(job);
     showNodes(status.nodes);
     showEvents(events);
     updatedAt = Date.now() / 1000;
@@ -252,6 +278,10 @@ function toggleCompared(run) {
 
 history.replaceState(null, "", `/${location.hash}`); // The cookie has taken over from the token in the link.
 byId("node-filter").addEventListener("input", refresh);
+byId("node-order").addEventListener("input", () => {
+  pages.nodes = byId("nodes").scrollTop = 0;
+  refresh();
+});
 addEventListener("hashchange", refresh);
 document.addEventListener("click", ({ target: { dataset } }) => {
   if (dataset.compare) toggleCompared(dataset.compare);

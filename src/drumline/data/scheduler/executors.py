@@ -13,6 +13,7 @@ from weakref import WeakKeyDictionary
 
 from drumline.data.operators.executor import Executor
 from drumline.data.operators.work import Output, Partition, SharedObject, Task
+from drumline.data.scheduler import running
 from drumline.data.scheduler import scheduler as decisions
 from drumline.data.scheduler.capacity import ample_room, room_for_plain_rows, spared_for_gangs, useful_slots
 from drumline.data.scheduler.cramped import CrampedNodes
@@ -64,6 +65,7 @@ class Work:
     setting: SentSetting
     memory: int = 0  # For each of its executors.
     first_run_at: float | None = None
+    calls: dict[running.Call, None] = field(default_factory=dict)  # Those under way, the oldest first.
 
 
 @dataclass
@@ -114,6 +116,7 @@ class Engine:
         self._failed_starts = 0
         self._locations = ShuffleLocations(self.stores, session.caller.attempt)
         self._woken = self._ticking = False
+        session.before_report.append(self._describe_running)
         session.on_nodes(self._on_nodes)
         self._on_nodes([], [])
 
@@ -129,7 +132,8 @@ class Engine:
         for stage in stages:
             self.scheduler.close(stage)
             self._leases.forget(stage)
-            self._work.pop(stage.group).progress.ended = True
+            progress = self._work.pop(stage.group).progress
+            progress.ended, progress.running, progress.oldest = True, 0, []
             del self._stages[stage.group]
         self._lineage_only.difference_update(stages)
         self._remade.difference_update(stages)
@@ -269,6 +273,14 @@ class Engine:
         tasks = [self._locate_inputs(worker, work, index) for index in indexes]
         self.session.spawn(self._attempt(executor, worker, work, tasks))
 
+    def _describe_running(self) -> None:
+        now = time.monotonic()
+        active = [work for work in self._work.values() if work.calls or work.progress.running]
+        running.describe([(work.progress, work.calls) for work in active], self.session.workers.link_of, now)
+        for work in active:
+            if work.calls and work.stage.unknown:
+                work.progress.seconds = now - (work.first_run_at or now)
+
     def _has_memory(self, worker: _Worker, work: Work, indexes: list[int]) -> bool:
         need, nodes = Need(1, work.memory), self.session.nodes.values()
         if nodes and not any(map(need.fits, nodes)):
@@ -300,6 +312,7 @@ class Engine:
         self, executor: str, worker: _Worker, work: Work, located: list[tuple[Task, _Tables]]
     ) -> None:
         node, own, tasks = worker.node.id, work.stage.group, [task for task, _ in located]
+        work.calls[call := running.Call([task.index for task in tasks], executor, time.monotonic())] = None
         try:
             for task, tables in located:
                 for span, table in tables.items():
@@ -333,6 +346,7 @@ class Engine:
             for task, output in zip(tasks, outputs, strict=True):
                 self._count(work, task.index, output)
                 self.scheduler.finished(executor, output, time.monotonic())
+        del work.calls[call]
         if own not in self._work:
             self.session.collector.delete(node, [], [own])
         self.wake()

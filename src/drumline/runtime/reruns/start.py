@@ -10,6 +10,7 @@ from pathlib import Path
 from types import ModuleType
 
 from drumline.errors import ResumeError
+from drumline.linux import name_process
 from drumline.protocol.types import NONCE_VARIABLE
 from drumline.runtime.context import become_program, is_submitted
 from drumline.runtime.on_import import on_import
@@ -53,6 +54,7 @@ def run_as_main(script: str) -> None:
 
 if __name__ == "__main__":
     del sys.argv[0]
+    name_process("program")
     become_program()
     digest_included_files(Path(sys.argv[0]))
     watch_written_folders()

@@ -1,0 +1,38 @@
+"""The tasks that executors are running, for `status` and the dashboard."""
+
+import heapq
+import itertools
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from drumline.protocol.status_messages import RunningTask, StageProgress
+from drumline.runtime.worker_links import WorkerLink
+
+SHOWN_PER_STAGE, SHOWN_PER_JOB = 10, 50
+
+
+@dataclass(eq=False, slots=True)
+class Call:
+    """One task, or several short ones."""
+
+    tasks: list[int]
+    executor: str
+    began_at: float
+
+
+def describe(
+    stages: Sequence[tuple[StageProgress, dict[Call, None]]],
+    link_of: Callable[[str], WorkerLink | None],
+    now: float,
+) -> None:
+    """Each stage's calls come oldest first, so the cost does not grow with their number."""
+    oldest: list[tuple[StageProgress, Call]] = []
+    for progress, calls in stages:
+        progress.running, progress.oldest = len(calls), []
+        oldest += [(progress, call) for call in itertools.islice(calls, SHOWN_PER_STAGE)]
+    for progress, call in heapq.nsmallest(SHOWN_PER_JOB, oldest, key=lambda each: each[1].began_at):
+        if link := link_of(call.executor):
+            output = "\n".join(line for at, line in link.last_lines if at >= call.began_at)
+            progress.oldest.append(
+                RunningTask(call.tasks, link.node.id, link.pid, call.executor, now - call.began_at, output)
+            )
