@@ -219,3 +219,9 @@ def test_what_is_no_table_or_snapshot_is_refused(tmp_path):
     tables.commit(path, {"protocol": {"minReaderVersion": 3, "minWriterVersion": 7} | features})
     with pytest.raises(dl.InputError, match="timeTravel9"):
         dl.read_delta(path)
+
+
+def test_statistics_that_were_cut_short_hide_no_row(tmp_path):
+    last = {"at": tables.START + dt.timedelta(microseconds=999), "text": tables.LONG + "z"}
+    deltalake.write_deltalake(tmp_path, frame := pl.DataFrame([{"id": 0} | last]))
+    check(dl.read_delta(tmp_path), frame, [pl.col(name) >= value for name, value in last.items()])
