@@ -26,7 +26,7 @@ So the forks stay, and each call brings them up to date.
 - **Arrays go by address.** A fork has the member's addresses, so each call copies every reachable array's bytes to the same place. Views, strides and alignment stay.
 - **Holders go as their difference from the fork.** After a call the helper goes back to that state. Otherwise a function that keeps `w.T` until the loop sets it to `None` would keep the old one, since the member's holder looks unchanged.
 - **What cannot be sent exactly must not change,** or the helpers are forked anew: sets, hooks, libraries' objects and settings. That gets 2% of the time.
-- **What no walk sees is probed.** The member and each helper run the function on the batch's first 8 rows in every call. A library's global that changes the result only for other rows gets past this, which `docs/limits.md` says.
+- **What no walk sees gets no helpers.** At first it was only probed, on the batch's first 8 rows, which [gave wrong models](bugs/helpers-kept-hidden-state.md). The probe stays as a second defence.
 
 After any doubt the member computes the whole batch. A piece has one thread for any k, so the bits are those of one slot.
 

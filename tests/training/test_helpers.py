@@ -1,12 +1,14 @@
 """With several slots, forks of a member compute its pieces. They must never use stale state."""
 
+import calendar
+import enum
+import mmap
 import os
 import random
 import select
 import signal
-import sys
 from collections import namedtuple
-from functools import lru_cache, partial
+from functools import cached_property, lru_cache, partial
 from types import SimpleNamespace
 
 import numpy as np
@@ -135,9 +137,122 @@ def a_librarys_setting():
             yield np.geterr
 
 
+def rising(fn):
+    global RATE
+    while True:
+        RATE += 1
+        yield fn
+
+
+def rated(x=1):
+    return x * RATE
+
+
+class Mode(enum.Enum):
+    ONE = 1
+
+    def rate(self):
+        return RATE
+
+
+class Lazy:
+    rate = cached_property(lambda _: RATE)
+
+
+def an_enums_method():
+    return rising(lambda mode=Mode.ONE: mode.rate())
+
+
+def a_cached_property():
+    return rising(lambda: Lazy().rate)
+
+
+def a_cached_result_changed_in_place():
+    options = lru_cache(4)(lambda: {"rate": 0})
+    while True:
+        options()["rate"] += 1
+        yield options
+
+
+def the_environment():
+    with pytest.MonkeyPatch.context() as patch:
+        for step in range(99):
+            patch.setenv("PHASE", str(step))
+            yield lambda: os.getenv("PHASE")
+
+
+def a_patched_library():
+    with pytest.MonkeyPatch.context() as patch:
+        for each in [np.sin, np.cos] * 9:
+            patch.setattr(np.emath, "sqrt", each)
+            yield lambda: np.emath.sqrt(2)
+
+
+def flushed_tiny_numbers():
+    torch = pytest.importorskip("torch")
+    try:
+        for step in range(99):
+            torch.set_flush_denormal(step % 2 == 1)
+            yield lambda: (torch.tensor(1e-30) * 1e-10).item()
+    finally:
+        torch.set_flush_denormal(False)
+
+
+def a_librarys_global():
+    yield lambda: calendar.firstweekday() + 1
+
+
+def an_import_inside():
+    def fn():
+        import gc
+
+        return gc.isenabled()
+
+    yield fn
+
+
+def a_global_by_its_name():
+    yield lambda: globals()["RATE"]
+
+
+def a_function_behind_native_code():
+    yield partial(np.frompyfunc(rated, 1, 1), 1)
+
+
+def private_memory():
+    yield partial(bytes, mmap.mmap(-1, 1, mmap.MAP_PRIVATE))
+
+
+def an_open_file():
+    with open(__file__, "rb") as file:
+        yield file.peek
+
+
+def a_hook_on_all_modules():
+    nn = pytest.importorskip("torch").nn
+    with nn.modules.module.register_module_forward_hook(lambda _, __, result: rated(result)):
+        yield partial(nn.Identity(), 1)
+
+
+def a_hook_on_saved_tensors():
+    with pytest.importorskip("torch").autograd.graph.saved_tensors_hooks(rated, rated):
+        yield rated
+
+
+def a_patched_layer():
+    nn = pytest.importorskip("torch").nn
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(nn.Identity, "forward", lambda _, x: rated(x))
+        yield partial(nn.Identity(), 1)
+
+
+UNSEEN = [a_librarys_global, an_import_inside, a_global_by_its_name, a_function_behind_native_code]
+UNSEEN += [private_memory, an_open_file, a_hook_on_all_modules, a_hook_on_saved_tensors, a_patched_layer]
 FOLLOWED = [in_place, rebound, there_and_back, globals_and_classes, new_scratch_with_views, cleared_caches]
-FOLLOWED += [members_of_a_set_and_keys, tensors]
+FOLLOWED += [members_of_a_set_and_keys, tensors, an_enums_method, a_cached_property]
+FOLLOWED += [a_cached_result_changed_in_place]
 FORKED_ANEW = [a_changing_set, a_librarys_object, a_moving_window, a_librarys_setting]
+FORKED_ANEW += [the_environment, a_patched_library, flushed_tiny_numbers]
 
 
 def await_answers(team):
@@ -164,6 +279,28 @@ def test_a_helper_sees_what_the_member_would(steps, monkeypatch):
     finally:
         team.end()
         functions.close()
+
+
+@pytest.mark.parametrize("steps", UNSEEN)
+def test_state_that_cannot_be_followed_gets_no_helpers(steps):
+    team, functions = helpers.Helpers(1, answer, ALONE), steps()
+    try:
+        assert not team.begin(next(functions), b"", 2**23)
+    finally:
+        team.end()
+        functions.close()
+
+
+def test_a_library_that_comes_into_reach_later_ends_the_helpers():
+    team, box = helpers.Helpers(1, answer, ALONE), [int]
+    try:
+        assert team.begin(fn := lambda: box[0](), b"", 2**23)
+        await_answers(team)
+        assert team.all_answer(answer(fn))
+        box[0] = signal.getsignal
+        assert not team.begin(fn, b"", 2**23) and "signal" in team.obstacle
+    finally:
+        team.end()
 
 
 def test_a_helper_that_sleeps_through_calls_is_not_awaited_and_then_has_the_newest_state():
@@ -224,6 +361,8 @@ def numpy_fit(gang, trouble, name=None):
     wide, weights = rng.random((3000, 40), np.float32), np.ones(40, np.float32)
     gang.track(weights=weights)
     os.environ["MEMBER"] = str(os.getpid())
+    number = signal.SIGKILL if trouble == "killed" else signal.SIGSTOP
+    shift = (lambda: calendar.firstweekday() + 1) if trouble == "a library's state" else int
 
     def fn(piece):
         piece["x"] *= 2
@@ -233,16 +372,18 @@ def numpy_fit(gang, trouble, name=None):
             and os.getpid() != int(os.environ["MEMBER"])
             and len(piece["x"]) > 8
         ):
-            os.kill(os.getpid(), signal.SIGKILL if trouble == "killed" else signal.SIGSTOP)
+            os.kill(os.getpid(), number)
         assert trouble != "needs many rows" or len(piece["x"]) > 8
         hidden = np.sin(np.outer(piece["x"], wide @ weights)) @ wide
-        return hidden.sum(0) * (np.random.random() + gang.step + epoch.index + gang.rate + sys.hidden)
+        hidden[8:] += shift()
+        return hidden.sum(0) * (np.random.random() + gang.step + epoch.index + gang.rate)
 
     for epoch in gang.epochs(1):
         for batch in epoch.batches(100):
             if name:
                 crash_once_saved(gang, name, 5, at=7)
-            gang.rate, sys.hidden = 1 / (1 + gang.step), gang.step * (trouble == "a library's state")
+            gang.rate = 1 / (1 + gang.step)
+            calendar.setfirstweekday(gang.step % 7)
             weights += np.cos(gang.map_reduce(fn, batch, 25))
     return weights.tobytes(), starts()
 

@@ -14,12 +14,11 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from drumline.runtime.variables.library_settings import SETTINGS
 from drumline.training.member.carried import arrays, kinds
 from drumline.training.member.carried.exempt import is_constant, is_exempt
 from drumline.training.member.carried.kinds import CACHE, PLAIN, Kind, contents, kind_of, put_back
 from drumline.training.member.carried.walk import is_unordered, walk
-from drumline.training.member.map_reduce import memory
+from drumline.training.member.map_reduce import libraries, memory
 from drumline.training.member.map_reduce.memory import Regions, Span, UnmirroredError
 from drumline.training.member.map_reduce.reach import ENTRY_BYTES, Reader, UnreadableError
 
@@ -52,13 +51,16 @@ class Mirror:
         self._tensors: list[tuple[Any, Any, tuple[Any, ...]]] = []  # Each with its `data` and layout.
         self._opaque: list[Any] = []
         self._empty_caches: list[Any] = []
-        self._marks: list[Callable[[], object]] = [_settings]  # None of their results may change.
-        for _, obj, kind, held, edges, _ in walk({"fn": fn}, lambda _, obj: kind_of(obj)):
+        self._marks: list[Callable[[], object]] = [libraries.settings]  # None of their results may change.
+        for _, obj, kind, held, edges, _ in walk({"fn": fn}, lambda _, obj: libraries.kind_in_fork(obj)):
             self._known[id(obj)] = obj
             self._follow(obj, kind)
             more = [*held, *(held.values() if is_unordered(obj) else ())]
-            more += [vars(obj)] if _class_of(obj) == _GANG else []
+            more += libraries.further(obj)
+            more += [vars(obj)] if libraries.class_of(obj) == _GANG else []
             edges.update({("<more>", at): each for at, each in enumerate(more) if type(each) not in PLAIN})
+        for read in libraries.readers_of_names(list(self._known.values())):
+            self._keep_same(read)
         self._filled = len(self._holders)
         for each in self._empty:
             self._hold(each, "mapping")
@@ -138,12 +140,14 @@ class Mirror:
                 self._functions.add((id(obj.__code__), id(obj.__globals__)))
                 self._known |= {id(each): each for each in (obj.__code__, obj.__globals__)}
                 self._keep_same(lambda: [obj.__code__, obj.__defaults__, obj.__kwdefaults__])
+                if libraries.further(obj):
+                    self._keep_same(partial(libraries.imports_of, obj))
             elif cls not in (CellType, kinds.Globals):
                 self._marks.append(partial(type, obj))
         elif cls is CACHE and kind == "link" and obj.cache_info().maxsize:
             self._keep_same(lambda: sorted(gc.get_referents(obj), key=id))
             self._empty_caches += [] if obj.cache_info().currsize else [obj]
-        elif (name := _class_of(obj)) == _GANG:
+        elif (name := libraries.class_of(obj)) == _GANG:
             self._hold_named(obj._steps, "step", "shown_step")
         elif kind == "fixed":
             self._opaque += [obj] if name != _EPOCH and name.startswith("drumline.") else []
@@ -221,11 +225,11 @@ class _Pickler(pickle.Pickler):
 
     def reducer_override(self, obj: Any) -> Any:
         cls: Any = type(obj)
-        kind = kind_of(obj)
+        kind, in_fork = kind_of(obj), libraries.kind_in_fork(obj)
         if (
-            kind == "value"
+            in_fork == "value"
             or cls in _PICKLED_AS_THEY_ARE
-            or (kind == "fixed" and isinstance(obj, type | FunctionType))
+            or (kind == "fixed" and isinstance(obj, type | FunctionType) and not libraries.further(obj))
         ):
             return NotImplemented
         if cls is MethodType:
@@ -290,15 +294,3 @@ def _set_attributes(obj: Any, values: Mapping[str, Any]) -> None:
 def _set_named(obj: Any, values: Mapping[str, Any]) -> None:
     for name, value in values.items():
         setattr(obj, name, value)
-
-
-def _class_of(obj: Any) -> str:
-    return f"{type(obj).__module__}.{type(obj).__name__}"
-
-
-def _settings() -> list[object]:
-    found = [each.read(module) for (name, _), each in SETTINGS.items() if (module := sys.modules.get(name))]
-    if torch := sys.modules.get("torch"):
-        found += torch.is_autocast_enabled("cpu"), torch.get_autocast_dtype("cpu")
-        found += torch.is_inference_mode_enabled(), torch.backends.mkldnn.matmul.fp32_precision
-    return found

@@ -44,7 +44,7 @@ STEP_SHELVES = 4  # For the loader's batches, which are shelved a step early. Th
 # A function is checked in its first calls, in its first of each epoch, and in one of this many.
 FIRST_CHECKS, CHECK_EVERY = 3, 1021
 UNSHARED_CALLS = 256  # After a call in which a helper's state was not known to be equal.
-# In each call, a member and its helpers must get one result for so many rows. That shows a library's state.
+# In each call, a member and its helpers must get one result for so many rows, as a second defence.
 PROBE_ROWS = 8
 LONG_BATCH_ROWS = 2**15  # Making the next batch takes longer than the network does for a sum.
 MOST_HELPED_FUNCTIONS = 4
