@@ -154,16 +154,17 @@ def test_an_epochs_first_state_is_handed_over_once():
     def fit(gang):
         weights, store = np.zeros(2**17), gang._steps._snapshots._store
         gang.track(weights=weights)
-        put = store.put
-        store.put = lambda name, *rest: (os.environ.update({f"PUT {name}": ""}), put(name, *rest))
+        put = store.put_if_room
+        store.put_if_room = lambda name, *rest: os.environ.update({f"PUT {name}": ""}) or put(name, *rest)
         for epoch in gang.epochs(2):
             for _ in epoch.batches(5):
                 weights += 1
-        return [name.split("-")[-2] for name in os.environ if name.startswith("PUT ")]
+        kinds = (name.split("-")[-2] for name in os.environ if name.startswith("PUT "))
+        return [each for each in kinds if each != "end"]
 
     assert train(fit, "once", workers=1, checkpoint_every=7).values[0] == [
-        *("start", "step", "step"),
-        *("start", "step", "step", "step"),
+        *("epoch0", "start", "step", "step"),
+        *("epoch1", "start", "step", "step", "step"),
     ]
 
 
