@@ -8,4 +8,7 @@
 We had thought this wrong, since such a variable may reach the model later. But then the clock decides the model in a run without copies too, and replicas still compare every sum.
 What a branch changes through another call is still compared, since the bytecode does not show that `model.save()` leaves the model alone.
 
+An independent check (a model) found that argument false for a branch that always goes one way: `if elapsed < limit` around the step excused all that the step assigns.
+Now the branch must also reset the float that it tests, and hold no loop.
+
 **Tests.** `tests/training/test_whole_state.py` and `test_open_copy_bugs.py`.

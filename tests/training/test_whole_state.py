@@ -61,3 +61,21 @@ def test_what_a_branch_on_the_clock_sets_differs_whenever_the_clock_does():
     (tracker := Tracker()).call_from(sys._getframe())
     one, two = fit(0.1)[0], fit(0.2)[0]
     assert {name for name, _ in one.items() ^ two.items()} == {"fit.last", "fit.losses", "fit.seen"}
+
+
+def test_a_time_limit_around_the_steps_excuses_nothing_that_they_set():
+    def fit(elapsed):
+        total = weights = 0
+        tracker.carrier.begin_epoch()
+        digests = WholeState(tracker).digests()[0]
+        if elapsed < 3600:
+            total += 1
+        while elapsed < 3600:
+            for _ in range(2):
+                weights += 1
+            elapsed += 3600
+        return digests, total, weights
+
+    (tracker := Tracker()).call_from(sys._getframe())
+    one, two = fit(0.1)[0], fit(0.2)[0]
+    assert {name for name, _ in one.items() ^ two.items()} == {"fit.elapsed"}

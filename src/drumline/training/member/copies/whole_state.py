@@ -54,16 +54,17 @@ class WholeState:
         return digests, f"{unsaved} cannot be saved" if unsaved else self._obstacle
 
     def _with_conditions(self, digests: Mapping[str, str], roots: Mapping[str, Any]) -> dict[str, str]:
-        """The digest of a variable that a branch sets also covers the floats that decide that branch.
+        """The digest of a variable that a branch sets also covers the floats that it tests and resets.
 
         If one of those is a clock reading, that variable too then differs in every try, as a timing does.
+        A float that is only tested, as against a limit, may decide alike each time, and excuses nothing.
         """
         joined: dict[str, str] = {}
         for label, code in self._tracker.carrier.waiting_code().items():
             scopes = f"{label}.", f"{label}.<globals>."
             outer = getattr(roots.get(f"{label}.<globals>"), "namespace", {})
             for read, changed in branches_in(code):
-                values = (roots.get(scopes[0] + name, outer.get(name)) for name in sorted(read))
+                values = (roots.get(scopes[0] + name, outer.get(name)) for name in sorted(read & changed))
                 floats = [each for each in values if type(each) is float]
                 prefixes = tuple(f"{scope}{name}." for scope in scopes for name in changed)
                 for name in digests if floats else ():
