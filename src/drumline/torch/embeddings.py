@@ -6,6 +6,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from drumline.torch.table_gradients import MARK, TableGradients
 from drumline.training.member.tables.table import Table
 from drumline.training.tables.saved import SavedTable
 
@@ -21,15 +22,15 @@ class _Lookup(torch.autograd.Function):
     def backward(ctx: Any, gradient: Tensor) -> tuple[Tensor, None, None]:
         rows = gradient.detach().clone(memory_format=torch.contiguous_format).view(-1, ctx.table.width)
         if ctx.table._held is not None:
-            ctx.table._held.append((ctx.plan, rows.numpy()))
-        return torch.zeros(1), None, None
+            ctx.table._held.add(ctx.plan, rows.numpy())
+        return torch.full((1,), MARK), None, None
 
 
 class Embedding(torch.nn.Module):
     """Like `nn.Embedding`, on a `gang.table` or on one of a checkpoint's `tables`.
 
-    The table's own optimiser takes the gradients of all of a step's backward passes, averaged over the gang
-    by rows. It does so in `average_gradients`, or else at the step's end.
+    The table's own optimiser takes a step whenever the one that holds this module's parameters does, with
+    the gradients averaged over the gang by rows.
     """
 
     def __init__(self, table: Table | SavedTable) -> None:
@@ -42,7 +43,10 @@ class Embedding(torch.nn.Module):
         # It stands for the rows, so `requires_grad_(False)` freezes them. Its value is never used.
         self.anchor = torch.nn.Parameter(torch.zeros(1), requires_grad=False)
         if isinstance(table, Table) and table._shard.optimiser:
-            table._held, self.anchor.requires_grad = table._held or [], True
+            if not isinstance(table._held, TableGradients):
+                table._held = TableGradients(table, self.anchor)
+                self.anchor.requires_grad = True
+            self.anchor = table._held.anchor  # A table's modules are tied.
 
     def forward(self, input: Tensor) -> Tensor:
         table, ids = self.table, np.asarray(input)
@@ -50,6 +54,8 @@ class Embedding(torch.nn.Module):
             return torch.from_numpy(table.lookup(ids))
         if not torch.is_grad_enabled():  # An evaluation, whose ids are seldom the batch's.
             return torch.from_numpy(table.fetch(ids))
+        if isinstance(table._held, TableGradients):
+            table._held.bind(self.anchor)  # Loading with `assign` replaces it.
         vectors: Tensor = _Lookup.apply(self.anchor, table, ids)  # type: ignore[no-untyped-call]
         return vectors
 
@@ -91,9 +97,3 @@ class EmbeddingBag(Embedding):
             per_sample_weights=per_sample_weights,
             include_last_offset=self.include_last_offset,
         )
-
-
-def tables_in(module: torch.nn.Module) -> list[Table]:
-    """Those that learn."""
-    found = (each.table for each in module.modules() if isinstance(each, Embedding))
-    return list(dict.fromkeys(each for each in found if isinstance(each, Table) and each._held is not None))

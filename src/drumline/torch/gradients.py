@@ -9,8 +9,8 @@ import torch
 import torch.distributed as dist
 from torch._C._distributed_c10d import GradBucket
 
-from drumline.torch.embeddings import tables_in
 from drumline.torch.means import OVERLAP_FROM_BYTES, Term, is_wide, weighted_means
+from drumline.torch.table_gradients import tables_among
 from drumline.training.checkpoints.packing import pack
 from drumline.training.member.determinism.torch_seeds import end_set_up
 from drumline.training.member.handle import Gang
@@ -40,12 +40,14 @@ def average_gradients(gang: Gang, module: torch.nn.Module) -> None:
         _compared.add(module)
     gang._one_model.share(module, torch.nn.Module.named_parameters)
 
-    for table in tables_in(module) if gang._steps.tables.all else ():
-        table._apply_held(weight if gang.batch_rows is None else gang.batch_rows)
+    for table in (sharded := tables_among(parameters) if gang._steps.tables.all else []):
+        table.before_average(weight if gang.batch_rows is None else gang.batch_rows)
     tables = _sparse_tables(module)
     terms = [Term(each, each.grad if weight else None, id(each) in tables) for each in parameters]
     for parameter, mean in zip(parameters, weighted_means(gang, terms, weight), strict=True):
         parameter.grad = mean
+    for table in sharded:
+        table.after_average()
 
 
 def weigh_by_rows(gang: Gang, bucket: GradBucket) -> torch.futures.Future[torch.Tensor]:

@@ -93,11 +93,13 @@ def test_a_restarted_model_learns_as_in_one_process_and_scores_from_its_checkpoi
 def test_a_batch_that_the_loop_leaves_untouched_is_no_update():
     def fit(gang):
         module = dt.Embedding(table := gang.table("ids", 100, 2, ids="id", optimiser=dl.RowAdam(0.1)))
+        optimiser = torch.optim.SGD(module.parameters())
         for epoch in gang.epochs(2):
             for count, batch in enumerate(epoch.batches(8)):
                 if count == 3:
                     break
                 module(torch.from_numpy(batch["id"])).sum().backward()
+                optimiser.step()
         return table.updates
 
     assert dl.train(fit, dl.range(100), workers=2).values == [6, 6]

@@ -32,6 +32,12 @@ class Ahead(NamedTuple):
     rows: np.ndarray
 
 
+class Held(Protocol):
+    """The gradients of a table that a PyTorch module wraps."""
+
+    def end_step(self) -> None: ...
+
+
 class Owner(Protocol):
     """The part of `Tables` that a table calls."""
 
@@ -39,6 +45,8 @@ class Owner(Protocol):
     def place(self) -> object | None: ...
     @property
     def is_training(self) -> bool: ...
+    @property
+    def weight(self) -> int: ...
     def before_use(self, table: "Table", is_change: bool) -> None: ...
     def fetch(self, table: "Table", keys: np.ndarray) -> np.ndarray: ...
     def after_update(self) -> None: ...
@@ -48,7 +56,7 @@ class Table:
     """Rows of float32, spread over the gang. All ranks make the same calls, each with its own ids."""
 
     __slots__ = (
-        *("_ahead", "_bounds", "_columns", "_held", "_is_held_applied", "_looked_up", "_name", "_next"),
+        *("_ahead", "_bounds", "_columns", "_held", "_looked_up", "_name", "_next"),
         *("_of_step", "_optimiser_steps", "_owner", "_rate", "_shard", "_unsent", "_updates"),
     )
 
@@ -64,8 +72,7 @@ class Table:
         self._next: Ahead | None = None
         # Where the last lookup since an update was, and what it found, unless it was not the only one there.
         self._looked_up: tuple[object, tuple[Ids, Plan] | None] | None = None
-        self._held: list[tuple[Plan, np.ndarray]] | None = None  # Gradients, if a PyTorch module wraps it.
-        self._is_held_applied = False  # In this step.
+        self._held: Held | None = None
 
     @property
     def name(self) -> str:
@@ -200,10 +207,13 @@ class Table:
         self._of_step.append((update, self._rate))
         self._ahead = self._next = self._looked_up = None
 
-    def _apply_held(self, weight: int) -> None:
+    def _uncount_update(self) -> None:
+        self._updates -= 1
+        self._optimiser_steps -= 1
+
+    def _queue_mean(self, held: list[tuple[Plan, np.ndarray]], weight: int) -> None:
         """Queue the mean of the ranks' held gradients, as `average_gradients` weighs them."""
-        held, self._held, self._is_held_applied = self._held if weight else None, [], True
-        if not held:
+        if not (held and weight):
             return self._queue(Update(weight=weight))
         plan, gradients = held[0]
         if held[1:]:

@@ -107,6 +107,11 @@ class Tables:
     def is_training(self) -> bool:
         return self._step_rows is not None and not self._steps.is_validating
 
+    @property
+    def weight(self) -> int:
+        """Of this rank's gradients."""
+        return 1 if self._step_rows is None else self._step_rows
+
     def before_use(self, table: Table, is_change: bool) -> None:
         if self._steps.pieces.is_computing:
             refuse_in_piece("use a table")
@@ -115,8 +120,6 @@ class Tables:
             self.states.keep_rows(table)
 
     def fetch(self, table: Table, keys: np.ndarray) -> np.ndarray:
-        if self._step_rows is None:
-            self.close_step()
         return self._send({table: keys})[0]
 
     def after_update(self) -> None:
@@ -128,7 +131,7 @@ class Tables:
         self._step_rows = rows
         for table in self.all.values():
             table._ahead = table._next if table._next and table._next.batch is batch else None
-            table._next, table._is_held_applied = None, False
+            table._next = None
             table._of_step.clear()
         plans = {
             each: each._plan_ahead(batch) for each in self.all.values() if each._columns and not each._ahead
@@ -138,24 +141,20 @@ class Tables:
             table._ahead = Ahead(batch, plan, fetched)
 
     def end_step(self) -> None:
-        """A step updates a PyTorch module's table even on a rank that has no gradients."""
-        for table in self.all.values() if self._step_rows is not None else ():
-            if table._held or not (table._held is None or table._is_held_applied):
-                table._apply_held(self._step_rows or 0)
+        for table in self.all.values():
+            if table._held:
+                table._held.end_step()
         self._send()
         self._step_rows = None
 
     def close_step(self) -> None:
         """For a step that `break` left. It makes no collective call, since an exception may be leaving."""
-        for table in self.all.values():
-            if table._held:
-                table._apply_held(1 if self._step_rows is None else self._step_rows)
         self._step_rows = None
 
     def settle(self) -> None:
         """Outside the steps: apply all that is still waiting."""
         self.close_step()
-        self._send()
+        self.end_step()
 
     def can_carry(self, array: Any, op: str, out: Any) -> bool:
         """Whether this all-reduce can share the round trip of an update."""
