@@ -85,7 +85,8 @@ def torchrec(gang: dl.Gang, args: argparse.Namespace) -> Step:
 
 def sharded(gang: dl.Gang, args: argparse.Namespace) -> Step:
     model = Eta(Embedding(gang.table("eta", ROWS, WIDTH, ids="ids", optimiser=dl.RowAdagrad(0.02))))
-    return torch_step(model, [momentum(model)], partial(average_gradients, gang, model))
+    optimiser = torch.optim.SGD(model.parameters(), 0.01, 0.9)
+    return torch_step(model, [optimiser], partial(average_gradients, gang, model))
 
 
 def in_numpy(gang: dl.Gang, args: argparse.Namespace) -> Step:
