@@ -57,6 +57,12 @@ def test_an_unconfirmed_commit_opens_with_the_one_before_it():
     ]
 
 
+def test_a_run_opens_with_its_memory():
+    stored = {"run/r1": STORED.with_name("controller-records-2-memory.bin").read_bytes()}
+    record = schema.RunRecord("r1", "j1", 0, None, 4, 1, {}, None, memory=2**35)
+    assert schema.load(stored, schema.RunRecord) == [record]
+
+
 def test_a_node_opens_with_its_reach_its_memory_and_its_zone():
     stored = {"node/n0": STORED.with_name("controller-records-2-node.bin").read_bytes()}
     info = NodeInfo("n0", 2, "a:1", "a:2", "boot", 4, 100, worker_bytes=2**36, zone="east")

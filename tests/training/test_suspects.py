@@ -8,6 +8,7 @@ import pytest
 
 from drumline.linux import CoreWaits
 from drumline.training.driver.copies.choosing import Times, Watch
+from tests.support.waiting import wait_for
 
 STEP_S = 0.06
 
@@ -30,6 +31,11 @@ def test_a_slower_team_stays_if_the_gang_seldom_waits_for_it():
 
 def test_a_team_that_is_often_last_costs_what_it_alone_was_awaited():
     assert suspects([*[team(0.03)] * 100, team(0.049, 0.008)], hub=0) == {100: True}
+
+
+def test_only_the_far_team_is_suspected_though_all_compute_alike():
+    near, far = Times(1, 0.005, 1, 0.006), Times(1, 0.005, 1, 0.058, 0.052)
+    assert suspects([near, far, near], hub=0) == {1: False}
 
 
 def test_two_teams_that_set_the_pace_do_not_hide_each_other():
@@ -56,3 +62,22 @@ def test_the_wait_for_a_shared_core_is_counted():
             os.sched_setaffinity(0, allowed)
             busy.kill()
     assert waited_s > 0
+
+
+def test_members_waits_for_a_core_reach_the_driver_which_names_their_node(make_cluster):
+    """The kernel's count is made up, since on a busy host every node would lack cores."""
+    c = make_cluster(nodes=4, slots=1)
+    c.start("""
+        import os, time, numpy as np, drumline as dl
+        def fit(gang):
+            from drumline.linux import CoreWaits
+            CoreWaits.take_s = lambda _: 100.0 * os.path.exists(dl.runtime.context.current_worker().node.id)
+            for epoch in gang.epochs(1000):
+                for batch in epoch.batches(1):
+                    time.sleep(0.005)
+                    gang.all_reduce(np.ones(1))
+        dl.train(fit, dl.range(400_000), workers=3)
+    """)
+    [gang] = c.wait_for_status(lambda now: [each for each in now["gangs"] if each["saved_step"]])
+    (c.work / (node := gang["members"][0]["node"])).touch()
+    wait_for(lambda: any(f"node {node} is slow" in each["text"] for each in c.json("events")), "a verdict")

@@ -12,7 +12,7 @@ import pytest
 
 from drumline.protocol.control_messages import MIN_WARD_LEASE_S
 from tests.support.machines import EACH_NODE_A_MACHINE, SPINS_ON_A_SIGNAL
-from tests.support.processes import WARDEN, is_running
+from tests.support.processes import WARDEN, is_running, stop_all
 from tests.support.waiting import wait_for
 
 # The first process to come to `save` stays there. Any other tells whether that one is still alive.
@@ -342,6 +342,38 @@ def test_a_child_cannot_leave_the_group_of_a_machine_that_is_being_paused(make_c
         child.resume()  # Before its node, which would end it too.
     wait_for(lambda: not is_running(child.pid), "the child to end")
     cluster.resume(node)
+
+
+AWAITS_ITS_CUE = """
+import os, pathlib, subprocess, sys, time
+
+if not (first := pathlib.Path(sys.argv[1], "first")).exists():
+    first.write_text(str(os.getpid()))
+    while not first.with_name("go").exists():
+        time.sleep(0.01)
+    subprocess.run(["sleep", "600"])
+"""
+
+
+@pytest.mark.parametrize("in_reach", [True, False])
+def test_a_child_that_begins_while_its_warden_is_stopped_never_runs_again(make_cluster, in_reach):
+    cluster = with_hook(make_cluster, "" if in_reach else EACH_NODE_A_MACHINE)
+    job = cluster.start_cli("submit", cluster.write(AWAITS_ITS_CUE), "--", cluster.work)
+    first = cluster.work / "first"
+    program = int(wait_for(lambda: first.exists() and first.read_text(), "the program"))
+    node = next(node for node in cluster.status()["nodes"] if node["pid"] == os.getpgid(program))
+    stop_all(lambda: [node["pid"], warden_of(node["pid"])])
+    (cluster.work / "go").touch()
+    [child] = wait_for(psutil.Process(program).children, "its child")
+    cluster.pause(node["id"], in_reach=in_reach)
+    job.wait()
+    if not in_reach:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            child.resume()  # Before its node, which would end it too.
+        wait_for(lambda: not is_running(child.pid), "the child to end")
+    has_ended = not is_running(child.pid)
+    cluster.resume(node["id"])
+    assert has_ended
 
 
 ESCAPING_CHILDREN = """
