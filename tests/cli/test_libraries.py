@@ -1,5 +1,6 @@
 """Each job has its own libraries. The wheels are made here, and no registry is asked."""
 
+import hashlib
 import os
 import site
 import subprocess
@@ -41,14 +42,14 @@ PROGRAM = """
 """
 
 
-def wheel(folder, version, name="fern", needs=()):
+def wheel(folder, version, name="fern", needs=(), says=None):
     path, info = folder / f"{name}-{version}-py3-none-any.whl", f"{name}-{version}.dist-info"
     lines = ["Metadata-Version: 2.1", f"Name: {name}", f"Version: {version}"]
     with zipfile.ZipFile(path, "w") as archive:
-        archive.writestr(f"{name}.py", f"VERSION = {version!r}")
+        archive.writestr(f"{name}.py", source := f"VERSION = {says or version!r}".encode())
         archive.writestr(f"{info}/METADATA", "\n".join(lines + [f"Requires-Dist: {each}" for each in needs]))
         archive.writestr(f"{info}/WHEEL", "Wheel-Version: 1.0\nRoot-Is-Purelib: true\nTag: py3-none-any\n")
-        archive.writestr(f"{info}/RECORD", f"{name}.py,,\n")
+        archive.writestr(f"{info}/RECORD", f"{name}.py,sha256={hashlib.sha256(source).hexdigest()},\n")
     return path
 
 
@@ -88,6 +89,62 @@ def test_a_restart_and_a_retry_keep_their_versions_until_the_list_forbids_them(c
     changed = cluster.cli(*words, check=False)
     assert "attempt 3 has 2.0\n" in changed.stdout and "fern was 1.0" in changed.stderr
     assert marker.exists(), "it was built only once"
+
+
+NIGHT = """
+    import os, sys, threading, time
+    import drumline as dl, polars as pl
+
+    def seen():
+        import fern
+        return fern.VERSION
+
+    def fit(gang):
+        versions = set()
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(2):
+                versions.add(f"{seen()} in {dl.runtime.context.current_worker().caller.attempt}")
+                while gang.step == 7 and not os.path.exists("go"):
+                    time.sleep(0.02)
+        return versions
+
+    def fail_once_saved():
+        while True:
+            try:
+                dl.load_checkpoint("half", running=True), os._exit(3)
+            except dl.ResumeError:
+                time.sleep(0.02)
+
+    dl.range(1).map_batches(lambda frame: frame.select(seen=pl.lit(seen()))).write_parquet("table")
+    [whole] = dl.train(fit, dl.range(4), workers=1, name="whole").values
+    if not os.path.exists("go"):
+        threading.Thread(target=fail_once_saved).start()
+    half = dl.train(fit, dl.range(20), workers=1, name="half", checkpoint_every=4, deterministic=False)
+    print(dl.read_parquet("table").collect().item(), sorted(whole), sorted(*half.values))
+"""
+
+
+@pytest.mark.parametrize(
+    ("change", "expected"),
+    [
+        ({"version": "2.0"}, "2.0 ['2.0 in 1'] ['2.0 in 1']"),
+        ({"version": "1.0", "says": "new"}, "new ['new in 1'] ['new in 1']"),
+        ({"version": "2.0", "name": "moss"}, "1.0 ['1.0 in 0'] ['1.0 in 0', '1.0 in 1']"),
+    ],
+    ids=["another version", "a wheel built again", "a library that no worker used"],
+)
+def test_a_retry_does_again_what_was_done_with_a_library_that_has_changed(
+    cluster, tmp_path, change, expected
+):
+    def submit():
+        wanted = listing(tmp_path, *wheels.values())
+        return cluster.cli("submit", "--key=k", "--requirements", wanted, program, check=False)
+
+    program, wheels = cluster.write(NIGHT), {name: wheel(tmp_path, "1.0", name) for name in ("fern", "moss")}
+    assert (first := submit()).returncode == 3, first.output
+    wheels[change.get("name", "fern")] = wheel(tmp_path, **change)
+    (cluster.work / "go").touch()
+    assert expected in submit().output
 
 
 def test_a_list_that_cannot_be_built_fails_only_its_job(shared_cluster, tmp_path):

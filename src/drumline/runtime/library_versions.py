@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from drumline.runtime.ownership import installed_version
 
 EXCEPTIONS_VARIABLE = "DRUMLINE_MIXED_LIBRARIES"
+_IN_EVERY_WORKER = "numpy", "polars"
 
 
 class LibraryVersions:
@@ -14,6 +15,10 @@ class LibraryVersions:
 
     def __init__(self) -> None:
         self._first: dict[str, tuple[str, str]] = {}  # With where that was.
+
+    def imported(self) -> list[str]:
+        """By any worker."""
+        return [*_IN_EVERY_WORKER, *self._first]
 
     def objection(self, module: str, version: str, node: str) -> str | None:
         """To a worker's import."""

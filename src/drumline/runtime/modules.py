@@ -40,7 +40,7 @@ class ModuleLibrary(MetaPathFinder):
     """The driver's side. It serves each source as the program imported it, whatever is on disk later."""
 
     def __init__(self, on_reload: Callable[[], None]) -> None:
-        self._on_reload, self._versions = on_reload, LibraryVersions()
+        self._on_reload, self.libraries = on_reload, LibraryVersions()
         # A program that is itself installed, as the demo is, still owns the modules beside it.
         beside = os.path.join(sys.path[0], "")
         is_inside = is_installed(beside) and beside not in PYTHONS_FOLDERS
@@ -88,7 +88,7 @@ class ModuleLibrary(MetaPathFinder):
     def serve(self, request: FindModule) -> Module | None:
         if digest := self.digest(name := request.name):
             self.served[name] = digest
-        elif request.version and (objection := self._versions.objection(name, request.version, request.node)):
+        elif request.version and (objection := self.libraries.objection(name, request.version, request.node)):
             return Module(None, b"", None, refusal=objection)
         if (module := self.find(name)) is None or name not in sys.modules:
             return module
@@ -121,7 +121,7 @@ class ModuleLibrary(MetaPathFinder):
 
     def find_spec(self, fullname: str, path: Sequence[str] | None, target: ModuleType | None = None) -> None:
         """Finds nothing, but sees the program import a module again, as `importlib.reload` does."""
-        if objection := self._versions.objection_to_program(fullname, path):
+        if objection := self.libraries.objection_to_program(fullname, path):
             raise Error(objection)
         if (known := self._modules.get(fullname)) and known.path:
             with contextlib.suppress(OSError):

@@ -6,6 +6,7 @@ none of its source anywhere, so it is the user's.
 
 import contextlib
 import functools
+import hashlib
 import os
 import re
 import site
@@ -31,6 +32,8 @@ PYTHONS_FOLDERS = tuple(
 # An install has its version in the name. What a build leaves in a source tree has none.
 _METADATA = re.compile(r"([^-]+)-.+\.(?:dist|egg)-info")
 _TOP_LEVEL = re.compile(rb"^\w+(?=[/.\r\n]|$)", re.MULTILINE)
+# In a record. Scripts and metadata are left out, since each install writes its own.
+_HASHED_FILE = re.compile(rb"^\w+[/.].*,sha\w+=[^,]+", re.MULTILINE)
 _adopted: set[str] = set()
 
 
@@ -87,12 +90,30 @@ def installed_version(module: str, folders: Sequence[str] | None = None) -> str 
 
     The module is a top-level one, or part of a namespace package that has these folders.
     """
+    metadata = _metadata_for(module, folders)
+    return re.split(r"[-+]", metadata.stem)[1] if metadata else None
+
+
+@functools.cache
+def installed_digest(module: str) -> str:
+    """Of its distribution's version and files, since a wheel may be built again under one version."""
+    parents = module.split(".")[:-1]
+    folders = [os.path.join(root, *parents) for root in sys.path] if parents else None
+    if not (metadata := _metadata_for(module, folders)):
+        return ""
+    digest = hashlib.sha1(os.fsencode(metadata.name.lower()))
+    with contextlib.suppress(OSError):
+        digest.update(b"".join(sorted(_HASHED_FILE.findall((metadata / "RECORD").read_bytes()))))
+    return digest.hexdigest()[:12]
+
+
+def _metadata_for(module: str, folders: Sequence[str] | None) -> Path | None:
     spec = PathFinder.find_spec(module.rpartition(".")[2], folders)
     if spec is None or spec.origin is None:
         return None
     root = Path(spec.origin).parents[module.count(".") + (spec.submodule_search_locations is not None)]
     metadata = _metadata_listing(root, spec.origin) if folders else _metadata_of(str(root), module)
-    return metadata and re.split(r"[-+]", metadata.rpartition(".")[0])[1]
+    return root / metadata if metadata else None
 
 
 def _metadata_listing(root: Path, file: str) -> str | None:

@@ -58,6 +58,8 @@ value, address = 2 if again else 1, f"\\0{top}"[:100]
 (top / ".cache/model").write_text(str(value)), (top / "sink").write_text("")
 again and (top / "flag").touch()
 settings.value = value
+(top / f"v{value}").mkdir(), (top / "latest").unlink(missing_ok=True)
+(top / "latest").symlink_to(f"v{value}")
 
 def serve(server):
     while True:
@@ -78,6 +80,17 @@ def cache():
 
 def flag():
     return 1 + (top / "flag").exists()
+
+def link():
+    return int(os.readlink(top / "latest")[-1])
+
+def resolved():
+    return int((top / "latest").resolve().name[-1])
+
+def attribute():
+    return attribute.value
+
+attribute.value = value
 
 def module():
     import settings
@@ -107,9 +120,17 @@ answer(*found, *[len((top / "sink").read_text())] * (write in USES))
 
 # After one of the later kinds, nothing more of an attempt is kept, so each needs a job of its own.
 @pytest.mark.parametrize(
-    "uses", ["file, flag, module, cache", "native_connection", "actor", "child", "write"]
+    "uses",
+    [
+        "attribute, link, file, flag, module, cache",
+        "resolved",
+        "native_connection",
+        "actor",
+        "child",
+        "write",
+    ],
 )
 def test_a_function_runs_again_if_what_it_uses_may_have_changed_or_it_has_an_effect(cluster, uses):
     cluster.write("value = 0", "settings.py")
     program = UNSURE.replace("USES", f"[{uses}]").replace("lose_machine()", "lose_program()")
-    assert set(answer_of(cluster, COUNTING + program)) == {2}
+    assert set(found := answer_of(cluster, COUNTING + program)) == {2}, found

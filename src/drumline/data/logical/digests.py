@@ -31,7 +31,7 @@ from drumline.data.operators import codec
 from drumline.errors import Error
 from drumline.protocol.types import NONCE_VARIABLE
 from drumline.runtime.code_names import READS_ATTRIBUTE, READS_GLOBAL, names_used
-from drumline.runtime.context import is_submitted
+from drumline.runtime.context import is_submitted, job_release
 from drumline.runtime.ownership import PYTHONS_FOLDERS, is_users
 from drumline.runtime.tasks.refs import ObjectRef
 from drumline.runtime.tasks.remote import ActorClass, ActorHandle, RemoteFunction
@@ -198,6 +198,9 @@ class CallDigester(Digester):
             yield f"{function.__module__}.{function.__qualname__}".encode()
             return
         yield self._set_values(set_variables.named_by(function, *self._variables))
+        attributes = {name: each for name, each in vars(function).items() if not name.startswith("__")}
+        if attributes and _is_sent(function) and (job_release() or 0) >= 6:  # Earlier notes lack them.
+            yield attributes
 
     def _set_values(self, values: dict[str, Any]) -> dict[str, Any]:
         return values

@@ -84,10 +84,13 @@ def glance(name: str, own: Container[str]) -> str:
     if name.endswith("/"):
         others = [each for each in entries_of(path) if name_of(os.path.join(path, each)) not in own]
         return digest_of(ascii(others).encode())
+    shown = MISSING
     with contextlib.suppress(OSError):
         status = os.stat(path)
-        return f"{status.st_size} {status.st_mtime_ns}" if stat.S_ISREG(status.st_mode) else "there"
-    return MISSING
+        shown = f"{status.st_size} {status.st_mtime_ns}" if stat.S_ISREG(status.st_mode) else "there"
+    with contextlib.suppress(OSError):  # A link such as `latest` may name a version.
+        shown += f" {digest_of(os.fsencode(os.readlink(path)))}"
+    return shown
 
 
 def changed_or_gone_at(name: str) -> float:

@@ -50,7 +50,7 @@ def watch_tests(tell: Callable[[str], None]) -> None:
             able.update([watched] * (test in able))
         setattr(os, name, watched)
 
-    for name in "stat", "lstat", "access":
+    for name in "stat", "lstat", "access", "readlink":
         wrap(name)
 
 

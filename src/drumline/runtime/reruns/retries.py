@@ -8,6 +8,7 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
+from drumline.protocol import libraries
 from drumline.protocol.types import LAST_END_VARIABLE, NONCE_VARIABLE, RELEASE_VARIABLE, SENT_VARIABLES
 
 _INCLUDED_VARIABLE, _MODULES_VARIABLE = "DRUMLINE_INCLUDED", "DRUMLINE_MODULES"
@@ -35,6 +36,12 @@ def settings_digest() -> str:
 def included_digest() -> str:
     """Of all that `submit` sent beside the script and its modules."""
     return os.environ[_INCLUDED_VARIABLE]
+
+
+@functools.cache
+def lock_digest() -> str:
+    """Of the job's own libraries, or of its having none."""
+    return hashlib.sha1(os.getenv(libraries.VARIABLE, "").encode()).hexdigest()[:12]
 
 
 def last_end() -> float:

@@ -10,10 +10,17 @@ from pathlib import PurePath
 
 from msgspec import Struct
 
+from drumline.runtime.ownership import installed_digest
 from drumline.runtime.reruns import file_watcher, files, fresh
 from drumline.runtime.reruns.file_watcher import MOST_FILES, Event, version_of
 from drumline.runtime.reruns.job_log import JobLog, job_log_of
-from drumline.runtime.reruns.retries import changed_variables, included_digest, last_end, variable_digests
+from drumline.runtime.reruns.retries import (
+    changed_variables,
+    included_digest,
+    last_end,
+    lock_digest,
+    variable_digests,
+)
 from drumline.runtime.session_calls import answering_session
 
 ALL_VARIABLES = ""  # As the name of one that was read.
@@ -39,6 +46,8 @@ class Uses(Struct, frozen=True):
     glances: dict[str, str] = {}  # At its end, of what it tested for, listed, or read and then appended to.
     foreign: set[str] = set()  # The files that it read or tested, and that this host does not share.
     has_child: bool = False  # It ran another program, which may have listed or tested for any path.
+    lock: str = ""  # A digest of the job's list of libraries.
+    libraries: dict[str, str] = {}  # By module, a digest of each that a worker had imported.
 
     def changed_glances(self) -> list[str]:
         own = {*self.outputs, *self.logs}
@@ -167,6 +176,9 @@ class Watch:
                 glances,
                 (self._foreign | self._earlier.foreign) & {*inputs, *glances},
                 self._has_child,
+                lock_digest(),
+                self._earlier.libraries
+                | {each: installed_digest(each) for each in modules.libraries.imported()},
             )
 
     def _glances(self, own: set[str], has_ended: bool) -> dict[str, str]:
@@ -253,6 +265,9 @@ def change_in(log: JobLog, uses: Uses, load: Callable[[str], str]) -> str:
     for name, digest in uses.modules.items():
         if modules.digest(name) != digest:
             return f"the module {name}"
+    for name, digest in uses.libraries.items() if uses.lock != lock_digest() else ():
+        if installed_digest(name) != digest:
+            return f"the library {name}"
     if uses.included and uses.included != included_digest():
         return "an included file"
     for name in changed_variables(uses.sent, variable_digests()) if last_end() and uses.included else ():
