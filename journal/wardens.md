@@ -67,3 +67,16 @@ The group's signal can be blocked. So [the library before libc](libc-shim.md) ma
 The process is then tied by `SIGKILL` before any code of its own runs. If the warden ended while it waited, it kills itself. A static program's forks load no library, and have only the group's signal and the search.
 A group for each worker would cover those too, but then a signal to the node's group would no longer reach its workers.
 An independent check (a model) reproduced the late write, also from a dynamic program that forks by a bare `clone`. So a group for each static program, which was judged only on paper, would close half of it, and would fail that program's own `setsid`.
+
+## Forks that run no handlers
+
+The library now also ties the child of `syscall(SYS_clone)` and its kin, of `_Fork`, and of a `clone` with memory of its own. Programs that call none of these do nothing new.
+A static program's forks stay open, as do a fork in a program's own assembly and a `clone` that shares memory or has its own thread storage. These designs for them were judged only on paper.
+
+| Design | Why not |
+|---|---|
+| Hold the fork | The child does not exist until the answer, so a pause can still come before its tie. A filter cannot tell libc's forks from others after an `exec`, so a signal could fail anyone's |
+| Hold an untied process's opens | It can write to what it inherited, and a filter cannot remember who is tied |
+| Hold `sigprocmask` | The supervisor would have to change the caller's memory, which Yama can forbid |
+| `SIGKILL` for the node's group | The node leads that group, and would lose its store to every long pause |
+| Move to a tied group before each `exec`, and move back as the library loads | It needs no test for a static program, and is the one to try next. But a signal to the node's group would miss such programs |

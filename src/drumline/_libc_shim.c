@@ -9,6 +9,7 @@ Each new process also has itself tied to the warden.
 #include <errno.h>
 #include <fcntl.h>
 #include <pthread.h>
+#include <sched.h>
 #include <signal.h>
 #include <stdarg.h>
 #include <stdlib.h>
@@ -175,6 +176,36 @@ void drumline_expect_own_connection(void) { is_own_connection = 1; }
 
 WRAP(connect, if (!is_own_connection) drumline_has_connected = 1; is_own_connection = 0; CALL)
 
+/* These ways to fork run no handlers. */
+static long tying_child(long pid) {
+    if (!pid) tie_new();
+    return pid;
+}
+
+WRAP(_Fork, result = tying_child((int)CALL))
+
+static function next_clone;
+__attribute__((constructor)) static void find_clone(void) { next_clone = next("clone"); }
+
+struct start { int (*run)(void *); void *argument; };
+
+static int start_tied(void *given) {
+    struct start start = *(struct start *)given;
+    return tie_new(), start.run(start.argument);
+}
+
+int clone(int (*run)(void *), void *stack, int flags, void *argument, ...) {
+    va_list given;
+    va_start(given, argument);
+    long parent_id = va_arg(given, long), storage = va_arg(given, long), child_id = va_arg(given, long);
+    va_end(given);
+    struct start start = {run, argument};
+    /* The child needs its own copy of `start` and of `errno`. */
+    if (run && !(flags & (CLONE_VM | CLONE_SETTLS))) run = start_tied, argument = &start;
+    if (!next_clone) find_clone();
+    return next_clone((long)run, stack, flags, argument, parent_id, storage, child_id);
+}
+
 /* A ring counts as having tested any path. Each event loop of libuv asks for one, but works without it. */
 static int is_in_libuv(void *address) {
     Dl_info found;
@@ -200,6 +231,11 @@ long syscall(long number, ...) {
     case 425: /* io_uring_setup */
         if (is_in_libuv(__builtin_return_address(0))) return errno = ENOSYS, -1;
         break;
+#ifdef SYS_fork
+    case SYS_fork:
+#endif
+    case SYS_clone: case 435: /* clone3 */
+        return tying_child(bare_call()(number, a, b, c, d, e, f));
     default:
         return bare_call()(number, a, b, c, d, e, f);
     }

@@ -275,3 +275,9 @@ def test_pushdown_gives_the_same_rows(tmp_path):
 def test_unsupported_options_are_refused(tmp_path, options):
     with pytest.raises(dl.PlanError):
         dl.read_csv(write(tmp_path / "a.csv", CLEAN), **options)
+
+
+@pytest.mark.xfail(strict=True, raises=IndexError, reason="Polars takes a series' name for a pattern")
+def test_a_column_may_be_named_like_a_pattern(tmp_path):
+    rows = read(dl.read_csv(write(tmp_path / "a.csv", "a,^c.*$\n1,2\n3,NA\n")))
+    assert rows.to_dict(as_series=False) == {"a": [1, 3], "^c.*$": [2, None]}

@@ -455,27 +455,39 @@ def test_a_new_child_that_blocks_signals_never_runs_again(make_cluster):
 
 
 DEAF_FORK = """
+#define _GNU_SOURCE
+#include <sched.h>
 #include <signal.h>
 #include <stdio.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
-int main(void) {
-    sigset_t all;
-    sigfillset(&all), sigprocmask(SIG_BLOCK, &all, NULL);
-    if (!access("first", F_OK)) return 0;
-    if (FORK) return sleep(600);
+static _Alignas(16) char stack[1 << 20];
+
+static int child(void *unused) {
     FILE *first = fopen("first", "w");
     fprintf(first, "%d", getpid()), fclose(first);
     for (int turn = 0; turn < 60000 && access("go", F_OK); turn++) usleep(10000);
     return !fopen("saved", "w");
 }
+
+int main(void) {
+    sigset_t all;
+    sigfillset(&all), sigprocmask(SIG_BLOCK, &all, NULL);
+    if (!access("first", F_OK)) return 0;
+    return FORK ? sleep(600) : child(NULL);
+}
 """
+ONLY_SEARCHED_FOR = pytest.mark.xfail(raises=AssertionError, reason="a static program loads no library")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only the search ties a fork that goes past the library")
 @pytest.mark.parametrize(
-    "flags", [["-static", "-DFORK=fork()"], ["-DFORK=syscall(SYS_clone,SIGCHLD,0L)"]], ids=["static", "bare"]
+    "flags",
+    [
+        pytest.param(["-static", "-DFORK=fork()"], id="static", marks=ONLY_SEARCHED_FOR),
+        pytest.param(["-DFORK=syscall(SYS_clone,SIGCHLD,0L)"], id="bare"),
+        pytest.param(["-DFORK=clone(child,stack+sizeof(stack),SIGCHLD,NULL)"], id="clone"),
+    ],
 )
 def test_nor_does_one_that_was_forked_past_the_library(make_cluster, flags):
     work = (cluster := with_hook(make_cluster, EACH_NODE_A_MACHINE + NO_SEARCH)).work
