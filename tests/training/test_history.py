@@ -123,3 +123,14 @@ def test_the_time_left_follows_the_rate(epoch, batch, rows_per_epoch, left_s):
         report = MemberProgress(Sender("r1", 0, 0), epoch, 4, 150 - back, 0, 0, 0, 0, {}, batch - back, 10)
         meter.update(progress, report, rows_per_epoch)
     assert (progress.rows_per_s, progress.left_s) == (200, left_s)
+
+
+@pytest.mark.parametrize(("limit", "left_s"), [(60, 1), (5000, 95)])
+def test_the_time_left_follows_the_limit_of_the_present_epoch(limit, left_s):
+    progress, meter = GangProgress("r1", members=[MemberStatus(0, "n0")]), Speedometer(iter([0, 4]).__next__)
+    for batch in (10, 50):
+        report = MemberProgress(
+            Sender("r1", 0, 0), 1, 2, 1000 + batch, 0, 0, 0, 0, {}, batch, 10, limit=limit
+        )
+        meter.update(progress, report, None)
+    assert progress.left_s == left_s

@@ -74,15 +74,27 @@ def test_a_timing_that_is_taken_in_a_late_step_is_passed_over(connected):
 def test_a_gang_gives_way_only_once_a_step_after_its_checkpoint_is_recorded():
     async def give_way():
         ended, records = [], []
-        yielding = Yielding(ended.append, lambda: bool(records))
+        yielding = Yielding(ended.append, lambda: bool(records), lambda: 4)
         yielding.on_wanted(YieldWanted("r1", 0, "j2"))
-        yielding.on_saved()
+        yielding.on_saved(4)
         assert not ended
         records.append("step 5")
         yielding.end_if_ready()
         assert ended
 
     asyncio.run(give_way())
+
+
+def test_a_gang_does_not_give_way_at_a_checkpoint_from_before_it_was_asked():
+    ended, steps = [], [157]
+    yielding = Yielding(ended.append, lambda: True, lambda: steps[-1])
+    yielding.on_wanted(YieldWanted("r1", 0, "j2"))
+    yielding.on_saved(1)
+    assert not ended
+    steps.append(170)
+    yielding.on_wanted(YieldWanted("r1", 0, "j2"))
+    yielding.on_saved(158)
+    assert ended
 
 
 def test_a_comment_in_a_module_does_not_turn_the_check_off():

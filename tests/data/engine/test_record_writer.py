@@ -1,5 +1,6 @@
 """A running query's record, written as a log."""
 
+import asyncio
 import random
 
 import pytest
@@ -52,3 +53,25 @@ def test_saved_outputs_are_written_once_whenever_their_stage_takes_them_over():
     found = record.decode(data)
     assert found.outputs == {"last": {task: output_of(task) for task in range(100)}}
     assert (found.choices, data.count(b"98.1")) == ({"last.per task": [1]}, 1)
+
+
+def test_a_busy_loop_does_not_starve_the_record(monkeypatch):
+    stage, now_s, turns = Stage("g", "rows", [Needs()] * 3000), [0.0], []
+    for task in range(3000):
+        stage.record(task, output_of(task))
+
+    def clock():
+        now_s[0] += 0.001
+        return now_s[0]
+
+    async def write():
+        task = asyncio.create_task(record.RecordWriter(record.QueryRecord(), {"last": stage}).all_pieces())
+        while not task.done():
+            now_s[0] += 0.04
+            turns.append(now_s[0])
+            await asyncio.sleep(0)
+        return task.result()
+
+    monkeypatch.setattr(record, "monotonic", clock, raising=False)
+    assert len(record.decode(b"".join(asyncio.run(write()))).outputs["last"]) == 3000
+    assert 5 < len(turns) < 50

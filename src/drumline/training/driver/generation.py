@@ -77,7 +77,7 @@ class Generation:
         self.saver = Saver(
             session, owner, nodes, self._snapshot_group, self._copies.node_of, self._copies.retire
         )
-        self._yielding = Yielding(self._yield, self._is_checkable)
+        self._yielding = Yielding(self._yield, self._is_checkable, lambda: self._progress.step)
         owner.after_saved, owner.check.after_record = self._yielding.on_saved, self._yielding.end_if_ready
         self._wait_shown = contextlib.ExitStack()
         self._recorder, self._check = owner.recorder, owner.check

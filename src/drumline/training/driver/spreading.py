@@ -24,6 +24,16 @@ class Spreading:
     def __init__(self, session: Session) -> None:
         self._session, self._looks = session, FIRST_LOOKS
         self._rests: dict[int, tuple[float, float]] = {}  # By rank: since when, and for how long.
+        self._slow: dict[str, tuple[float, float]] = {}  # By node: until when that counts, and its turn.
+        self._leaving: tuple[int, list[str]] = -1, []  # A generation, and what the next one keeps off.
+
+    def slow_nodes(self) -> list[tuple[str, float, float]]:
+        """Those that a restart has left or passed over, each with how long that still counts and its turn."""
+        now = time.monotonic()
+        return [(node, until - now, turn_s) for node, (until, turn_s) in self._slow.items() if until > now]
+
+    def avoided_after(self, generation: int) -> list[str]:
+        return self._leaving[1] if self._leaving[0] == generation else []
 
     async def watch(self, run: str, generation: int, want_end: Callable[[], None]) -> None:
         """Calls back again and again once ranks that share slots could have more."""
@@ -35,16 +45,18 @@ class Spreading:
                 want_end()
 
     async def leave(self, run: str, generation: int, slow: SpreadOut, want_end: Callable[[], None]) -> None:
-        """Likewise, if the gang would fit without the slow node."""
+        """Likewise, if the gang would fit without the slow node and those that are no better."""
         rests = [self._rests[rank] for rank in slow.ranks if rank in self._rests]
         if any(time.monotonic() - since < for_s for since, for_s in rests):
             return
         for_s = max((RESTS_GROW * for_s for _, for_s in rests), default=FIRST_REST_S)
-        while await self._would_gain(run, generation, {slow.node: slow.slowness}):
+        while await self._would_gain(run, generation, dict.fromkeys(slow.turns_s, slow.slowness)):
             self._session.shunning.rest(Trouble(slow.node, slow.cause, False))
             if slow.node not in self._session.health.shunned:
                 return
             self._rests |= dict.fromkeys(slow.ranks, (time.monotonic(), for_s))
+            self._slow |= {node: (time.monotonic() + FIRST_REST_S, s) for node, s in slow.turns_s.items()}
+            self._leaving = generation, list(slow.turns_s)
             want_end()
             await asyncio.sleep(LOOK_S)
 

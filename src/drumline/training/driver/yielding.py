@@ -17,9 +17,15 @@ RECORD_WAIT_S = 10.0
 
 
 class Yielding:
-    def __init__(self, end: Callable[[GenerationLostError], None], is_checkable: Callable[[], bool]) -> None:
-        self._end, self._is_checkable = end, is_checkable
-        self._saved_at: float | None = None  # Of the first checkpoint since it was asked.
+    def __init__(
+        self,
+        end: Callable[[GenerationLostError], None],
+        is_checkable: Callable[[], bool],
+        step: Callable[[], int],
+    ) -> None:
+        self._end, self._is_checkable, self._step = end, is_checkable, step
+        self._saved_at: float | None = None  # Of the first checkpoint that was taken since it was asked.
+        self._asked_at_step = 0
         self._cause = GenerationLostError("")
         self._heard_at = self._ordered_at = -math.inf
         self._order, self._is_awaited = asyncio.Event(), False
@@ -34,7 +40,7 @@ class Yielding:
 
     def want_end(self, cause: GenerationLostError) -> None:
         if monotonic() - self._heard_at > STANDS_S:
-            self._ordered_at, self._saved_at = -math.inf, None
+            self._ordered_at, self._saved_at, self._asked_at_step = -math.inf, None, self._step()
         self._cause, self._heard_at = cause, monotonic()
         self.order_checkpoint()
         self.end_if_ready()
@@ -45,8 +51,8 @@ class Yielding:
             self._order.set()
             self._order, self._is_awaited, self._ordered_at = asyncio.Event(), False, monotonic()
 
-    def on_saved(self) -> None:
-        if monotonic() - self._heard_at < STANDS_S:
+    def on_saved(self, step: int) -> None:
+        if step >= self._asked_at_step and monotonic() - self._heard_at < STANDS_S:
             self._saved_at = self._saved_at or monotonic()
             self.end_if_ready()
 

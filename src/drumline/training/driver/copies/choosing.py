@@ -7,6 +7,7 @@ their waking and the distance, and is what the gang waits for.
 from collections import deque
 from collections.abc import Mapping
 from dataclasses import dataclass
+from heapq import nlargest
 from statistics import median_low
 from typing import NamedTuple
 
@@ -21,6 +22,7 @@ FEWEST_CALLS = 3  # In each half, and in a race.
 LEAST_LOSS_S = 1e-4  # Less is noise, however short the step.
 LEAST_SAVED_S, SHORTEST_REST_OF_RUN_S = 0.5, 3.0
 RESTART_SHARE, RESTART_SAVES_S = 0.1, 20.0  # The least, of a step and in all, for which a gang starts again.
+RESTART_REPAID = 2  # It must also save so many times its cost, since a slow spell may end by itself.
 # A new copy fetches all its rows, which slows others and makes them suspects too. See journal/steps.md.
 SHARE_REPLACED_AT_ONCE = 1 / 16
 EPOCHS_TO_PAY = 2  # After the present one, for a mild case. The new node needs one to collect its rows.
@@ -78,6 +80,7 @@ class Suspicion(NamedTuple):
     takes_s: float
     usual_s: float
     ratio: float  # To the usual, of its work or its turn, whichever is larger.
+    gain: float  # Of a step, if it alone were mended. The next slowest would then set the pace.
 
     @property
     def is_mild(self) -> bool:
@@ -129,7 +132,7 @@ class Watch:
             for id in earlier.keys() & later.keys():
                 halves = earlier[id], later[id]
                 if all(each.share >= least and each.ratio > ratio for each in halves):
-                    found.setdefault(id, min(halves))
+                    found.setdefault(id, min(halves)._replace(gain=min(each.gain for each in halves)))
         return found
 
     def _back(self, end: int, seconds: float) -> int | None:
@@ -153,7 +156,7 @@ class Watch:
         middle_turn = median_low(turns or [0])
         usual_held = median_low(each.held_s for each in times.values())
         usual_queued = median_low(each.queued_s / each.calls for each in times.values())
-        losses = {}
+        losses, extra_s = {}, {}
         for id, each in times.items():
             takes_s, usual_s, usual_turn = each.own, usual_own, middle_turn
             if len(turns) == 1 and each.turns:  # With no other to go by, its own past has to do.
@@ -163,12 +166,17 @@ class Watch:
                 takes_s, usual_s = each.turn, usual_turn
             if (starved_s := each.queued_s / each.calls - usual_queued) > STARVED * step_s:
                 takes_s = max(takes_s, usual_s + starved_s)
+            extra_s[id] = max(takes_s - usual_s, 0)
             sets_pace = hub is None or not each.turns or each.turn >= SETS_PACE * step_s
             loss_s = max((takes_s - usual_s) * sets_pace, (each.held_s - usual_held) / each.calls)
             if loss_s > LEAST_LOSS_S:
                 ratio = max(takes_s / (usual_s or LEAST_LOSS_S), each.own / (usual_own or LEAST_LOSS_S))
-                losses[id] = Suspicion(loss_s / step_s, takes_s, usual_s, ratio)
-        return losses
+                losses[id] = Suspicion(loss_s / step_s, takes_s, usual_s, ratio, 0)
+        slowest, second = nlargest(2, extra_s, key=extra_s.__getitem__)
+        return {
+            id: each._replace(gain=each.share - extra_s[second if id == slowest else slowest] / step_s)
+            for id, each in losses.items()
+        }
 
 
 def would_pay(suspicion: Suspicion, left_s: float | None, epochs_left: int | None) -> bool:
@@ -177,10 +185,11 @@ def would_pay(suspicion: Suspicion, left_s: float | None, epochs_left: int | Non
     return left_s is None or (left_s > SHORTEST_REST_OF_RUN_S and left_s * suspicion.share > LEAST_SAVED_S)
 
 
-def restart_would_pay(suspicion: Suspicion, left_s: float | None) -> bool:
+def restart_would_pay(suspicion: Suspicion, left_s: float | None, cost_s: float) -> bool:
     if left_s is None:
-        return not suspicion.is_mild
-    return suspicion.share > RESTART_SHARE and left_s * suspicion.share > RESTART_SAVES_S
+        return suspicion.gain >= SUSPICIONS[0][1]
+    least_s = max(RESTART_SAVES_S, RESTART_REPAID * cost_s)
+    return suspicion.gain > RESTART_SHARE and left_s * suspicion.gain > least_s
 
 
 def race(old: Times, new: Times, seconds: float, is_hub: bool) -> tuple[bool, float, float] | None:

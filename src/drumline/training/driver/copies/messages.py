@@ -21,6 +21,7 @@ class Ticked(Event, frozen=True):
     rows_need_slots: bool = False  # Copies would take those that are making the gang's rows.
     # The epochs after this one, for which a node can keep rows. None if rows are read once, and 0 until made.
     epochs_left: int | None = None
+    restart_s: float = 0  # What the last checkpoint and this generation's start took.
 
 
 class RelaysStarted(Event, frozen=True):
@@ -180,6 +181,7 @@ class SpreadOut(Instruction, frozen=True):
     ranks: tuple[int, ...]
     cause: str
     slowness: float
+    turns_s: dict[str, float]  # Of this node, and of the others that are known to be no better.
 
 
 class Escalate(Instruction, frozen=True):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections import defaultdict, deque
 from collections.abc import Coroutine, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -102,6 +103,7 @@ class Copies:
         self._relays: asyncio.Future[dict[int, str]] = asyncio.get_running_loop().create_future()
         self._lifting: dict[tuple[int, ...], asyncio.Task[None]] = {}  # Each team's latest, by its ranks.
         self._is_lent = self._shows_trouble = False
+        self._began_at, self._start_s = time.monotonic(), 0.0  # Until its first step.
         self._muted: set[str] = set()
         self._loan = f"generation {host.number} of {self._name}"
 
@@ -124,6 +126,8 @@ class Copies:
         placed = [(ranks, peers[ranks[0]].node) for ranks in teams]
         obstacle = None if spec.member.deterministic else unchecked
         self._state = CopiesState(placed, self._run.judge, spec.replicas > 1, obstacle)
+        for slow in self._run.spreading.slow_nodes():
+            self._state.pass_over(*slow)
         ticking = self._host.tasks.spawn(self._tick())
         ticking.add_done_callback(lambda _: self._session.health.gang_nodes.pop(self, None))
 
@@ -215,6 +219,7 @@ class Copies:
 
     def on_progress(self, report: messages.MemberProgress) -> None:
         """A member's first report includes its set-up."""
+        self._start_s = self._start_s or time.monotonic() - self._began_at
         before, self._steps[report.sender] = self._steps.get(report.sender), report.step
         if before is not None and (crew := self._crew_of(report.sender)):
             times = report.compute_s, report.data_s, report.queued_s
@@ -274,7 +279,8 @@ class Copies:
                 epochs_left = 0 if self._run.inputs.is_making_rows else progress.epochs - progress.epoch - 1
             # A member that waits for rows from a slow link is not slow itself.
             lacks_rows = self._is_lent or self._session.slow_links.is_timing
-            self.handle(m.Ticked(progress.left_s, lacks_rows, rows_need_slots, epochs_left))
+            restart_s = self._run.pace.last_s + self._start_s
+            self.handle(m.Ticked(progress.left_s, lacks_rows, rows_need_slots, epochs_left, restart_s))
             seconds = (team.second for team in self._state.teams if team.second and team.second.node)
             self._run.recorder.slow_steps.is_moving = any(each.stage < Stage.COUNTING for each in seconds)
             if self._state.is_calm:

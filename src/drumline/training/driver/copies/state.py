@@ -3,6 +3,7 @@
 Events enter through `CopiesState.handle`, which returns instructions for `performer.py`.
 """
 
+import math
 from collections.abc import Sequence
 from itertools import count
 
@@ -75,6 +76,10 @@ class CopiesState:
     def new_id(self) -> int:
         """For a relay, or for a second set of members."""
         return next(self._ids)
+
+    def pass_over(self, node: str, for_s: float, turn_s: float) -> None:
+        """An earlier generation found it slow."""
+        self._shunned[node], self._losing_turns_s[node] = self._now_s + for_s, turn_s
 
     def handle(self, event: m.Event) -> list[m.Instruction]:
         self._out, is_frequent = [], False
@@ -166,14 +171,14 @@ class CopiesState:
                 self._add(team)
         most = max(int(len(self.teams) * choosing.SHARE_REPLACED_AT_ONCE), 1)
         for id, suspicion in sorted(suspects.items(), key=lambda each: -each[1].share):
-            team, (_, takes_s, usual_s, _) = self._team_of[id], suspicion
+            team, (_, takes_s, usual_s, *_) = self._team_of[id], suspicion
             if team not in free or team.second or (suspicion.is_mild and tick.rows_need_slots):
                 continue
             # A mild case may take an epoch, so a grave one does not wait for it.
             tried = sum(bool(each.second) and (suspicion.is_mild or not each.is_mild) for each in self.teams)
             if tried < most and choosing.would_pay(suspicion, tick.left_s, tick.epochs_left):
-                team.is_mild = suspicion.is_mild
-                team.is_worth_restart = choosing.restart_would_pay(suspicion, tick.left_s)
+                team.is_mild, team.takes_s = suspicion.is_mild, takes_s
+                team.is_worth_restart = choosing.restart_would_pay(suspicion, tick.left_s, tick.restart_s)
                 team.slowness = takes_s / usual_s if usual_s else 1
                 team.cause = (
                     f"node {team.leader.node} is slow, with turns of {_ms(takes_s)} against {_ms(usual_s)}"
@@ -194,14 +199,15 @@ class CopiesState:
             return self._stay(team, self._obstacle)
         team.second = copy = Copy(self.new_id(), since_s=self._now_s, heard_s=self._now_s)
         self._team_of[copy.id] = team
-        faster = {
-            node for node, turn_s in self._losing_turns_s.items() if choosing.FAR_SLOWER * turn_s < takes_s
-        }
-        shunned = [
-            node for node, until in self._shunned.items() if until > self._now_s and node not in faster
-        ]
+        shunned = list(self._no_better_than(takes_s))
         shunned += [each.leader.node for each in self.teams if each.second and each.cause]
         self._out.append(m.Place(copy.id, self.teams.index(team), [] if team.must_leave else shunned))
+
+    def _no_better_than(self, takes_s: float) -> dict[str, float]:
+        """The nodes that a team with such turns passes over, with their own turns."""
+        shunned = (node for node, until in self._shunned.items() if until > self._now_s)
+        turns_s = {node: self._losing_turns_s.get(node, math.inf) for node in shunned}
+        return {node: turn_s for node, turn_s in turns_s.items() if choosing.FAR_SLOWER * turn_s >= takes_s}
 
     # A new copy's trial.
 
@@ -222,7 +228,10 @@ class CopiesState:
                 break
         # Only the second time, since no race will show whether another node is faster.
         if reason == team.refusal == TOO_FEW_SLOTS and team.is_worth_restart and not team.must_leave:
-            self._out.append(m.SpreadOut(team.leader.node, team.ranks, team.cause, team.slowness))
+            own = {each.leader.node for each in self.teams}
+            slow = {node: s for node, s in self._no_better_than(team.takes_s).items() if node not in own}
+            slow[team.leader.node] = team.takes_s
+            self._out.append(m.SpreadOut(team.leader.node, team.ranks, team.cause, team.slowness, slow))
         self._no_room_until_s = self._now_s + choosing.NO_ROOM_WAIT_S
         self._drop(team, copy, reason)
 

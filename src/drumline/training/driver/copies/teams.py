@@ -95,6 +95,7 @@ class Team:
     slowness: float = 1
     is_mild: bool = False  # Then a failure to replace it is not worth telling the user.
     is_worth_restart: bool = False
+    takes_s: float = 0  # A turn, when it was last suspected.
     must_leave: bool = False
     refusal: str = ""  # Why its last new copy came to nothing.
     lost_replica: bool = False  # Two copies have agreed before, so a new one that differs shows a fault.
