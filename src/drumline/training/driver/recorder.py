@@ -122,6 +122,7 @@ class Speedometer:
             steps_per_epoch = rows_per_epoch / (report.batch_size * len(progress.members))
         else:
             steps_per_epoch = 0
+        left: float
         if report.limit and not 0 < steps_per_epoch < report.limit:  # Later epochs are taken to have it too.
             done, left = now.step - then.step, (report.epochs - report.epoch) * report.limit - report.batch
         elif steps_per_epoch:
