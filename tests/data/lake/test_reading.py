@@ -225,3 +225,9 @@ def test_statistics_that_were_cut_short_hide_no_row(tmp_path):
     last = {"at": tables.START + dt.timedelta(microseconds=999), "text": tables.LONG + "z"}
     deltalake.write_deltalake(tmp_path, frame := pl.DataFrame([{"id": 0} | last]))
     check(dl.read_delta(tmp_path), frame, [pl.col(name) >= value for name, value in last.items()])
+
+
+def test_a_text_with_the_last_characters_is_not_pruned(tmp_path):
+    text = "a" * 15 + "\U0010ffff" * 5
+    deltalake.write_deltalake(tmp_path, frame := pl.DataFrame({"id": 0, "text": text}))
+    check(dl.read_delta(tmp_path), frame, [pl.col("text") == text])

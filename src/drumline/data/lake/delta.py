@@ -104,7 +104,8 @@ def _bounds(
     if len(ends) < 2 or (low := ends[0]) is None or (high := ends[1]) is None or low.dtype != dtype:
         return None
     if dtype == pl.String:
-        return low, high.str.head(_STATED_CHARACTERS) + "\U0010ffff" * 2
+        above = high.str.head(_STATED_CHARACTERS) + "\U0010ffff" * 2
+        return low, above.set(above <= high, None)
     if dtype == pl.Datetime:  # The log drops microseconds.
         return low, high.dt.offset_by("1ms")
     return low, high

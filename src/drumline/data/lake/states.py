@@ -14,22 +14,25 @@ from drumline.data.lake.listing import described, listing_of, queried, source_of
 from drumline.data.lake.snapshot import Table
 from drumline.data.logical.plan import Plan, sources_of
 from drumline.data.reruns.callers import quick_digest
+from drumline.data.reruns.write_rules import WriteNote
 from drumline.errors import ResumeError
 from drumline.runtime.connecting import current_session
 from drumline.runtime.context import is_submitted
 from drumline.runtime.reruns.job_log import JobLog, job_log_of
 from drumline.runtime.reruns.places import current_place
+from drumline.runtime.reruns.retries import last_end
 
 
 class SnapshotNote(Struct, frozen=True, tag="snapshot 1"):
     reading: str  # A digest of the table, and of where the program was.
     repeat: int
     state: str
+    last_end: float = 0  # Tells the job's tries apart.
 
 
 class _Readings:
     def __init__(self, log: JobLog) -> None:
-        self.earlier = {(note.reading, note.repeat): note.state for _, note in log.notes(SnapshotNote)}
+        self.earlier = {(note.reading, note.repeat): note for _, note in log.notes(SnapshotNote)}
         self.made, self.lock = Counter[str](), threading.Lock()
 
 
@@ -41,15 +44,26 @@ def state_for_job(table: Table) -> str:
     if not is_submitted() or not (log := job_log_of(current_session())).is_kept:
         return table.state
     readings, here = _readings_of(log), current_place()
+    if here.round.values and not here.round.is_named:
+        return table.state  # The loop may have skipped the rounds whose states were noted.
     place = here.keys, here.calls, here.above, here.round.values, here.round.counts
     reading = quick_digest([table.id, table.location, place])
     with readings.lock:
         repeat = readings.made[reading] = readings.made[reading] + 1
-    if (state := readings.earlier.get((reading, repeat))) is None:
-        log.note(log.new_index(), SnapshotNote(reading, repeat, state := table.state))
-    elif state != table.state:
+    old = readings.earlier.get((reading, repeat))
+    # A retry reads anew, as it does a folder, since the table may be what the user has mended.
+    state = old.state if old and (old.last_end == last_end() or _has_work_ahead(log)) else table.state
+    if (note := SnapshotNote(reading, repeat, state, last_end())) != old:
+        log.note(log.new_index(), note)
+    if state != table.state:
         _say_kept(table, state)
     return state
+
+
+def _has_work_ahead(log: JobLog) -> bool:
+    """Newer rows would lose an unfinished run, and a write over its own input would refuse them."""
+    rewrites = (call.index for call, note in log.notes(WriteNote) if note.kind == "rewrite" and note.finished)
+    return bool(log.runs_ahead()) or any(map(log.is_unclaimed, rewrites))
 
 
 def as_pinned(plan: Plan, pins: Sequence[bytes]) -> dict[Source, FileSource]:
