@@ -9,6 +9,9 @@ T = TypeVar("T")
 
 # A read may fail once: a pause just short of being declared dead looks the same as a broken link.
 SAME_FAILURE_S = 1.0
+# Every executor may dial one store at once, and it cannot tell those whose handshakes wait that it is busy.
+CALLERS_PER_S, LONGEST_CROWD_S = 64, 20.0
+LONGEST_TRY_S = 5.0  # A reader that keeps failing does so at least this often.
 MEMORY_S = 30.0  # Of a failed read that has not failed again.
 CRASHES_TO_PASS_OVER, CRASH_MEMORY_S = 2, 600.0
 # Each shunned node adds to the others' load. Past this many, one more is shunned in each `ONE_MORE_S`.
@@ -52,6 +55,11 @@ def is_patient(setbacks: Sequence[Setback], now: float, times_longer: float = 1)
     return any(now - each.at < wait_s for each in setbacks)
 
 
+def crowd_s(slots: int) -> float:
+    """For how long a healthy store may seem silent to some callers, in a cluster of this size."""
+    return min(slots / CALLERS_PER_S, LONGEST_CROWD_S)
+
+
 class _Streak(NamedTuple):
     length: int
     last_at: float
@@ -59,6 +67,11 @@ class _Streak(NamedTuple):
 
 class _Failures(NamedTuple):
     first_at: float
+    last_at: float
+
+
+class _FailedReads(NamedTuple):
+    lasted_s: float  # Without the long pauses between them.
     last_at: float
 
 
@@ -77,7 +90,7 @@ class NodeHealth:
         self.gang_nodes: dict[object, set[str]] = {}  # Of each of this program's running gangs.
         self.on_change: list[Callable[[], None]] = []  # Of the avoided nodes, or of the links that are down.
         self._crashed_at: dict[str, list[float]] = {}
-        self._failed_reads: dict[str, dict[str | None, _Failures]] = {}  # By source, and then by reader.
+        self._failed_reads: dict[str, dict[str | None, _FailedReads]] = {}  # By source, and then by reader.
         self._streaks: dict[str, _Streak] = {}  # Each node's setbacks since it last finished a task.
         self._times_shunned: Counter[str] = Counter()
         self._left_at: dict[str, list[float]] = {}
@@ -178,18 +191,20 @@ class NodeHealth:
         """A task has finished for the first time."""
         self._at_cap = None
 
-    def blame(self, reader: str | None, source: str, now: float) -> Trouble | None:
+    def blame(self, reader: str | None, source: str, now: float, patience_s: float = 0) -> Trouble | None:
         """Note a failed read of a store that this program has just read. Only executors count as readers.
 
-        A read that waits in a store's queue has not failed.
+        A read that waits in a store's queue has not failed. Nobody is blamed until one reader's
+        failures have lasted `patience_s`.
         """
         if self.is_unreadable(source) or reader in self.shunned:
             return None
         known = self._failed_reads.get(source, {}).items()
         readers = {each: failures for each, failures in known if now - failures.last_at < MEMORY_S}
-        readers[reader] = _Failures(readers[reader].first_at if reader in readers else now, now)
+        lasted_s, last_at = readers.get(reader, (0, now))
+        readers[reader] = _FailedReads(lasted_s + min(now - last_at, LONGEST_TRY_S), now)
         self._failed_reads[source] = readers
-        if now - readers[reader].first_at < SAME_FAILURE_S:
+        if readers[reader].lasted_s < max(SAME_FAILURE_S, patience_s):
             return None
         failed = (each[reader] for each in self._failed_reads.values() if reader in each)
         sources = sum(now - failures.last_at < MEMORY_S for failures in failed)

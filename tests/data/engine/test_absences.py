@@ -8,10 +8,13 @@ import signal
 import time
 from unittest.mock import AsyncMock, Mock
 
+import pytest
+
 from drumline.data.scheduler import scheduler as s
 from drumline.data.scheduler.absences import Absences
 from drumline.data.scheduler.stage import Needs, Span, Stage
 from drumline.protocol.store_messages import SILENT_SOURCE_S
+from drumline.rpc.frames import ConnectionLostError
 from drumline.runtime.node_health import NodeHealth
 from tests.data.engine.test_recovery import go, scans, start
 from tests.data.engine.test_scheduler import World, output
@@ -207,3 +210,39 @@ def test_a_loss_costs_the_driver_no_more_for_tasks_that_read_part_of_a_shuffle()
 
     whole_s = cpu_s(lambda *_: [])
     assert cpu_s(lambda maps, at: [Span(maps, range(at * 4000, (at + 1) * 4000))]) < 5 * whole_s
+
+
+def large_cluster():
+    session = Mock(health=NodeHealth(), nodes={"n0": Mock(id="n0")}, spawn_unchecked=asyncio.create_task)
+    session.spawn = lambda work, **_: asyncio.create_task(work)
+    session.shunning.shun.return_value = None
+    return session, Absences(session, Mock(slots=1300), AsyncMock(), Mock(), Mock())
+
+
+@pytest.mark.parametrize(
+    ("times", "may_be_crowded", "shunned"),
+    [
+        ([0, 3, 6, 9, 12], True, set()),
+        ([0, 25, 50], True, set()),
+        ([0, 5, 10, 15, 20], True, {"n0"}),
+        ([0, 1], False, {"n0"}),
+    ],
+    ids=["a crowd", "now and then", "for good", "its disk"],
+)
+def test_a_large_cluster_writes_off_a_store_only_if_it_stays_silent(
+    monkeypatch, times, may_be_crowded, shunned
+):
+    session, absences = large_cluster()
+    monkeypatch.setattr("drumline.data.scheduler.absences.time", clock := Mock())
+    for now in times:
+        clock.monotonic.return_value = now
+        for reader in "abc":
+            absences.blame(reader, "n0", may_be_crowded)
+    assert {call.args[0].node for call in session.shunning.shun.mock_calls} == shunned
+
+
+def test_a_large_clusters_driver_dials_a_crowded_store_again():
+    session, absences = large_cluster()
+    session.pool.ask = AsyncMock(side_effect=[ConnectionLostError("timed out"), []])
+    assert asyncio.run(absences.check(session.nodes["n0"]))
+    session.shunning.shun.assert_not_called()

@@ -167,3 +167,37 @@ def test_a_large_clusters_executors_outlast_a_stages_tail(monkeypatch):
     scheduler.finished("e0", Output(()), 115)
     assert stopped_at(118) == 0
     assert stopped_at(120) == 1600
+
+
+def finish(world, executors):
+    for executor in executors:
+        for _, task in world.running.pop(executor):
+            world.scheduler.finished(executor, Output((Part(1, 8, str(task), b""),)), world.now)
+
+
+def test_a_late_batch_gets_its_backups_soon_after_the_rest_of_its_stage_is_done():
+    world, late = World(), None
+    world.scheduler.demand("query", world.first, range(WIDTH))
+    world.decide()
+    while world.running.keys() - {late}:
+        if not late and world.first.unknown <= 10 * SLOTS:
+            late = max(world.running, key=lambda executor: len(world.running[executor]))
+        world.now += 0.1 * max(len(tasks) for name, tasks in world.running.items() if name != late)
+        finish(world, [name for name in world.running if name != late])
+        world.decide()
+    world.now += 1
+    world.decide()
+    assert [world.runs["first", task] for _, task in world.running[late]] == [2, 2, 2]
+
+
+@pytest.mark.parametrize(("is_urgent", "backups"), [(False, 16), (True, 26)])
+def test_tasks_that_are_late_together_leave_the_free_slots_to_new_ones(is_urgent, backups):
+    world = World()
+    world.first.is_urgent = is_urgent
+    world.scheduler.demand("query", world.first, range(WIDTH))
+    world.decide()
+    world.now += 2
+    finish(world, list(world.running)[: SLOTS // 2])
+    world.now += 8
+    world.decide()
+    assert len(world.running) == SLOTS and sum(runs > 1 for runs in world.runs.values()) == backups

@@ -190,6 +190,7 @@ class Listing:
             roots.add(root)
         return files, roots
 
+    @making_lasting_objects()
     def pin(self) -> bytes:
         """Versions are left out: a run must resume from another host's copy, or from a restored one."""
         files = self.files()[0]

@@ -12,7 +12,7 @@ from drumline.protocol.store_messages import SILENT_SOURCE_S, ObjectInfo, ReadRa
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.retry import attempts_async
 from drumline.rpc.sockets import refuses
-from drumline.runtime.node_health import RETURN_S, Trouble
+from drumline.runtime.node_health import RETURN_S, Trouble, crowd_s
 from drumline.runtime.session import Session
 
 RETRY_S = 1.0  # How soon a node that did not answer the driver is asked again.
@@ -63,8 +63,9 @@ class Absences:
             probe.add_done_callback(lambda _: self._probes.pop(node))
         return await asyncio.shield(self._probes[node])
 
-    def blame(self, reader: str | None, source: str) -> None:
-        if trouble := self._health.blame(reader, source, time.monotonic()):
+    def blame(self, reader: str | None, source: str, may_be_crowded: bool = True) -> None:
+        patience_s = crowd_s(self._scheduler.slots) if may_be_crowded else 0
+        if trouble := self._health.blame(reader, source, time.monotonic(), patience_s):
             self.shun(trouble)
 
     def shun(self, trouble: Trouble) -> None:
@@ -81,7 +82,7 @@ class Absences:
         self._session.spawn(self._readmit(node, trouble, for_s))
 
     async def _probe(self, node: NodeInfo) -> bool:
-        asking = self._session.spawn_unchecked(self._read_nothing(node))
+        asking = self._session.spawn_unchecked(self._read_past_crowd(node))
         while not asking.done() and self._is_alive(node):
             await asyncio.wait([asking], timeout=NEWS_POLL_S)
         if asking.done() and not asking.exception():
@@ -94,6 +95,15 @@ class Absences:
 
     async def _read_nothing(self, node: NodeInfo) -> None:
         await self._session.pool.ask(node.store_address, ReadRanges([]), SILENT_SOURCE_S)
+
+    async def _read_past_crowd(self, node: NodeInfo) -> None:
+        """The driver's own dial may wait behind the executors'."""
+        last_try_at = time.monotonic() + crowd_s(self._scheduler.slots) - SILENT_SOURCE_S
+        while time.monotonic() < last_try_at and self._is_alive(node):
+            with contextlib.suppress(Error):
+                return await self._read_nothing(node)
+            await asyncio.sleep(PORT_POLL_S)
+        await self._read_nothing(node)
 
     def _is_alive(self, node: NodeInfo) -> bool:
         return self._session.nodes.get(node.id) == node

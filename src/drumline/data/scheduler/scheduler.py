@@ -22,6 +22,8 @@ MOST_SPELLS_IN_A_TAIL = 30  # While a stage's last tasks run, unless they make a
 NEEDLESS_S = 0.25  # An attempt that nobody waits for may take this long to end by itself.
 MAX_CRASHES = 4
 RACING_SHARE = 8  # Up to one slot in this many runs backup attempts ahead of tasks that have not started.
+# Unless a gang waits. More late tasks than this wait for one busy store, which their backups would read too.
+MOST_RACING = 16
 MOST_ATTEMPTS = 3  # At once. Another backup then replaces the oldest, and each is given twice as long.
 MAX_COPIES = 8
 NEIGHBOUR_COST = 0.2  # Tasks on one node share its link, its disk and its store's process.
@@ -410,11 +412,14 @@ class Scheduler:
         for policy in self._policies.values():
             policy.tick(self._held_back > 0 and not self._attempts, now)
         patience = {each: patience_s(each) for each in running}
+        # Batches shrink in time to end before their stage does. One that outlasts it is late, however long.
+        ending = {each for each in running if each.unknown < len(self._idle)}
         behind = {
             executor
             for executor, state in self._executors.items()
             if state.tasks
-            and now - state.since > (usual_s := patience[state.tasks[0][0]] * state.batch_size)
+            and now - state.since > patience[own := state.tasks[0][0]]
+            and now - state.since > (usual_s := patience[own] * (1 if own in ending else state.batch_size))
             and now - state.since > usual_s * 2 ** (state.backups - 1)
         }
         self._overdue = [task for task, by in self._attempts.items() if by[-1] in behind] if behind else []
@@ -435,7 +440,8 @@ class Scheduler:
             self._retry(queue, now)
         if self._overdue and self._idle:  # A few backups go before new tasks, since a gang may wait for one.
             racing = self._running.total() - len(self._attempts)
-            more = max(self.slots // RACING_SHARE + 1 - racing, 0)
+            most = self.slots // RACING_SHARE + 1
+            more = max((most if self._feeds_gang() else min(most, MOST_RACING)) - racing, 0)
             self._overdue[:more] = self._race(self._overdue[:more], now)
         policy = self._policy_in_force() if queue.has_ready and self._idle else None
         resting = policy.resting(self._staffed) if policy and policy.spared else set()
@@ -517,8 +523,11 @@ class Scheduler:
                 self._effects.append(Failed(owner, error))
                 self.withdraw(owner)
 
+    def _feeds_gang(self) -> bool:
+        return any(stage.is_urgent for stage, _ in self._demands.values())
+
     def _new_queue(self) -> ReadyQueue:
-        is_urgent = any(stage.is_urgent for stage, _ in self._demands.values())
+        is_urgent = self._feeds_gang()
         awaited = () if is_urgent else set().union(*self._awaited.values())
         return ReadyQueue(self._demands, self._attempts, 2 * self.slots, awaited, self._staffed, is_urgent)
 

@@ -140,10 +140,13 @@ class Stores:
 
     async def read_failed(self, error: UnreadableError, reader: str | None = None) -> None:
         """What a store has said itself is never its reader's fault, and a missing object is nobody's."""
-        reader = None if isinstance(error, BadDiskError) else reader
+        if isinstance(error, BadDiskError):
+            return await self.unreadable(error.source, may_be_crowded=False)
         await self.unreadable(error.source, reader, may_blame=not isinstance(error, MissingObjectError))
 
-    async def unreadable(self, source: str, reader: str | None = None, may_blame: bool = True) -> None:
+    async def unreadable(
+        self, source: str, reader: str | None = None, may_blame: bool = True, may_be_crowded: bool = True
+    ) -> None:
         """Find out what a failed read means. Returns once the scheduler knows."""
         if (node := self._node_at(source)) is None:
             return
@@ -151,7 +154,7 @@ class Stores:
             self._audits[node.id] = audit = self._session.spawn(self._audit(node), is_awaited=True)
             audit.add_done_callback(lambda _: self._audits.pop(node.id))
         if await asyncio.shield(self._audits[node.id]) and may_blame:
-            self._absences.blame(reader, node.id)
+            self._absences.blame(reader, node.id, may_be_crowded)
         if self.is_in_use(node.id):
             await asyncio.sleep(FIRST_RETRY_S)
 
