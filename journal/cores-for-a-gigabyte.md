@@ -58,3 +58,8 @@ A submitted run also decoded its 152,000 files again for each use, which took ab
 
 [Earlier runs](room.md#small-jobs) suggested that it had. Before these changes, in turns with 0.5.0, its preprocessing took 56, 54 and 57 s of CPU against 57, 55 and 56.
 With four epochs it took 15.3, 22.2 and 16.0 s against 17.2, 19.6 and 15.0, on a loaded host.
+
+## The whole `host` job
+
+On a quiet machine of 32 cores, in alternate turns on new logs, 0.5.0 took 62.3, 53.5 and 55.1 s, and 963d0bd7 took 52.5, 54.7 and 51.8 s, with the same weights.
+That is 1.05 times as fast by medians, with ranges that overlap, where the target is 1.25. The first step came after 3.5 s instead of 3.8, so nearly all that is left is in the steps.
