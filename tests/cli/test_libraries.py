@@ -49,13 +49,26 @@ def wheel(folder, version, name="fern", needs=(), says=None):
         archive.writestr(f"{name}.py", source := f"VERSION = {says or version!r}".encode())
         archive.writestr(f"{info}/METADATA", "\n".join(lines + [f"Requires-Dist: {each}" for each in needs]))
         archive.writestr(f"{info}/WHEEL", "Wheel-Version: 1.0\nRoot-Is-Purelib: true\nTag: py3-none-any\n")
-        archive.writestr(f"{info}/RECORD", f"{name}.py,sha256={hashlib.sha256(source).hexdigest()},\n")
+        own = "".join(f"{info}/{each},,\n" for each in ("METADATA", "WHEEL", "RECORD"))
+        archive.writestr(f"{info}/RECORD", f"{name}.py,sha256={hashlib.sha256(source).hexdigest()},\n{own}")
     return path
 
 
 def listing(folder, *lines, name="requirements.txt"):
     (folder / name).write_text("\n".join(["--no-index", f"--find-links {folder}", *map(str, lines)]))
     return folder / name
+
+
+def environment(env, library):
+    steps = (
+        ["venv", "--allow-existing", "-p", sys.executable, env],
+        ["pip", "install", "--reinstall", "-p", env, library],
+    )
+    for words in steps:
+        subprocess.run([find_uv_bin(), *words, "--offline", "--no-cache", "--quiet"], check=True)
+    behind = f"import site; site.addsitedir({site.getsitepackages()[0]!r})"
+    (next(env.glob("lib/*/site-packages")) / "drumline.pth").write_text(behind)
+    return env / "bin/python"
 
 
 def test_two_jobs_have_other_versions_side_by_side(shared_cluster, tmp_path):
@@ -147,6 +160,36 @@ def test_a_retry_does_again_what_was_done_with_a_library_that_has_changed(
     assert expected in submit().output
 
 
+def failing(reason):
+    return pytest.mark.xfail(strict=True, reason=reason)
+
+
+@pytest.mark.parametrize("version", ["2.0", pytest.param("1.0", marks=failing("only its version counts"))])
+def test_a_retry_does_again_what_was_done_with_a_library_that_has_changed_on_the_nodes(
+    cluster, tmp_path, version
+):
+    c, python = cluster, environment(tmp_path / "env", wheel(tmp_path, "1.0", says="older"))
+    words = "submit", "--key=k", "--python", python, c.write(NIGHT)
+    assert (first := c.cli(*words, check=False)).returncode == 3, first.output
+    environment(tmp_path / "env", wheel(tmp_path, version, says="new"))
+    (c.work / "go").touch()
+    assert "new ['new in 1'] ['new in 1']" in c.cli(*words).output
+
+
+@failing("a large file counts by its size and time of modification")
+def test_a_retry_does_again_what_was_done_with_a_large_file_that_has_kept_its_size_and_time(cluster):
+    program = cluster.write("""
+        import drumline as dl
+        print(dl.train(lambda _: open("side").read(3), workers=1, name="side").values)
+        raise SystemExit(3)
+    """)
+    for text in "old", "new":
+        (cluster.work / "side").write_text(text)
+        os.truncate(cluster.work / "side", 17 << 20)
+        os.utime(cluster.work / "side", (1, 1))
+        assert f"['{text}']" in cluster.cli("submit", "--key=k", program, check=False).output
+
+
 def test_a_list_that_cannot_be_built_fails_only_its_job(shared_cluster, tmp_path):
     c = shared_cluster
     with zipfile.ZipFile(wheel(tmp_path, "1.0"), "a") as archive:
@@ -165,12 +208,8 @@ def test_a_list_that_cannot_be_built_fails_only_its_job(shared_cluster, tmp_path
 
 
 def test_a_job_runs_in_an_environment_that_the_nodes_have(shared_cluster, tmp_path):
-    env = tmp_path / "env"
-    for words in ["venv", "-p", sys.executable, env], ["pip", "install", "-p", env, wheel(tmp_path, "3.0")]:
-        subprocess.run([find_uv_bin(), *words, "--offline", "--no-cache", "--quiet"], check=True)
-    behind = f"import site; site.addsitedir({site.getsitepackages()[0]!r})"
-    (next(env.glob("lib/*/site-packages")) / "drumline.pth").write_text(behind)
-    run = shared_cluster.cli("submit", "--python", env / "bin/python", shared_cluster.write(PROGRAM))
+    python = environment(tmp_path / "env", wheel(tmp_path, "3.0"))
+    run = shared_cluster.cli("submit", "--python", python, shared_cluster.write(PROGRAM))
     assert "attempt 0 has 3.0\n" in run.stdout
 
 

@@ -97,14 +97,22 @@ def installed_version(module: str, folders: Sequence[str] | None = None) -> str 
 @functools.cache
 def installed_digest(module: str) -> str:
     """Of its distribution's version and files, since a wheel may be built again under one version."""
-    parents = module.split(".")[:-1]
-    folders = [os.path.join(root, *parents) for root in sys.path] if parents else None
-    if not (metadata := _metadata_for(module, folders)):
+    if not (metadata := _metadata_for(module, _namespace_of(module))):
         return ""
     digest = hashlib.sha1(os.fsencode(metadata.name.lower()))
     with contextlib.suppress(OSError):
         digest.update(b"".join(sorted(_HASHED_FILE.findall((metadata / "RECORD").read_bytes()))))
     return digest.hexdigest()[:12]
+
+
+@functools.cache
+def version_here(module: str) -> str:
+    return installed_version(module, _namespace_of(module)) or ""
+
+
+def _namespace_of(module: str) -> list[str] | None:
+    parents = module.split(".")[:-1]
+    return [os.path.join(root, *parents) for root in sys.path] if parents else None
 
 
 def _metadata_for(module: str, folders: Sequence[str] | None) -> Path | None:

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from functools import cache
 from typing import Any, NoReturn
-from weakref import WeakValueDictionary
+from weakref import WeakKeyDictionary, WeakValueDictionary
 
 import numpy as np
 import torch
@@ -22,8 +22,27 @@ NOT_STEPPED = (
     "followed on those gradients. To skip a step, skip average_gradients too, on all ranks"
 )
 NOT_HELD = "learns when an optimiser that holds its module's parameters takes a step, and none holds them"
+SCHEDULED = (
+    "does not follow a change of the `lr` of the optimiser that holds its module's parameter `anchor`. Set "
+    "table.rate in every step, or to keep that constant, give `anchor` an optimiser without a schedule"
+)
 
 _by_anchor: WeakValueDictionary[int, "TableGradients"] = WeakValueDictionary()
+
+
+class _Mark(torch.Tensor):
+    """An anchor's gradient. It is too small for a clamp to change, so writes to `data` must be counted."""
+
+    __torch_function__ = torch._C._disabled_torch_function_impl  # type: ignore[assignment]
+
+    @property
+    def data(self) -> torch.Tensor:
+        return self.detach()
+
+    @data.setter
+    def data(self, value: torch.Tensor) -> None:
+        if value is not self:  # As from a `Module.to` that changes nothing.
+            self.detach().copy_(value.detach())
 
 
 class TableGradients:
@@ -34,7 +53,9 @@ class TableGradients:
         self._held: list[tuple[Plan, np.ndarray]] = []
         self._of_pass: list[tuple[Plan, np.ndarray]] = []
         self._marked: tuple[torch.Tensor, int, float] | None = None  # The anchor's gradient, as it was left.
+        self._marks: list[torch.Tensor] = []
         self._awaits_step = self._has_had_gradients = self.has_optimiser = False
+        self._last_lr: WeakKeyDictionary[Optimizer, float] = WeakKeyDictionary()
         self.bind(anchor)
         _follow_optimisers()
 
@@ -68,6 +89,7 @@ class TableGradients:
         if getattr(optimiser, "grad_scale", None) is not None:  # A fused one unscales by itself.
             self._refuse(CHANGED)
         self._follow_anchor()
+        self._refuse_schedule(optimiser)
         if self._marked and not self._awaits_step:
             self._apply(self._table._owner.weight)
             self._table._owner.after_update()
@@ -80,6 +102,20 @@ class TableGradients:
         if self._awaits_step:
             self._refuse(NOT_STEPPED)
         self._held, self._of_pass, self._marked = [], [], None
+        for each in self._marks:  # The loop may keep one in a variable, which is saved.
+            each.__class__ = torch.Tensor
+        self._marks = []
+
+    def _refuse_schedule(self, optimiser: Optimizer) -> None:
+        """A first step passes, since the one before it may have set the rate in a lost process."""
+        table = self._table
+        group = next(g for g in optimiser.param_groups if any(each is self.anchor for each in g["params"]))
+        lr, last = float(group.get("lr") or 0), self._last_lr.get(optimiser)
+        if last is not None and lr != float(group.get("initial_lr") or last):
+            assert table._shard.optimiser
+            if not table._was_rate_set and table.rate == table._shard.optimiser.rate:
+                self._refuse(SCHEDULED)
+        self._last_lr[optimiser], table._was_rate_set = lr, False
 
     def _follow_anchor(self) -> None:
         if self.anchor.grad is None or not self.anchor.grad.item():
@@ -103,6 +139,9 @@ class TableGradients:
     def _mark(self) -> None:
         if self.anchor.grad is not None:
             self.anchor.grad.detach().fill_(max(MARK, torch.finfo(self.anchor.dtype).tiny))
+            if type(self.anchor.grad) is torch.Tensor:
+                self.anchor.grad.__class__ = _Mark
+                self._marks.append(self.anchor.grad)
         self._note()
 
     def _note(self) -> None:

@@ -70,7 +70,7 @@ def test_dropped_gradients_and_skipped_or_frozen_steps_leave_a_table_alone(way):
     check_against_pytorch(f"skips-{way}", dl.train(fit, rows(), workers=2, name=f"skips-{way}").values)
 
 
-UNSEEN = pytest.mark.xfail(strict=True, reason="a clamp through .data leaves no trace on the anchor")
+UNSEEN = pytest.mark.xfail(strict=True, reason="a clip in NumPy leaves no trace on the anchor")
 
 
 @pytest.mark.parametrize(
@@ -79,7 +79,12 @@ UNSEEN = pytest.mark.xfail(strict=True, reason="a clamp through .data leaves no 
         ("backward average clip step", "cannot follow clipping"),
         ("backward clamp average step", "cannot follow clipping"),
         ("backward scale step", "cannot follow clipping"),
-        pytest.param("backward average clamp_data step", "cannot follow clipping", marks=UNSEEN),
+        ("backward average clamp_data step", "cannot follow clipping"),
+        ("backward clamp_data step", "cannot follow clipping"),
+        ("backward assign_data step", "cannot follow clipping"),
+        pytest.param("backward clip_array step", "cannot follow clipping", marks=UNSEEN),
+        ("backward average step schedule", "does not follow a change of the `lr`"),
+        ("backward step set_lr", "does not follow a change of the `lr`"),
         ("backward", "cannot accumulate"),
         ("backward average", "was updated in average_gradients"),
         ("backward average zero step", "was updated in average_gradients"),
@@ -90,7 +95,12 @@ def test_what_cannot_reach_a_table_is_refused(calls, why):
     def fit(gang):
         model = embedding(gang)
         optimiser = torch.optim.SGD([torch.zeros(1)] if calls == "backward zero" else model.parameters())
+        scheduler = torch.optim.lr_scheduler.StepLR(optimiser, 4) if "schedule" in calls else None
         actions = {
+            "schedule": lambda: scheduler.step(),
+            "set_lr": lambda: optimiser.param_groups[0].update(lr=0.5),
+            "assign_data": lambda: setattr(model.anchor.grad, "data", model.anchor.grad.data.clamp(-1, 1)),
+            "clip_array": lambda: (array := model.anchor.grad.numpy()).clip(-1, 1, out=array),
             "average": partial(dt.average_gradients, gang, model),
             "clip": lambda: torch.nn.utils.clip_grad_norm_(model.parameters(), 1e9),
             "clamp": lambda: torch.nn.utils.clip_grad_value_(model.parameters(), 1),
@@ -107,6 +117,25 @@ def test_what_cannot_reach_a_table_is_refused(calls, why):
 
     with pytest.raises(Exception, match=f"the table 'stops' {why}"):
         dl.train(fit, rows(), workers=1)
+
+
+def test_a_loop_may_read_the_gradients_and_have_a_scheduler_if_it_sets_the_rate():
+    def fit(gang):
+        model, used = embedding(gang), []
+        optimiser = torch.optim.SGD(model.parameters())
+        scheduler = torch.optim.lr_scheduler.StepLR(optimiser, 2)
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(8):
+                loss_of(model, torch.from_numpy(batch["stop"])).backward()
+                dt.average_gradients(gang, model)
+                assert model.float().anchor.grad.data.norm() < 1e-9
+                optimiser.step()
+                scheduler.step()
+                model.table.rate = 0.1
+                used.append(batch["stop"].tolist())
+        return used
+
+    check_against_pytorch("set", dl.train(fit, rows(), workers=2, name="set").values)
 
 
 def test_lightning_trains_a_table_up_to_max_steps():

@@ -10,7 +10,7 @@ from pathlib import PurePath
 
 from msgspec import Struct
 
-from drumline.runtime.ownership import installed_digest
+from drumline.runtime.ownership import installed_digest, version_here
 from drumline.runtime.reruns import file_watcher, files, fresh
 from drumline.runtime.reruns.file_watcher import MOST_FILES, Event, version_of
 from drumline.runtime.reruns.job_log import JobLog, job_log_of
@@ -48,6 +48,7 @@ class Uses(Struct, frozen=True):
     has_child: bool = False  # It ran another program, which may have listed or tested for any path.
     lock: str = ""  # A digest of the job's list of libraries.
     libraries: dict[str, str] = {}  # By module, a digest of each that a worker had imported.
+    versions: dict[str, str] = {}  # Of the same, or "" for one that the program's host lacked.
 
     def changed_glances(self) -> list[str]:
         own = {*self.outputs, *self.logs}
@@ -179,6 +180,7 @@ class Watch:
                 lock_digest(),
                 self._earlier.libraries
                 | {each: installed_digest(each) for each in modules.libraries.imported()},
+                self._earlier.versions | {each: version_here(each) for each in modules.libraries.imported()},
             )
 
     def _glances(self, own: set[str], has_ended: bool) -> dict[str, str]:
@@ -267,6 +269,10 @@ def change_in(log: JobLog, uses: Uses, load: Callable[[str], str]) -> str:
             return f"the module {name}"
     for name, digest in uses.libraries.items() if uses.lock != lock_digest() else ():
         if installed_digest(name) != digest:
+            return f"the library {name}"
+    # Hosts may have other builds of the nodes' own libraries, so only the version counts.
+    for name, version in uses.versions.items() if last_end() else ():
+        if version and version_here(name) not in ("", version):
             return f"the library {name}"
     if uses.included and uses.included != included_digest():
         return "an included file"

@@ -57,13 +57,23 @@ class Table:
 
     __slots__ = (
         *("_ahead", "_bounds", "_columns", "_held", "_looked_up", "_name", "_next"),
-        *("_of_step", "_optimiser_steps", "_owner", "_rate", "_shard", "_unsent", "_updates"),
+        *(
+            "_of_step",
+            "_optimiser_steps",
+            "_owner",
+            "_rate",
+            "_shard",
+            "_unsent",
+            "_updates",
+            "_was_rate_set",
+        ),
     )
 
     def __init__(self, owner: Owner, name: str, columns: tuple[str, ...], shard: Shard, ranks: int) -> None:
         self._owner, self._name, self._columns, self._shard = owner, name, columns, shard
         self._bounds = [shard.layout.owned_by(rank, ranks).start for rank in range(ranks + 1)]
         self._rate = float(shard.optimiser.rate) if shard.optimiser else 0.0
+        self._was_rate_set = False  # Since the last step of a PyTorch optimiser.
         self._updates = self._optimiser_steps = 0
         self._unsent: deque[tuple[Update, float, int]] = deque()  # Each with its rate and optimiser's step.
         self._of_step: deque[tuple[Update, float]] = deque(maxlen=4)  # Its last updates, with their rates.
@@ -98,7 +108,7 @@ class Table:
 
     @rate.setter
     def rate(self, rate: float) -> None:
-        self._rate = checked_rate(rate)
+        self._rate, self._was_rate_set = checked_rate(rate), True
 
     def lookup(self, ids: Any, pool: Pool = None) -> np.ndarray:
         """Return the vectors of a batch's ids, or of any array of ids. With `pool`, each list gives one.

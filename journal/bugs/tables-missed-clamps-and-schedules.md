@@ -1,0 +1,8 @@
+# A table missed a clamp through `.data`, and a scheduler
+
+The anchor's gradient was already compared by value, but it is 2^-80, so no clamp changes it, and `.data` has a version counter of its own.
+A large mark would show a clamp, but would spoil every norm that a loop logs or branches on. So during a step that gradient has a class whose
+`data` shares the counter. A clip through `.numpy()` still leaves no trace.
+
+A scheduler changed the anchor's `lr`, which nothing read. Following it needs a base rate, which `OneCycleLR` and a warm-up from zero leave
+ambiguous, and `average_gradients` sends the update before the optimiser's step. So it is refused unless the loop sets `table.rate`.
