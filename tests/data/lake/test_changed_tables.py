@@ -6,7 +6,10 @@ from tests.data.lake.test_snapshots import HEAD
 
 APPEND = """
 def append(value):
-    deltalake.write_deltalake(HERE / "t", pl.DataFrame({"id": range(400), "n": value}), mode="append")
+    rows = pl.DataFrame({"id": range(400), "n": value})
+    if KIND == "delta":
+        return deltalake.write_deltalake(HERE / "t", rows, mode="append")
+    catalog().load_table("db.t").append(rows.to_arrow())
 
 def die_once():
     if is_first("died"):
@@ -22,9 +25,41 @@ print("total", total(read()))
 """
 
 APPENDED_IF_MISSING = """
-if not read().filter(pl.col("n") == 2).count():
+def append_and_lose_program(gang):
     append(2)
+    if is_first("died"):
+        os.kill(int(os.readlink(HERE / "driver")), signal.SIGKILL)
+        signal.pause()
+
+def merge(value):
+    rows = pl.DataFrame({{"id": range(400), "n": value}}).to_arrow()
+    merging = deltalake.DeltaTable(HERE / "t").merge(rows, "s.n < t.n", "s", "t")
+    merging.when_not_matched_insert_all().execute()
+
+if is_first("begun"):
+    os.symlink(str(os.getpid()), HERE / "driver")
+if not read().filter(pl.col("n") == 2).count():
+    {}
 die_once()
+print("total", total(read()))
+"""
+APPENDERS = {
+    "delta": ("delta", "append(2)"),
+    "iceberg": ("iceberg", "append(2)"),
+    "task": ("iceberg", "dl.get(dl.remote(append).remote(2))"),
+    "gang": ("delta", "dl.train(append_and_lose_program, workers=1, max_restarts=0)"),
+    "merge": ("delta", "merge(2)"),
+}
+NEWEST = {
+    "delta": 'dl.read_delta(HERE / "t", version=deltalake.DeltaTable(HERE / "t").version())',
+    "iceberg": 'dl.read_iceberg(t:=catalog().load_table("db.t"), snapshot_id=t.snapshots()[-1].snapshot_id)',
+}
+
+REWRITTEN = """
+overwrite(2 * total(read()) // 400)
+die_once()
+for _ in range(2):
+    pl.DataFrame({"n": [1]}).write_delta(HERE / "other", mode="append")
 print("total", total(read()))
 """
 
@@ -78,24 +113,37 @@ result = dl.train(fit, read(), workers=2, checkpoint_every=2, name="back", resum
 print("total", result.values[0])
 """
 
-READ_IN_A_TASK = """
-@dl.remote
-def change(first):
-    found = total(read())
-    if is_first("changed"):
-        overwrite(2)
-    die_once()
-    return first, found
+READ_IN_A_WORKER = """
+def newest(gang=None):
+    return total(read())
 
-print("totals", *dl.get(change.remote(total(read()))))
+for call in lambda: dl.get(dl.remote(newest).remote()), lambda: dl.train(newest, workers=1, max_restarts=0):
+    try:
+        call()
+    except dl.Error as error:
+        print("refused", "pass the dataset" in str(error))
+
+@dl.remote
+def stated(path, id):
+    if KIND == "delta":
+        return total(dl.read_delta(path, version=id))
+    assert total(dl.read_iceberg(path)) == 400
+    return total(dl.read_iceberg(catalog().load_table("db.t"), snapshot_id=id))
+
+table = KIND == "iceberg" and catalog().load_table("db.t")
+first = (table.metadata_location, table.current_snapshot().snapshot_id) if table else (HERE / "t", 0)
+overwrite(2)
+print("total", dl.get(stated.remote(*first)))
 """
+
+BOTH_KINDS = pytest.mark.parametrize("kind", ["delta", "iceberg"])
 
 
 @pytest.fixture
 def submitter(shared_cluster, tmp_path):
-    def of(program, *options):
-        path = shared_cluster.write(HEAD + APPEND + program)
-        arguments = "submit", *options, path, "--", tmp_path, "delta"
+    def of(program, *options, kind="delta"):
+        path = shared_cluster.write(HEAD + APPEND + program, "lake_program.py")
+        arguments = "submit", *options, path, "--", tmp_path, kind
         return lambda: shared_cluster.cli(*arguments, check=False).stdout
 
     return of
@@ -129,11 +177,21 @@ def test_a_run_does_not_resume_on_other_rows_with_its_versions_number(submitter)
     assert "Put back what it began with" in submit()
 
 
-@pytest.mark.xfail(strict=True, reason="the program's own commit is hidden from it, like anyone's")
-def test_a_restarted_program_sees_that_it_has_appended(submitter):
-    assert "total 1200" in submitter(APPENDED_IF_MISSING)()
+@pytest.mark.parametrize("way", APPENDERS)
+def test_a_restarted_program_does_not_append_twice(submitter, way):
+    kind, call = APPENDERS[way]
+    program, key = APPENDED_IF_MISSING.format(call), ("--key", f"append-{way}")
+    assert "may include the one that this job is about to make" in submitter(program, *key, kind=kind)()
+    as_advised = program.replace("read().filter", NEWEST[kind] + ".filter")
+    assert "total 1200" in submitter(as_advised, *key, kind=kind)()
 
 
-@pytest.mark.xfail(strict=True, reason="only the program's own readers are noted")
-def test_a_task_that_runs_again_has_its_snapshot(submitter):
-    assert "totals 400 400" in submitter(READ_IN_A_TASK)()
+@BOTH_KINDS
+def test_a_restarted_program_rewrites_its_table_once_and_appends_to_others(submitter, kind):
+    assert "total 800" in submitter(REWRITTEN, kind=kind)()
+
+
+@BOTH_KINDS
+def test_a_task_or_gang_reads_only_a_stated_snapshot(submitter, kind):
+    said = submitter(READ_IN_A_WORKER, kind=kind)()
+    assert said.count("refused True") == 2 and "total 400" in said

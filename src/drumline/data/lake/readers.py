@@ -12,6 +12,7 @@ from drumline.data.lake.snapshot import Table
 from drumline.data.lake.states import state_for_job
 from drumline.data.logical.plan import Scan
 from drumline.errors import PlanError
+from drumline.runtime.context import in_worker
 
 
 def read_delta(
@@ -28,6 +29,8 @@ def read_delta(
         raise PlanError(f"read_delta: needs the table's path, not {type(path).__name__}.")
     if version is not None:
         check_count("read_delta", "version", version, least=0)
+    else:
+        _check_in_program(DeltaTable)
     with library_errors(path if version is None else f"{path}, version {version}"):
         table = DeltaTable(os.fspath(path), version, storage_options or {})
     return _dataset(table, is_stated=version is not None)
@@ -40,9 +43,20 @@ def read_iceberg(
 
     The dataset keeps that snapshot, also when its job is restarted or its run resumed.
     """
+    is_one_state = isinstance(table, str | os.PathLike) and os.fspath(table).endswith(".metadata.json")
+    if snapshot_id is None and not is_one_state:
+        _check_in_program(IcebergTable)
     with library_errors(table if isinstance(table, str | os.PathLike) else "read_iceberg"):
         opened = IcebergTable(table, snapshot_id, storage_options or {})
     return _dataset(opened, is_stated=snapshot_id is not None)
+
+
+def _check_in_program(kind: type[DeltaTable | IcebergTable]) -> None:
+    if in_worker():
+        raise PlanError(
+            f"{kind.operator}: a task, actor or rank could get another snapshot each time it runs. Call "
+            f"{kind.operator} in the program and pass the dataset, or pass {kind.option}= from the program."
+        )
 
 
 def _dataset(table: Table, is_stated: bool) -> Dataset:

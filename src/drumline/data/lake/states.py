@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from drumline.data.io.files import FileSource
 from drumline.data.io.source import Source
+from drumline.data.lake.commits import refuse_commits
 from drumline.data.lake.listing import described, listing_of, queried, source_of
 from drumline.data.lake.snapshot import Table
 from drumline.data.logical.plan import Plan, sources_of
@@ -57,6 +58,13 @@ def state_for_job(table: Table) -> str:
         log.note(log.new_index(), note)
     if state != table.state:
         _say_kept(table, state)
+        refuse_commits(
+            table.id,
+            f"the program was started again, and {table.operator} kept {described(table, state)}. The table "
+            "has newer commits, which may include the one that this job is about to make, so that was not "
+            f"made. Pass {table.option}= to each {table.operator} of that table above the commit: the "
+            "newest, where the program checks what is missing",
+        )
     return state
 
 
