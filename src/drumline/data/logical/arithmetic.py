@@ -9,6 +9,7 @@ import copy
 import json
 import re
 from collections.abc import Callable, Collection, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import reduce
 from typing import TypeVar
@@ -60,7 +61,8 @@ _MAY_WRAP = re.compile(
 )
 # The lowest integer over -1 wraps round, so only a divisor that is plainly not -1 needs no check.
 _DIVISION = r'"FloorDivide",(?! ?"right": ?\{"Literal": ?\{"Dyn": ?\{"\w+": ?\d)'
-_MAY_WRAP_AT_ALL = re.compile(f"{_MAY_WRAP.pattern}|{_DIVISION}|{wrapping_functions.PATTERN}")
+_SQL_PRODUCT = r'"Binary": ?"Mul"'
+_MAY_WRAP_AT_ALL = re.compile(f"{_MAY_WRAP.pattern}|{_DIVISION}|{_SQL_PRODUCT}|{wrapping_functions.PATTERN}")
 _SUMS = re.compile(r'\{"(?:Sum|CumSum)":')
 _FAILED_CAST = re.compile(r"(?s)conversion from `i128` to `([iu])(\d+)` failed.*?values: \[(-?\d+)")
 _FAILED_PRODUCT = re.compile(r"(?s)conversion from `i16` to `i8` failed.*?values: \[31415\b")
@@ -138,6 +140,8 @@ def _checked(expression: pl.Expr, checker: "_Checker", is_window: bool = False) 
         checker.refuse_what_may_wrap(finite_tree(expression.meta.serialize(format="json")))
         return expression
     given = rewrite(given, with_kept_name)
+    if checker.version.checks_all_arithmetic:
+        given = rewrite(given, checker.as_plain_product)
     tree = with_operands(given, checker.window_call) if is_window else checker.exact(given)
     if tree == given:
         return expression
@@ -224,6 +228,15 @@ class _Checker:
 
     def _may_wrap(self, node: Tree) -> bool:
         return bool(_pattern(self.version).search(json.dumps(node)))
+
+    def as_plain_product(self, node: Tree) -> Tree:
+        """SQL's products of integers, in the form that `exact` knows."""
+        match node:
+            case {"Function": {"function": {"Sql": {"Binary": "Mul"}}, "input": [left, right]}}:
+                with suppress(pl.exceptions.PolarsError):  # Polars cannot tell within a list.
+                    if self._type(node).is_integer():
+                        return {"BinaryExpr": {"left": left, "op": "Multiply", "right": right}}
+        return node
 
     def exact(self, node: Tree) -> Tree:
         """With the node's own type."""
