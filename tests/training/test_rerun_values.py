@@ -224,6 +224,19 @@ def test_only_a_time_of_day_within_this_attempt_is_fresh():
     assert not any(fresh.parts_of(str(each)) for each in others)
 
 
+def test_a_date_is_not_taken_for_a_time_of_day(monkeypatch):
+    monkeypatch.setattr(fresh, "_age_s", lambda: 86_400)  # Every time of day lies within such an attempt.
+    for date in "2026-01", "2026-02-08", "202603", "2026010812", "month=2019_12/a":
+        assert not fresh.parts_of(date)
+    assert fresh.parts_of("20:26:01") and fresh.parts_of("202613")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the very text of a time of day")
+def test_nor_is_one_with_a_short_year(monkeypatch):
+    monkeypatch.setattr(fresh, "_age_s", lambda: 86_400)
+    assert not fresh.parts_of("08.01.27")
+
+
 LATE = {"epochs": "2", "factor": "2 if epoch.index and str(value) != (top / 'first').read_text() else 1"}
 STAGED = "json.load(open(os.path.join(top, value)))"
 FINISHED = {

@@ -18,6 +18,7 @@ _TIME = re.compile(
     r"(?<!\d)(?=(?P<all>(?:(?P<date>20\d\d\D?\d\d\D?\d\d)\D?)?"
     r"(?P<hours>\d\d)\D?(?P<minutes>\d\d)(?:\D?(?P<seconds>\d\d)(?:[.,_]?\d{3,9})?)?)(?!\d))"
 )
+_MONTH = re.compile(r"(20\d\d)\D?(?:0[1-9]|1[0-2])")
 _UNIX_TIME = re.compile(r"(?<![\d.])(\d{10})(?:\.\d+|(?:\d{3})*)(?!\d)")
 
 
@@ -69,6 +70,7 @@ def _times_in(text: str) -> Iterator[str]:
         hours, minutes, seconds = (int(found[part] or 0) for part in ("hours", "minutes", "seconds"))
         has_seconds, date = found["seconds"] is not None, re.sub(r"\D", "", found["date"] or "")
         is_time = hours < 24 and minutes < 60 and seconds < 60 and (minutes % 15 or seconds)
+        is_time = is_time and (bool(date) or not _may_be_date(found["all"], now))
         if is_time and (has_seconds or date or ":" in found["all"]) and not _follows_date(text, found):
             for offset in {0, time.localtime(now).tm_gmtoff}:
                 ago = (now + offset - hours * 3600 - minutes * 60 - seconds) % _DAY_S
@@ -76,6 +78,12 @@ def _times_in(text: str) -> Iterator[str]:
                 if ago <= age_s + (1 if has_seconds else 60) and date in ("", day):
                     yield found["all"]
     yield from (each[0] for each in _UNIX_TIME.finditer(text) if now - age_s - 1 <= int(each[1]) <= now)
+
+
+def _may_be_date(text: str, now: float) -> bool:
+    """As 2027-01 is, which would pass for 20:27:01."""
+    month = _MONTH.match(text)
+    return month is not None and int(month[1]) <= time.gmtime(now).tm_year + 1
 
 
 def _follows_date(text: str, found: re.Match[str]) -> bool:
