@@ -186,6 +186,14 @@ def test_a_restarted_program_does_not_append_twice(submitter, way):
     assert "total 1200" in submitter(as_advised, *key, kind=kind)()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the job's own commits are seen")
+def test_nor_by_way_of_a_child_process(submitter):
+    child = "import sys, polars as pl; "
+    child += "pl.DataFrame({'id': range(400), 'n': 2}).write_delta(sys.argv[1], mode='append')"
+    call = f"import subprocess; subprocess.run([sys.executable, '-c', {child!r}, HERE / 't'], check=True)"
+    assert "total 2000" not in submitter(APPENDED_IF_MISSING.format(call))()
+
+
 @BOTH_KINDS
 def test_a_restarted_program_rewrites_its_table_once_and_appends_to_others(submitter, kind):
     assert "total 800" in submitter(REWRITTEN, kind=kind)()
