@@ -12,7 +12,9 @@ QUIET_BROWSER = [
 
 
 @pytest.fixture
-def page():
+def page(pytestconfig):
+    if pytestconfig.getoption("quick"):
+        pytest.skip("starts a browser")  # Playwright, skipped as it starts, would leave its loop running.
     if not (chromium := shutil.which("chromium")):
         pytest.skip("needs Chromium")
     with sync_playwright() as playwright:
