@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import socket
 
 import pytest
 
@@ -17,13 +18,17 @@ async def test_a_sample_comes_only_when_asked_for_and_a_dead_landmark_is_far(rig
     def samples():
         return [beat.sample for beat in node.heard if isinstance(beat, Heartbeat) and beat.sample]
 
-    node, live, dead = [await rig.start(id) for id in ("n0", "n1", "n2")]
-    dead.kill()
-    assert not samples()
-    node.wanted = TakeSpeedSample([live.info.address, dead.info.address])
-    sample = (await until(samples))[0]
+    node, live = [await rig.start(id) for id in ("n0", "n1")]
+    # A killed node's port would not do: its dying child may still hold it, and anyone may take it next.
+    with socket.socket() as refusing:
+        refusing.bind(("127.0.0.1", 0))
+        dead = f"127.0.0.1:{refusing.getsockname()[1]}"
+        await until(lambda: any(isinstance(beat, Heartbeat) for beat in node.heard))
+        assert not samples()
+        node.wanted = TakeSpeedSample([live.info.address, dead])
+        sample = (await until(samples))[0]
     assert sample.work_s > 0
-    assert 0 < sample.round_trips[live.info.address] < sample.round_trips[dead.info.address] == DIAL_TIMEOUT_S
+    assert 0 < sample.round_trips[live.info.address] < sample.round_trips[dead] == DIAL_TIMEOUT_S
 
 
 @pytest.mark.parametrize(("runnable", "stolen", "stretch"), [(6, 0, 1), (14, 0, 3), (6, 500, 1.5)])

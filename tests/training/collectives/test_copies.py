@@ -3,10 +3,12 @@
 import random
 import threading
 import time
+from functools import partial
 
 import numpy as np
 import pytest
 
+from drumline.training.collectives.relay.flags import MOST_CALLS_AHEAD
 from drumline.training.collectives.relay.reports import CopyDiffers, LinkLost
 from tests.support.waiting import wait_for
 from tests.training.collectives.gangs import RelayedGang, added_in_order, vector
@@ -60,16 +62,30 @@ def results_of(members):
 
 @SHAPES
 def test_copies_that_race_get_the_same_sums_and_flags(nodes):
-    def dawdle(group, call):
-        time.sleep(random.random() ** 8 * 0.01)
-        if group.rank == 0 and random.random() < 0.3:
-            group.flags |= FLAG
+    in_step = threading.Barrier(2 * len(nodes), timeout=60)
+
+    def member(copy, group):
+        def dawdle(group, call):
+            time.sleep(draw() ** 8 * 0.01)
+            if group.rank == 0 and (draw() < 0.3 or call == CALLS - 1):
+                group.flags |= FLAG
+
+        draw = random.Random(f"{copy} {group.rank}").random
+        results, flagged = steps(before=dawdle)(group)
+        # Copies agree on a later call for a flag, which is far off if the leading one lags. It still comes.
+        for call in range(CALLS, CALLS + 10 * MOST_CALLS_AHEAD):
+            if flagged and flagged[-1] >= CALLS - 1:
+                break
+            in_step.wait()
+            group.barrier()
+            flagged += [call] * group.take_flag(FLAG)
+        return results, flagged
 
     with RelayedGang(nodes, nodes.isupper()) as gang:
-        members = gang.start(steps(before=dawdle), twins(gang)) + gang.start(steps(before=dawdle))
+        members = gang.start(partial(member, "second"), twins(gang)) + gang.start(partial(member, "first"))
         assert results_of(members) == [expected(len(nodes))] * 2 * len(nodes)
         [flagged] = {tuple(each.result()[1]) for each in members}
-        assert flagged and not gang.reports
+        assert flagged and flagged[-1] >= CALLS - 1 and not gang.reports
 
 
 @SHAPES
@@ -96,6 +112,7 @@ def test_a_copy_and_its_hub_are_lost_in_the_middle_of_a_call(nodes, at):
             time.sleep(0.0002)
         gang.kill(0)
         assert results_of(others) == [expected(len(nodes))] * len(others)
+        gang.await_report(LinkLost)
         assert {report for _, report in gang.reports} == {LinkLost(0, False)}
 
 
