@@ -79,4 +79,23 @@ A static program's forks stay open, as do a fork in a program's own assembly and
 | Hold an untied process's opens | It can write to what it inherited, and a filter cannot remember who is tied |
 | Hold `sigprocmask` | The supervisor would have to change the caller's memory, which Yama can forbid |
 | `SIGKILL` for the node's group | The node leads that group, and would lose its store to every long pause |
-| Move to a tied group before each `exec`, and move back as the library loads | It needs no test for a static program, and is the one to try next. But a signal to the node's group would miss such programs |
+| Move to a tied group before each `exec`, and move back as the library loads | It needs no test for a static program, but a signal to the node's group would miss such programs |
+
+## Why those forks stay open
+
+A fork inherits a blocked, ignored or handled signal, and the filter has tied only the parent that set it. With the search turned off, a static program's fork wrote late in each of those three cases, so the bug is wider than the blocked signals by which it was found.
+It did not if the signal was left alone. With `start_new_session=True` it did not in any of the four cases, since that group is tied by `SIGKILL`. Each was run once.
+
+So only `SIGKILL` closes the whole kind. A pipe sends it to a pid, which is not known before the fork, or to a group. These designs were tried with small programs on Linux 7.3 and glibc 2.36, except where the table says otherwise.
+
+| Design | What happened |
+|---|---|
+| Signal 32 for the group, which libc does not let a program block | It ended a static program's fork that blocked all signals through libc. One that blocked them by a bare call survived, and so did a plain child of `posix_spawn` |
+| Hold each fork | With a supervisor that answers at once, a `dash` loop of 200 background commands ended with "Cannot fork" in 10 runs of 10, and in none without the hold. `bash` did not fail |
+| `SIGKILL` for the node's group, confined to a worker's descendants by Landlock | It killed a worker and its fork and spared the node, all in one group. But the worker was then refused a signal to a process outside, as a user's program would be, and it needs Linux 6.12 |
+| `SIGSTOP` for the group (on paper) | The `SIGCONT` that ends a pause would undo it |
+| `SIGKILL` for the node's group only while a fork is untied (on paper) | It needs the held fork, and a pause at that moment would cost the node |
+| A group for each worker, tied by `SIGKILL` (built, not merged) | The static case passed, and it deleted the real-time signal and the library's ties. But `SIGSTOP` for a node's group no longer paused its workers |
+
+The last is the one to take, since it alone closes the kind on every kernel, and it is less code. It changes the manual's promise that a node's group holds all of its processes, so it needs an upgrade step.
+The fault tests' and benchmarks' pauses rely on that promise. All must first learn to pause a node's other groups, or they would go on passing while workers ran. That was not finished and checked for 0.6.0, so the known issue and its expected failure stay.
