@@ -120,3 +120,16 @@ upwards, and checks that no term ever loads less than an earlier one acknowledge
 simply restarts from its disk, the rollback test fails that check.
 `RECORDS_FAULT_SEEDS=40` runs that many random schedules, in which faults also strike during recoveries. All 40 passed.
 Not tested: clock jumps, a real loss of unsynced pages, and damage to etcd's database that still lets it start.
+
+## Times to start, and to change the leader
+
+These were measured on 0.4.0 or earlier, on one 32-core host that was running other tests, with etcd 3.4.23 on loopback.
+
+| What | Time |
+|---|---|
+| `drumline up --nodes 8` | 0.7 to 0.8 s |
+| The same with `--controllers 3` | 1.9 to 3.6 s |
+| The next write to the records, after the leader of three is killed | 2.4 s |
+| The same, after it is paused | 2.8 s |
+| A restarted controller votes again | 0.8 to 1.1 s |
+| The first write, after all three restart | 3.9 to 5.1 s |

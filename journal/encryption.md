@@ -2,7 +2,7 @@
 
 Up to 0.2.0, a connection proved the token when it opened and then went on in plain text. S3 keys, rows and gradients
 could be read on the network. The aim was standard TLS on everything that leaves a host, with no set-up beyond the
-token, for under 5% of the nightly job. [docs/security.md](../docs/security.md) describes the result.
+token, for under 5% of the nightly job. [The manual](../docs/deployment.md#security) describes the result.
 
 ## One certificate, made from the token
 
@@ -97,6 +97,7 @@ than its second. A rehearsal in the parent saved half of that in a trial, which 
 On a quiet host, with 8 GB, 16 workers and 6 epochs between namespaces, alternating runs took 20.7, 20.3, 20.7 and 17.8 s with the opt-out,
 and 19.9, 21.7, 20.5 and 20.3 s encrypted. The ratio is 0.99 by medians and 1.04 by means. **That is within the target of 5%, but four pairs
 this noisy do not prove it.** The all-reduce alone took 283 to 319 µs against 140 to 194, which the median steps did not show.
+The command was `python -m benchmarks.network.encryption --size host --epochs 6 --rounds 4`.
 
 The earlier runs, below, had handshakes by `ssl`. They alternated, and each size ended with the same weights either way. Times are in seconds.
 

@@ -1,6 +1,6 @@
 # Placing a gang by measurement
 
-[docs/placement.md](../docs/placement.md) says what the product does. Figures here come from shared virtual machines
+[The manual](../docs/replicas.md#placement) says what the product does. Figures here come from shared virtual machines
 (AMD EPYC, traffic through tunnels, TLS on): 32 of 4 cores, and 12 of 8. The same run drifted by up to a third within half
 an hour, so only figures in one table can be compared.
 

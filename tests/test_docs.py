@@ -76,7 +76,7 @@ def test_fragments_parse_and_commands_have_the_options_shown(page):
         assert {word.partition("=")[0] for word in own if word.startswith("--")} <= known
 
 
-@each([*PAGES, *sorted(ROOT.glob("journal/*.md"))])
+@each([*PAGES, *sorted(ROOT.glob("journal/*.md")), *sorted(ROOT.glob("tests/*/README.md"))])
 def test_links_lead_somewhere(page):
     text = re.sub(r"`[^`\n]*`", "", prose(page))
     for path, anchor in re.findall(r"\]\((?!https?:)([^)#\s]*)#?([^)\s]*)\)", text):

@@ -1,4 +1,4 @@
-"""`Gang.all_to_all`: one object from each rank to each."""
+"""`Gang.all_to_all`: one object from each rank to each. See journal/all-to-all.md."""
 
 import pickle
 from collections.abc import Callable, Sequence

@@ -1,0 +1,219 @@
+# The journal
+
+Each entry records one design decision: the problem, the options with their figures, and what failed. It describes the code of its day, so see [the manual](../README.md#documentation) for the present. [`bugs/`](bugs) has a short note on the cause of each bug.
+
+## The whole job, measured
+
+- [The baseline, and what changed since](baseline.md)
+- [The night at full size](night.md)
+- [The night at its real size](forty-terabytes.md)
+- [What the first step of `night` waited for](first-step.md)
+- [The night under churn](storm.md)
+- [Real machines: what the network changed](real-machines.md)
+- [What limited one host at 1,000 nodes, and what leaked in an hour](scaling.md)
+- [Start-up, and four figures that seemed worse than 0.2.0's](start-up.md)
+
+## Figures of earlier releases
+
+- [Figures of earlier releases, and what they taught](earlier-figures.md)
+- [Releases 0.2.0 and 0.3.0 on real machines](machines-0.3.0.md)
+- [0.4.0 on one host](one-host-0.4.0.md)
+- [The last runs of 0.4.0, and what they changed](release-0.4.0.md)
+- [What the fixes of 0.5.0 cost](cost-of-0.5.0.md)
+
+## Reading files
+
+- [Which files are data, and how to talk to S3](folders-and-s3.md)
+- [Text files as people save them](text-files.md)
+- [Splitting CSV that has quoted line breaks](csv-splitting.md)
+- [Skipping the CSV lines that a filter rejects](csv-line-skipping.md)
+- [Two Parquet decoders, one answer](parquet-decoders.md)
+- [Files whose columns drift](schema-drift.md)
+- [Reading Delta Lake and Iceberg tables](lake-tables.md)
+- [Knowing that every reader had the same input](input-digests.md)
+- [Keeping links and disks busy while cores parse](reading-ahead.md)
+
+## Queries and operators
+
+- [A batch engine on actors](batch-engine-on-actors.md)
+- [Refusing expressions that need other blocks](expression-check.md)
+- [Giving a dataset one value](one-value.md)
+- [A run's record holds its physical plan](physical-plan.md)
+- [Samples, limits, percentiles, partitioned writes and encoders](polars-methods.md)
+- [Windows and as-of joins](windows.md)
+- [Counts and sums past 32 and 64 bits](overflow.md)
+- [Keeping the sides of a random split disjoint](random-split.md)
+- [Splitting by values](split-by-values.md)
+- [Joins and scans on TPC-H](join-planning.md)
+- [A join's hot and null keys, in many tasks](skewed-joins.md)
+- [A key with a third of the rows](hot-keys.md)
+
+## The speed and memory of preprocessing
+
+- [Preprocessing: where the time goes, and what moved it](preprocessing-speed.md)
+- [Operator speed](operator-speed.md)
+- [TPC-H again: the costs that are not decoding](small-queries.md)
+- [From 11 core-seconds a GB towards 7](cores-for-a-gigabyte.md)
+- [Cliffs: skew, width and long chains](cliffs.md)
+- [What still grew with the input](executor-memory.md)
+- [Allocator settings for workers](worker-allocators.md)
+- [The driver with 800,000 blocks](many-blocks.md)
+
+## Shuffles and the object store
+
+- [The shuffle: an index inside each map output, merged on its node](shuffle.md)
+- [The shuffle at a terabyte: two passes, compressed](two-pass-shuffle.md)
+- [The shuffle at 40 TB: bucket by bucket](shuffle-by-bucket.md)
+- [Packing a shuffle's pieces by bits](bit-packing.md)
+- [After the shuffle: local tasks, few groups and the driver](after-the-shuffle.md)
+- [The object store: who gives way when it is full](object-store.md)
+- [Checksums in spill files](spill-checksums.md)
+- [Freeing what is spent](room.md)
+- [Keeping map outputs, or a second copy of the feature rows](map-outputs-or-second-copy.md)
+
+## Rows for training
+
+- [Getting a batch from the store into a step](loader.md)
+- [The shuffle window: mixing against memory and network](shuffle-window.md)
+- [One epoch over rows that are sorted by label](sorted-labels.md)
+- [Telling ranks where their rows are](locating.md)
+- [Reading rows seconds ahead](seconds-ahead.md)
+- [Rows that must cross the network in every epoch](paced-reads.md)
+- [Fewer row bytes beside the gradients](row-traffic.md)
+- [From a buffer to a batch: tiles, lists and text](rows-into-batches.md)
+- [A batch's types, and an epoch's tail](batch-types.md)
+
+## Collectives
+
+- [The all-reduce: algorithm, waiting and language](all-reduce.md)
+- [The sum on one host, in stripes](stripes.md)
+- [The exchange between machines](exchange.md)
+- [Relays](relays.md)
+- [Districts: two levels of hubs](districts.md)
+- [Lost packets](lost-packets.md)
+- [`all_to_all` on the tables' mesh](all-to-all.md)
+
+## The speed of a step
+
+- [The step of `night`, with pieces, replacements and replicas](steps.md)
+- [Questions about the step that only real machines answer](step-on-machines.md)
+- [The step between machines, against its floor](the-steps-floor.md)
+- [What a member's step costs, and what exists once](member-tidying.md)
+- [A gang's idle cores](cores.md)
+- [Sharing a node's work in pieces](pieces.md)
+- [A member's further slots compute its pieces](helpers.md)
+- [Moving members off slow cores: built, measured and removed](slow-cores.md)
+
+## Placement, replacement and replicas
+
+- [Placing a gang by measurement](placement.md)
+- [Moving a gang off a slow machine](moving.md)
+- [Second copies of a node's ranks](copies.md)
+- [Copies that lag](lagging-copies.md)
+- [Spare hubs go, and replicas stay](spare-hubs-and-replicas.md)
+
+## Restarting and resizing a gang
+
+- [Barrier execution: how a gang starts, fails and starts again](barrier-execution.md)
+- [Restarting members: new processes, or the survivors](restarts.md)
+- [What a gang waits for when a machine is lost](machine-loss.md)
+- [Telling a hung rank from a slow one](stalls.md)
+- [A run keeps its ranks](sharing-slots.md)
+- [Going on with another size](resizing.md)
+
+## What a checkpoint saves and restores
+
+- [Restoring a run only to a state that it was really in](loop-contract.md)
+- [Restoring a loop's shapes, not refusing them](loop-shapes.md)
+- [State that the loop carries](carried-state.md)
+- [Exact state, and whose code a module is](exact-state.md)
+- [The order in which state comes back](restore-order.md)
+- [The order of a restored set](set-order.md)
+- [One exact check of repeated steps](repeated-steps.md)
+- [Ranks hold one model](one-model.md)
+- [Files that lost steps wrote](own-logs.md)
+- [Edits that no code of the loop names](edits-that-libraries-read.md)
+- [Secrets in set-up's variables](secrets-of-set-up.md)
+
+## Keeping checkpoints
+
+- [The checkpoint path, and what it costs](checkpoints.md)
+- [Keeping checkpoints on a node's disk](checkpoint-store.md)
+- [Where a private cluster keeps named runs](private-checkpoints.md)
+- [What it takes to save, delete or condemn](evidence.md)
+- [Zones, lost programs and second copies of rows](zones.md)
+- [A backup that outlives the cluster](backup.md)
+
+## Trainers and models
+
+- [PyTorch: equal models, and the weights of gradients](pytorch.md)
+- [DistributedDataParallel and Lightning on a gang](trainers.md)
+- [Boosted trees on a gang](boosting.md)
+- [Sharded tables](tables.md)
+- [Warm starts and encoders](warm-starts.md)
+
+## Programs that start again, and writes
+
+- [Recognising the calls of a program that starts again](reruns.md)
+- [A training call is stored](stored-calls.md)
+- [Committing a write](commits.md)
+- [Receipts, and one ledger of writes](receipts.md)
+- [A lost program keeps its queries' work](kept-work.md)
+- [What a retry looks at beside the files that a run read](what-a-retry-looks-at.md)
+- [A library before libc, under the watch of files](libc-shim.md)
+
+## Tasks, actors and variables
+
+- [The task runtime: one keeper, and batches](task-runtime.md)
+- [One actor system for tasks, executors and members](one-actor-system.md)
+- [What workers inherit from the program](what-workers-inherit.md)
+- [Comparing large values at every call](comparing-at-every-call.md)
+- [Flags that say "set up"](set-up-flags.md)
+- [A missed set-up is found by its values](set-ups-by-their-values.md)
+- [Ending the harm of flags, parted copies and readable secrets](harm-of-flags-and-copies.md)
+
+## Sharing a cluster
+
+- [Sharing slots between gangs, batch work and actors](allocator.md)
+- [When a waiting gang may hold others back](holding-back.md)
+- [Retries and priorities](retries-and-priorities.md)
+- [Sharing a cluster: growth, libraries, Slurm and Kubernetes](shared-clusters.md)
+- [Draining a node](draining.md)
+
+## Controllers and their records
+
+- [The controller: what is durable, what is rebuilt, and when it may speak](controller.md)
+- [Records on etcd: who leads, and who may vote](controller-records.md)
+- [Old records whose newer checkpoint is on nodes that they do not wait for](old-records.md)
+- [What a restarted leader may answer](doubt-holds-back-resumes.md)
+
+## Nodes and links
+
+- [Starting and ending processes on one host](launcher.md)
+- [How a node starts, watches and ends its processes](node-processes.md)
+- [What Drumline assumes of its host](hosts.md)
+- [Encryption: TLS from the token, with records framed outside OpenSSL](encryption.md)
+- [How soon to give up on a silent machine](suspicion.md)
+- [Load is not failure](load-is-not-failure.md)
+- [One sick node costs only its share](sick-nodes.md)
+- [A node watches its workers' memory](memory-watch.md)
+- [Ending the processes of a paused machine](wardens.md)
+- [Broken links and long outages](broken-links.md)
+
+## Monitoring
+
+- [A run's history](run-history.md)
+- [Where steps go](step-times.md)
+- [The cause of a slow step](slow-steps.md)
+- [Seeing why a job is slow or hung](seeing-a-stall.md)
+
+## Tests and checks
+
+- [The fault suite on real processes](fault-suite.md)
+- [Faults aimed at one moment each](directed-faults.md)
+- [The seeded simulator, and what it found](simulator.md)
+- [A check written from the documents alone](independent-check.md)
+- [An independent check of copies, priorities, drains and backups](independent-check-of-copies.md)
+- [A check with ordinary programs](ordinary-programs.md)
+- [The code, read against what it relies on](dependencies.md)
+- [The time that CI takes](ci-time.md)
