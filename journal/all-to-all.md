@@ -23,5 +23,5 @@ Each member puts its N pickles in its cell's shared memory. For each other cell,
 
 - A rank may send and receive 1 GiB in one call, which is the size of its room in the shared memory. More raises an error that says to split the call.
 - A replica has no place in the mesh, so a generation that has opened one gets no replicas and no replacement.
-- A gang may already have replicas at its first call. The ranks therefore first ask each other, and use the `all_gather` if any has been twinned. That gives the same answer.
+- A gang may already have replicas at its first call. The ranks therefore first ask each other, and use the `all_gather` if any has been twinned. A trial with two ranks whose replicas were ready before the first call got the right answers that way.
 - It has not been timed between machines.
