@@ -21,6 +21,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [0.4.0 on one host](one-host-0.4.0.md)
 - [The last runs of 0.4.0, and what they changed](release-0.4.0.md)
 - [What the fixes of 0.5.0 cost](cost-of-0.5.0.md)
+- [Operators, readers and tables: how they run, and their figures](operator-figures.md)
 
 ## Reading files
 

@@ -71,7 +71,7 @@ and not by the rows that there are, since counting those means running its input
 
 ## Ten times the rows or columns
 
-docs/datasets.md has today's table. In the first run, all cases but the semi join stayed within 12 times by the clock. By CPU time,
+[operator-figures.md](operator-figures.md) has the table. In the first run, all cases but the semi join stayed within 12 times by the clock. By CPU time,
 five did not for rows. The likely reason is that the small size fits in the stores and the large one spills, which I did not
 isolate. A run at twice the size, on cores that others also used, gave 23 times for the left join's rows and 21 for the median's
 columns. It needs repeating on a quiet machine. Memory is not the same at both sizes, as the small one does not fill the store.

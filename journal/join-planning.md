@@ -2,7 +2,7 @@
 
 **Problem.** The engine had been tuned on one job. `benchmarks/preprocessing/tpch.py` runs all 22 TPC-H queries at scale 10, with
 decimals, beside one Polars 2.2 process. On 8 cores of a busy host, the first single runs had a geometric mean of 5.7 times
-Polars' time, and the worst were 40, 37 and 20 times. `docs/datasets.md` has today's figures.
+Polars' time, and the worst were 40, 37 and 20 times. [operator-figures.md](operator-figures.md) has the later figures.
 
 **Method.** For each query I listed the stages with their rows, bytes and times, added up the CPU time of the cluster's
 processes, and sampled executors with py-spy. Figures below are from single runs on those 8 cores unless they say otherwise.

@@ -1,7 +1,7 @@
 # Operator speed
 
 **Aim.** Within 2x of one Polars process on the same cores for large inputs, and under 100 ms for small ones.
-`benchmarks/preprocessing/operators.py` measures it, and `docs/datasets.md` has the figures. Small inputs meet the aim. On large
+`benchmarks/preprocessing/operators.py` measures it, and [operator-figures.md](operator-figures.md) has the figures. Small inputs meet the aim. On large
 ones, the operators that compute a lot (text parsing, `sort`, `unique`, medians) do, and those that Polars
 finishes in half a second do not.
 
@@ -79,7 +79,7 @@ every column before a later filter can drop rows. `read_csv` with guessed types 
 
 ## Against the targets, on 0.3.0
 
-[Datasets](../docs/datasets.md#speed) and [Windows](../docs/windows.md#speed-and-memory) have the tables.
+[Speed](operator-figures.md#speed) and [Windows](operator-figures.md#windows) have the tables.
 
 | Target | Missed by |
 |---|---|

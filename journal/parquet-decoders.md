@@ -86,7 +86,7 @@ not traced. On a file of 99 MB and 50 columns, a cluster makes 22 requests, wher
 
 ## Beside 0.2.0
 
-[The manual](../docs/parquet.md#speed) has the method.
+[The page of figures](operator-figures.md#parquet) has the method.
 
 | Input | CPU s, 0.2.0 | CPU s | MiB, 0.2.0 | MiB | Requests, 0.2.0 | Requests |
 |---|---|---|---|---|---|---|

@@ -58,7 +58,7 @@ row number, and an as-of join cuts its sorted rows anywhere, so neither has such
 ## A cold start hid the growth
 
 `growth.py` timed its first size on a new cluster. That took 1.9 to 3.7 s, where the same queries take 0.2 to 2.3 s warm, so nearly every ratio
-looked to be within the target of 12. With a warm-up, [seven cases miss it](../docs/datasets.md#growth) for ten times the rows in both of two runs. The cause is not isolated.
+looked to be within the target of 12. With a warm-up, [seven cases miss it](operator-figures.md#growth) for ten times the rows in both of two runs. The cause is not isolated.
 We guessed that the first size gains from fitting in the stores, but [spilling was ruled out later](cliffs.md#ten-times-the-rows-or-columns).
 
 One earlier run of the benchmark timed out, and I looked for a hang. Polars' reference and the chain of 100 joins both grow linearly, and every case ended in

@@ -34,7 +34,7 @@ Hot spots, for 16,384 ids with a skewed distribution, as the best of 40:
 | Merging 8 lists in the tree's order | 0.36 | 0.093, in C |
 | Distinct ids with their places | 0.33 | 0.23, by one sort. We had guessed five times as fast |
 
-The optimisers stay in NumPy. Whole steps are in [the manual](../docs/tables.md#speed). In the three turns, PyTorch with a table was 9.2, 14 and 18 times
+The optimisers stay in NumPy. Whole steps are in [the page of figures](operator-figures.md#embedding-tables). In the three turns, PyTorch with a table was 9.2, 14 and 18 times
 as fast as DDP on gloo, and 2.2, 4.6 and 4.8 times as fast as TorchRec. The host's load was 40 to 60 on 32 cores, and highest in the first turn.
 With 64 workers in cells of 8, a member used 13 ms of CPU a step, as with 16. Nothing has been timed between machines.
 

@@ -138,7 +138,7 @@ A CSV and an NDJSON sample were saved again in 123 ways, and read alone, with a 
 file. That found full-width decimal points turning a column into text, the refusal of `NaN`, and advice that could not
 work, such as `infer_schema_length=` for a declared schema. The differences that remain are in the files themselves: a
 no-break space in a text, `12.0` read as a float, a date saved as a serial number, quoted JSON numbers, and columns that
-are added or reordered. The refusals that remain are listed in `docs/text-files.md`.
+are added or reordered. The common refusals that remain are listed in `docs/files.md`.
 
 Three CSV samples in 162 forms were read by 0.3.0 and by the present rules. Two silent misreads became refusals: `1.200` beside `35`
 between semicolons, and group names above a header of texts. Bare separators below the data became rows, with the message. Nothing

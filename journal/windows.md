@@ -40,7 +40,7 @@ search on the first key alone, and sorted every row that was text or equalled a 
 the same ranges, so `sort` uses it too. Polars sorted 260,000 rows by one repeated text and an integer in 353 ns a row, and
 in 68 ns as two stable sorts, so windows sort that way. With integer keys, the two took about as long.
 
-The [manual](../docs/windows.md#speed-and-memory) has the results. They were taken on a busy machine, and the ratios near 3 are within
+The [page of figures](operator-figures.md#windows) has the results. They were taken on a busy machine, and the ratios near 3 are within
 its noise. Two cases miss the aim of three times Polars:
 
 - `rank` stores its sorted rows twice, since its fills read the results of its shifts.

@@ -32,7 +32,7 @@ def trips(table, seed):
 
 
 def as_of(left, right, **options):
-    if isinstance(left, pl.DataFrame):  # As docs/windows.md defines it.
+    if isinstance(left, pl.DataFrame):  # As docs/operators.md defines it.
         left, right = (side.sort(options["on"], maintain_order=True) for side in (left, right))
         return left.join_asof(right, check_sortedness=False, **options).sort("id")
     return left.join_asof(right, **options)
