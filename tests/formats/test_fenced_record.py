@@ -80,6 +80,23 @@ def test_an_old_run_on_a_sum_that_wrapped_round_is_refused(monkeypatch):
         train(1_500_000_000, 2)
 
 
+@pytest.mark.parametrize("kind", ["places", "materialized", "floats"])
+def test_the_check_of_an_old_runs_sums_leaves_its_split_alone(monkeypatch, kind):
+    def train(name, epochs, resume=False):
+        rows = dl.range(400).materialize() if kind == "materialized" else dl.range(400)
+        rows = rows.group_by(user=c("id") // 2).agg(c("id").sum())
+        side, held_out = rows.random_split([0.8, 0.2], by=c("id") / 2 if kind == "floats" else None)
+        result = dl.train(order_sensitive(epochs, 50), side, workers=1, name=f"{name} {kind}", resume=resume)
+        return result.values, sorted(held_out.collect()["id"])
+
+    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "3")
+    straight = train("straight", 2)
+    train("resumed", 1)
+    if kind == "places":
+        monkeypatch.delenv("DRUMLINE_DATASET_VERSION")
+    assert train("resumed", 2, resume=True) == straight
+
+
 def test_the_other_side_of_an_old_runs_split_by_nanoseconds_is_not_drawn_the_new_way():
     train, held_out = dl.range(1000).random_split([0.8, 0.2], by=(c("id") * 1000).cast(pl.Datetime("ns")))
     record_of(train.plan, record.encode_piece(4, [], record.QueryRecord(4, pins=[b""])))

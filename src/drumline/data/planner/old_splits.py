@@ -98,7 +98,7 @@ def _files_before(plan: Plan) -> Iterator[FileSource]:
 
 
 def _check_same_release(query: Query, version: int | None) -> None:
-    if version not in (None, query.version):
+    if version not in (None, query.version) and not query.is_check:
         raise ResumeError(
             f"random_split: one side, or its input, is made by version {version} and another by version "
             f"{query.version.value}, so they could overlap. Set {DATASET_VERSION_VARIABLE} for the whole "
