@@ -1,5 +1,6 @@
-"""The fields that 0.6.0 added to the controller's records. Never write the fixture again."""
+"""The fields that 0.6.0 added to the controller's records and `cluster.json`. Never write a fixture again."""
 
+import shutil
 from pathlib import Path
 
 import msgspec
@@ -7,7 +8,8 @@ import msgspec
 from drumline.control import schema
 from drumline.control.records.etcd.rejoin import Standing, can_follow
 from drumline.control.records.etcd.wal import LogEnd
-from drumline.protocol.status_messages import GangProgress, RunningTask, StageProgress
+from drumline.launch.folder import ClusterFolder, Shape
+from drumline.protocol.status_messages import GangProgress, RunningTask, SlowStep, SlowSteps, StageProgress
 from drumline.protocol.types import Artifact, Caller, NodeInfo
 
 STORED = Path(__file__).with_name("controller-records-2.bin")
@@ -27,6 +29,14 @@ OF_A_HUNG_JOB = [
     ),
     schema.ProgressRecord("r1", GangProgress("r1"), False, time=150.0),
     schema.EventRecord("e1", 160.0, "leader elected", "cluster", "term 2", silent_since=150.0),
+]
+SLOW_STEPS = [
+    SlowSteps(cause, 2, 1.5, [SlowStep(40, 1.25, 1, "n1"), SlowStep(7, 0.5)])
+    for cause in ("rows", "work", "snapshot", "move", "late message")
+]
+OF_A_LARGE_RUN = [
+    schema.RunRecord("r1", "j1", 0, None, 4, 1, {}, Artifact("r1", 0, 50, False, "root", 3)),
+    schema.ProgressRecord("r1", GangProgress("r1", slow_steps=SLOW_STEPS), False),
 ]
 
 
@@ -68,3 +78,16 @@ def test_a_node_opens_with_its_reach_its_memory_and_its_zone():
     info = NodeInfo("n0", 2, "a:1", "a:2", "boot", 4, 100, worker_bytes=2**36, zone="east")
     record = schema.NodeRecord("n0", info, 1, "/n0", {}, "alive", reach="boot-4026531836-1000")
     assert schema.load(stored, schema.NodeRecord) == [record]
+
+
+def test_a_run_opens_with_its_volumes_and_its_slow_steps():
+    stored = msgspec.msgpack.decode(STORED.with_name("controller-records-2-large-run.bin").read_bytes())
+    assert [each for record in OF_A_LARGE_RUN for each in schema.load(stored, type(record))] == OF_A_LARGE_RUN
+
+
+def test_a_clusters_shape_opens_with_its_zones(tmp_path):
+    folder = ClusterFolder(tmp_path)
+    shutil.copy(STORED.with_name("cluster-1-zones.json"), folder.shape_file)
+    shape = folder.read_shape()
+    assert shape == Shape(["127.0.0.1:7450"], 4, 2, 2**27, backup="/backup", zones=3)
+    assert list(map(shape.zone_of, shape.node_ids)) == ["z0", "z1", "z2", "z0"]
