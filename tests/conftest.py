@@ -11,6 +11,7 @@ from tests.support.cluster import Cluster
 from tests.support.early_failures import EarlyFailures
 from tests.support.no_skips import NoSkips
 from tests.support.order import SlowestFirst
+from tests.support.processes import heed_ctrl_c
 from tests.support.quick import QuickRun
 
 SMALL = {"nodes": 3, "slots": 2, "memory": "128MB"}
@@ -32,6 +33,10 @@ def pytest_configure(config):
     os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "4")
     # As every process of a cluster does. Some tests run whole gangs as threads, with over 1,024 sockets.
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    # Linux shares the CPU between sessions. In one, all workers of a busy host have under two cores together.
+    if hasattr(config, "workerinput"):
+        os.setsid()
+    heed_ctrl_c()
     config.pluginmanager.register(SlowestFirst(config.getoption("save_durations")))
     if config.getoption("quick"):
         config.pluginmanager.register(QuickRun())

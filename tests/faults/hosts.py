@@ -1,9 +1,10 @@
 """A `Cluster` whose machines are in network namespaces, so that any link can be cut, either way."""
 
+import os
 import secrets
 import shutil
 
-from tests.support.cluster import Cluster
+from tests.support.cluster import NO_PID, Cluster
 from tests.support.network import Network
 from tests.support.processes import clean_environment
 from tests.support.waiting import wait_for
@@ -25,14 +26,14 @@ class Hosts(Cluster):
         self.env = clean_environment(DRUMLINE_ADDRESS=self._controllers, DRUMLINE_TOKEN=secrets.token_hex(32))
         self._lives = {id: [] for id in self.machines}
 
-    def up(self):
-        self.restart(*self.machines)
+    def up(self, *ids):
+        self.restart(*(ids := ids or self.machines))
 
         def serving(status):
             alive = [node for node in status["nodes"] if node["state"] == "alive"]
             return {each["pid"] for each in alive + status["controllers"]}
 
-        wait_for(lambda: serving(self.status()) >= set(map(self.pid, self.machines)), "every machine")
+        wait_for(lambda: serving(self.status()) >= set(map(self.pid, ids)), "every machine")
         return self
 
     def restart(self, *ids):
@@ -76,7 +77,9 @@ class Hosts(Cluster):
         self._network.move_away(self._index[id], seconds)
 
     def pid(self, id):
-        return self._lives[id][-1].pid
+        process = self._lives[id][-1].process
+        is_reused = process.returncode is not None and os.path.exists(f"/proc/{process.pid}")
+        return NO_PID if is_reused else process.pid
 
     def disk(self, id):
         return self.dir / id / ("controller" if id.startswith("c") else "node")

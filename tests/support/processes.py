@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import tempfile
@@ -20,9 +21,19 @@ WARDEN = "drumline.node.warden"
 
 def is_running(pid):
     try:
-        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE and not _was_passed_on(pid)
     except psutil.NoSuchProcess:
         return False
+
+
+def _was_passed_on(pid):
+    """A busy host gives a dead process's id away within a minute: to a thread, or to another test."""
+    with contextlib.suppress(OSError):
+        if f"\nTgid:\t{pid}\n".encode() not in Path(f"/proc/{pid}/status").read_bytes():
+            return True
+        owner = re.search(rb"PYTEST_XDIST_WORKER=(\w+)", Path(f"/proc/{pid}/environ").read_bytes())
+        return bool(owner) and owner[1] != os.environb.get(b"PYTEST_XDIST_WORKER")
+    return False
 
 
 def stop_all(find_pids):
@@ -85,6 +96,11 @@ def clean_environment(**variables):
     return kept | {"PYTHONUNBUFFERED": "1"} | {name: str(value) for name, value in variables.items()}
 
 
+def heed_ctrl_c():
+    """A run that was started in the background ignores it, and children would inherit that."""
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
 class Program:
     """A running command, in a process group of its own. Its output goes to files, so it never blocks."""
 
@@ -99,8 +115,8 @@ class Program:
                 stdout=stdout,
                 stderr=stderr,
                 start_new_session=True,
-                # A test run that was started in the background ignores Ctrl-C, and children inherit that.
-                preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+                # Only if it must: with a function here, each start copies this large process, for 85 ms.
+                preexec_fn=heed_ctrl_c if signal.getsignal(signal.SIGINT) == signal.SIG_IGN else None,
             )
         self.pid = self.process.pid
 

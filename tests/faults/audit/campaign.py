@@ -20,6 +20,7 @@ from tests.faults.audit import programs
 from tests.faults.audit.client import SETTINGS, UNREACHABLE, append, note_status
 from tests.faults.audit.judge import Record, breaches
 from tests.faults.hosts import Hosts
+from tests.support.processes import is_running
 from tests.support.throttle import throttled
 from tests.support.waiting import wait_for
 
@@ -115,9 +116,7 @@ class Audit:
     def members(self):
         """The `began` entries of the newest generation's processes that live."""
         began = self.record.refresh()["began"]
-        return [
-            each for each in began if each["life"] == began[-1]["life"] and psutil.pid_exists(each["pid"])
-        ]
+        return [each for each in began if each["life"] == began[-1]["life"] and is_running(each["pid"])]
 
     def node_of(self, entry):
         return next((id for id in self.nodes if self.hosts.pid(id) == entry["group"]), None)
@@ -386,7 +385,7 @@ class Audit:
     def terminate(self):
         id = self.random.choice(self.homes() or self.nodes)
         os.kill(pid := self.hosts.pid(id), signal.SIGTERM)
-        wait_for(lambda: not psutil.pid_exists(pid) or psutil.Process(pid).status() == "zombie", "its end")
+        wait_for(lambda: not is_running(pid), "its end")
         with contextlib.suppress(ProcessLookupError):
             self.hosts.kill(id)
         self.hosts.restart(id)

@@ -6,6 +6,7 @@ import signal
 from tests.faults import outside
 from tests.faults.record import Began, Shown, Trained
 from tests.faults.trial import REPOSITORY
+from tests.support.processes import is_running
 
 
 def program(module):
@@ -78,7 +79,7 @@ def disks_with(trial, step):
 
 
 def running(pids):
-    return [pid for pid in pids if outside.state_of(pid) == "running"]
+    return [pid for pid in pids if is_running(pid) and outside.state_of(pid) == "running"]
 
 
 def node_deaths(cluster):

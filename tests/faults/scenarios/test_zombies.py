@@ -9,13 +9,14 @@ from tests.faults.record import Called, Shown, Stepped
 from tests.faults.scenarios import moves
 from tests.faults.scenarios.gates import Gates
 from tests.faults.trial import SMALL, Trial
+from tests.support.processes import is_running
 
 # A frozen machine's zombie wakes. A paused one's has been ended by the kernel.
 STOPS = ["freeze", "pause"]
 
 
 def wait_until_gone(trial, pid):
-    trial.wait_for(lambda: outside.state_of(pid) == "gone", "the zombie's end")
+    trial.wait_for(lambda: not is_running(pid), "the zombie's end")
 
 
 @pytest.mark.parametrize("stop", STOPS)
@@ -108,7 +109,7 @@ def test_a_replaced_driver_wakes_and_does_not_call_what_its_successor_recorded(m
     cluster.wait_for_status(lambda _: pids("returned"), "the successor's record")
 
     moves.wake(zombie)  # Without its node, which would kill it.
-    cluster.wait_for_status(lambda _: outside.state_of(zombie) == "gone", "the zombie's end")
+    cluster.wait_for_status(lambda _: not is_running(zombie), "the zombie's end")
     cluster.resume(node)
     (tmp_path / "end").touch()
     submit.wait(60)
