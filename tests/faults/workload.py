@@ -113,7 +113,7 @@ def resume_or_begin(train):
     """What a user does after the program was killed. A wrong "there is none" shows in the record."""
     while True:
         try:
-            return train(resume=True, changed=["holds"])
+            return train(resume=True)
         except dl.ResumeError as error:
             if "no saved checkpoint" in str(error) or "before it saved" in str(error):
                 return train()

@@ -105,6 +105,7 @@ def slow(cluster, node):
 def far(cluster, node):
     cluster.wait_for_status(lambda status: status["gangs"][0]["step"] > 1500)  # It has a usual pace by then.
     cluster.move_away(node, 0.05)
+    cluster.restart("n2")  # Only now, or the gang could rightly use it to leave a node that the host slows.
     yield
     cluster.move_away(node, 0)
 
@@ -116,11 +117,7 @@ def run_throttled(cluster, kind, awaited, program=PROGRAM, fault=slow, reason=""
     """
 
     def events():
-        found = [
-            each for each in cluster.json("events") if each["kind"] == awaited and reason in each["text"]
-        ]
-        # Before the delay begins, a busy host can make a node slow, and the gang rightly leaves it.
-        return [each for each in found if fault is not far or f"node {node} is" in each["text"]]
+        return [each for each in cluster.json("events") if each["kind"] == awaited and reason in each["text"]]
 
     program, released = cluster.write(program), cluster.work / "released"
     job = cluster.start(program, kind, released)
@@ -149,7 +146,7 @@ def test_a_gang_leaves_a_slow_node_with_the_same_bits_and_no_restart(make_cluste
 def test_a_gang_leaves_a_far_node(tmp_path):
     with contextlib.closing(Hosts(tmp_path, nodes=3, slots=1, memory="128MB")) as cluster:
         cluster.delay(0)
-        _, node, text = run_throttled(cluster.up(), "plain", "gang moved", fault=far)
+        _, node, text = run_throttled(cluster.up("c0", "n0", "n1"), "plain", "gang moved", fault=far)
     assert f"because node {node} is" in text
 
 

@@ -13,7 +13,7 @@ DISKS = ("old", "empty", "corrupt")
 def test_holders_return_with_old_empty_and_corrupt_disks_before_the_one_good_copy(make_hosts, short_job):
     hosts = make_hosts(nodes=5)
     with Trial(hosts, short_job, holds=[150, 250], every=100) as trial:
-        old_disks, _ = copy_disks_at_100_and_save_200(trial, trial.disks)
+        old_disks, _, copying = copy_disks_at_100_and_save_200(trial, trial.disks)
         for how in DISKS:
             good, *spoilt = moves.holders(trial, 200, copies=3)
             generation = moves.newest_generation(trial)
@@ -29,13 +29,13 @@ def test_holders_return_with_old_empty_and_corrupt_disks_before_the_one_good_cop
             moves.wait_for_restart(trial, generation)
         trial.release(250)
         trial.finish().check()
-        assert set(starts(trial)) == {200}
+        assert set(starts(trial, copying)) == {200}
 
 
 def test_with_every_copy_gone_the_job_fails_and_so_does_resuming_it(make_cluster, short_job):
     cluster = make_cluster(**SMALL)
     with Trial(cluster, short_job, holds=[150, 250], every=100) as trial:
-        old_disks, holders = copy_disks_at_100_and_save_200(trial, trial.disks)
+        old_disks, holders, copying = copy_disks_at_100_and_save_200(trial, trial.disks)
         cluster.kill(*holders)
         for node, how in zip(holders, ("old", "old", "corrupt"), strict=True):
             spoil(trial, node, how, old_disks)
@@ -48,7 +48,7 @@ def test_with_every_copy_gone_the_job_fails_and_so_does_resuming_it(make_cluster
         errors = [failed.error for failed in trial.record.refresh()[Failed]]
         expected = "DataLostError: no copy of the newest saved checkpoint (step 200"
         assert len(errors) == 2 and all(error.startswith(expected) for error in errors)
-        assert not starts(trial)
+        assert not starts(trial, copying)
 
 
 @pytest.mark.parametrize("controllers", [1, 3])

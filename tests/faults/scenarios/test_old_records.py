@@ -32,7 +32,7 @@ def test_controllers_that_forgot_a_commit_never_resume_from_before_it(make_hosts
     paused = [id for id, how in zip(controllers, disks, strict=True) if how == "paused"]
     hosts = make_hosts(nodes=6, controllers=len(controllers))
     with Trial(hosts, short_job, submitted=True, holds=[150, 250], every=100) as trial:
-        old_disks, holders = copy_disks_at_100_and_save_200(trial, hosts.machines, paused)
+        old_disks, holders, copying = copy_disks_at_100_and_save_200(trial, hosts.machines, paused)
         hosts.kill(*(id for id in hosts.machines if id not in paused))
         before = terms(hosts, controllers)
         # As if it had been away since step 100, one holder has that checkpoint, and has heard of no later.
@@ -44,13 +44,13 @@ def test_controllers_that_forgot_a_commit_never_resume_from_before_it(make_hosts
         hosts.restart(*(id for id in hosts.machines if id not in holders))
         wait_for(lambda: terms(hosts, controllers) > before, "a leader")
         time.sleep(10)  # Long enough to give up on the nodes that are away.
-        assert not starts(trial)
-        assert len(trial.record[Called]) == 1
+        assert not starts(trial, copying)
+        assert sum(called not in copying for called in trial.record[Called]) == 1
 
         hosts.restart(*holders)
         loading = "import drumline as dl; dl.connect(); print(dl.load_checkpoint('nightly').step)"
         wait_for(lambda: "disk is old or was emptied" in hosts.run(loading, check=False).stderr)
-        assert not starts(trial)
+        assert not starts(trial, copying)
         assert set(moves.disks_with(trial, 200)) == set(holders)
 
 
