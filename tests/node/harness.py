@@ -90,7 +90,7 @@ class Rig:
     async def change_leader(self, node, term):
         self.term, registered = term, len(node.registrations)
         node.link.abort()
-        await until(lambda: len(node.registrations) > registered)
+        await until(lambda: node.joins > registered)
         return node.registrations[-1]
 
     def close(self):
@@ -107,6 +107,7 @@ class Node:
         self.config = NodeConfig(id, str(self.dir), [rig.server.address], **options)
         self.process = self.link = self.info = self.wanted = None
         self.registrations, self.heard = [], []
+        self.joins = 0  # The registrations up to its last heartbeat, by which it has acted on their answers.
         self.declared_dead = self.deaf = False
         self._versions = itertools.count(1)
 
@@ -126,7 +127,7 @@ class Node:
     async def start(self, **options):
         registered = len(self.registrations)
         self.launch(**options)
-        await until(lambda: len(self.registrations) > registered or self.process.poll() is not None)
+        await until(lambda: self.joins > registered or self.process.poll() is not None)
         assert self.process.poll() is None, self.log.read_text()
         return self
 
@@ -158,6 +159,7 @@ class Node:
             raise FencedError("declared dead")
         self.heard.append(request)
         if isinstance(request, control.Heartbeat):
+            self.joins = len(self.registrations)
             return control.Heard(0.0, 0, self.wanted)
         return asyncio.Event().wait() if self.deaf and isinstance(request, control.DriverEnded) else None
 

@@ -141,8 +141,9 @@ async def test_a_checkpoint_that_is_being_read_outlasts_newer_ones_but_not_its_r
     node = await rig.start()
     first = await hold(node, b"1", LARGE)
     for step in 2, 3, 4:
+        last = await hold(node, b"%d" % step, step=step)  # First, since a slow disk could outlast the read.
         assert await read(node, first, LARGE) == LARGE
-        await node.link.call(PruneArtifacts(1, "r1", last := await hold(node, b"%d" % step, step=step)))
+        await node.link.call(PruneArtifacts(1, "r1", last))
     assert len(files_of(node, "*.bundle")) == 2
     await node.link.call(PruneArtifacts(1, "r1", last, ended=True))
     assert len(files_of(node)) == 2

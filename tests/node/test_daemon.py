@@ -48,6 +48,7 @@ async def test_a_node_declared_dead_ends_its_workers_and_keeps_its_copies(rig):
     await node.call(HoldArtifact(CALLER, artifact, parts))
     node.declared_dead = True
     assert (await worker.ended).cause == "lease ended"
+    await until(lambda: not node.declared_dead and node.joins == len(node.registrations))
     registration = await rig.change_leader(node, 1)
     assert (registration.node.incarnation, registration.leases) == (2, [])
     assert [copy.artifact for copy in registration.copies] == [artifact]
@@ -82,7 +83,8 @@ async def test_a_controller_with_an_empty_or_old_disk_is_told_and_not_obeyed(rig
         return register(link, request)
 
     rig.cluster, rig.term, node.register = cluster, term, register_and_prune
-    await node.restart()
+    node.kill(), node.launch()
+    await until(lambda: orders)
     assert (node.registrations[-1].cluster, node.registrations[-1].highest_term) == ("cluster-a", 5)
     with pytest.raises((FencedError, ConnectionLostError)):
         await orders[0]

@@ -1,3 +1,4 @@
+import contextlib
 import io
 import os
 import signal
@@ -12,7 +13,6 @@ from drumline.protocol.control_messages import DriverEnded
 from drumline.protocol.node_messages import DriverOrder, HoldArtifact, ReadLog
 from drumline.protocol.types import Caller, Program
 from tests.node.harness import CALLER, artifact_of, is_gone, until, with_rig
-from tests.support.processes import WARDEN
 
 WAITING = "import subprocess; subprocess.run(['sleep', '600'])"
 
@@ -29,12 +29,13 @@ async def order_for(node, source, *arguments):
 
 
 async def driver_and_child(node):
-    def descendants():
-        found = psutil.Process(node.process.pid).children(recursive=True)
-        return [process.pid for process in found if WARDEN not in process.cmdline()]
+    def find():
+        for process in psutil.Process(node.process.pid).children(recursive=True):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if process.name() == "sleep":
+                    return process.ppid(), process.pid
 
-    await until(lambda: len(descendants()) == 2)
-    return descendants()
+    return await until(find)
 
 
 @with_rig

@@ -12,6 +12,7 @@ from drumline.rpc.auth import Gate
 from drumline.rpc.connection import Routes, serve
 from drumline.rpc.frames import ConnectionLostError
 from drumline.rpc.pool import ConnectionPool
+from tests.support import own_clock
 from tests.support.waiting import PATIENCE_S
 
 KEY = b"key"
@@ -50,7 +51,7 @@ def test_a_silent_connection_to_a_live_leader_is_replaced():
         assert (await asyncio.wait_for(link.call(FindLeader(BUILD)), PATIENCE_S)).term == 1
         link.close()
 
-    asyncio.run(scenario())
+    own_clock.run(scenario())
 
 
 def test_a_program_keeps_its_silent_connection():
@@ -62,7 +63,7 @@ def test_a_program_keeps_its_silent_connection():
         assert not first.closed
         link.close()
 
-    asyncio.run(scenario())
+    own_clock.run(scenario())
 
 
 def test_a_slow_greeting_is_not_taken_for_a_broken_connection():
@@ -77,7 +78,7 @@ def test_a_slow_greeting_is_not_taken_for_a_broken_connection():
         assert greeted == [await link.wait()]
         link.close()
 
-    asyncio.run(scenario())
+    own_clock.run(scenario())
 
 
 def test_a_pool_dials_again_after_silence():
@@ -90,4 +91,4 @@ def test_a_pool_dials_again_after_silence():
         assert (await pool.ask(peer.address, FindLeader(), PATIENCE_S)).term == 1
         pool.close()
 
-    asyncio.run(scenario())
+    own_clock.run(scenario())

@@ -25,6 +25,7 @@ from drumline.rpc.sockets import receive_exactly, scatter_async, send_async, spl
 from drumline.rpc.tls import TlsSocket
 from drumline.rpc.tls_keys import TrafficKeys
 from tests.rpc.test_wire import KEY, Echo, echo_routes
+from tests.support import own_clock
 
 RECORD_BYTES = 2**14
 
@@ -297,7 +298,7 @@ def test_a_standby_is_dialled_once_however_long_there_is_no_leader():
             await asyncio.sleep(0.01)
         assert len(set(asked)) == 1
 
-    asyncio.run(scenario())
+    own_clock.run(scenario())
 
 
 def test_a_node_on_loopback_does_not_load_the_cryptography_library():

@@ -8,7 +8,7 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
-from hypothesis import given, settings
+from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 import drumline as dl
@@ -25,7 +25,13 @@ from drumline.storage import buckets
 from drumline.storage.pieces import pack, unpack
 
 KEY = b"the token"
-seeded = settings(derandomize=True, deadline=None, database=None, max_examples=200)
+seeded = settings(
+    derandomize=True,
+    deadline=None,
+    database=None,
+    max_examples=200,
+    suppress_health_check=[HealthCheck.too_slow],
+)
 
 
 class Echo(Request[tuple[str, bytes, list[int]]], id=1):

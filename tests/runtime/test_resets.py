@@ -12,6 +12,7 @@ from drumline.rpc.connection import Routes, connect, serve
 from drumline.rpc.pool import ConnectionPool
 from drumline.runtime import node_links
 from drumline.storage import artifact_client
+from tests.support import own_clock
 
 HEAD = """
     import socket, threading, time, numpy as np, drumline as dl
@@ -139,7 +140,7 @@ def test_an_answer_that_keeps_arriving_is_no_silence():
         pool.close()
         server.close()
 
-    asyncio.run(main())
+    own_clock.run(main())
 
 
 def test_a_node_whose_bytes_keep_arriving_is_within_reach(monkeypatch):
@@ -153,7 +154,7 @@ def test_a_node_whose_bytes_keep_arriving_is_within_reach(monkeypatch):
         health.set_reachable.assert_called_once_with("n0", True)
         server.close()
 
-    asyncio.run(main())
+    own_clock.run(main())
 
 
 def test_a_gang_leaves_a_node_on_which_its_members_keep_dying(shared_cluster):
@@ -183,7 +184,7 @@ def test_no_more_nodes_are_asked_to_store_a_program_while_its_bytes_are_leaving(
         await asyncio.sleep(1)
 
     pool = Mock(call=call, unsent_bytes=lambda _: next(unsent))
-    stored = asyncio.run(
+    stored = own_clock.run(
         artifact_client.store_artifact(pool, nodes, None, Artifact("zip", 0, 0, True, "zip"), [])
     )
     assert sorted(stored) == sorted(asked)

@@ -71,7 +71,12 @@ def test_a_timing_that_is_taken_in_a_late_step_is_passed_over(connected):
     assert train("timing", in_step, lambda: {"times": np.zeros(1)}).values == [80, 80]
 
 
-def test_a_gang_gives_way_only_once_a_step_after_its_checkpoint_is_recorded():
+@pytest.fixture
+def lasting_requests(monkeypatch):
+    monkeypatch.setattr("drumline.training.driver.yielding.monotonic", lambda: 1000.0)
+
+
+def test_a_gang_gives_way_only_once_a_step_after_its_checkpoint_is_recorded(lasting_requests):
     async def give_way():
         ended, records = [], []
         yielding = Yielding(ended.append, lambda: bool(records), lambda: 4)
@@ -85,7 +90,7 @@ def test_a_gang_gives_way_only_once_a_step_after_its_checkpoint_is_recorded():
     asyncio.run(give_way())
 
 
-def test_a_gang_does_not_give_way_at_a_checkpoint_from_before_it_was_asked():
+def test_a_gang_does_not_give_way_at_a_checkpoint_from_before_it_was_asked(lasting_requests):
     ended, steps = [], [157]
     yielding = Yielding(ended.append, lambda: True, lambda: steps[-1])
     yielding.on_wanted(YieldWanted("r1", 0, "j2"))

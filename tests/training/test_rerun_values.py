@@ -4,12 +4,13 @@ import datetime as dt
 import json
 import time
 import uuid
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
 from drumline.runtime.reruns import fresh
-from tests.support.waiting import wait_for
-from tests.training.restarting import PRELUDE, answer_of
+from tests.training.restarting import OFF_THE_QUARTER, PRELUDE, answer_of
 
 TOTAL = sum(range(100))
 USING_A_VALUE = """
@@ -131,7 +132,7 @@ answer(*train_and_lose_machine(dl.read_parquet(stage)))
 def test_a_run_goes_on_though_the_program_has_set_the_time_in_a_module(cluster):
     cluster.write("START = 0\ndef note():\n    return START", "logs.py")
     program = f"""import logs
-logs.START = time.time()
+logs.START = round(time.time(), 3) - 0.0005  # Whole milliseconds would pass for a setting.
 {using(set_up="logs.note()").replace("logged {value}", "logged")}
 answer(*train_and_lose_machine(dl.range(100), fit))
 """
@@ -215,13 +216,31 @@ def test_an_unnamed_run_goes_on_if_its_function_only_holds_the_time(cluster):
     assert answer_of(cluster, program) == [4, TOTAL]
 
 
-def test_only_a_time_of_day_within_this_attempt_is_fresh():
-    wait_for(lambda: int(time.time()) % 900 > 60, timeout=70)  # A full quarter of an hour is none.
-    now = dt.datetime.now()
-    stamps = [f"{now:%Y%m%d-%H%M}", f"{now:%Y-%m-%d_%H-%M-%S}", f"{time.time():.3f}", f"{now:%H.%M.%S}"]
+@pytest.fixture
+def set_clock(monkeypatch):
+    """Stops the clocks, half a minute into the attempt."""
+
+    def set_clock(**readings):
+        stopped = {name: Mock(return_value=reading) for name, reading in readings.items()}
+        monkeypatch.setattr(fresh, "time", SimpleNamespace(**vars(time) | stopped))
+
+    monkeypatch.setattr(fresh, "_age_s", lambda: 30)
+    return set_clock
+
+
+@pytest.mark.parametrize("at", ["00:01:00", "09:41:07.25", "20:27:01.5", "23:59:59.75"])
+def test_only_a_time_of_day_within_this_attempt_is_fresh(set_clock, at):
+    now = dt.datetime.fromisoformat(f"2027-01-08 {at}")
+    set_clock(time=(seconds := now.timestamp()) + 2)
+    stamps = [f"{now:%Y%m%d-%H%M}", f"{now:%Y-%m-%d_%H-%M-%S}", f"{seconds:.3f}", f"{now:%H.%M.%S}"]
     assert all(each in fresh.parts_of(f"logs/{each}/a") for each in stamps)
-    others = now.date(), f"{now - dt.timedelta(days=1):%Y%m%d-%H%M%S}", int(time.time()) + 3600, uuid.uuid4()
-    assert not any(fresh.parts_of(str(each)) for each in others)
+    others = now.date(), f"{now - dt.timedelta(days=1):%Y%m%d-%H%M%S}", int(seconds) + 3600
+    assert not any(fresh.parts_of(str(each)) for each in (*others, uuid.uuid5(uuid.NAMESPACE_OID, at)))
+
+
+def test_a_reading_of_whole_microseconds_is_fresh_and_a_round_number_is_not(set_clock):
+    set_clock(monotonic=1010.0)
+    assert fresh.parts_of(1000.123456) and not fresh.parts_of(1000.125)
 
 
 def test_a_date_is_not_taken_for_a_time_of_day(monkeypatch):
@@ -274,6 +293,7 @@ def test_a_finished_named_run_is_kept_with_its_own_values_only_if_just_fresh_one
     cluster, value, use, expected, is_trained_again
 ):
     program = f"""import tempfile, uuid
+{OFF_THE_QUARTER}
 {using(**{"result": "total.item()"} | use).replace("logged {value}", "logged {len(str(value))}")}
 value = {value}
 again or (top / "first").write_text(str(value))
@@ -339,7 +359,8 @@ LABELS = {
 
 @pytest.mark.parametrize(("label", "goes_on"), LABELS.values(), ids=LABELS)
 def test_a_label_with_the_time_of_day_does_not_stop_a_restarted_run(cluster, label, goes_on):
-    program = f"""label, inner = ({label}), summing()
+    program = f"""{OFF_THE_QUARTER}
+label, inner = ({label}), summing()
 fit = lambda gang: label and inner(gang)
 answer_refusals(), answer(*train_and_lose_machine(dl.range(100), fit, before_loss=lambda: time.sleep(2)))
 """

@@ -56,7 +56,7 @@ answer(*dl.train(fit, workers=1, name="night").values, dl.load_checkpoint("night
 
 def test_a_start_time_in_a_module_does_not_train_a_finished_run_again(night):
     program = """import util
-util.started = time.time()
+util.started = round(time.time(), 3) - 0.0005  # Whole milliseconds would pass for a setting.
 dl.train(lambda gang: util.log() or gang.track(n=[1]), workers=1, name="night")
 answer(dl.load_checkpoint("night").run)
 """

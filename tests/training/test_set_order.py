@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from hypothesis import given, settings
+from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 import drumline as dl
@@ -55,7 +55,7 @@ def behaviour(members, changes):
     return seen
 
 
-@settings(deadline=None, derandomize=True, database=None)
+@settings(deadline=None, derandomize=True, database=None, suppress_health_check=[HealthCheck.too_slow])
 @given(st.sampled_from([set, Tags]), CHANGES, CHANGES)
 def test_a_packed_set_behaves_as_the_original(kind, before, after):
     behaviour(members := kind(), before)
@@ -67,7 +67,7 @@ def test_a_packed_set_behaves_as_the_original(kind, before, after):
     assert behaviour(copy["alias"], after) == behaviour(members, after)
 
 
-@settings(deadline=None, derandomize=True, database=None)
+@settings(deadline=None, derandomize=True, database=None, suppress_health_check=[HealthCheck.too_slow])
 @given(CHANGES, CHANGES, CHANGES, st.booleans())
 def test_a_carried_set_behaves_as_the_original(set_up, before, after, tracked_wins):
     def fit(tracker, steps):

@@ -6,6 +6,7 @@ import polars as pl
 import pytest
 
 from tests.data.engine.test_stopped_programs import run
+from tests.training.restarting import OFF_THE_QUARTER
 
 DAYS = """
 import shutil
@@ -134,7 +135,8 @@ point("written")
 
 
 def test_the_next_file_is_not_taken_for_the_last_though_their_names_are_times(shared_cluster, tmp_path):
-    steps = """
+    steps = OFF_THE_QUARTER
+    steps += """
 new = [new[-1].rename(HERE / f"in/{dt.datetime.now():%Y-%m-%dT%H:%M:%S.%f}.parquet")]
 append(dl.read_parquet(new), "out")
 """

@@ -1,7 +1,6 @@
 """The pace of reads ahead, on a clock that jumps whenever the loop would sleep."""
 
 import asyncio
-import selectors
 import statistics
 
 import pytest
@@ -9,25 +8,13 @@ import pytest
 from drumline.node.store import pacing
 from drumline.node.store.pacing import LEAST_REQUEST_BYTES, LONGEST_SPREAD_S, REQUEST_S, Pace, Pacer, Spread
 from drumline.protocol.store_messages import Range, UnreadableError, by_source
+from tests.support import own_clock
 
 RANGE_BYTES = LEAST_REQUEST_BYTES // 8
 
 
-class JumpingSelector(selectors.DefaultSelector):
-    now = 1000.0
-
-    def select(self, timeout):
-        self.now += timeout
-        return super().select(0)
-
-
 def run(main):
-    loop = asyncio.SelectorEventLoop(clock := JumpingSelector())
-    loop.time = lambda: clock.now
-    try:
-        return loop.run_until_complete(main())
-    finally:
-        loop.close()
+    return own_clock.run(main(), waits=False)
 
 
 def spreads_s(gaps_s, is_ahead=True):

@@ -16,7 +16,7 @@ from drumline.rpc.sockets import receive_frame
 from drumline.storage import object_reader, spill_files
 from tests.node.store.test_store import KEY, MB, eventually, start_node  # noqa: F401
 
-DATA, SILENCE_S = random.Random(0).randbytes(3 * MB), 1.0
+DATA, SILENCE_S = random.Random(0).randbytes(3 * MB), 4.0
 
 
 @pytest.fixture
@@ -60,7 +60,7 @@ def test_a_read_outwaits_a_queue_that_is_longer_than_any_silence(start_node, slo
             pool.submit(lambda: store.gather([whole]).result()),
             pool.submit(store.get, whole.name, [whole.source]),
         ]
-        time.sleep(2 * SILENCE_S)
+        time.sleep(1.5 * SILENCE_S)
         slow.free.set()
         assert all(read.result() == DATA for read in reads)
     assert slow.offsets.count(0) == len(reads), "a read began again"
@@ -94,16 +94,19 @@ def test_readers_that_stop_reading_hold_up_nobody(start_node, slow):  # noqa: F8
 
 def test_cached_files_are_read_by_one_thread_and_a_real_disk_by_several(start_node, slow, monkeypatch):  # noqa: F811
     def most_at_once():
+        def read_into(*_):
+            eventually(lambda: most or len(queue.running) + len(queue._waiting) == 8)
+            most.append(len(queue.running))
+            time.sleep(0.02)
+
         most = []
-        monkeypatch.setattr(
-            spill_files, "read_into", lambda *_: most.append(len(running)) or time.sleep(0.02)
-        )
+        monkeypatch.setattr(spill_files, "read_into", read_into)
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(store.read_ranges, [[slow.range(0, 1)]] * 24))
         return max(most)
 
     monkeypatch.setattr(lanes, "LOOK_S", 600)
-    store, running = start_node("reader").store, slow.holder.service._space._on_disk._queue.running
+    store, queue = start_node("reader").store, slow.holder.service._space._on_disk._queue
     monkeypatch.setattr(lanes, "_blocks_read", lambda: 0)
     assert most_at_once() == 1
     monkeypatch.setattr(lanes, "_blocks_read", time.monotonic_ns)
@@ -130,6 +133,7 @@ def test_a_disk_that_hangs_is_found(start_node, slow, monkeypatch):  # noqa: F81
             store.read_ranges([slow.range(0, 1)])
     slow.free.set()
     eventually(lambda: not slow.holder.service._space._on_disk._looks)
+    monkeypatch.setattr(lanes, "STUCK_S", 60)
     assert store.read_ranges([slow.range(0, 1)]) == [DATA[:1]]
 
 

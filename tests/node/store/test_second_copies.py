@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from drumline.errors import Error, OutOfSpaceError
-from drumline.node.store import fetcher, sender, service
+from drumline.node.store import fetcher, pacing, sender, service
 from drumline.protocol.store_messages import CopyObjects, Keep, ListObjects, Range, UnreadableError
 from drumline.rpc import sockets
 from tests.node.store.test_store import CALLER, MB, start_node  # noqa: F401
@@ -59,6 +59,7 @@ def test_a_paced_copy_is_whole_and_slower_beside_a_gang(start_node, holder, monk
 
     rates, unlimited = [], -1
     monkeypatch.setattr(sender, "limit_rate", limit_rate)
+    monkeypatch.setattr(pacing, "LONGEST_SPREAD_S", 1000)  # No stall is taken for the gang's end.
     idle, busy = start_node("idle"), start_node("busy")
     for _ in range(2):
         read(busy, holder.store.address, "")

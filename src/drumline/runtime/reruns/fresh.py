@@ -60,7 +60,7 @@ def _is_reading(value: object) -> bool:
         return True
     if isinstance(value, int):
         return value == os.getpid() or 0 <= time.monotonic_ns() - value <= age_s * 1e9
-    return round(value, 6) != value and 0 <= time.monotonic() - value <= age_s
+    return round(value, 3) != value and 0 <= time.monotonic() - value <= age_s
 
 
 def _times_in(text: str) -> Iterator[str]:
