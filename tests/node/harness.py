@@ -160,7 +160,7 @@ class Node:
         self.heard.append(request)
         if isinstance(request, control.Heartbeat):
             self.joins = len(self.registrations)
-            return control.Heard(0.0, 0, self.wanted)
+            return control.Heard(0.0, 0, self.wanted, ward_lease_s=60)  # No stall may end a worker.
         return asyncio.Event().wait() if self.deaf and isinstance(request, control.DriverEnded) else None
 
     def hears(self, request):
