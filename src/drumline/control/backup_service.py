@@ -43,9 +43,6 @@ class BackupService:
         self._saves_held_until = 0.0
         self._syncs: dict[RequestId, dict[str, RunVersion]] = {}  # How far each running run had come.
 
-        def answering(decide: Callable[[Any], object]) -> Callable[[RequestId, Any], None]:
-            return lambda call, request: state.outbox.reply(call, decide(request))
-
         answers: dict[type, Callable[[Any], object]] = {
             messages.AwaitBackup: self._await_copy,
             messages.AwaitKeys: self._await_keys,
@@ -54,7 +51,9 @@ class BackupService:
             messages.CheckBackup: self._describe,
             messages.RestoreRun: self._go_back,
         }
-        self.handlers = {kind: answering(decide) for kind, decide in (backups.answers | answers).items()}
+        self.handlers = {
+            kind: state.outbox.answering(decide) for kind, decide in (backups.answers | answers).items()
+        }
         self.handlers[messages.SyncBackup] = self._sync
         state.confirming.is_in_backup = self._has_commit
 

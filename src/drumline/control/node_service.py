@@ -211,7 +211,7 @@ class NodeService:
         if note.caller.job in self._jobs.all:
             self._state.logs.note(note)
 
-    def _lease_ended(self, member: MemberNode, request: messages.LeaseEnded) -> None:
+    def _lease_ended(self, _: MemberNode, request: messages.LeaseEnded) -> None:
         if held := self._allocator.table.leases.get(request.lease):
             self._end_lease(held, "ended")
 

@@ -87,6 +87,10 @@ class Outbox:
     def reply(self, call: RequestId, value: object = None) -> None:
         self._after_writes(Reply(call, value))
 
+    def answering(self, decide: Callable[[Any], object]) -> Callable[[RequestId, Any], None]:
+        """A handler that replies to each request with what `decide` returns for it."""
+        return lambda call, request: self.reply(call, decide(request))
+
     def refuse(self, call: RequestId, error: Error) -> None:
         self._after_writes(Refuse(call, error))
 

@@ -65,10 +65,7 @@ class ProgramService:
     def __init__(self, state: ClusterState, moves: Moves, board: StatusBoard) -> None:
         self._outbox, self._membership, self._allocator = state.outbox, state.membership, state.allocator
         self._jobs, self._runs = jobs, runs = state.jobs, state.runs
-        generations = state.generations
-
-        def answering(decide: Callable[[Any], object]) -> Callable[[RequestId, Any], None]:
-            return lambda call, request: state.outbox.reply(call, decide(request))
+        generations, answering = state.generations, state.outbox.answering
 
         def run_of(request: Any) -> GangRun:
             return runs.checked(request.caller, request.run)

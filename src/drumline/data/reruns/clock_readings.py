@@ -5,7 +5,6 @@ import os
 import re
 import sys
 import time
-from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 from msgspec import Struct
@@ -25,8 +24,6 @@ _EARLIEST_S, _LATEST_S = 1e9, 4e9  # The years 2001 to 2096.
 _TIME_TEXT = re.compile(
     r"(20\d\d)-?(\d\d)-?(\d\d)(?:[T _-]?(\d\d)[:-]?(\d\d)(?:[:-]?(\d\d)(?:\.(\d{6}))?)?)?"
 )
-_TIME_OF_DAY = re.compile(r"(?:\w{3} \w{3} [ \d]\d )?(?<![\d:])(\d\d):(\d\d):(\d\d)(?![\d:])(?: 20\d\d)?")
-_UNIX_TIME_TEXT = re.compile(r"(?<![\d.])(\d{10})(?:\.\d+|(?:\d{3})*)(?!\d)")
 
 
 class Reading(Struct, frozen=True, array_like=True):
@@ -113,36 +110,6 @@ def follows_clock(old: Reading, new: Reading, before: Interval, now: Interval, m
     offsets = 0, time.localtime(end).tm_gmtoff
     passed = max((end + offset) // unit - (start + offset) // unit for offset in offsets)
     return may_be_rounded and 0 < shift <= passed * unit
-
-
-def stamps_in(text: str, attempt: Interval) -> Iterator[str]:
-    """The times of day in a text that fall within the attempt, and are spelled as in files' names.
-
-    A date alone often names a round, and a time with colons is a value to compute with.
-    """
-    offsets = {0, *(time.localtime(each).tm_gmtoff for each in (attempt.start, attempt.end))}
-    for found in _TIME_TEXT.finditer(text):
-        if found[4] and ":" not in found[0] and (seconds := _seconds_of_text(found)) is not None:
-            earliest = attempt.start - (1 if found[6] else 60)
-            if any(earliest <= seconds - offset <= attempt.end for offset in offsets):
-                yield found[0]
-    for found in _UNIX_TIME_TEXT.finditer(text):
-        if attempt.start - 1 <= int(found[1]) <= attempt.end:
-            yield found[0]
-
-
-def without_times_of_day(text: str, attempt: Interval) -> str:
-    """Masks what `time.ctime()` or `strftime("%H:%M:%S")` gave at some second of the attempt."""
-
-    def mask(found: re.Match[str]) -> str:
-        hours, minutes, seconds = map(int, found.groups())
-        now = time.localtime(end := int(attempt.end))
-        ago = ((now.tm_hour - hours) * 3600 + (now.tm_min - minutes) * 60 + now.tm_sec - seconds) % _DAY_S
-        if end - ago < attempt.start - 1:
-            return found[0]
-        return found[0].replace(time.ctime(end - ago), "\0").replace(":".join(found.groups()), "\0")
-
-    return _TIME_OF_DAY.sub(mask, text)
 
 
 def _seconds_of_text(found: re.Match[str]) -> float | None:

@@ -49,10 +49,6 @@ class Client:
         thread.on_failure.append(self._wake_all)
         clients_by_driver[driver] = self
 
-    @property
-    def is_own_thread(self) -> bool:
-        return self._thread.is_current
-
     def new_ids(self, count: int) -> int:
         """Return the first of `count` consecutive ids."""
         if self._thread.failure:
