@@ -119,7 +119,7 @@ These stay separate:
 - **An S3 error from the driver to a worker** is returned as a pickled value. It is an `OSError`, and `Failure` carries only
   Drumline's own errors.
 - **Tests of a record's version** in planners and operators. Old fingerprints, stage keys, joins and misread files are all in
-  `data/old_records.py`. Each of the other differences is a condition around a newer step, and moving it would copy its operator.
+  `data/old/records.py`. Each of the other differences is a condition around a newer step, and moving it would copy its operator.
 
 ## The count of lines
 

@@ -13,7 +13,7 @@ from polars.testing import assert_frame_equal
 import drumline as dl
 from drumline.data.io import parquet, parquet_arrow, parquet_dictionaries, ranges
 from drumline.data.io.s3 import S3Storage
-from drumline.data.old_records import misreading
+from drumline.data.old.records import misreading
 from tests.data.parquet_files import write_random
 from tests.data.reading import read, write
 

@@ -5,7 +5,7 @@ from pathlib import Path
 import numpy as np
 
 from drumline.pickled import loads
-from drumline.training.member.set_up.old_assignments import FirstSetUp
+from drumline.training.old.assignments import FirstSetUp
 
 FIXTURE = Path(__file__).with_name("assignments-4.bin")
 

@@ -6,22 +6,22 @@ import msgspec
 from msgspec.structs import replace
 
 from drumline.control import schema
+from drumline.data.old.writes import OldWriteNote as WriteNote
 from drumline.data.reruns.clock_readings import Interval, Reading
-from drumline.data.reruns.old_writes import OldWriteNote as WriteNote
 from drumline.data.reruns.queries import KeptQuery, QueriesNote
 from drumline.protocol.types import Artifact
 from drumline.runtime.reruns.old_names import LoadNote, OldOnceNote, WarmRunNote
 from drumline.runtime.reruns.once import OnceNote
 from drumline.training.checkpoints.format import Position
-from drumline.training.repeats import StepRecord
-from drumline.training.reruns.trials import FirstStepsNote
-from drumline.training.reruns.upgrades import (
+from drumline.training.old.notes import (
     Code,
     Load,
     OldPlanNote,
 )
-from drumline.training.reruns.upgrades import OldNote as TrainNote
-from drumline.training.reruns.upgrades import OldUsesNote as UsesNote
+from drumline.training.old.notes import OldNote as TrainNote
+from drumline.training.old.notes import OldUsesNote as UsesNote
+from drumline.training.repeats import StepRecord
+from drumline.training.reruns.trials import FirstStepsNote
 
 FIXTURE = Path(__file__).with_name("controller-records-1.bin")
 RUN = schema.RunRecord(

@@ -7,7 +7,7 @@ import polars as pl
 
 import drumline as dl
 from drumline.data.logical.fingerprint import VERSION, fingerprint
-from drumline.data.old_records import old_fingerprint
+from drumline.data.old.records import old_fingerprint
 from tests.formats.plans import datasets, with_code
 
 HERE = Path(__file__).parent

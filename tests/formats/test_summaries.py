@@ -16,7 +16,7 @@ from drumline.training.member.carried.digests import ArrayDigests
 from drumline.training.member.determinism.summaries import Summariser
 from drumline.training.member.state.tracking import Tracker
 from drumline.training.messages import Sender
-from drumline.training.old_samples import OldSample, OldSummary
+from drumline.training.old.samples import OldSample, OldSummary
 from drumline.training.repeats import VERSION, StepRecord, StoredSummaries
 from tests.control.harness import Bench
 

@@ -15,7 +15,7 @@ from drumline.runtime.reruns.job_log import JobLog
 from drumline.runtime.reruns.old_names import LoadNote
 from drumline.runtime.reruns.timeline import Entry
 from drumline.training.reruns import notes
-from drumline.training.reruns.upgrades import OldNote
+from drumline.training.old.notes import OldNote
 
 def old_note(call, *_, new=notes.Call.note):
     forms = {name: request_form(plan) for name, plan in call.present.spec.plans.items()}

@@ -16,7 +16,7 @@ from drumline.data.io import files, folders
 from drumline.data.logical.plan import Scan
 from drumline.data.planner import query, record
 from drumline.training.driver.inputs import Inputs
-from drumline.training.driver.old_runs import old_terms
+from drumline.training.old.runs import old_terms
 from tests.training.programs import order_sensitive
 
 pytestmark = pytest.mark.usefixtures("connected")

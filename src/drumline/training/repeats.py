@@ -17,7 +17,7 @@ from drumline.errors import Error, ResumeError
 from drumline.storage.artifact_client import digest_of
 from drumline.training.checkpoints.format import Position
 from drumline.training.messages import StepSummary
-from drumline.training.old_samples import OldSummary
+from drumline.training.old.samples import OldSummary
 
 SUMMARISED_STEPS = 3
 VERSION = 2

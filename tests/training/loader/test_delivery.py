@@ -20,11 +20,12 @@ from drumline.protocol.store_messages import UnreadableError
 from drumline.rpc.auth import Gate
 from drumline.rpc.connection import Routes, serve
 from drumline.training.loader import batches as loader
-from drumline.training.loader import chunks, locator, prefetch, version1
+from drumline.training.loader import chunks, locator, prefetch
 from drumline.training.loader.plan import Rules
 from drumline.training.loader.reader import RowReader
 from drumline.training.loader.service import RowService, open_rows
 from drumline.training.loader.versions import BLOCK_FORMATS, header_of, read_header
+from drumline.training.old import epoch_plan as version1
 
 KEY = b"k" * 32
 

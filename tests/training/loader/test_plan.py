@@ -7,10 +7,10 @@ import numpy as np
 import pytest
 import xxhash
 
-from drumline.training.loader import version1
 from drumline.training.loader.assignment import assign
 from drumline.training.loader.labels import Label
 from drumline.training.loader.plan import MB, VERSION, EpochPlan, Rules
+from drumline.training.old import epoch_plan as version1
 
 Block = namedtuple("Block", "rows size labels", defaults=[()])
 CHUNK_SIZES = {"chunk_bytes": MB // 8, "fewest_chunks": 16, "large_gang": 16, "traded_one_in": 16}

@@ -33,12 +33,14 @@ from drumline.data.logical.properties import may_widen, order_depends_on_sizes, 
 from drumline.data.logical.selectors import columns_of
 from drumline.data.logical.subsets import ByPlace, KeySplit, Limit, Sample, Split, Validated
 from drumline.data.logical.window_nodes import AcrossRows
-from drumline.data.old_records import OldJoinPlanner, old_node_keys
+from drumline.data.old import draws as old_draws
+from drumline.data.old import splits as old_splits
+from drumline.data.old.records import OldJoinPlanner, old_node_keys
 from drumline.data.operators import blocks, exchange, expansion, groups, sorting, steps
 from drumline.data.operators.context import Reader, Step
 from drumline.data.operators.joins import RIGHT
 from drumline.data.operators.sums import Sums
-from drumline.data.planner import aggregates, few_groups, functions, old_draws, old_splits, sizes, subsets
+from drumline.data.planner import aggregates, few_groups, functions, sizes, subsets
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks
 from drumline.data.planner.joins import JoinPlanner
 from drumline.data.planner.node import NodePlanner

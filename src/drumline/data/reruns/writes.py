@@ -18,10 +18,11 @@ from drumline.data.logical.fingerprint import plan_form, settings_of, source_for
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.pinning import Pinned, pin
 from drumline.data.logical.plan import ComputedColumns, Concat, Filter, Plan, Repartition, Scan, Sort, Unique
+from drumline.data.old import writes as old_writes
 from drumline.data.operators.partitions import check_keys
 from drumline.data.output_folder import Folder
 from drumline.data.planner.query import run_query
-from drumline.data.reruns import arrivals, growth, old_writes, write_inputs
+from drumline.data.reruns import arrivals, growth, write_inputs
 from drumline.data.reruns.callers import Caller, Listings, current_caller, inputs_of, listings_of, reads_of
 from drumline.data.reruns.clock_readings import FRESH, ClockDigester, FreshPath
 from drumline.data.reruns.description import (

@@ -10,9 +10,10 @@ from drumline.protocol.control_messages import GetSummaries, Run, StoreSummaries
 from drumline.protocol.types import Artifact
 from drumline.runtime.messages import Module
 from drumline.runtime.session import Session
-from drumline.training import old_samples, repeats
+from drumline.training import repeats
 from drumline.training.messages import StepSummary
-from drumline.training.old_samples import OldSummary
+from drumline.training.old import samples as old_samples
+from drumline.training.old.samples import OldSummary
 from drumline.training.repeats import (
     Differs,
     LastStep,

@@ -7,9 +7,10 @@ import msgspec
 
 from drumline.data.block_stream import Retyper
 from drumline.errors import ResumeError
-from drumline.training.loader import blocks, version1
+from drumline.training.loader import blocks
 from drumline.training.loader.blocks import Columns, Labels
 from drumline.training.loader.plan import VERSION, Rules
+from drumline.training.old import epoch_plan as version1
 
 _TERMS = "workers", "seed", "shuffle"  # The controller keeps these, and checks them when a run resumes.
 

@@ -17,9 +17,9 @@ from drumline.runtime.reruns.shelf import shelf_of
 from drumline.runtime.reruns.timeline import Entry
 from drumline.runtime.reruns.tries import end_after
 from drumline.runtime.reruns.uses import change_in
+from drumline.training.old.notes import OldNote
 from drumline.training.reruns.notes import Call, CallNote, Form
 from drumline.training.reruns.stored import Stored, stored_runs_of
-from drumline.training.reruns.upgrades import OldNote
 from drumline.training.reruns.values import Difference, renamed
 
 KEYS = 'as in dl.once(f"round {i}", lambda: dl.train(...))'

@@ -6,8 +6,8 @@ from drumline.errors import GangFailedError, TaskError
 from drumline.protocol.backup_messages import AwaitBackup
 from drumline.runtime.session import Session
 from drumline.training.driver.coordinator import Coordinator, FinishedRun
-from drumline.training.driver.old_runs import naming_misread_file
 from drumline.training.driver.run_state import TrainCall, TrainSpec
+from drumline.training.old.runs import naming_misread_file
 
 
 async def coordinate(

@@ -9,9 +9,9 @@ from drumline.runtime.reruns import sealing
 from drumline.runtime.reruns.job_log import JobLog
 from drumline.runtime.reruns.retries import last_end
 from drumline.runtime.reruns.uses import Uses
-from drumline.training.reruns import upgrades
+from drumline.training.old import notes as old_notes
+from drumline.training.old.notes import OldNote
 from drumline.training.reruns.notes import CallNote, UsesNote
-from drumline.training.reruns.upgrades import OldNote
 
 
 @dataclass(eq=False)
@@ -46,7 +46,7 @@ class StoredRuns:
 @functools.cache
 def stored_runs_of(log: JobLog) -> StoredRuns:
     runs = {call.index: Stored(call, note) for call, note in log.notes(CallNote) if call.run}
-    runs |= {call.index: Stored(call, note, uses) for call, note, uses in upgrades.runs_of(log)}
+    runs |= {call.index: Stored(call, note, uses) for call, note, uses in old_notes.runs_of(log)}
     for call, note in log.notes(UsesNote):
         if run := runs.get(note.run):
             run.uses, run.uses_index, run.sealed_contents = note.uses, call.index, note.contents

@@ -20,14 +20,14 @@ from drumline.training.member.determinism.generators import generator_states, re
 from drumline.training.member.files.own_files import OwnFiles
 from drumline.training.member.loop.gradient_weights import GradientWeights
 from drumline.training.member.loop.table_use import TableUse
-from drumline.training.member.set_up import old_integers
-from drumline.training.member.set_up.old_assignments import FirstSetUp
 from drumline.training.member.state import in_place, tracked_constants, warm_start
 from drumline.training.member.state.first_rates import FirstRates
 from drumline.training.member.state.rebinding import Holders
 from drumline.training.member.state.schedulers import Schedulers
 from drumline.training.member.state.settings import Settings
 from drumline.training.messages import InitialState
+from drumline.training.old import integers as old_integers
+from drumline.training.old.assignments import FirstSetUp
 
 Point = Literal["track", "epochs", "batches"]  # The places in the user's function where state returns.
 NO_VALUE = object()

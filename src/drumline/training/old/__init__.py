@@ -1,0 +1,1 @@
+"""What training needs to go on with earlier releases' runs and checkpoints."""
