@@ -3,14 +3,12 @@
 import datetime as dt
 import json
 import time
-import uuid
 from types import SimpleNamespace
-from unittest.mock import Mock
 
 import pytest
 
 from drumline.runtime.reruns import fresh
-from tests.training.restarting import OFF_THE_QUARTER, PRELUDE, answer_of
+from tests.training.restarting import PRELUDE, answer_of
 
 TOTAL = sum(range(100))
 USING_A_VALUE = """
@@ -216,53 +214,69 @@ def test_an_unnamed_run_goes_on_if_its_function_only_holds_the_time(cluster):
     assert answer_of(cluster, program) == [4, TOTAL]
 
 
-@pytest.fixture
-def set_clock(monkeypatch):
-    """Stops the clocks, half a minute into the attempt."""
-
-    def set_clock(**readings):
-        stopped = {name: Mock(return_value=reading) for name, reading in readings.items()}
-        monkeypatch.setattr(fresh, "time", SimpleNamespace(**vars(time) | stopped))
-
-    monkeypatch.setattr(fresh, "_age_s", lambda: 30)
-    return set_clock
+def set_clock(monkeypatch, now, age_s):
+    """The local time is that of `now`."""
+    local = SimpleNamespace(tm_gmtoff=int(now.utcoffset().total_seconds()))
+    clock = vars(time) | {"time": now.timestamp, "localtime": lambda _: local}
+    monkeypatch.setattr(fresh, "time", SimpleNamespace(**clock))
+    monkeypatch.setattr(fresh, "_age_s", lambda: age_s)
 
 
-@pytest.mark.parametrize("at", ["00:01:00", "09:41:07.25", "20:27:01.5", "23:59:59.75"])
-def test_only_a_time_of_day_within_this_attempt_is_fresh(set_clock, at):
-    now = dt.datetime.fromisoformat(f"2027-01-08 {at}")
-    set_clock(time=(seconds := now.timestamp()) + 2)
-    stamps = [f"{now:%Y%m%d-%H%M}", f"{now:%Y-%m-%d_%H-%M-%S}", f"{seconds:.3f}", f"{now:%H.%M.%S}"]
-    assert all(each in fresh.parts_of(f"logs/{each}/a") for each in stamps)
-    others = now.date(), f"{now - dt.timedelta(days=1):%Y%m%d-%H%M%S}", int(seconds) + 3600
-    assert not any(fresh.parts_of(str(each)) for each in (*others, uuid.uuid5(uuid.NAMESPACE_OID, at)))
+DATED = "%Y%m%d-%H%M", "%Y-%m-%d_%H-%M-%S", "%Y%m%d%H%M%S", "%FT%T.%f", "%y%m%d_%H%M%S", "%d.%m.%Y %H.%M.%S"
+DATED += "%m%d_%H%M%S", "%b%d_%H-%M-%S"
 
 
-def test_a_reading_of_whole_microseconds_is_fresh_and_a_round_number_is_not(set_clock):
-    set_clock(monotonic=1010.0)
+@pytest.mark.parametrize("zone", ["+00:00", "+05:45", "-08:00"])
+@pytest.mark.parametrize("at", ["2027-01-08T08:01:27", "2027-01-08T20:27:01", "2027-12-31T23:59:59.9"])
+def test_only_a_time_of_day_within_this_attempt_is_fresh(monkeypatch, at, zone):
+    def stamps(at, forms):
+        return [*map(at.strftime, forms), f"{at.timestamp():.3f}"]
+
+    at, second = dt.datetime.fromisoformat(at + zone), dt.timedelta(seconds=1)
+    set_clock(monkeypatch, at + 5 * second, age_s=10)
+    for shown in at, at.astimezone(dt.UTC):
+        for each in *stamps(shown, [*DATED, "%T", "%R"]), shown.ctime():
+            assert fresh.parts_of(f"logs/{each}/a") == [each]
+    others = [each for away in (-120, 120) for each in stamps(at + away * second, [*DATED, "%T", "%R"])]
+    others += stamps(at - 86_400 * second, DATED)
+    assert not [each for each in [*others, f"{at:%F}", f"{at:03:%R}"] if fresh.parts_of(each)]
+
+
+def test_a_reading_of_whole_microseconds_is_fresh_and_a_round_number_is_not(monkeypatch):
+    set_clock(monkeypatch, dt.datetime(2027, 1, 8, tzinfo=dt.UTC), age_s=30)
+    monkeypatch.setattr(fresh.time, "monotonic", lambda: 1010.0)
     assert fresh.parts_of(1000.123456) and not fresh.parts_of(1000.125)
 
 
-def test_a_date_is_not_taken_for_a_time_of_day(monkeypatch):
-    monkeypatch.setattr(fresh, "_age_s", lambda: 86_400)  # Every time of day lies within such an attempt.
-    for date in "2026-01", "2026-02-08", "202603", "2026010812", "month=2019_12/a":
-        assert not fresh.parts_of(date)
-    assert fresh.parts_of("20:26:01") and fresh.parts_of("202613")
+def test_an_id_that_this_attempt_has_not_drawn_is_not_fresh():
+    assert not fresh.parts_of("3f2b8c1e-9d4a-4e7b-a6c5-0b1d2e3f4a5b")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the very text of a time of day")
-def test_nor_is_one_with_a_short_year(monkeypatch):
-    monkeypatch.setattr(fresh, "_age_s", lambda: 86_400)
-    assert not fresh.parts_of("08.01.27")
+@pytest.mark.parametrize(
+    "date",
+    [
+        *("2026-01", "2026-02-08", "202603", "2026010812", "month=2019_12/a", "08.01.2027", "Jan 08 2027"),
+        *("08.01.27", "01/08/27", "08-01-27", "080127", "230108", "08.01.27-09.01.27", "0108_2027"),
+    ],
+)
+def test_a_date_is_not_taken_for_a_time_of_day(monkeypatch, date):
+    # Every time of day lies within this attempt.
+    set_clock(monkeypatch, dt.datetime(2027, 1, 8, 23, 59, 59, tzinfo=dt.UTC), age_s=86_400)
+    assert not fresh.parts_of(date)
+    assert fresh.parts_of(f"{date} at 20:26:01") == ["20:26:01"]
 
 
+NOW = """
+while not (now := dt.datetime.now()).second and not now.minute % 15:  # That would be no reading.
+    time.sleep(0.02)
+"""
 LATE = {"epochs": "2", "factor": "2 if epoch.index and str(value) != (top / 'first').read_text() else 1"}
 STAGED = "json.load(open(os.path.join(top, value)))"
 FINISHED = {
     "uuid": ("uuid.uuid4(), uuid.uuid4().hex[:8]", {}, TOTAL, False),
     "drawn": ("os.urandom(4).hex()", {}, TOTAL, False),
     "folder": ("pathlib.Path(tempfile.mkdtemp(dir=top), 'log'), tempfile.mkdtemp(dir=top)", {}, TOTAL, False),
-    "stamp": ("dl.once('id', uuid.uuid4), f'logs-{dt.datetime.now():%Y%m%d-%H%M%S}'", {}, TOTAL, False),
+    "stamp": ("dl.once('id', uuid.uuid4), f'logs-{now:%Y%m%d-%H%M%S}'", {}, TOTAL, False),
     "in the steps": (
         "uuid.uuid4()",
         {"factor": "1 + (str(value) != (top / 'first').read_text())"},
@@ -292,8 +306,7 @@ FINISHED = {
 def test_a_finished_named_run_is_kept_with_its_own_values_only_if_just_fresh_ones_differ(
     cluster, value, use, expected, is_trained_again
 ):
-    program = f"""import tempfile, uuid
-{OFF_THE_QUARTER}
+    program = f"""import tempfile, uuid{NOW}
 {using(**{"result": "total.item()"} | use).replace("logged {value}", "logged {len(str(value))}")}
 value = {value}
 again or (top / "first").write_text(str(value))
@@ -349,17 +362,18 @@ lose_machine(), answer(*results)
 
 
 LABELS = {
-    "ctime": ("time.ctime()", True),
-    "time of day": ("time.strftime('started at %H:%M:%S')", True),
-    "another spelling": ("time.strftime('%H.%M.%S')", True),
+    "ctime": ("now.ctime()", True),
+    "time of day": ("now.strftime('started at %H:%M:%S')", True),
+    "another spelling": ("now.strftime('%d.%m.%Y %H.%M.%S')", True),
+    "as a date is spelled": ("now.strftime('%H.%M.%S')", False),
     "a fixed time and an id": ("dl.once('at', lambda: time.strftime('%H:%M:%S')), os.getpid()", True),
-    "another time": ("time.ctime(time.time() - 7200)", False),
+    "another time": ("time.ctime(time.time() - 7620)", False),  # In no time zone is that the present.
 }
 
 
 @pytest.mark.parametrize(("label", "goes_on"), LABELS.values(), ids=LABELS)
 def test_a_label_with_the_time_of_day_does_not_stop_a_restarted_run(cluster, label, goes_on):
-    program = f"""{OFF_THE_QUARTER}
+    program = f"""{NOW}
 label, inner = ({label}), summing()
 fit = lambda gang: label and inner(gang)
 answer_refusals(), answer(*train_and_lose_machine(dl.range(100), fit, before_loss=lambda: time.sleep(2)))

@@ -13,12 +13,14 @@ from drumline.linux import stat_of
 from drumline.runtime.reruns.draws import drawn_in
 
 _DAY_S = 86_400
-# A time of day with any separators, after its date if that is written with the year first.
 _TIME = re.compile(
-    r"(?<!\d)(?=(?P<all>(?:(?P<date>20\d\d\D?\d\d\D?\d\d)\D?)?"
-    r"(?P<hours>\d\d)\D?(?P<minutes>\d\d)(?:\D?(?P<seconds>\d\d)(?:[.,_]?\d{3,9})?)?)(?!\d))"
+    r"(?=(?P<all>(?P<hours>[01]\d|2[0-3])(?P<gap>\D)?(?P<minutes>[0-5]\d)"
+    r"(?:(?(gap)\D)(?P<seconds>[0-5]\d)(?:[.,_]?\d{3,9})?)?)(?!\d))"
 )
-_MONTH = re.compile(r"(20\d\d)\D?(?:0[1-9]|1[0-2])")
+# For `strftime`, which makes patterns of them. A short year comes only first: 08.01.27-09.01.27 is two dates.
+_DATE = r"(?<!\d)((%Y|%y)\D?%m\D?%d|(%d\D?%m|%m\D?%d)\D?%Y)\D?\Z"
+_DATE_WITHOUT_YEAR = r"((?<!\d)%m|%b\D?)%d\D\Z"
+_NUMBER_OR_DATE = re.compile(r"(\d:?|20\d\d\D?\d\d\D?\d\d\D)\Z")
 _UNIX_TIME = re.compile(r"(?<![\d.])(\d{10})(?:\.\d+|(?:\d{3})*)(?!\d)")
 
 
@@ -68,23 +70,27 @@ def _times_in(text: str) -> Iterator[str]:
     now, age_s = time.time(), _age_s()
     for found in _TIME.finditer(text):
         hours, minutes, seconds = (int(found[part] or 0) for part in ("hours", "minutes", "seconds"))
-        has_seconds, date = found["seconds"] is not None, re.sub(r"\D", "", found["date"] or "")
-        is_time = hours < 24 and minutes < 60 and seconds < 60 and (minutes % 15 or seconds)
-        is_time = is_time and (bool(date) or not _may_be_date(found["all"], now))
-        if is_time and (has_seconds or date or ":" in found["all"]) and not _follows_date(text, found):
-            for offset in {0, time.localtime(now).tm_gmtoff}:
-                ago = (now + offset - hours * 3600 - minutes * 60 - seconds) % _DAY_S
-                day = time.strftime("%Y%m%d", time.gmtime(now + offset - ago + 0.5))
-                if ago <= age_s + (1 if has_seconds else 60) and date in ("", day):
-                    yield found["all"]
+        for offset in _offsets(int(now - age_s), int(now)) if minutes % 15 or seconds else ():
+            ago = (now + offset - hours * 3600 - minutes * 60 - seconds) % _DAY_S
+            if ago <= age_s + (1 if found["seconds"] else 60):
+                yield from _reading(found, time.gmtime(round(now + offset - ago)))
     yield from (each[0] for each in _UNIX_TIME.finditer(text) if now - age_s - 1 <= int(each[1]) <= now)
 
 
-def _may_be_date(text: str, now: float) -> bool:
-    """As 2027-01 is, which would pass for 20:27:01."""
-    month = _MONTH.match(text)
-    return month is not None and int(month[1]) <= time.gmtime(now).tm_year + 1
+@functools.lru_cache(maxsize=1)
+def _offsets(*times: int) -> set[int]:
+    """Of UTC and the local time, which may have changed to summer time meanwhile."""
+    return {0, *(time.localtime(each).tm_gmtoff for each in times)}
 
 
-def _follows_date(text: str, found: re.Match[str]) -> bool:
-    return not found["date"] and bool(re.search(r"20\d\d\D?\d\d\D?\d\d\D$", text[: found.start()][-11:]))
+def _reading(found: re.Match[str], at: time.struct_time) -> Iterator[str]:
+    """A time of day needs colons, or that day's date before it. Any other digits could as well be a date."""
+    text, start = found.string, found.start()
+    # Without seconds, the year in "Jan 08 2027" would pass for a time.
+    dates = f"{_DATE}|{_DATE_WITHOUT_YEAR}" if found["seconds"] else _DATE
+    if time.asctime(at) in text and found["gap"] == ":":
+        yield time.asctime(at)
+    elif date := re.search(time.strftime(dates, at), text[:start]):
+        yield date[0] + found["all"]
+    elif found["gap"] == ":" and not _NUMBER_OR_DATE.search(text[:start]):
+        yield found["all"]
