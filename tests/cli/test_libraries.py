@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import shutil
 import site
 import subprocess
 import sys
@@ -160,11 +161,7 @@ def test_a_retry_does_again_what_was_done_with_a_library_that_has_changed(
     assert expected in submit().output
 
 
-def failing(reason):
-    return pytest.mark.xfail(strict=True, reason=reason)
-
-
-@pytest.mark.parametrize("version", ["2.0", pytest.param("1.0", marks=failing("only its version counts"))])
+@pytest.mark.parametrize("version", ["2.0", "1.0"])
 def test_a_retry_does_again_what_was_done_with_a_library_that_has_changed_on_the_nodes(
     cluster, tmp_path, version
 ):
@@ -176,7 +173,59 @@ def test_a_retry_does_again_what_was_done_with_a_library_that_has_changed_on_the
     assert "new ['new in 1'] ['new in 1']" in c.cli(*words).output
 
 
-@failing("a large file counts by its size and time of modification")
+@pytest.mark.parametrize("says", ["older", "new"])
+def test_a_retry_asks_the_nodes_about_a_library_that_the_programs_host_lacks(make_cluster, tmp_path, says):
+    def install(says):
+        shutil.rmtree(tmp_path / "site", ignore_errors=True)
+        shutil.unpack_archive(wheel(tmp_path, "1.0", says=says), tmp_path / "site", "zip")
+
+    install("older")
+    c = make_cluster(up=False)
+    c.cli("up", "--nodes=2", "--slots=2", "--memory=64MB", env={"PYTHONPATH": str(tmp_path / "site")})
+    lacking = f"    import sys; sys.path.remove('{tmp_path}/site')"
+    words = "submit", "--key=k", c.write(lacking + NIGHT)
+    assert (first := c.cli(*words, check=False)).returncode == 3, first.output
+    install(says)
+    (c.work / "go").touch()
+    kept, made_again = "older ['older in 0'] ['older in 0', 'older in 1']", "new ['new in 1'] ['new in 1']"
+    assert (kept if says == "older" else made_again) in c.cli(*words).output
+
+
+def test_a_library_counts_though_the_unfinished_run_used_no_file_after_its_import(cluster, tmp_path):
+    program = cluster.write("""
+        import os, threading, time
+        import drumline as dl
+        from drumline.runtime.reruns.job_log import job_log_of
+        from drumline.training.reruns.stored import stored_runs_of
+
+        def fit(gang):
+            versions = set()
+            for epoch in gang.epochs(1):
+                for _ in epoch.batches(2):
+                    if gang.step > 1:
+                        versions.add(__import__("fern").VERSION)
+                    while gang.step == 7 and not dl.runtime.context.current_worker().caller.attempt:
+                        time.sleep(0.02)
+            return versions
+
+        def fail_once_saved_and_noted(runs):
+            while True:
+                try:
+                    dl.load_checkpoint("half", running=True), runs.present[0].uses.builds["fern"], os._exit(3)
+                except (dl.ResumeError, LookupError):
+                    time.sleep(0.02)
+
+        if os.environ["DRUMLINE_ATTEMPT"] == "0":
+            runs = stored_runs_of(job_log_of(dl.connect()))
+            threading.Thread(target=fail_once_saved_and_noted, args=[runs]).start()
+        print(dl.train(fit, dl.range(20), workers=1, name="half", checkpoint_every=4).values)
+    """)
+    for says in "older", "new":
+        python = environment(tmp_path / "env", wheel(tmp_path, "1.0", says=says))
+        job = cluster.cli("submit", "--key=k", "--python", python, program, check=False)
+    assert "the library fern has changed" in job.output and "[{'new'}]" in job.output
+
+
 def test_a_retry_does_again_what_was_done_with_a_large_file_that_has_kept_its_size_and_time(cluster):
     program = cluster.write("""
         import drumline as dl

@@ -17,7 +17,7 @@ from drumline.errors import InputError
 from drumline.node import disk
 from drumline.node.processes import Processes
 from drumline.protocol.build import BUILD
-from drumline.protocol.libraries import UseLibraries
+from drumline.protocol.libraries import Build, FindBuilds, UseLibraries
 from drumline.protocol.types import Caller, Libraries
 from drumline.rpc.background import BackgroundTasks
 from drumline.storage.artifact_client import digest_of
@@ -28,6 +28,7 @@ LONGEST_BUILD_S = 1800.0
 MESSAGE_BYTES = 4000
 LOCK_FILE, SIZE_FILE = "pylock.toml", "size"  # The second is written last, and touched at each use.
 CODE = "Drumline's code"
+_INSTALLER, _BUILD_FINDER = "drumline.node.installer", "drumline.runtime.build_finder"
 
 
 class Interpreters:
@@ -64,6 +65,15 @@ class Interpreters:
             self.latest = list(dict.fromkeys([python, *self.latest]))[:KEPT_WARM]
         return python
 
+    async def find_builds(self, request: FindBuilds) -> list[Build]:
+        python = await self.python_for(request.use)
+        asked = msgspec.json.encode([request.modules, request.python_path, request.import_path]).decode()
+        try:
+            found = await self._run(python or sys.executable, _BUILD_FINDER, asked)
+            return msgspec.json.decode(found, type=list[Build])
+        except (OSError, msgspec.DecodeError) as error:
+            raise InputError(f"node {self._node} could not look at the job's libraries: {error}") from None
+
     def keep_only_jobs(self, running: Collection[str]) -> None:
         self._prepared = {caller: each for caller, each in self._prepared.items() if caller.job in running}
         self._used = {job: path for job, path in self._used.items() if job in running}
@@ -73,7 +83,7 @@ class Interpreters:
         if await asyncio.to_thread(os.path.isdir, python):
             python = os.path.join(python, "bin", "python")
         if libraries.python or python not in self._versions:  # Only what it has built stays as it is.
-            described = (await self._run_installer(python)).rpartition("\n")[2]
+            described = await self._run(python, _INSTALLER)
             self._versions[python] = msgspec.json.decode(described, type=dict[str, str])
         return python, self._versions[python]
 
@@ -87,7 +97,7 @@ class Interpreters:
             await self._make_room()
             try:
                 await disk.off_loop(_begin, path, lock)
-                await self._run_installer(sys.executable, str(path))
+                await self._run(sys.executable, _INSTALLER, str(path))
             except OSError:
                 await asyncio.to_thread(_remove, path)
                 raise
@@ -99,20 +109,20 @@ class Interpreters:
                 async with self._turns[path]:
                     await asyncio.to_thread(_remove, path)  # It is slow, so checkpoints must not wait for it.
 
-    async def _run_installer(self, python: str, *arguments: str) -> str:
-        """Returns the end of its output, or raises that as an `OSError`."""
+    async def _run(self, python: str, *words: str) -> str:
+        """Runs a module. Returns its last line, or raises the end of its output as an `OSError`."""
         with open(linux.memfd_create("installer"), "w+b") as output:
-            command = [python, "-P", "-m", "drumline.node.installer", *arguments]
+            command = [python, "-P", "-m", *words]
             process = self._processes.start(command, stdout=output, stderr=output)
             if not (await asyncio.wait([process.ended], timeout=LONGEST_BUILD_S))[0]:
                 process.kill()
                 await process.ended
                 raise OSError(f"that took more than {LONGEST_BUILD_S:g} s")
-            output.seek(max(0, output.seek(0, os.SEEK_END) - MESSAGE_BYTES))
+            output.seek(0)
             text = output.read().decode(errors="replace").strip()
         if (end := process.ended.result()).code:
-            raise OSError(text or end.describe())
-        return text
+            raise OSError(text[-MESSAGE_BYTES:] or end.describe())
+        return text.rpartition("\n")[2]
 
 
 def surplus(folder: Path, used: Collection[Path]) -> list[Path]:

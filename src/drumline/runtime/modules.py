@@ -27,7 +27,13 @@ from drumline.protocol.types import SENT_VARIABLES
 from drumline.runtime.context import current_worker, is_old_job
 from drumline.runtime.library_versions import LibraryVersions
 from drumline.runtime.messages import Environment, FindModule, Module
-from drumline.runtime.ownership import PYTHONS_FOLDERS, installed_version, is_installed
+from drumline.runtime.ownership import (
+    PYTHONS_FOLDERS,
+    extend_path,
+    installed_build,
+    installed_version,
+    is_installed,
+)
 from drumline.runtime.session_calls import call_patiently
 from drumline.runtime.variables.environment import for_workers, reading
 from drumline.runtime.variables.following import follower
@@ -90,6 +96,8 @@ class ModuleLibrary(MetaPathFinder):
             self.served[name] = digest
         elif request.version and (objection := self.libraries.objection(name, request.version, request.node)):
             return Module(None, b"", None, refusal=objection)
+        elif request.build:
+            self.libraries.note_build(name, request.build)
         if (module := self.find(name)) is None or name not in sys.modules:
             return module
         if imported := record.modules.get(name):
@@ -218,13 +226,12 @@ class _DriverFinder(MetaPathFinder):
         if parent and parent not in self._shipped:
             packages = accumulate(parent.split("."), "{}.{}".format)
             if path and all(getattr(sys.modules.get(each), "__file__", "") is None for each in packages):
-                _compare_library(fullname, list(path))  # It is part of a namespace package.
+                _compare(fullname, *_library(fullname, list(path)))  # It is part of a namespace package.
             return None
         if fullname in self._standard:
             return None
-        request = FindModule(
-            fullname, current_worker().node.id, None if parent else installed_version(fullname)
-        )
+        library = (None, "") if parent else _library(fullname)
+        request = FindModule(fullname, current_worker().node.id, *library)
         if (module := call_patiently(None, request)) is None:
             return None
         if module.refusal:
@@ -237,32 +244,33 @@ class _DriverFinder(MetaPathFinder):
         return spec
 
 
-def _compare_library(name: str, folders: Sequence[str] | None = None) -> None:
-    if version := installed_version(name, folders):
-        _compare_version(name, version)
+def _library(name: str, folders: Sequence[str] | None = None) -> tuple[str | None, str]:
+    """Its version and the digest of its build."""
+    version = installed_version(name, folders)
+    return version, installed_build(name, folders)[0] if version else ""
 
 
-def _compare_version(name: str, version: str) -> None:
+def _compare(name: str, version: str | None, build: str) -> None:
     """Raises if the job's program or another of its workers has another version."""
-    module = call_patiently(None, FindModule(name, current_worker().node.id, version))
+    module = version and call_patiently(None, FindModule(name, current_worker().node.id, version, build))
     if module and module.refusal:
         raise Error(module.refusal)
 
 
-_preloaded: dict[str, str] = {}  # The versions of the libraries that a warm parent has imported.
+_preloaded: dict[str, tuple[str | None, str]] = {}  # The libraries that a warm parent has imported.
 
 
 def note_preloaded(modules: Iterable[str]) -> None:
     """In a warm parent, so that no worker pays for reading the versions."""
     for name in modules:
-        if "." not in name and name not in sys.stdlib_module_names and (version := installed_version(name)):
-            _preloaded[name] = version
+        if "." not in name and name not in sys.stdlib_module_names:
+            _preloaded[name] = _library(name)
 
 
 def compare_preloaded() -> None:
     """The node imported them before it knew the job."""
-    for name, version in _preloaded.items():
-        _compare_version(name, version)
+    for name, library in _preloaded.items():
+        _compare(name, *library)
 
 
 def adopt_environment(environment: Environment) -> None:
@@ -271,9 +279,7 @@ def adopt_environment(environment: Environment) -> None:
     if environment.variables:
         os.environ.update(environment.variables)
         time.tzset()
-        first = environment.variables.get("PYTHONPATH", "").split(os.pathsep)
-        sys.path[:0] = [entry for entry in first if os.path.isabs(entry)]
     if environment.script:
         _remember_lines(*environment.script)
-    sys.path += [entry for entry in environment.import_path if entry not in sys.path]
+    extend_path(environment.variables.get("PYTHONPATH", ""), environment.import_path)
     sys.meta_path.insert(0, _DriverFinder(environment))

@@ -94,20 +94,26 @@ def installed_version(module: str, folders: Sequence[str] | None = None) -> str 
     return re.split(r"[-+]", metadata.stem)[1] if metadata else None
 
 
+def installed_build(module: str, folders: Sequence[str] | None = None) -> tuple[str, float]:
+    """A digest of its distribution's version and files, or "" if there is none, and when it was installed."""
+    return _build_of(_metadata_for(module, folders or _namespace_of(module)))
+
+
 @functools.cache
-def installed_digest(module: str) -> str:
-    """Of its distribution's version and files, since a wheel may be built again under one version."""
-    if not (metadata := _metadata_for(module, _namespace_of(module))):
-        return ""
-    digest = hashlib.sha1(os.fsencode(metadata.name.lower()))
+def _build_of(metadata: Path | None) -> tuple[str, float]:
+    if not metadata:
+        return "", 0
+    digest, at = hashlib.sha1(os.fsencode(metadata.name.lower())), 0.0
     with contextlib.suppress(OSError):
+        at = metadata.stat().st_ctime
         digest.update(b"".join(sorted(_HASHED_FILE.findall((metadata / "RECORD").read_bytes()))))
-    return digest.hexdigest()[:12]
+    return digest.hexdigest()[:12], at
 
 
-@functools.cache
-def version_here(module: str) -> str:
-    return installed_version(module, _namespace_of(module)) or ""
+def extend_path(python_path: str, last: Sequence[str]) -> None:
+    """As a worker does, with the program's `$PYTHONPATH` and its other folders."""
+    sys.path[:0] = [entry for entry in python_path.split(os.pathsep) if os.path.isabs(entry)]
+    sys.path += [entry for entry in last if entry not in sys.path]
 
 
 def _namespace_of(module: str) -> list[str] | None:

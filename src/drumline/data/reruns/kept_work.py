@@ -132,7 +132,9 @@ class KeptWork:
         for index, note in list(notes.earlier.items()):
             if note.request != self._request:
                 continue
-            if self._functions and (uses.change_in(self._log, note.used, str) or note.used.changed_glances()):
+            if self._functions and (
+                uses.change_in(self._log, note.used, str, precedes_retry=False) or note.used.changed_glances()
+            ):
                 continue
             if notes.earlier.pop(index, None):
                 self._index, self.note = index, note

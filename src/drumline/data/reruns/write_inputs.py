@@ -35,9 +35,11 @@ def watching(log: JobLog, plan: Plan) -> Iterator[bytearray]:
 def have_changed(log: JobLog, encoded: bytes, is_needed: bool) -> bool:
     """`is_needed` if an unfinished run came after the write."""
     old = msgspec.msgpack.decode(encoded, type=_Used)
-    if uses.change_in(log, old.uses, lambda name: names_of(log).present_answer(name, old.uses.loads[name])):
-        return True
     precedes_retry = old.began < last_end()
+    if uses.change_in(
+        log, old.uses, lambda name: names_of(log).present_answer(name, old.uses.loads[name]), precedes_retry
+    ):
+        return True
     if precedes_retry:
         ended = end_after(log, old.began)
         if old.uses.glance_changed_after(ended) or other_disks.changed_after(log.session, old.uses, ended):

@@ -1,15 +1,19 @@
 """The files that the user's functions open by themselves, under names that hold in every attempt."""
 
 import contextlib
+import functools
 import glob
 import hashlib
 import os
 import stat
 import sys
+import time
 from collections.abc import Container, Mapping
 from pathlib import PurePath
 
-LARGEST_DIGESTED_BYTES = 16 << 20  # A larger file counts by its size and time.
+import xxhash
+
+SMALL_BYTES = 16 << 20  # A larger file gets a faster digest, which is remembered.
 CLOCK_LAG_S = 1.0  # Files get their times from a coarse clock, so a change may seem to be this much earlier.
 TICK_S = 0.01  # By which the times of files lag on the program's own host.
 MISSING = "no file"
@@ -51,11 +55,48 @@ def digest(name: str) -> str:
     with contextlib.suppress(OSError):
         if not stat.S_ISREG((status := os.stat(path)).st_mode):
             return MISSING
-        if status.st_size > LARGEST_DIGESTED_BYTES:
-            return f"{status.st_size} {status.st_mtime_ns}"
+        if status.st_size > SMALL_BYTES:
+            # A file that has just changed may change again within the same tick of its clock.
+            is_settled = abs(time.time() - status.st_ctime) > CLOCK_LAG_S
+            read = _large_digest if is_settled else _large_digest.__wrapped__
+            return read(path, status.st_dev, _stamp(status))
         with open(path, "rb") as file:
             return hashlib.file_digest(file, "sha1").hexdigest()
     return MISSING
+
+
+@functools.lru_cache(maxsize=2**12)
+def _large_digest(path: str, *_version: object) -> str:
+    found = xxhash.xxh3_128()
+    with open(path, "rb") as file:
+        while chunk := file.read(1 << 20):
+            found.update(chunk)
+    return found.hexdigest()
+
+
+def _stamp(status: os.stat_result) -> str:
+    """Every change moves it, since no program can set a ctime. But an equal copy has another."""
+    # Mounted object stores give the mtime as the ctime, and may number their inodes anew at any time.
+    inode = status.st_ino if status.st_ctime_ns != status.st_mtime_ns else 0
+    return f"{status.st_size} {status.st_mtime_ns} {status.st_ctime_ns} {inode}"
+
+
+def mark(name: str, room_bytes: int) -> tuple[str, int]:
+    """Its digest, or its stamp if it is large and has no room. Also returns the room that is left."""
+    with contextlib.suppress(OSError):
+        if (status := os.stat(path_of(name))).st_size > max(room_bytes, SMALL_BYTES):
+            return _stamp(status), room_bytes
+        room_bytes -= status.st_size
+    return digest(name), room_bytes
+
+
+def has(name: str, old: str | None) -> bool:
+    """Whether it has that digest or stamp. Before 0.6.0, a stamp had only the first two numbers."""
+    if not old or old == MISSING or " " not in old:
+        return bool(old) and digest(name) == old
+    with contextlib.suppress(OSError):
+        return f"{_stamp(os.stat(path_of(name)))} ".startswith(f"{old} ")
+    return False
 
 
 def digest_of(content: bytes) -> str:
@@ -100,4 +141,4 @@ def changed_or_gone_at(name: str) -> float:
 
 
 def changed(digests: Mapping[str, str]) -> list[str]:
-    return [name for name, old in digests.items() if digest(name) != old]
+    return [name for name, old in digests.items() if not has(name, old)]

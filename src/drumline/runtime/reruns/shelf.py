@@ -52,15 +52,16 @@ class Shelf:
     def put_back(self, digests: Mapping[str, str]) -> None:
         """The program has come to the step that left these contents. An unfinished run has no digests."""
         for name, digest in digests.items():
-            for copy in self._copies(name, _short(digest) if digest else "*"):
-                os.replace(copy, files.path_of(name))
+            for copy in self._copies(name):
+                if not digest or files.has(copy, digest):
+                    os.replace(copy, files.path_of(name))
 
     def changed_since(self, time: float) -> dict[str, str]:
         changed = (name for name in list(self.outputs) if files.changed_at(name) >= time - files.CLOCK_LAG_S)
         return {name: files.digest(name) for name in changed}
 
-    def _copies(self, name: str, of: str = "*") -> list[str]:
-        return glob.glob(glob.escape(files.beside(name, self._label)) + f"-{of}-*")
+    def _copies(self, name: str) -> list[str]:
+        return glob.glob(glob.escape(files.beside(name, self._label)) + "-*-*")
 
     def _check_end(self) -> None:
         undone = []

@@ -1,5 +1,6 @@
 """What the functions of a run or a write use beside their arguments: files, modules, variables and models."""
 
+import asyncio
 import contextlib
 import functools
 import os
@@ -10,10 +11,11 @@ from pathlib import PurePath
 
 from msgspec import Struct
 
-from drumline.runtime.ownership import installed_digest, version_here
+from drumline.errors import Error
 from drumline.runtime.reruns import file_watcher, files, fresh
 from drumline.runtime.reruns.file_watcher import MOST_FILES, Event, version_of
 from drumline.runtime.reruns.job_log import JobLog, job_log_of
+from drumline.runtime.reruns.node_builds import changed_library
 from drumline.runtime.reruns.retries import (
     changed_variables,
     included_digest,
@@ -27,10 +29,11 @@ ALL_VARIABLES = ""  # As the name of one that was read.
 NO_CALL = -1
 _MOST_KEPT_BYTES = 128 << 10
 _MOST_NAME_BYTES = 256 << 10
+_MOST_DIGESTED_BYTES = 8 << 30  # Of a call's inputs. One host reads them, so any more count by their stamps.
 
 
 class Uses(Struct, frozen=True):
-    inputs: dict[str, str] = {}  # By name, a digest of each file that was read and not written.
+    inputs: dict[str, str] = {}  # By name, the `mark` of each file that was read and not written.
     outputs: dict[str, str] = {}  # Of each that was written. It is empty until the call has ended.
     created: set[str] = set()  # The outputs that had not been there.
     updated: set[str] = set()  # Those that were read first.
@@ -47,8 +50,8 @@ class Uses(Struct, frozen=True):
     foreign: set[str] = set()  # The files that it read or tested, and that this host does not share.
     has_child: bool = False  # It ran another program, which may have listed or tested for any path.
     lock: str = ""  # A digest of the job's list of libraries.
-    libraries: dict[str, str] = {}  # By module, a digest of each that a worker had imported.
-    versions: dict[str, str] = {}  # Of the same, or "" for one that the program's host lacked.
+    builds: dict[str, set[str]] = {}  # By module, the digests of the libraries that workers had imported.
+    began_at: float = 0  # That of the first attempt that worked on it.
 
     def changed_glances(self) -> list[str]:
         own = {*self.outputs, *self.logs}
@@ -74,6 +77,7 @@ class Watch:
         self._variables = earlier.variables | (variable_digests().keys() & set(texts))
         self._has_run, self._has_child = False, earlier.has_child
         self._listed: set[str] = set()
+        self._room_bytes = _MOST_DIGESTED_BYTES
         self._logs = set(earlier.logs)
         self._written |= earlier.unseen
         self._glanced = set(earlier.glances)
@@ -85,6 +89,10 @@ class Watch:
             self._has_run = True
             for kind, path, content in events:
                 self._add(kind, files.name_of(path), content)
+            self.on_change()
+
+    def pass_on(self) -> None:
+        with contextlib.suppress(Error), self.lock:  # The attempt may be over.
             self.on_change()
 
     def add_glances_of(self, other: "Watch") -> None:
@@ -116,7 +124,7 @@ class Watch:
         elif kind == file_watcher.READ and name in self._written:
             self._updated.add(name)  # The report of another rank may have come first.
         elif kind == file_watcher.READ and name not in self._read and files.path_of(name) != files.script():
-            self._read[name] = files.digest(name)
+            self._read[name], self._room_bytes = files.mark(name, self._room_bytes)
             # Each import lists its folders.
             if os.path.dirname(files.path_of(name)) in self._listed and not name.endswith(".py"):
                 self._read.setdefault(files.listing_of(name), files.digest(files.listing_of(name)))
@@ -157,6 +165,7 @@ class Watch:
             sent, served = variable_digests(), self._earlier.modules | modules.served
             sources = [module.source for module in map(modules.find, served) if module]
             named = {name for name in sent if any(name.encode() in source for source in sources)}
+            builds, earlier = modules.libraries.builds(), self._earlier.builds
             return Uses(
                 inputs,
                 outputs,
@@ -178,9 +187,8 @@ class Watch:
                 (self._foreign | self._earlier.foreign) & {*inputs, *glances},
                 self._has_child,
                 lock_digest(),
-                self._earlier.libraries
-                | {each: installed_digest(each) for each in modules.libraries.imported()},
-                self._earlier.versions | {each: version_here(each) for each in modules.libraries.imported()},
+                {name: builds.get(name, set()) | earlier.get(name, set()) for name in earlier | builds},
+                self._earlier.began_at or modules.libraries.began_at,
             )
 
     def _glances(self, own: set[str], has_ended: bool) -> dict[str, str]:
@@ -222,6 +230,12 @@ class Watches:
         self.of_queries: list[Watch] = []
         self.cached = Watch(log)  # All that queries have used, since their functions may have kept it.
 
+    def note_import(self) -> None:
+        """In the session's loop. A run may open no further file before it is cut off."""
+        with contextlib.suppress(RuntimeError):  # Python starts no threads as it exits.
+            for watch in list(self.of_runs.values()):
+                asyncio.get_running_loop().run_in_executor(None, watch.pass_on)
+
 
 @functools.cache
 def watches_of(log: JobLog) -> Watches:
@@ -242,8 +256,11 @@ def watching(log: JobLog, watch: Watch, has_functions: bool, run: int = NO_CALL)
             watch.loads.setdefault(name, log.own_runs[name])
         watches.of_queries.append(watch)
     if run != NO_CALL:
-        watches.of_runs[run] = watch
+        assert log.session.modules
+        watches.of_runs[run], log.session.modules.libraries.on_new_build = watch, watches.note_import
     try:
+        if run != NO_CALL:
+            watch.pass_on()  # What workers have imported by now is no news later.
         yield watch
     finally:
         watches.of_runs.pop(run, None)
@@ -260,20 +277,16 @@ def note_for_worker(call: int | None, events: list[Event], variables: list[str])
     return watch.barred if watch else ""
 
 
-def change_in(log: JobLog, uses: Uses, load: Callable[[str], str]) -> str:
+def change_in(log: JobLog, uses: Uses, load: Callable[[str], str], precedes_retry: bool) -> str:
     """Names something that is not as it was, if there is any. `load` gives the run that a name now means."""
     modules = log.session.modules
     assert modules
     for name, digest in uses.modules.items():
         if modules.digest(name) != digest:
             return f"the module {name}"
-    for name, digest in uses.libraries.items() if uses.lock != lock_digest() else ():
-        if installed_digest(name) != digest:
-            return f"the library {name}"
-    # Hosts may have other builds of the nodes' own libraries, so only the version counts.
-    for name, version in uses.versions.items() if last_end() else ():
-        if version and version_here(name) not in ("", version):
-            return f"the library {name}"
+    may_be_rebuilt = precedes_retry or uses.lock != lock_digest()
+    if may_be_rebuilt and (name := changed_library(log, uses.builds, uses.began_at)):
+        return f"the library {name}"
     if uses.included and uses.included != included_digest():
         return "an included file"
     for name in changed_variables(uses.sent, variable_digests()) if last_end() and uses.included else ():

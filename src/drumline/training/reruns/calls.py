@@ -200,7 +200,7 @@ class _Call:
             for name, new in names.items()
             if name in changed or not stamps[new]
             if stamp_of(files.path_of(new)) in (None, stamps[new]) or files.digest(new) == first.get(name)
-            if files.digest(new) != outputs[name]
+            if not files.has(new, outputs[name])
         ]
         has_written = any(stamp_of(files.path_of(name)) != stamp for name, stamp in stamps.items())
         if lost or (has_written and not is_same):
@@ -239,8 +239,8 @@ class _Call:
             if stored.note.ended_at < last_end()
             else self._call.interval.start
         )
-        line, digest = self._matcher.line, files.digest(name)
-        rivals = [each for each in self._runs.earlier if each.uses.outputs.get(name) == digest]
+        line = self._matcher.line
+        rivals = [each for each in self._runs.earlier if files.has(name, each.uses.outputs.get(name))]
         entries = [entry for each in rivals if (entry := self._matcher.entry_of(each))]
         return 0 < files.changed_at(name) < until and all(map(line.holds_slot, entries))
 

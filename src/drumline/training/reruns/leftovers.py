@@ -23,12 +23,12 @@ def leftovers_of(log: JobLog, old: Stored, attempt_began: float) -> dict[str, Le
     for name in sorted([*uses.outputs, *uses.unseen], key=lambda name: name not in uses.updated):
         if len(found) == _MOST_LEFTOVERS:
             break
-        stamp, digest, at = stamp_of(path := files.path_of(name)), files.digest(name), files.changed_at(name)
-        is_own = digest in (each.uses.outputs.get(name) for each in later)
+        stamp, at = stamp_of(path := files.path_of(name)), files.changed_at(name)
+        is_own = any(files.has(name, left) for left in {each.uses.outputs.get(name) for each in later})
         can_go = name in contents or name in uses.created
         if stamp and not is_own and old.call.state != "finished" and uses.outputs.get(name) == "":
             # It was cut off before it could note digests, so the time decides. In doubt the file is barred.
-            is_put_back = name in contents and digest == files.digest_of(contents[name])
+            is_put_back = name in contents and files.has(name, files.digest_of(contents[name]))
             is_put_back |= stamp[1] < (began - files.CLOCK_LAG_S) * 1e9 and at >= until
             is_own = at < min(ended + _LAST_WRITE_S, attempt_began) and not is_put_back
             can_go &= at < until

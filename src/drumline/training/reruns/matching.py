@@ -195,7 +195,7 @@ class Matcher:
             inputs = {renamed(name, pairs): digest for name, digest in uses.inputs.items()}
             uses = replace(uses, inputs=inputs if has_ended else uses.inputs | inputs)
         if (
-            change := change_in(self._log, uses, load)
+            change := change_in(self._log, uses, load, stored.precedes_retry)
             or self._changed_start(stored)
             or self._changed_glance(stored)
         ):
@@ -230,7 +230,7 @@ class Matcher:
             if stored.precedes_retry and files.changed_at(name) >= self._call.interval.start:
                 known = [each.uses.outputs.get(name) for each in self._runs.earlier]
                 known += repeated.get(name), files.digest_of(contents[name]) if name in contents else None
-                if files.digest(name) not in known:
+                if not any(files.has(name, each) for each in set(known)):
                     return name
         return ""
 

@@ -216,4 +216,4 @@ def options_of(spec: TrainSpec) -> list[object]:
 
 def _are_small(sizes: Iterable[int]) -> bool:
     found = list(sizes)
-    return max(found, default=0) <= files.LARGEST_DIGESTED_BYTES and sum(found) <= _MOST_DIGESTED_BYTES
+    return max(found, default=0) <= files.SMALL_BYTES and sum(found) <= _MOST_DIGESTED_BYTES
