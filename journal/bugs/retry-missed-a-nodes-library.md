@@ -2,7 +2,7 @@
 
 **Cause.** At first, libraries were compared only if the job's own list had changed. Then a retry compared the versions on the program's host. That missed a rebuild under one version, and any library that this host lacked. The program's host was the wrong witness, since the workers had done the work.
 
-**Fix.** With each import, a worker now reports a digest of the hashes in the distribution's `RECORD`. A retry asks every node what a new worker would import. A library has changed if a build that was used is on no node, or if another has been installed since the work began.
+**Fix.** With each import, a worker now reports a digest of the hashes in the distribution's `RECORD`. A retry asks every node what a new worker would import. A library has changed if a build that was used is on no node, or if another has been installed since the work began. A library in a folder that was added to the path later, as setuptools does for those that it bundles, is looked for in that folder, or it would seem gone in every retry.
 
 | Other rule | Why not |
 |---|---|

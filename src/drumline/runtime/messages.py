@@ -41,4 +41,4 @@ class FindModule(Request[Module | None], id=702):
     name: str
     node: str
     version: str | None  # Of the library of this name that the worker has.
-    build: str = ""  # The digest of that library's files.
+    build: tuple[str, str] = ("", "")  # Its `library_name`, and the digest of its files.

@@ -33,6 +33,7 @@ from drumline.runtime.ownership import (
     installed_build,
     installed_version,
     is_installed,
+    library_name,
 )
 from drumline.runtime.session_calls import call_patiently
 from drumline.runtime.variables.environment import for_workers, reading
@@ -96,8 +97,8 @@ class ModuleLibrary(MetaPathFinder):
             self.served[name] = digest
         elif request.version and (objection := self.libraries.objection(name, request.version, request.node)):
             return Module(None, b"", None, refusal=objection)
-        elif request.build:
-            self.libraries.note_build(name, request.build)
+        elif all(request.build):
+            self.libraries.note_build(*request.build)
         if (module := self.find(name)) is None or name not in sys.modules:
             return module
         if imported := record.modules.get(name):
@@ -226,12 +227,13 @@ class _DriverFinder(MetaPathFinder):
         if parent and parent not in self._shipped:
             packages = accumulate(parent.split("."), "{}.{}".format)
             if path and all(getattr(sys.modules.get(each), "__file__", "") is None for each in packages):
-                _compare(fullname, *_library(fullname, list(path)))  # It is part of a namespace package.
+                _compare(fullname, _library(fullname, list(path)))  # It is part of a namespace package.
             return None
         if fullname in self._standard:
             return None
-        library = (None, "") if parent else _library(fullname)
-        request = FindModule(fullname, current_worker().node.id, *library)
+        request = FindModule(
+            fullname, current_worker().node.id, *(_NO_LIBRARY if parent else _library(fullname))
+        )
         if (module := call_patiently(None, request)) is None:
             return None
         if module.refusal:
@@ -244,20 +246,25 @@ class _DriverFinder(MetaPathFinder):
         return spec
 
 
-def _library(name: str, folders: Sequence[str] | None = None) -> tuple[str | None, str]:
-    """Its version and the digest of its build."""
-    version = installed_version(name, folders)
-    return version, installed_build(name, folders)[0] if version else ""
+_Library = tuple[str | None, tuple[str, str]]  # A version and a build, as `FindModule` has them.
+_NO_LIBRARY: _Library = None, ("", "")
 
 
-def _compare(name: str, version: str | None, build: str) -> None:
+def _library(module: str, folders: Sequence[str] | None = None) -> _Library:
+    if not (version := installed_version(module, folders)):
+        return _NO_LIBRARY
+    name = library_name(module, folders)
+    return version, (name, installed_build(name)[0])
+
+
+def _compare(name: str, library: _Library) -> None:
     """Raises if the job's program or another of its workers has another version."""
-    module = version and call_patiently(None, FindModule(name, current_worker().node.id, version, build))
+    module = library[0] and call_patiently(None, FindModule(name, current_worker().node.id, *library))
     if module and module.refusal:
         raise Error(module.refusal)
 
 
-_preloaded: dict[str, tuple[str | None, str]] = {}  # The libraries that a warm parent has imported.
+_preloaded: dict[str, _Library] = {}  # The libraries that a warm parent has imported.
 
 
 def note_preloaded(modules: Iterable[str]) -> None:
@@ -270,7 +277,7 @@ def note_preloaded(modules: Iterable[str]) -> None:
 def compare_preloaded() -> None:
     """The node imported them before it knew the job."""
     for name, library in _preloaded.items():
-        _compare(name, *library)
+        _compare(name, library)
 
 
 def adopt_environment(environment: Environment) -> None:

@@ -35,6 +35,7 @@ _TOP_LEVEL = re.compile(rb"^\w+(?=[/.\r\n]|$)", re.MULTILINE)
 # In a record. Scripts and metadata are left out, since each install writes its own.
 _HASHED_FILE = re.compile(rb"^\w+[/.].*,sha\w+=[^,]+", re.MULTILINE)
 _adopted: set[str] = set()
+_first_path = set(map(Path, sys.path))  # Before the user's code or a library has added to it.
 
 
 def is_users(module: str | None) -> bool:
@@ -94,9 +95,18 @@ def installed_version(module: str, folders: Sequence[str] | None = None) -> str 
     return re.split(r"[-+]", metadata.stem)[1] if metadata else None
 
 
-def installed_build(module: str, folders: Sequence[str] | None = None) -> tuple[str, float]:
+def library_name(module: str, folders: Sequence[str] | None) -> str:
+    """By which a new process finds it. One off the usual path, as in setuptools, follows its folder."""
+    metadata = _metadata_for(module, folders)
+    return str(metadata.parent / module) if metadata and metadata.parent not in _first_path else module
+
+
+def installed_build(name: str) -> tuple[str, float]:
     """A digest of its distribution's version and files, or "" if there is none, and when it was installed."""
-    return _build_of(_metadata_for(module, folders or _namespace_of(module)))
+    root, module = os.path.split(name)
+    parents = module.split(".")[:-1]
+    folders = [os.path.join(each, *parents) for each in ([root] if root else sys.path)]
+    return _build_of(_metadata_for(module, folders if root or parents else None))
 
 
 @functools.cache
@@ -114,11 +124,7 @@ def extend_path(python_path: str, last: Sequence[str]) -> None:
     """As a worker does, with the program's `$PYTHONPATH` and its other folders."""
     sys.path[:0] = [entry for entry in python_path.split(os.pathsep) if os.path.isabs(entry)]
     sys.path += [entry for entry in last if entry not in sys.path]
-
-
-def _namespace_of(module: str) -> list[str] | None:
-    parents = module.split(".")[:-1]
-    return [os.path.join(root, *parents) for root in sys.path] if parents else None
+    _first_path.update(map(Path, [*python_path.split(os.pathsep), *last]))
 
 
 def _metadata_for(module: str, folders: Sequence[str] | None) -> Path | None:
@@ -126,7 +132,7 @@ def _metadata_for(module: str, folders: Sequence[str] | None) -> Path | None:
     if spec is None or spec.origin is None:
         return None
     root = Path(spec.origin).parents[module.count(".") + (spec.submodule_search_locations is not None)]
-    metadata = _metadata_listing(root, spec.origin) if folders else _metadata_of(str(root), module)
+    metadata = _metadata_listing(root, spec.origin) if "." in module else _metadata_of(str(root), module)
     return root / metadata if metadata else None
 
 

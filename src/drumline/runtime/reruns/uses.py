@@ -77,7 +77,7 @@ class Watch:
         self._variables = earlier.variables | (variable_digests().keys() & set(texts))
         self._has_run, self._has_child = False, earlier.has_child
         self._listed: set[str] = set()
-        self._room_bytes = _MOST_DIGESTED_BYTES
+        self._room_bytes, self._is_due = _MOST_DIGESTED_BYTES, False
         self._logs = set(earlier.logs)
         self._written |= earlier.unseen
         self._glanced = set(earlier.glances)
@@ -91,8 +91,16 @@ class Watch:
                 self._add(kind, files.name_of(path), content)
             self.on_change()
 
+    def pass_on_soon(self) -> None:
+        """For the session's loop, which must not wait. A burst of calls takes only one of its threads."""
+        if not self._is_due:
+            self._is_due = True
+            with contextlib.suppress(RuntimeError):  # Python starts no threads as it exits.
+                asyncio.get_running_loop().run_in_executor(None, self.pass_on)
+
     def pass_on(self) -> None:
         with contextlib.suppress(Error), self.lock:  # The attempt may be over.
+            self._is_due = False
             self.on_change()
 
     def add_glances_of(self, other: "Watch") -> None:
@@ -232,9 +240,8 @@ class Watches:
 
     def note_import(self) -> None:
         """In the session's loop. A run may open no further file before it is cut off."""
-        with contextlib.suppress(RuntimeError):  # Python starts no threads as it exits.
-            for watch in list(self.of_runs.values()):
-                asyncio.get_running_loop().run_in_executor(None, watch.pass_on)
+        for watch in list(self.of_runs.values()):
+            watch.pass_on_soon()
 
 
 @functools.cache
