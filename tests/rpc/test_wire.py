@@ -4,6 +4,7 @@ import asyncio
 import json
 import random
 import socket
+from importlib import import_module
 from pathlib import Path
 from unittest import mock
 
@@ -118,6 +119,7 @@ def test_the_first_exchange_keeps_the_bytes_that_every_release_reads():
 def all_requests():
     for name in dl.__all__:  # Loads every layer, and so every request.
         getattr(dl, name)
+    import_module("drumline.protocol.insight_messages")  # Only daemons and commands load these.
     requests = [Request]
     for each in requests:
         requests += each.__subclasses__()
