@@ -170,3 +170,11 @@ def test_a_program_that_exits_with_0_on_slurms_signal_has_not_finished(make_clus
 def test_outside_an_allocation_it_says_where_it_belongs(make_cluster):
     run = make_cluster(up=False).cli("slurm", "night.py", check=False, env={"SLURM_JOB_NUM_NODES": ""})
     assert run.returncode == 1 and "sbatch" in run.stderr
+
+
+@pytest.mark.parametrize(
+    ("words", "error"), [("--detach night.py", "leave out --detach"), ("night.py -- --detach", "sbatch")]
+)
+def test_detach_is_refused_unless_it_is_the_programs_own(make_cluster, words, error):
+    run = make_cluster(up=False).cli("slurm", *words.split(), check=False, env={"SLURM_JOB_NUM_NODES": ""})
+    assert run.returncode == 1 and error in run.stderr

@@ -12,6 +12,7 @@ import tempfile
 import time
 from collections.abc import Iterator
 from functools import partial
+from itertools import takewhile
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -54,6 +55,8 @@ def slurm(
     dir: Dir = None,
 ) -> None:
     """In an sbatch script: start a cluster on the allocation, run a program, and exit with its code."""
+    if "--detach" in takewhile(lambda word: word != "--", words):
+        raise LaunchError("leave out --detach: the cluster ends with this command, and so would the program")
     if not os.environ.get("SLURM_JOB_NUM_NODES"):
         raise LaunchError("there is no Slurm allocation here: run this in a script that you give to sbatch")
     Sizing(slots=slots, memory=memory)  # Refuses wrong values once, and not on each machine.
