@@ -9,6 +9,17 @@ from tests.support.source import copy_package
 from tests.support.waiting import wait_for
 
 REFUSAL = "the controller runs Drumline"
+AS_SUBMITTED = """
+    import sys
+    import drumline as dl
+    from drumline.protocol.types import Caller
+    from drumline.runtime.session import Session
+
+    try:
+        Session([sys.argv[1]], sys.argv[2].encode(), Caller("j1", 0))
+    except dl.ClusterUnavailableError as error:
+        print(error)
+"""
 
 
 @pytest.fixture
@@ -32,6 +43,8 @@ def test_nodes_programs_and_commands_with_other_code_are_refused(cluster, other_
     ):
         assert process.wait(30, check=False).returncode == 1
         assert process.stderr.count(REFUSAL) == 1
+    submitted = cluster.start(AS_SUBMITTED, cluster.address, cluster.token, env=other_code)
+    assert REFUSAL in submitted.wait(120).stdout
     status = cluster.status()
     assert (len(status["nodes"]), status["jobs"]) == (3, [])
     cluster.cli("down", env=other_code)

@@ -212,11 +212,11 @@ class Session(ClusterLink):
         await self.workers.close()
         self.node_links.close()
         if isinstance(self._job, Caller) and not self._worker and not ended_outside:
-            self.leader.notify(ReportProgress(self.caller, self.progress))
+            self.leader.notify(ReportProgress(self._job, self.progress))
             # A submitted job ends by its driver's exit code, and sends only an error that it dies of.
             if self._owns_job or (error and error is fatal_error()):
                 with contextlib.suppress(Error, TimeoutError):
-                    await asyncio.wait_for(self.leader.call(_farewell(self.caller, error)), CLOSE_TIMEOUT_S)
+                    await asyncio.wait_for(self.leader.call(_farewell(self._job, error)), CLOSE_TIMEOUT_S)
         self.leader.close()
         self.pool.close()
         self._local_store.close()
