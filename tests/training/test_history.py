@@ -134,3 +134,14 @@ def test_the_time_left_follows_the_limit_of_the_present_epoch(limit, left_s):
         )
         meter.update(progress, report, None)
     assert progress.left_s == left_s
+
+
+@pytest.mark.parametrize(
+    ("max_steps", "rows_per_epoch", "left_s"), [(150, 1000, 10), (150, None, 10), (10**6, 1000, 35)]
+)
+def test_the_time_left_ends_at_max_steps_if_those_come_first(max_steps, rows_per_epoch, left_s):
+    progress, meter = GangProgress("r1", members=[MemberStatus(0, "n0")]), Speedometer(iter([0, 4]).__next__)
+    for step in (10, 50):
+        report = MemberProgress(Sender("r1", 0, 0), 0, 4, step, 0, 0, 0, 0, {}, step, 10, max_steps=max_steps)
+        meter.update(progress, report, rows_per_epoch)
+    assert progress.left_s == left_s

@@ -33,7 +33,7 @@ GANG_METRICS = [
     ("step", "step", "Steps finished. A restart goes back to the saved step."),
     ("saved_step", "saved_step", "The step of the newest saved checkpoint."),
     ("slots_held", "slots_held", "Slots that the gang holds."),
-    ("remaining_seconds", "left_s", "The estimated time until the last epoch ends."),
+    ("remaining_seconds", "left_s", "The estimated time until the last step ends."),
 ]
 
 

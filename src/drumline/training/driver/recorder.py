@@ -129,7 +129,10 @@ class Speedometer:
             done, left = now.step - then.step, report.epochs * steps_per_epoch - report.step
         else:
             done, left = now.epoch - then.epoch, report.epochs - report.epoch
-        progress.left_s = max(left, 0) * seconds / done if done else None
+        ends = [(done, left)]
+        if report.max_steps is not None:
+            ends.append((now.step - then.step, report.max_steps - report.step))
+        progress.left_s = min((max(left, 0) * seconds / done for done, left in ends if done), default=None)
 
     def notice_idling(self, progress: GangProgress) -> None:
         """Members that wait send no reports, so the last rate would stay."""

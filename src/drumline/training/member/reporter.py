@@ -28,6 +28,7 @@ class Reporter:
         self.data_s = 0.0
         self.batch_size = 0
         self.limit: int | None = None
+        self.max_steps: int | None = None
         # Each step and its value, in turn, since the last message.
         self.metrics: defaultdict[str, list[float]] = defaultdict(list)
         self.send_at = 0.0
@@ -56,7 +57,7 @@ class Reporter:
         times = self.data_s, compute_s, all_reduce_s
         counts = group.epoch, self.epochs, step, self.rows
         rest = group.batch, self.batch_size, self._core_waits.take_s()
-        metrics, last = self._take_metrics(), (self._clock.take(), self.limit)
+        metrics, last = self._take_metrics(), (self._clock.take(), self.limit, self.max_steps)
         self._link.notify(MemberProgress(self._link.sender, *counts, *times, metrics, *rest, *last))
         self._earlier_data_s += self.data_s
         self.rows, self.data_s, self._sent_at, self._waited_s = 0, 0.0, now, group.waited_s
