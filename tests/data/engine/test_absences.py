@@ -6,6 +6,8 @@ import fcntl
 import os
 import signal
 import time
+import timeit
+from collections import Counter
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -111,6 +113,12 @@ def troubles(cluster):
     return [each for each in events if each[0] in ("node died", "node shunned")]
 
 
+def spillers(cluster):
+    """The fullest first. The stores cannot hold all rows, but a slow node may have spilled none."""
+    files = Counter(path.parents[2].name for path in cluster.dir.glob("nodes/*/store/spill/*"))
+    return [node for node, _ in files.most_common()]
+
+
 @contextlib.contextmanager
 def stalled_disk(cluster, node):
     """While a file is leased, opening it waits."""
@@ -128,9 +136,9 @@ def stalled_disk(cluster, node):
 def test_a_store_that_is_slow_again_and_again_costs_only_time(make_cluster):
     """The small form of a collapse: its readers gave up, were blamed, and lost their own outputs."""
     cluster = make_cluster(nodes=4, slots=1, memory="16MB")
-    program = held_shuffle(cluster)
+    program, node = held_shuffle(cluster), spillers(cluster)[0]
     for _ in range(2):
-        with stalled_disk(cluster, "n3"):
+        with stalled_disk(cluster, node):
             go(cluster)
             time.sleep(1.5 * SILENT_SOURCE_S)
         time.sleep(0.05)
@@ -141,11 +149,11 @@ def test_a_store_that_is_slow_again_and_again_costs_only_time(make_cluster):
 def test_a_disk_that_hangs_gets_its_node_shunned_by_name_and_none_of_its_readers(make_cluster):
     cluster = make_cluster(nodes=4, slots=1, memory="16MB")
     program, before = held_shuffle(cluster), scans(cluster)
-    with stalled_disk(cluster, "n3"):
+    with stalled_disk(cluster, node := spillers(cluster)[-1]):
         go(cluster)
         wait_for(lambda: troubles(cluster), "an event")
     program.wait()
-    assert troubles(cluster) == [("node shunned", "n3")]
+    assert troubles(cluster) == [("node shunned", node)]
     assert scans(cluster) - before <= before / 2
 
 
@@ -166,8 +174,8 @@ def test_a_node_that_is_declared_dead_and_returns_has_nothing_made_again(make_cl
     before = scans(cluster)
     cluster.pause("n3")
     go(cluster)
-    wait_for(lambda: troubles(cluster), "its death")
-    time.sleep(1)
+    [death] = wait_for(lambda: [each for each in cluster.json("events") if each["kind"] == "node died"])
+    time.sleep(max(death["time"] + 1 - time.time(), 0))  # However long the command took to say so.
     cluster.resume("n3")
     program.wait()
     assert troubles(cluster) == [("node died", "n3")] and scans(cluster) == before
@@ -204,9 +212,8 @@ def test_a_loss_costs_the_driver_no_more_for_tasks_that_read_part_of_a_shuffle()
             scheduler.found("lost" if task < 2000 or task % 4000 == 3999 else "kept", maps, task, output())
         scheduler.node_lost("lost", is_awaited=True)
         scheduler.demand("query", split, range(4000))
-        began_at = time.thread_time()
-        scheduler.decide(0)
-        return time.thread_time() - began_at
+        # `timeit` holds off the collector, whose one pass over all tests' objects takes far longer.
+        return timeit.timeit(lambda: scheduler.decide(0), timer=time.thread_time, number=1)
 
     whole_s = cpu_s(lambda *_: [])
     assert cpu_s(lambda maps, at: [Span(maps, range(at * 4000, (at + 1) * 4000))]) < 5 * whole_s
