@@ -134,16 +134,17 @@ def test_an_exception_that_cannot_be_rebuilt_still_arrives():
         dl.get(awkward.remote())
 
 
-def test_errors_with_odd_text_or_drumlines_own_class_are_task_errors():
+def test_errors_with_odd_text_or_drumlines_own_class_are_task_errors(tmp_path):
     with pytest.raises(dl.TaskError, match=r"caf\\udce9"):
         dl.get(fail.remote(os.fsdecode(b"caf\xe9")))
 
     @dl.remote
     def impatient():
-        return dl.get(identity.remote(1), timeout=np.float64(0))
+        return dl.get(hold_until.remote(tmp_path / "go"), timeout=np.float64(0))
 
     with pytest.raises(dl.GetTimeoutError, match="in impatient") as caught:
         dl.get(impatient.remote())
+    (tmp_path / "go").touch()
     assert isinstance(caught.value, dl.TaskError)
 
 

@@ -5,7 +5,7 @@ import json
 import pytest
 
 from tests.data.engine.fleet import MERGED, Fleet
-from tests.data.engine.test_recovery import COLLECTED, PRELUDE, TRAINED, go, scans
+from tests.data.engine.test_recovery import COLLECTED, PRELUDE, TRAINED, go, scans, usual_node
 from tests.data.engine.test_shuffles import scans_when_held
 from tests.support.waiting import wait_for
 
@@ -78,7 +78,7 @@ def test_a_node_lost_between_buckets_costs_only_its_own_maps(make_cluster, fault
     cluster = make_cluster(nodes=4, slots=1)
     program = cluster.start(PRELUDE + COLLECTED + SHUFFLE + STORED + CHECK, cluster.work, "hold")
     before = scans_when_held(cluster)
-    getattr(cluster, fault)("n3")
+    getattr(cluster, fault)(usual_node(cluster))
     go(cluster)
     program.wait()
     assert 0 < scans(cluster) - before <= 1.5 * MAPS / 4
@@ -115,7 +115,7 @@ def test_only_the_first_pass_stays_and_lost_blocks_come_back_the_same(make_clust
         return size < sum(node["store_bytes"] for node in cluster.status()["nodes"]) < 1.3 * size
 
     wait_for(is_kept_once, "the second pass to be deleted")
-    cluster.wipe("n3")
+    cluster.wipe(usual_node(cluster))
     go(cluster)
     program.wait()
     assert 0 < scans(cluster) - before <= 1.5 * MAPS / 4

@@ -2,6 +2,7 @@
 
 import os
 import textwrap
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -25,7 +26,7 @@ def wait_for_fault():
 
 def scanned(frame):
     with open(HERE / "scans", "a") as log:
-        log.write(f"{frame['id'][0]}\\n")
+        log.write(f"{os.getpgrp()}\\n")
     time.sleep(0.05)
     return frame.with_columns(k=c("id") % 5000, f=c("id").sin())
 
@@ -62,6 +63,18 @@ def scans(cluster):
     return len(path.read_text().split()) if path.exists() else 0
 
 
+def scans_by_node(cluster):
+    groups = (cluster.work / "scans").read_text().split()
+    nodes = sorted(os.listdir(cluster.dir / "nodes"))
+    return Counter({node: groups.count(str(cluster.pid(node))) for node in nodes})
+
+
+def usual_node(cluster):
+    """The one whose share of the scans is nearest to even. On a busy host, another may have none, or most."""
+    counts = scans_by_node(cluster)
+    return min(+counts, key=lambda node: abs(counts[node] - counts.total() / len(counts)))
+
+
 @pytest.mark.parametrize("fault", ["wipe", "pause"])
 def test_lost_blocks_come_back_the_same_for_a_share_of_the_input(make_cluster, fault):
     cluster = make_cluster(nodes=4, slots=1)
@@ -76,7 +89,7 @@ def test_lost_blocks_come_back_the_same_for_a_share_of_the_input(make_cluster, f
     )
     program.wait_for_output("ready")
     before = scans(cluster)
-    getattr(cluster, fault)("n1")
+    getattr(cluster, fault)(usual_node(cluster))
     go(cluster)
     program.wait()
     assert 0 < scans(cluster) - before <= 48 * 2 / 4
@@ -150,9 +163,10 @@ def test_a_fault_in_mid_query_and_another_cluster_size_change_no_bit(make_cluste
     cluster = make_cluster(nodes=4, slots=1)
     program = start(cluster, body)
     wait_for(lambda: scans(cluster) > 20, "some scans")
-    cluster.wipe("n0")
+    (first, _), (second, _) = scans_by_node(cluster).most_common(2)
+    cluster.wipe(first)
     wait_for(lambda: scans(cluster) > 50, "more scans")
-    cluster.pause("n2")
+    cluster.pause(second)
     assert program.wait().stdout == clean
 
 
@@ -211,7 +225,7 @@ def test_a_random_function_is_caught_in_a_map_output(cluster):
         """,
     )
     program.wait_for_output("ready")
-    cluster.wipe("n1")
+    cluster.wipe(usual_node(cluster))
     go(cluster)
     error = program.wait(check=False).stderr
     assert "DataLostError" in error and "map_batches(noisy)" in error and "maintain_order" in error
@@ -344,7 +358,8 @@ def test_one_remade_block_of_materialized_rows_brings_back_the_others(make_clust
         """
         rows = dl.range(48_000, 48).map_batches(scanned).materialize()
         stage = rows.plan.result.stored.stage
-        first, *others = [task for task, node in enumerate(stage.holders) if node == "n2"]
+        (HERE / "victim").write_text(victim := max(stage.holders, key=stage.holders.count))
+        first, *others = [task for task, node in enumerate(stage.holders) if node == victim]
         wait_for_fault()
         while not stage.missing:
             time.sleep(0.02)
@@ -354,6 +369,6 @@ def test_one_remade_block_of_materialized_rows_brings_back_the_others(make_clust
         """,
     )
     program.wait_for_output("ready")
-    cluster.wipe("n2")
+    cluster.wipe((cluster.work / "victim").read_text())
     go(cluster)
     program.wait()

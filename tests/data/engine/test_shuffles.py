@@ -23,7 +23,7 @@ from drumline.data.scheduler.locations import ShuffleLocations
 from drumline.data.scheduler.stage import Span, Stage
 from drumline.data.versions import CURRENT
 from drumline.storage.object_reader import Found
-from tests.data.engine.test_recovery import COLLECTED, PRELUDE, TRAINED, go, scans
+from tests.data.engine.test_recovery import COLLECTED, PRELUDE, TRAINED, go, scans, usual_node
 from tests.support.waiting import wait_for
 
 MIB, GIB = 2**20, 2**30
@@ -240,7 +240,7 @@ def test_a_sort_keeps_its_input_once_and_a_loss_still_costs_a_share(make_cluster
         return size < sum(node["store_bytes"] for node in cluster.status()["nodes"]) < 1.7 * size
 
     wait_for(is_kept_once, "the sort's input to be deleted")
-    cluster.wipe("n3")
+    cluster.wipe(usual_node(cluster))
     go(cluster)
     program.wait()
     assert 0 < scans(cluster) - before <= before * 2 / 4
@@ -252,7 +252,7 @@ from drumline.data.planner.query import Query
 
 def noted(frame):
     with open(HERE / "scans", "a") as log:
-        log.write("x ")
+        print(os.getpgrp(), file=log)
     time.sleep(0.02)
     return frame.with_columns(text=c("id").cast(pl.String).str.pad_start(60))
 
@@ -293,7 +293,7 @@ def test_a_node_lost_around_a_second_pass_costs_only_its_own_maps(make_cluster, 
     cluster = make_cluster(nodes=4, slots=1)
     program = cluster.start(PRELUDE + COLLECTED + SHUFFLE, cluster.work, point)
     before = scans_when_held(cluster)
-    getattr(cluster, fault)(cluster.status()["nodes"][-1]["id"])
+    getattr(cluster, fault)(usual_node(cluster))
     go(cluster)
     program.wait()
     assert 0 < scans(cluster) - before <= MAPS * 2 / 4
