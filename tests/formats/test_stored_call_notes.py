@@ -4,6 +4,7 @@ from pathlib import Path
 
 import msgspec
 
+from drumline.data.lake.states import SnapshotNote
 from drumline.data.reruns.clock_readings import Interval, Reading
 from drumline.runtime.reruns.once import OnceNote
 from drumline.runtime.reruns.places import Place, Round
@@ -45,3 +46,21 @@ MORE_NOTES = [
 def test_so_do_those_of_what_was_only_looked_at():
     stored = FIXTURE.with_name("stored-calls-1-marks.bin").read_bytes()
     assert msgspec.msgpack.decode(stored, type=list[CallNote | UsesNote | EndNote]) == MORE_NOTES
+
+
+LARGE_INPUTS = {
+    "digested": "0123456789abcdef" * 2,
+    "stamped": "20000000 1799366400000000000 1799366401000000000 77",
+}
+BUILDS = {"numpy": {"one host's", "another's"}}
+NOTES_FOR_A_RETRY = [
+    UsesNote(
+        5, Uses(LARGE_INPUTS, foreign={"stamped"}, has_child=True, lock="lock", builds=BUILDS, began_at=2.0)
+    ),
+    SnapshotNote("0123456789abcdef", 1, "42:3", last_end=6.0),
+]
+
+
+def test_so_do_those_of_libraries_large_files_and_earlier_tries():
+    stored = FIXTURE.with_name("stored-calls-1-builds.bin").read_bytes()
+    assert msgspec.msgpack.decode(stored, type=list[UsesNote | SnapshotNote]) == NOTES_FOR_A_RETRY
