@@ -277,7 +277,13 @@ def test_unsupported_options_are_refused(tmp_path, options):
         dl.read_csv(write(tmp_path / "a.csv", CLEAN), **options)
 
 
-@pytest.mark.xfail(strict=True, raises=IndexError, reason="Polars takes a series' name for a pattern")
-def test_a_column_may_be_named_like_a_pattern(tmp_path):
-    rows = read(dl.read_csv(write(tmp_path / "a.csv", "a,^c.*$\n1,2\n3,NA\n")))
-    assert rows.to_dict(as_series=False) == {"a": [1, 3], "^c.*$": [2, None]}
+@pytest.mark.parametrize("separator", [",", ", ", ";"])
+@pytest.mark.parametrize("value", ["2", "2.5", "x", "2024-01-02", "2024-01-02 03:04:05.123456789"])
+@pytest.mark.parametrize("options", [{}, {"null_values": "-1", "try_parse_dates": True}])
+def test_a_column_may_be_named_like_a_pattern(tmp_path, separator, value, options):
+    def rows(name):
+        text = f"a,{name}\n1,{value}\n3,NA\n4,-1\n".replace(",", separator)
+        return read(dl.read_csv(write(tmp_path / "a.csv", text), **options))
+
+    found, plain = rows("^c.*$"), rows("c")
+    assert (found.columns, found.dtypes, found.rows()) == (["a", "^c.*$"], plain.dtypes, plain.rows())

@@ -26,7 +26,7 @@ from drumline.data.io.drift import folded, spelled_as
 from drumline.data.io.files import SAMPLING_THREADS, ReadRequest
 from drumline.data.io.hive import folder_of
 from drumline.data.io.listing import Listing, Piece
-from drumline.data.io.numbers import is_text, may_be_rounded
+from drumline.data.io.numbers import is_text, may_be_rounded, unnamed
 from drumline.data.io.source import Tally
 from drumline.data.io.storage import File, Storage
 from drumline.data.io.text import (
@@ -373,14 +373,14 @@ class CsvFormat:
         """For a column that is no text, in which spaces around a value mean nothing."""
         if not (nulls := self._nulls_in(texts.name, layout)):
             return texts
-        return texts.set(texts.str.strip_chars().is_in(nulls).fill_null(False), None)
+        return texts.set(unnamed(texts).str.strip_chars().is_in(nulls).fill_null(False), None)
 
     def _holds_null_value(self, column: pl.Series, layout: Layout) -> bool:
         """Polars compares a field with the `null_values` before it strips the spaces around it."""
         if is_text(column.dtype) or not (nulls := self._nulls_in(column.name, layout)):
             return False
         marks = _parsed_marks(nulls, column.dtype, layout.notation)
-        return bool(len(marks) and column.is_in(marks.implode()).any())
+        return bool(len(marks) and unnamed(column).is_in(marks.implode()).any())
 
     def _has_changed_times(
         self, rows: bytes, frame: pl.DataFrame, layout: Layout, guessed: Collection[str]
@@ -431,7 +431,8 @@ class CsvFormat:
                 if not self.ignore_errors:
                     row = which.arg_true()[0]
                     problems.append((row, f"{texts[row]!r} in the column {name!r} {cause}"))
-                column, is_lost = column.zip_with(~which, column.clear(len(column))), is_lost | which
+                column = column.zip_with(~which, unnamed(column).clear(len(column)))
+                is_lost |= which
             columns.append(column)
             is_bad.append(is_lost)
         for row, cause in sorted(problems)[:1]:
@@ -503,9 +504,9 @@ class CsvFormat:
         nulls = [""] if self.empty_string_is_null else []
         return pl.DataFrame(
             {
-                column.name: column.str.strip_chars_start(" ").replace(
-                    [*nulls, *self._nulls_in(column.name, layout)], None
-                )
+                column.name: unnamed(column)
+                .str.strip_chars_start(" ")
+                .replace([*nulls, *self._nulls_in(column.name, layout)], None)
                 for column in texts
             }
         )
@@ -563,7 +564,7 @@ def _check_dates(texts: pl.Series, rows: _Rows) -> None:
 
 def _is_whole(frame: pl.DataFrame, data: bytes, layout: Layout) -> bool:
     """Whether each record of a chunk that Polars parsed in full is sure to be a row."""
-    last = frame.to_series(-1)
+    last = unnamed(frame.to_series(-1))
     if last.has_nulls():
         return False
     # The searches below cost 6% of a scan, and a column of numbers nearly always makes them needless.

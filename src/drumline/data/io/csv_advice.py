@@ -15,7 +15,7 @@ from drumline.data.io.csv_notation import TWO_WAYS, Notation
 from drumline.data.io.csv_syntax import SEPARATORS, CsvSyntax
 from drumline.data.io.csv_values import Example, Kind, parse, type_of
 from drumline.data.io.drift import folded
-from drumline.data.io.numbers import DAY_OR_MONTH
+from drumline.data.io.numbers import DAY_OR_MONTH, unnamed
 from drumline.data.io.text import another_type
 
 _TITLE = "If there is a title above the header, pass skip_rows= with the number of lines to skip."
@@ -142,7 +142,7 @@ def on_points(texts: pl.Series, needs_zero: bool) -> tuple[int, str] | None:
 
     Some write `1.125` beside `35`, but they would also write `1.2`. `needs_zero` lets those pass.
     """
-    texts = texts.str.strip_chars()
+    name, texts = texts.name, unnamed(texts).str.strip_chars()
     has_point = texts.str.contains(".", literal=True)
     is_grouped = texts.str.contains("^" + TWO_WAYS % r"\." + "$")
     if not is_grouped.any() or not is_grouped.equals(has_point) or texts.str.contains("[0-9]{4}").any():
@@ -151,7 +151,7 @@ def on_points(texts: pl.Series, needs_zero: bool) -> tuple[int, str] | None:
         return None
     row = is_grouped.arg_true()[0]
     return row, (
-        f"{texts[row]!r} in the column {texts.name!r} may have a decimal point or a thousands separator. For "
+        f"{texts[row]!r} in the column {name!r} may have a decimal point or a thousands separator. For "
         f"the first, pass decimal_comma=False. The second can be taken out with str.replace_all. {_AS_TEXT}"
     )
 
@@ -239,8 +239,8 @@ def _may_be_code(text: str, notation: Notation) -> bool:
 
 
 def on_dates(texts: pl.Series) -> tuple[int, str] | None:
-    is_doubtful = texts.str.strip_chars().str.contains(DAY_OR_MONTH)
-    is_date = texts.str.contains("[0-9]")
+    is_doubtful = unnamed(texts).str.strip_chars().str.contains(DAY_OR_MONTH)
+    is_date = unnamed(texts).str.contains("[0-9]")
     if not is_doubtful.any() or not is_doubtful.filter(is_date).all():
         return None
     row = is_doubtful.arg_true()[0]

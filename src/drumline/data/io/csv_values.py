@@ -11,7 +11,7 @@ import polars as pl
 from drumline.data.io import times
 from drumline.data.io.csv_notation import Notation
 from drumline.data.io.drift import ColumnRules, widen
-from drumline.data.io.numbers import MISSING, is_rounded, is_text, zero_padded
+from drumline.data.io.numbers import MISSING, is_rounded, is_text, unnamed, zero_padded
 
 _GLANCED_ROWS = 64
 
@@ -150,7 +150,7 @@ def parse(texts: pl.Series, dtype: Any, notation: Notation) -> tuple[pl.Series, 
     """The values, and which texts are neither values nor marks of a missing one."""
     if is_text(dtype):
         values = texts.cast(dtype, strict=False)
-        return values, values.is_null() & texts.is_not_null()
+        return values, unnamed(values).is_null() & unnamed(texts).is_not_null()
     present = _present(texts.to_frame("text"))
     if dtype.is_numeric():
         plain = notation.plain(pl.col("text"))
@@ -166,8 +166,8 @@ def parse(texts: pl.Series, dtype: Any, notation: Notation) -> tuple[pl.Series, 
 
 def changed_by_guess(texts: pl.Series, dtype: Any) -> pl.Series:
     """Which texts the guessed type would silently change: ids with leading zeros, and long integers."""
-    texts = texts.str.strip_chars()
-    changed = texts.str.contains(zero_padded(texts.name)).fill_null(False)
+    name, texts = texts.name, unnamed(texts).str.strip_chars()
+    changed = texts.str.contains(zero_padded(name)).fill_null(False)
     if dtype.is_float():
         long = texts.filter(texts.str.contains("^[+-]?[0-9]{16,}$")).unique()
         changed |= texts.is_in([text for text in long if is_rounded(text)]).fill_null(False)

@@ -17,6 +17,11 @@ def zero_padded(column: str) -> str:
     return "^0[0-9]{2,}$" if _CALENDAR_PART.fullmatch(column) else "^0[0-9]+$"
 
 
+def unnamed(column: pl.Series) -> pl.Series:
+    """Most of a series' methods look it up by its name, and fail if that reads as a pattern, like `^a$`."""
+    return column.alias("")
+
+
 def is_text(dtype: Any) -> bool:
     return dtype.base_type() in (pl.String, pl.Categorical, pl.Enum, pl.Binary)
 

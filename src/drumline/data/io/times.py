@@ -5,6 +5,8 @@ from typing import Any
 
 import polars as pl
 
+from drumline.data.io.numbers import unnamed
+
 SHORT_YEAR = r"^\s*[0-9]{1,3}[-/.][0-9]{1,2}[-/.][0-9]{1,3}([^0-9]|$)"  # `01/04/27` would be the year 27.
 NANOSECONDS = r":[0-9]{2}[.,][0-9]{6}0{0,2}[1-9]"  # A digit that microseconds would lose.
 NANOSECONDS_OF_0_5 = r":[0-9]{2}[.,][0-9]{7}0?[1-9]"  # That release dropped a seventh digit.
@@ -21,6 +23,7 @@ def guessed_type(texts: pl.Series, by_polars: Any, finer: str = NANOSECONDS) -> 
     """Polars' guess for the texts, unless that would change one."""
     if not is_dated(by_polars):
         return by_polars
+    texts = unnamed(texts)
     if texts.str.contains(SHORT_YEAR).any():
         return SHORT_YEARS
     is_finer = isinstance(by_polars, pl.Datetime) and _have_nanoseconds(texts, by_polars, finer).any()
@@ -46,13 +49,14 @@ def may_be_changed(values: pl.Series) -> bool:
         return False
     if isinstance(values.dtype, pl.Datetime) and values.dtype.time_unit == "ns":
         return True
-    return bool((values.cast(pl.Date).to_physical() < _YEAR_1000).any())
+    return bool((unnamed(values).cast(pl.Date).to_physical() < _YEAR_1000).any())
 
 
 def changes(
     texts: pl.Series, dtype: Any, is_guessed: bool, finer: str = NANOSECONDS
 ) -> Iterator[tuple[pl.Series, str]]:
     """Each way in which the type would change some texts: which ones, and the cause with its remedy."""
+    texts = unnamed(texts)
     as_text = "Give it the type pl.String, and parse it with str.to_date(format)."
     found = [(texts.str.contains(SHORT_YEAR), f"has a year of fewer than four digits. {as_text}")]
     if isinstance(dtype, pl.Datetime) and dtype.time_unit == "ns":
