@@ -28,12 +28,24 @@ SCHEDULED = (
 )
 
 _by_anchor: WeakValueDictionary[int, "TableGradients"] = WeakValueDictionary()
+_by_address: WeakValueDictionary[int, "TableGradients"] = WeakValueDictionary()  # Of this step's marks.
 
 
 class _Mark(torch.Tensor):
-    """An anchor's gradient. It is too small for a clamp to change, so writes to `data` must be counted."""
+    """An anchor's gradient. It is too small for a clamp to change, so writes are counted or refused."""
 
-    __torch_function__ = torch._C._disabled_torch_function_impl  # type: ignore[assignment]
+    @classmethod
+    def __torch_function__(cls, function: Any, types: Any, arguments: Any = (), options: Any = None) -> Any:
+        """Its views are marks too, and NumPy, which counts no writes, gets none that it can write to."""
+        with torch._C.DisableTorchFunctionSubclass():
+            result = function(*arguments, **(options or {}))
+            if type(result) is torch.Tensor and result.numel() == 1 and result.layout == torch.strided:
+                if owner := _by_address.get(result.data_ptr()):
+                    owner._watch(result)
+            elif type(result) is np.ndarray and result.ctypes.data in _by_address:
+                result.flags.writeable = False
+                return result.view(_MarkArray)
+            return result
 
     @property
     def data(self) -> torch.Tensor:
@@ -45,6 +57,27 @@ class _Mark(torch.Tensor):
             self.detach().copy_(value.detach())
 
 
+class _MarkArray(np.ndarray):
+    """NumPy refuses all writes to it. For the usual ones, this says why."""
+
+    def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
+        if "out" in options:
+            options["out"] = tuple(e._to_write() if isinstance(e, _MarkArray) else e for e in options["out"])
+        plain = (np.asarray(each) if isinstance(each, _MarkArray) else each for each in inputs)
+        return getattr(ufunc, method)(*plain, **options)
+
+    def __setitem__(self, key: Any, value: Any) -> None:
+        self._to_write()[key] = value
+
+    def __reduce_ex__(self, protocol: Any) -> Any:
+        return np.array(self).__reduce_ex__(protocol)
+
+    def _to_write(self) -> np.ndarray:
+        if owner := _by_address.get(self.ctypes.data):
+            owner._refuse(CHANGED)
+        return np.asarray(self)
+
+
 class TableGradients:
     """The anchor stands for the rows. What is done to its gradient is done to theirs, or is refused."""
 
@@ -53,7 +86,7 @@ class TableGradients:
         self._held: list[tuple[Plan, np.ndarray]] = []
         self._of_pass: list[tuple[Plan, np.ndarray]] = []
         self._marked: tuple[torch.Tensor, int, float] | None = None  # The anchor's gradient, as it was left.
-        self._marks: list[torch.Tensor] = []
+        self._marks: list[tuple[torch.Tensor, int]] = []
         self._awaits_step = self._has_had_gradients = self.has_optimiser = False
         self._last_lr: WeakKeyDictionary[Optimizer, float] = WeakKeyDictionary()
         self.bind(anchor)
@@ -102,8 +135,9 @@ class TableGradients:
         if self._awaits_step:
             self._refuse(NOT_STEPPED)
         self._held, self._of_pass, self._marked = [], [], None
-        for each in self._marks:  # The loop may keep one in a variable, which is saved.
+        for each, address in self._marks:  # The loop may keep one in a variable, which is saved.
             each.__class__ = torch.Tensor
+            _by_address.pop(address, None)
         self._marks = []
 
     def _refuse_schedule(self, optimiser: Optimizer) -> None:
@@ -140,9 +174,12 @@ class TableGradients:
         if self.anchor.grad is not None:
             self.anchor.grad.detach().fill_(max(MARK, torch.finfo(self.anchor.dtype).tiny))
             if type(self.anchor.grad) is torch.Tensor:
-                self.anchor.grad.__class__ = _Mark
-                self._marks.append(self.anchor.grad)
+                self._watch(self.anchor.grad)
         self._note()
+
+    def _watch(self, mark: torch.Tensor) -> None:
+        self._marks.append((mark, address := mark.data_ptr()))
+        mark.__class__, _by_address[address] = _Mark, self
 
     def _note(self) -> None:
         now = self.anchor.grad

@@ -2,6 +2,7 @@
 
 import sys
 from functools import partial
+from operator import setitem
 
 import cloudpickle
 import numpy as np
@@ -70,9 +71,6 @@ def test_dropped_gradients_and_skipped_or_frozen_steps_leave_a_table_alone(way):
     check_against_pytorch(f"skips-{way}", dl.train(fit, rows(), workers=2, name=f"skips-{way}").values)
 
 
-UNSEEN = pytest.mark.xfail(strict=True, reason="a clip in NumPy leaves no trace on the anchor")
-
-
 @pytest.mark.parametrize(
     ("calls", "why"),
     [
@@ -82,7 +80,9 @@ UNSEEN = pytest.mark.xfail(strict=True, reason="a clip in NumPy leaves no trace 
         ("backward average clamp_data step", "cannot follow clipping"),
         ("backward clamp_data step", "cannot follow clipping"),
         ("backward assign_data step", "cannot follow clipping"),
-        pytest.param("backward clip_array step", "cannot follow clipping", marks=UNSEEN),
+        ("backward clip_array step", "cannot follow clipping"),
+        ("backward average clip_view step", "cannot follow clipping"),
+        ("backward assign_array step", "cannot follow clipping"),
         ("backward average step schedule", "does not follow a change of the `lr`"),
         ("backward step set_lr", "does not follow a change of the `lr`"),
         ("backward", "cannot accumulate"),
@@ -101,6 +101,8 @@ def test_what_cannot_reach_a_table_is_refused(calls, why):
             "set_lr": lambda: optimiser.param_groups[0].update(lr=0.5),
             "assign_data": lambda: setattr(model.anchor.grad, "data", model.anchor.grad.data.clamp(-1, 1)),
             "clip_array": lambda: (array := model.anchor.grad.numpy()).clip(-1, 1, out=array),
+            "clip_view": lambda: np.clip(a := model.anchor.grad.data.view(-1).cpu().numpy(), -1, 1, out=a),
+            "assign_array": lambda: setitem(a := model.anchor.grad.detach().numpy(), ..., a.clip(-1, 1)),
             "average": partial(dt.average_gradients, gang, model),
             "clip": lambda: torch.nn.utils.clip_grad_norm_(model.parameters(), 1e9),
             "clamp": lambda: torch.nn.utils.clip_grad_value_(model.parameters(), 1),
@@ -129,13 +131,18 @@ def test_a_loop_may_read_the_gradients_and_have_a_scheduler_if_it_sets_the_rate(
                 loss_of(model, torch.from_numpy(batch["stop"])).backward()
                 dt.average_gradients(gang, model)
                 assert model.float().anchor.grad.data.norm() < 1e-9
+                array = model.anchor.grad.detach().numpy()
+                copy = array.copy()
+                copy *= 2
+                assert np.linalg.norm(array) + np.abs(array).max() + copy.sum() < 1e-9
+                assert not np.asarray(model.anchor.grad).flags.writeable
                 optimiser.step()
                 scheduler.step()
                 model.table.rate = 0.1
                 used.append(batch["stop"].tolist())
         return used
 
-    check_against_pytorch("set", dl.train(fit, rows(), workers=2, name="set").values)
+    check_against_pytorch("set", dl.train(fit, rows(), workers=2, name="set", checkpoint_every=1).values)
 
 
 def test_lightning_trains_a_table_up_to_max_steps():
