@@ -55,6 +55,69 @@ NEWEST = {
     "iceberg": 'dl.read_iceberg(t:=catalog().load_table("db.t"), snapshot_id=t.snapshots()[-1].snapshot_id)',
 }
 
+CHILD = """
+import subprocess, types
+
+COMMAND = [sys.executable, "-c", f'''
+import polars as pl
+rows = pl.DataFrame(dict(id=range(400), n=int(input())))
+if {KIND == "delta"}:
+    rows.write_delta("{HERE}/t", mode="append")
+else:
+    from pyiceberg.catalog.sql import SqlCatalog
+    SqlCatalog("test", uri="sqlite:///{HERE}/catalog.db").load_table("db.t").append(rows.to_arrow())
+''']
+
+def by_child():
+    subprocess.run(COMMAND, input=b"2")
+"""
+# Taken before any guard is in place, so that it commits as native code or another program would.
+UNSEEN = """
+import socket
+from pyiceberg.table import Transaction
+
+WRITERS = [(deltalake.table.RawDeltaTable, "write"), (Transaction, "append")]
+OWNER, NAME = WRITERS[KIND == "iceberg"]
+
+def append_unseen(value, unguarded=getattr(OWNER, NAME)):
+    setattr(OWNER, NAME, unguarded)
+    append(value)
+
+def connect():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        socket.create_connection(server.getsockname()).close()
+"""
+APPENDED_BY_ANOTHER = """
+{}
+if not read().filter(pl.col("n") == 2).count():
+    {}
+die_once()
+{}
+"""
+OTHER_WRITERS = {
+    "child": ("delta", "", "by_child()", 'print("total", total(read()))'),
+    "task's child": ("iceberg", "", "dl.get(dl.remote(by_child).remote())", ""),
+    "earlier child": ("delta", "p = subprocess.Popen(COMMAND, stdin=-1)", 'p.communicate(b"2")', ""),
+    "engine": ("delta", UNSEEN + 'sys.modules["pyspark"] = types.ModuleType("e")', "append_unseen(2)", ""),
+    "server": ("iceberg", UNSEEN, "connect(), append_unseen(2)", ""),
+}
+
+ONLY_READ = """
+import subprocess
+
+subprocess.run("true")
+connect()
+rows = read()
+append_unseen(1)
+die_once()
+subprocess.run("true")
+append_unseen(1)
+is_first("fault")
+result = dl.train(fit, rows, workers=1)
+connect()
+print("totals", total(rows), result.values[0], total(read()))
+"""
+
 REWRITTEN = """
 overwrite(2 * total(read()) // 400)
 die_once()
@@ -141,10 +204,10 @@ BOTH_KINDS = pytest.mark.parametrize("kind", ["delta", "iceberg"])
 
 @pytest.fixture
 def submitter(shared_cluster, tmp_path):
-    def of(program, *options, kind="delta"):
+    def of(program, *options, kind="delta", check=False):
         path = shared_cluster.write(HEAD + APPEND + program, "lake_program.py")
         arguments = "submit", *options, path, "--", tmp_path, kind
-        return lambda: shared_cluster.cli(*arguments, check=False).stdout
+        return lambda: shared_cluster.cli(*arguments, check=check).stdout
 
     return of
 
@@ -186,12 +249,17 @@ def test_a_restarted_program_does_not_append_twice(submitter, way):
     assert "total 1200" in submitter(as_advised, *key, kind=kind)()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the job's own commits are seen")
-def test_nor_by_way_of_a_child_process(submitter):
-    child = "import sys, polars as pl; "
-    child += "pl.DataFrame({'id': range(400), 'n': 2}).write_delta(sys.argv[1], mode='append')"
-    call = f"import subprocess; subprocess.run([sys.executable, '-c', {child!r}, HERE / 't'], check=True)"
-    assert "total 2000" not in submitter(APPENDED_IF_MISSING.format(call))()
+@pytest.mark.parametrize("way", OTHER_WRITERS)
+def test_a_job_fails_if_another_process_may_have_repeated_its_append(submitter, way):
+    kind, before, call, after = OTHER_WRITERS[way]
+    said = submitter(CHILD + APPENDED_BY_ANOTHER.format(before, call, after), kind=kind)()
+    assert "may have been made twice" in said and "total 2000" not in said
+
+
+@BOTH_KINDS
+def test_a_restarted_program_ends_well_while_others_append(submitter, kind):
+    said = submitter(UNSEEN + ONLY_READ, kind=kind, check=True)()
+    assert "which is not the newest" in said and "totals 400 400 1600" in said
 
 
 @BOTH_KINDS

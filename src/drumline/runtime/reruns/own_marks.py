@@ -20,10 +20,8 @@ from drumline.runtime.tasks.manager import watch_adders
 
 _MOST_NAMED = 20
 _STARTS = "os.system", "os.posix_spawn", "os.fork", "os.forkpty", "subprocess.Popen"
-_MEANS = dict.fromkeys(_STARTS, "started a child process") | {
-    "sqlite3.connect": "opened a database",
-    "socket.connect": "made a connection",
-}
+REACHING_OUT = dict.fromkeys(_STARTS, "started a child process") | {"socket.connect": "made a connection"}
+_MEANS = REACHING_OUT | {"sqlite3.connect": "opened a database"}
 
 
 class LeftOutNote(Struct, frozen=True, tag="left out 1"):
@@ -46,8 +44,8 @@ def watch_marks() -> None:
     with connect() as session:
         log = job_log_of(session)
     _left_out.update({e.table: (call.index, set(e.names)) for call, e in log.notes(LeftOutNote) if e.names})
+    _watch_events()
     if log.unfinished or _left_out:
-        _watch_events()
         glances.watch_tests(_looked_at.add)
         watch_adders.append(_with_watch)
         checks_at_end.add(_check_end)
@@ -63,6 +61,15 @@ def note_left_out(
         log.note(index, LeftOutNote(table, _few(now)))
     if names and are_gone:
         _gone_tests[table] = are_gone
+
+
+def running_child() -> str:
+    """That means, if a restarted program has started a child, and may not have seen its end."""
+    try:
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+    except ChildProcessError:
+        return ""
+    return _MEANS["os.fork"] if _MEANS["os.fork"] in _used_means() else ""
 
 
 def _few(names: set[str]) -> list[str]:
@@ -113,7 +120,7 @@ def _watch_events() -> None:
 
 def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
     if event in _MEANS:
-        if glances.is_for_user(frame := sys._getframe().f_back) and not _is_in_torch(frame):
+        if may_write(sys._getframe().f_back):
             _means.add(_MEANS[event])
     elif event in ("open", "os.rename"):
         if not (path := glances.users_path(arguments[event == "os.rename"], sys._getframe().f_back)):
@@ -125,11 +132,13 @@ def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
             _means.add(f"written {path} after looking at it")
 
 
-def _is_in_torch(frame: FrameType | None) -> bool:
-    """Its compilers and loaders mark nothing."""
-    while frame and not str(frame.f_globals.get("__name__")).startswith("torch."):
+def may_write(frame: FrameType | None, *harmless: str) -> bool:
+    """Whether a means that this frame uses is the user's. PyTorch's compilers and loaders mark nothing."""
+    if not glances.is_for_user(frame):
+        return False
+    while frame and not str(frame.f_globals.get("__name__")).startswith(("torch.", *harmless)):
         frame = frame.f_back
-    return bool(frame)
+    return not frame
 
 
 def _with_watch(other: bytes) -> bytes:
