@@ -44,7 +44,6 @@ class _Mark(torch.Tensor):
                     owner._watch(result)
             elif type(result) is np.ndarray and result.ctypes.data in _by_address:
                 result.flags.writeable = False
-                return result.view(_MarkArray)
             return result
 
     @property
@@ -55,27 +54,6 @@ class _Mark(torch.Tensor):
     def data(self, value: torch.Tensor) -> None:
         if value is not self:  # As from a `Module.to` that changes nothing.
             self.detach().copy_(value.detach())
-
-
-class _MarkArray(np.ndarray):
-    """NumPy refuses all writes to it. For the usual ones, this says why."""
-
-    def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
-        if "out" in options:
-            options["out"] = tuple(e._to_write() if isinstance(e, _MarkArray) else e for e in options["out"])
-        plain = (np.asarray(each) if isinstance(each, _MarkArray) else each for each in inputs)
-        return getattr(ufunc, method)(*plain, **options)
-
-    def __setitem__(self, key: Any, value: Any) -> None:
-        self._to_write()[key] = value
-
-    def __reduce_ex__(self, protocol: Any) -> Any:
-        return np.array(self).__reduce_ex__(protocol)
-
-    def _to_write(self) -> np.ndarray:
-        if owner := _by_address.get(self.ctypes.data):
-            owner._refuse(CHANGED)
-        return np.asarray(self)
 
 
 class TableGradients:

@@ -60,16 +60,20 @@ import subprocess, types
 
 COMMAND = [sys.executable, "-c", f'''
 import polars as pl
-rows = pl.DataFrame(dict(id=range(400), n=int(input())))
-if {KIND == "delta"}:
-    rows.write_delta("{HERE}/t", mode="append")
-else:
-    from pyiceberg.catalog.sql import SqlCatalog
-    SqlCatalog("test", uri="sqlite:///{HERE}/catalog.db").load_table("db.t").append(rows.to_arrow())
+pl.DataFrame(dict(id=range(400), n=int(input()))).write_delta("{HERE}/t", mode="append")
 ''']
 
 def by_child():
     subprocess.run(COMMAND, input=b"2")
+
+def by_ranks_child(gang):
+    by_child()
+    if is_first("died"):
+        os.kill(int(os.readlink(HERE / "driver")), signal.SIGKILL)
+        signal.pause()
+
+if is_first("begun"):
+    os.symlink(str(os.getpid()), HERE / "driver")
 """
 # Taken before any guard is in place, so that it commits as native code or another program would.
 UNSEEN = """
@@ -96,7 +100,7 @@ die_once()
 """
 OTHER_WRITERS = {
     "child": ("delta", "", "by_child()", 'print("total", total(read()))'),
-    "task's child": ("iceberg", "", "dl.get(dl.remote(by_child).remote())", ""),
+    "rank's child": ("delta", "", "dl.train(by_ranks_child, workers=1, max_restarts=0)", ""),
     "earlier child": ("delta", "p = subprocess.Popen(COMMAND, stdin=-1)", 'p.communicate(b"2")', ""),
     "engine": ("delta", UNSEEN + 'sys.modules["pyspark"] = types.ModuleType("e")', "append_unseen(2)", ""),
     "server": ("iceberg", UNSEEN, "connect(), append_unseen(2)", ""),

@@ -80,9 +80,9 @@ def test_dropped_gradients_and_skipped_or_frozen_steps_leave_a_table_alone(way):
         ("backward average clamp_data step", "cannot follow clipping"),
         ("backward clamp_data step", "cannot follow clipping"),
         ("backward assign_data step", "cannot follow clipping"),
-        ("backward clip_array step", "cannot follow clipping"),
-        ("backward average clip_view step", "cannot follow clipping"),
-        ("backward assign_array step", "cannot follow clipping"),
+        ("backward clip_array step", None),
+        ("backward average clip_view step", None),
+        ("backward assign_array step", None),
         ("backward average step schedule", "does not follow a change of the `lr`"),
         ("backward step set_lr", "does not follow a change of the `lr`"),
         ("backward", "cannot accumulate"),
@@ -117,7 +117,7 @@ def test_what_cannot_reach_a_table_is_refused(calls, why):
                 for call in calls.split()[1:]:
                     actions[call]()
 
-    with pytest.raises(Exception, match=f"the table 'stops' {why}"):
+    with pytest.raises(Exception, match=f"the table 'stops' {why}" if why else "is read-only"):
         dl.train(fit, rows(), workers=1)
 
 

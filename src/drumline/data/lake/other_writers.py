@@ -17,6 +17,7 @@ from typing import Any
 from drumline.data.lake.listing import described
 from drumline.data.lake.snapshot import Table
 from drumline.errors import ResumeError
+from drumline.runtime.on_import import on_import
 from drumline.runtime.reruns import own_marks
 from drumline.runtime.reruns.job_log import is_main_thread
 from drumline.runtime.reruns.retries import checks_at_end
@@ -39,7 +40,7 @@ class _KeptTable:
         self._open: dict[object, str] = {}  # The means in use. Only a child's end can be seen.
         self._children = 0
         self._found = ""
-        self.since_read = own_marks.running_child()  # A means whose beginning was not seen.
+        self._earlier_child = own_marks.running_child()
 
     def begin(self, key: object, means: str) -> None:
         if not self._open and is_main_thread():  # The table's library may itself wait for another thread.
@@ -55,7 +56,8 @@ class _KeptTable:
 
     def check(self) -> None:
         table = self._table
-        always = self.since_read or _loaded_engine()
+        # Nobody looked at the table when these began, so they count from the read.
+        always = self._earlier_child or _loaded_engine() or min(_workers_means, default="")
         means, clear = (
             (always, table.state) if always else (min(self._open.values(), default=""), self._clear)
         )
@@ -132,25 +134,26 @@ def _watch_program() -> None:
     watch_adders.append(lambda other: pickle.dumps(functools.partial(_begin_call, other)))
 
 
-@functools.cache
-def _watch_worker() -> None:
-    _on_means(lambda means, frame: _workers_means.add(means))
-
-
 def _begin_call(other: bytes) -> Callable[[], None]:
-    """In a worker. The program hears of its means before it gets the call's result."""
     _watch_worker()
-    end_other = pickle.loads(other)() if other else lambda: None
-
-    def end() -> None:
-        if means := min(_workers_means, default="") or _loaded_engine():
-            call_in_session(None, _note_means, means)
-            _workers_means.clear()
-        end_other()
-
+    end: Callable[[], None] = pickle.loads(other)() if other else lambda: None
     return end
 
 
+@functools.cache
+def _watch_worker() -> None:
+    """The program hears of the first means before it is used, since a rank's call never returns."""
+    worker = os.getpid()
+
+    def tell(means: str, _: object) -> None:
+        if not _workers_means and os.getpid() == worker:
+            call_in_session(None, _note_means, means)
+            _note_means(means)
+
+    _on_means(tell)
+    for name in _ENGINES:
+        on_import(name, functools.partial(tell, f"loaded {name}"))
+
+
 def _note_means(means: str) -> None:
-    for each in list(_kept.values()):
-        each.since_read = means
+    _workers_means.add(means)
