@@ -75,6 +75,17 @@ install_slurm() {
         usr/bin/{sbatch,scontrol,srun} usr/sbin/{munged,slurmd-wlm,slurmstepd-wlm,slurmctld-wlm}
 }
 
+# Runs a command in a PID namespace, where that is allowed. A host may have only 32,768 ids, which the tests
+# use up in a minute, and a signal for a process that has ended would then hit another. Since Linux 6.14 a
+# namespace has four million. They start above the numbers that tests use, and the shell reaps orphans.
+with_own_pids() {
+    local apart=(unshare --pid --kill-child --mount-proc)
+    if "${apart[@]}" true 2>/dev/null; then
+        set -- "${apart[@]}" sh -c 'echo 1000000 2>/dev/null >/proc/sys/kernel/ns_last_pid; "$@"; exit' sh "$@"
+    fi
+    "$@"
+}
+
 install_for_tests() {
     install_python --constraint requirements-dev.txt --editable '.[dev]' torch==2.13.0 lightning==2.6.6 &
     local python=$!

@@ -188,8 +188,11 @@ def test_a_logs_end_is_read_from_disk_across_segments_and_past_a_torn_record(tmp
             while len(list(data_dir.glob("member/wal/*.wal"))) < 2:
                 await term.write({"a": bytes(MAX_BYTES_PER_WRITE - 1)})
             for _ in range(2):
-                await asyncio.sleep(1)  # c0 may be the one member that a write does not wait for.
-                ends.append(read_log_end(data_dir))
+                least = ends[0].index + 1 if ends else term.revision
+                async with asyncio.timeout(60):  # c0 may be the one member that a write does not wait for.
+                    while (end := await asyncio.to_thread(read_log_end, data_dir)).index < least:
+                        await asyncio.sleep(0.05)
+                ends.append(end)
                 await term.write({"a": b"small"})
             return ends, term.revision
 
