@@ -4,7 +4,7 @@ import pytest
 
 from drumline.control.moves import GIVE_BACK_S
 from drumline.protocol import control_messages as messages
-from drumline.protocol.move_messages import EndCopy, LeaseCopy, MoveRefusedError
+from drumline.protocol.move_messages import EndReplica, LeaseReplica, MoveRefusedError
 from drumline.rpc.frames import FencedError
 from tests.control.harness import Bench
 
@@ -23,11 +23,11 @@ class Copied:
 
     def add(self, copy=7, shunned=(), in_place_of=None):
         admission = messages.AdmitGang(self.program.caller, self.run.id, 0, None)
-        return self.program.call(LeaseCopy(admission, copy, self.ranks, list(shunned), in_place_of))
+        return self.program.call(LeaseReplica(admission, copy, self.ranks, list(shunned), in_place_of))
 
     def end(self, copy=None, leases=()):
         ids = [lease.id for lease in leases]
-        self.program.call(EndCopy(self.program.caller, self.run.id, 0, copy, ids, "it is slow"))
+        self.program.call(EndReplica(self.program.caller, self.run.id, 0, copy, ids, "it is slow"))
 
     def held(self):
         leases = [lease for node in self.bench.nodes.values() for lease in node.leases]
@@ -103,7 +103,7 @@ def test_a_node_that_once_could_not_reach_itself_gets_copies_after_the_repair():
 
     def add(**links):
         admission = messages.AdmitGang(gang.program.caller, gang.run.id, 0, None, [(idle, idle)], **links)
-        return gang.program.call(LeaseCopy(admission, 7, gang.ranks, others, None))
+        return gang.program.call(LeaseReplica(admission, 7, gang.ranks, others, None))
 
     with pytest.raises(MoveRefusedError):
         add(links_down=[(idle, idle)])

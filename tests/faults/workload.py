@@ -59,7 +59,7 @@ def fit(gang, job, folder, epochs, holds, attempt_id=None, model_for=None):
         holds = ()
     generation, rank, size = (job, gang.generation), gang.rank, gang.size
     # A user could not see the generation's random key, which a rank's copies share, or the saved state.
-    secret, is_copy = gang._group._listener.key, gang._steps._copying.handed is not None
+    secret, is_copy = gang._group._listener.key, gang._steps._replicating.handed is not None
     recorder, token = (
         Recorder(folder, "member"),
         1 + xxhash.xxh32_intdigest(secret, rank) % (EXACT_IN_FLOAT32 - 1),

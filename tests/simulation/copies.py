@@ -6,10 +6,10 @@ from types import SimpleNamespace
 from drumline.errors import GangFailedError
 from drumline.training.collectives.relay import reports
 from drumline.training.collectives.relay.layout import Layout, RelayPeer
-from drumline.training.driver.copies import messages as m
-from drumline.training.driver.copies.snapshots import RankSnapshots
-from drumline.training.driver.copies.state import CopiesState
 from drumline.training.driver.generation_state import DriverFailed, NoBetterCause
+from drumline.training.driver.replicas import messages as m
+from drumline.training.driver.replicas.snapshots import RankSnapshots
+from drumline.training.driver.replicas.state import ReplicasState
 from drumline.training.repeats import Judge
 from tests.simulation.world import World, require
 
@@ -92,7 +92,7 @@ class Crew:
             return
         self.is_waiting = False
         if gang.results[self.call][self.team] != self.value():
-            return self.tell(m.Reported(self.id, reports.CopyDiffers(f"made call {self.call}")))
+            return self.tell(m.Reported(self.id, reports.ReplicaDiffers(f"made call {self.call}")))
         self.call += 1
         if self.call == self.compared_at:
             self.tell(m.Digested(self.id, [gang.digests(self)], None))
@@ -120,7 +120,7 @@ class Copies:
         self.dropped, self.handed, self.results, self.parts = set(), {}, [], {}
         self.answered_at, self.arrivals = [], defaultdict(reports.Arrivals)
         self.snapshots, self.saved = [RankSnapshots() for _ in range(size)], [0] * size
-        self.machine = CopiesState([((id,), f"n{id}") for id in range(size)], Judge(), self.has_replicas)
+        self.machine = ReplicasState([((id,), f"n{id}") for id in range(size)], Judge(), self.has_replicas)
         self.attempts, self.struck_at, self.end = 0, None, None
         self.leaders, self.left_at, self.excused_at = list(range(size)), None, 0
 
@@ -215,7 +215,7 @@ class Copies:
         for taken in self.snapshots[team].take(*self.machine.teams[team].witnesses)[0]:
             require(taken.serial == self.saved[team] + 1, "checkpoint progress", f"{taken} is out of turn")
             self.saved[team] = taken.serial
-            for id in self.layout.copies_of(team):
+            for id in self.layout.replicas_of(team):
                 if self.layout.relays[id].standing != "follows" and self.has_replicas:
                     is_compared = self.crews[id].call >= taken.position.step
                     require(is_compared, "compared first", f"{taken} is ahead of copy {id}")
@@ -225,7 +225,7 @@ class Copies:
     def strike(self, second):
         if self.end or second.id in self.dropped:
             return
-        self.struck_at, copies = self.world.now, self.machine.teams[second.team].copies
+        self.struck_at, copies = self.world.now, self.machine.teams[second.team].replicas
         leader, other = (self.crews.get(each.id) for each in (copies[0], copies[-1]))
         if self.fault == "slots wanted":
             return self.deliver(m.SlotsWanted())
@@ -256,9 +256,9 @@ class Copies:
 
     def deliver(self, event):
         must_end = False
-        if isinstance(event, m.Reported) and isinstance(event.report, reports.CopyDiffers):
-            copies = self.layout.copies_of(self.crews[event.copy].team)
-            must_end = event.copy in copies and any(
+        if isinstance(event, m.Reported) and isinstance(event.report, reports.ReplicaDiffers):
+            copies = self.layout.replicas_of(self.crews[event.replica].team)
+            must_end = event.replica in copies and any(
                 self.layout.relays[id].standing == "counts" for id in copies
             )
         for instruction in [] if self.end else self.machine.handle(event):
@@ -269,7 +269,7 @@ class Copies:
                 self.pass_snapshots(team)
 
     def perform(self, instruction):
-        crew = self.crews.get(getattr(instruction, "copy", None))
+        crew = self.crews.get(getattr(instruction, "replica", None))
         match instruction:
             case m.Place(id, team, _):
                 self.place(id, team)
@@ -278,7 +278,7 @@ class Copies:
             case m.Arrange(layout):
                 self.layout = layout
                 for team in range(self.size):
-                    standings = [layout.relays[id].standing for id in layout.copies_of(team)]
+                    standings = [layout.relays[id].standing for id in layout.replicas_of(team)]
                     is_alone = self.has_replicas or "counts" not in standings
                     require(standings.count("leads") <= 1 and is_alone, "one leader", layout)
                 for id in layout.relays:

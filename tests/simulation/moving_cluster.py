@@ -6,7 +6,7 @@ from itertools import count
 from msgspec.structs import replace
 
 from drumline.protocol import control_messages as messages
-from drumline.protocol.move_messages import EndCopy, LeaseCopy, MoveRefusedError
+from drumline.protocol.move_messages import EndReplica, LeaseReplica, MoveRefusedError
 from tests.simulation.checkers import PARTIAL_HOLD_S, Checkers
 from tests.simulation.cluster import Cluster
 from tests.simulation.programs import Driver
@@ -17,7 +17,7 @@ LONGEST_SPARE_HOLD_S = 4.0  # While another gang could use the slots.
 class MovingDriver(Driver):
     """It keeps some copies as replicas, and never answers a request to give them back."""
 
-    repeats = (*Driver.repeats, LeaseCopy, EndCopy)
+    repeats = (*Driver.repeats, LeaseReplica, EndReplica)
     _numbers = None
 
     def _after_checkpoint(self, run, placement):
@@ -28,7 +28,7 @@ class MovingDriver(Driver):
         old = [lease for lease in placement.leases if lease.node == node]
         admission = messages.AdmitGang(self.caller, run, placement.generation, None)
         try:
-            new = yield LeaseCopy(admission, copy, tuple(lease.rank for lease in old), [])
+            new = yield LeaseReplica(admission, copy, tuple(lease.rank for lease in old), [])
         except MoveRefusedError:
             return placement
         yield 0.3
@@ -37,7 +37,7 @@ class MovingDriver(Driver):
         yield random.choice((0.01, 0.3))
         ending = random.choice(("take over", "take over", "give up", "keep"))
         if ending == "take over" and all(map(self._is_held, new)):
-            yield EndCopy(
+            yield EndReplica(
                 self.caller, run, placement.generation, None, [each.id for each in old], "it is slow"
             )
             by_rank = {lease.rank: lease for lease in (*placement.leases, *new)}
@@ -45,7 +45,7 @@ class MovingDriver(Driver):
         if ending == "keep":
             yield random.choice((0.0, 0.0, 2 * LONGEST_SPARE_HOLD_S))
         else:
-            yield EndCopy(self.caller, run, placement.generation, copy, [], "it differs")
+            yield EndReplica(self.caller, run, placement.generation, copy, [], "it differs")
         return placement
 
 
@@ -57,7 +57,7 @@ class MoveCheckers(Checkers):
         self._since = {}
 
     def _on_assign(self, node, leases):
-        self.on_lent(lease.id for lease in leases if lease.copy)  # They begin so.
+        self.on_lent(lease.id for lease in leases if lease.replica)  # They begin so.
         super()._on_assign(node, leases)
 
     def restart_hold_clocks(self):

@@ -8,7 +8,7 @@ from tests.simulation.world import require
 
 CAPACITY = 64 * 1024
 ACTIONS = 80
-COPIES = Keep.CACHED, Keep.REPLICA  # Another node has the original.
+COPIES = Keep.CACHED, Keep.REREAD  # Another node has the original.
 
 
 class Store:

@@ -17,11 +17,11 @@ from drumline.node.membership import Joins
 from drumline.node.store import budget
 from drumline.node.store.free_space import FreeSpace
 from drumline.training.driver import generation_state
-from drumline.training.driver.copies import choosing
-from drumline.training.driver.copies.snapshots import RankSnapshots
-from drumline.training.driver.copies.state import CopiesState
-from drumline.training.driver.copies.teams import Copy
 from drumline.training.driver.generation_state import GenerationState, Phase
+from drumline.training.driver.replicas import choosing
+from drumline.training.driver.replicas.snapshots import RankSnapshots
+from drumline.training.driver.replicas.state import ReplicasState
+from drumline.training.driver.replicas.teams import Replica
 from drumline.training.repeats import Judge
 from tests.simulation.seeds import failure_of, simulate
 
@@ -135,11 +135,18 @@ DEFECTS = {
     "a start has no deadline": ("generation progress", (GenerationState, "_on_start_tick", lambda _: [])),
     "a gang shrinks too far": ("gang size", wrapped(gang_queue.GangQueue, "add", shrink_to_one)),
     "lost state passes for a clock": ("same result", wrapped(Judge, "compare", excuse_every_difference)),
-    "any copy may take over": ("same result", (Copy, "is_trusted", property(lambda copy: copy.stage > 3))),
-    "no copy may take over": ("needless restart", (Copy, "is_trusted", property(lambda copy: copy.id < 2))),
+    "any copy may take over": ("same result", (Replica, "is_trusted", property(lambda copy: copy.stage > 3))),
+    "no copy may take over": (
+        "needless restart",
+        (Replica, "is_trusted", property(lambda copy: copy.id < 2)),
+    ),
     "a difference only drops a replica": (
         "difference",
-        (CopiesState, "_on_difference", lambda state, team, copy, *_: state._drop(team, copy, "it differs")),
+        (
+            ReplicasState,
+            "_on_difference",
+            lambda state, team, copy, *_: state._drop(team, copy, "it differs"),
+        ),
     ),
     "a checkpoint waits for no replica": (
         "compared first",
@@ -148,10 +155,10 @@ DEFECTS = {
     "moves never back off": ("flapping", (choosing.Backoff, "begin", lambda *_: None)),
     "a race is always won": ("needless move", (choosing, "race", lambda *_: (True, 1, 1))),
     "slow nodes are not found": ("move progress", (choosing.Watch, "suspects", lambda *_: {})),
-    "the gang waits for good": ("copy pause", (CopiesState, "_take_over", lambda *_: None)),
+    "the gang waits for good": ("copy pause", (ReplicasState, "_take_over", lambda *_: None)),
     "a last copy's loss is passed over": (
         "copy pause",
-        wrapped(CopiesState, "_drop", lambda drop, *given, **options: drop(*given, **options) or True),
+        wrapped(ReplicasState, "_drop", lambda drop, *given, **options: drop(*given, **options) or True),
     ),
     "spares keep their slots": ("spare slots", (Moves, "give_way", lambda _: None)),
     "launches too early": ("exact members", wrapped(GenerationState, "_on_started", launch_without_one)),

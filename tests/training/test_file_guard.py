@@ -16,7 +16,7 @@ PROGRAM = """
 import ctypes, os, pathlib, shutil, socket, sys, tempfile
 import polars as pl
 from drumline import linux
-from drumline.training.member.copies.file_guard import FileGuard
+from drumline.training.member.replicas.file_guard import FileGuard
 
 guard = FileGuard(socket.socket(fileno=0))
 exec(sys.argv[1])
@@ -128,7 +128,7 @@ def guarded(folder, *program):
 
 AFTER_THE_SWITCH = """
 import concurrent.futures, gc, os, pathlib, socket, subprocess
-from drumline.training.member.copies.file_guard import FileGuard
+from drumline.training.member.replicas.file_guard import FileGuard
 
 def write(name):
     pathlib.Path(f"{name}.new").write_text("x"), os.replace(f"{name}.new", f"{name}")

@@ -42,7 +42,7 @@ print(json.dumps(result.values))
 HOLDER = """
 import sys
 from drumline.linux import boot_s
-from drumline.training.member.copies.lease import FileLease
+from drumline.training.member.replicas.lease import FileLease
 
 lease = FileLease(1, [int(sys.argv[1])])
 lease.hold_until(boot_s() + 0.5)

@@ -120,14 +120,14 @@ def test_a_loop_whose_end_could_go_unnoticed_gets_no_second_copy():
     def held(gang):
         pairs = enumerate(gang.epochs(2))
         for _ in pairs:
-            found = gang._steps._copying._obstacle()
+            found = gang._steps._replicating._obstacle()
             break
         return found
 
     def plain(gang):
         epochs = gang.epochs(2)
         for _ in enumerate(epochs):
-            found = gang._steps._copying._obstacle()
+            found = gang._steps._replicating._obstacle()
             break
         return found
 

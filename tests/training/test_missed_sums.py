@@ -14,20 +14,20 @@ from drumline.training.collectives.relay.spill import Spill
 from drumline.training.collectives.relay.team_end import TeamEnd
 from drumline.training.collectives.relay.trees import Trees
 from drumline.training.collectives.relay.wires import Poller, Wires
-from drumline.training.driver.copies import messages as m
-from drumline.training.driver.copies.state import CopiesState
-from drumline.training.driver.copies.teams import Copy, Stage
+from drumline.training.driver.replicas import messages as m
+from drumline.training.driver.replicas.state import ReplicasState
+from drumline.training.driver.replicas.teams import Replica, Stage
 from tests.support.waiting import wait_for
 
 LAYOUT = Layout(((0,), (1,)), {0: RelayPeer("a", 0), 1: RelayPeer("b", 1)}, [[0], [1]])
 
 
 def with_replica():
-    """Copy 2 is the replica of copy 0."""
-    state = CopiesState([((0,), "n0"), ((1,), "n1")], None, True)
+    """Replica 2 is the twin of replica 0."""
+    state = ReplicasState([((0,), "n0"), ((1,), "n1")], None, True)
     state.handle(m.RelaysStarted(LAYOUT))
     team = state._team_of[state.new_id()] = state.teams[0]
-    team.second = Copy(2, "n2", Stage.COUNTING, "c")
+    team.second = Replica(2, "n2", Stage.COUNTING, "c")
     return state
 
 
@@ -50,7 +50,7 @@ def test_of_the_ends_of_a_lost_link_the_one_that_missed_sums_goes():
     state = with_replica()
     report_for(state, 2.5, c0=67, c1=67, c2=26)
     [drop] = kinds(state.handle(m.Reported(2, LinkLost(0, True))), m.Drop, m.Escalate)
-    assert drop.copy == 2
+    assert drop.replica == 2
 
 
 def test_a_gang_restarts_if_the_copy_that_took_over_had_missed_sums():

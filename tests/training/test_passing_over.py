@@ -6,15 +6,15 @@ from unittest.mock import Mock
 import pytest
 
 from drumline.protocol.move_messages import TOO_FEW_SLOTS
-from drumline.training.driver.copies import messages as m
-from drumline.training.driver.copies.choosing import Times, Watch, restart_would_pay
-from drumline.training.driver.copies.state import CopiesState
+from drumline.training.driver.replicas import messages as m
+from drumline.training.driver.replicas.choosing import Times, Watch, restart_would_pay
+from drumline.training.driver.replicas.state import ReplicasState
 from drumline.training.driver.spreading import Spreading
 
 
 @pytest.mark.parametrize(("takes_s", "shunned"), [(0.007, ["spare"]), (0.05, [])])
 def test_the_loser_of_a_race_is_tried_only_for_a_far_slower_team(takes_s, shunned):
-    state = CopiesState([((0,), "n0"), ((1,), "n1")], None, False)
+    state = ReplicasState([((0,), "n0"), ((1,), "n1")], None, False)
     healthy, slow = state.teams
     state._add(healthy)
     healthy.second.node = "spare"
@@ -38,7 +38,7 @@ def test_a_restart_gains_only_up_to_the_next_slowest_and_must_repay_its_cost(
 
 
 def test_a_restart_and_the_copies_after_it_keep_off_the_nodes_that_were_found_slow():
-    state = CopiesState([((0,), "n0"), ((1,), "slow")], None, False)
+    state = ReplicasState([((0,), "n0"), ((1,), "slow")], None, False)
     team = state.teams[1]
     team.is_worth_restart, team.takes_s = True, 0.2
     state._add(team)
@@ -59,7 +59,7 @@ def test_a_restart_and_the_copies_after_it_keep_off_the_nodes_that_were_found_sl
     assert asked[0] == set(spreading.avoided_after(0)) == {"slow", "loser"}
     assert not spreading.avoided_after(1)
 
-    state = CopiesState([((0,), "n0"), ((1,), "n2")], None, False)
+    state = ReplicasState([((0,), "n0"), ((1,), "n2")], None, False)
     for slow in spreading.slow_nodes():
         state.pass_over(*slow)
     state._add(state.teams[1], 0.18)
@@ -67,7 +67,7 @@ def test_a_restart_and_the_copies_after_it_keep_off_the_nodes_that_were_found_sl
 
 
 def test_a_gang_is_calm_again_a_while_after_its_last_trouble():
-    state = CopiesState([((0,), "n0"), ((1,), "n1")], None, False, obstacle="it cannot be copied")
+    state = ReplicasState([((0,), "n0"), ((1,), "n1")], None, False, obstacle="it cannot be copied")
 
     def is_calm_after(seconds):
         for _ in range(round(seconds / m.TICK_S)):

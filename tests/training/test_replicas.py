@@ -169,13 +169,13 @@ def test_a_leader_that_is_paused_or_lags_is_dropped_and_changes_nothing_when_it_
 def test_copies_that_differ_stop_the_run(run):
     (run.cluster.work / "released-spoilt").touch()
     ended = run.job.wait(check=False)
-    assert "GangFailedError: the two copies of ranks" in ended.stderr and "all_reduce" in ended.stderr
+    assert "GangFailedError: the two replicas of ranks" in ended.stderr and "all_reduce" in ended.stderr
 
 
 def test_a_faulty_copy_whose_twin_is_lost_stops_the_run_before_its_numbers_are_saved(run):
     run.cluster.pause(run.leader())
     (run.cluster.work / f"released-spoilt-{run.cluster.pid(run.replica())}").touch()
-    assert "GangFailedError: the two copies of ranks 0 to 1" in run.job.wait(check=False).stderr
+    assert "GangFailedError: the two replicas of ranks 0 to 1" in run.job.wait(check=False).stderr
     first_wrong = int((run.cluster.work / "released-wrong").read_text().split()[0])
     assert run.events("copy took over")
     assert all(int(text.split()[1][:-1]) <= first_wrong for text in run.events("checkpoint saved"))

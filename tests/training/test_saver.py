@@ -17,7 +17,7 @@ def test_a_copy_that_lags_keeps_its_lasting_pieces_until_it_moves_on_or_is_dropp
         return [name for call in session.collector.delete.call_args_list for name in call.args[1]]
 
     saver = Saver(
-        session := mock.Mock(), mock.Mock(), ["n0"], "group", lambda sender: f"n{sender.copy}", mock.Mock()
+        session := mock.Mock(), mock.Mock(), ["n0"], "group", lambda sender: f"n{sender.replica}", mock.Mock()
     )
     snapshot(0, 9, "old copy's")
     snapshot(1, 5, "new copy's")

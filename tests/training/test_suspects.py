@@ -7,7 +7,7 @@ import sys
 import pytest
 
 from drumline.linux import CoreWaits
-from drumline.training.driver.copies.choosing import Times, Watch
+from drumline.training.driver.replicas.choosing import Times, Watch
 from tests.support.waiting import wait_for
 
 STEP_S = 0.06

@@ -5,7 +5,7 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
-from drumline.training.driver.copies import messages as m
+from drumline.training.driver.replicas import messages as m
 from tests.simulation.copies import WORK_S, Copies
 
 ROWS_S, HOP_S = 0.07, 0.015

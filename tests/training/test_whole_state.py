@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from drumline.training.member.copies.whole_state import WholeState
+from drumline.training.member.replicas.whole_state import WholeState
 from drumline.training.member.state.tracking import Tracker
 
 

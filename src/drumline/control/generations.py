@@ -34,7 +34,7 @@ class GangRun:
     record: RunRecord
     members: dict[int, HeldLease] = field(default_factory=dict)  # By rank, of the live generation.
     nodes: frozenset[str] = frozenset()  # Of the newest generation that this leader has started.
-    # By copy and rank. A rank's oldest copy is its member, and any other is a spare.
+    # By replica and rank. A rank's oldest replica is its member, and any other is a spare.
     spares: dict[tuple[int, int], HeldLease] = field(default_factory=dict)
     relays: dict[int, HeldLease] = field(default_factory=dict)  # By rank, which is below 0.
     starts_after: float = 0.0  # Until then, members on a silent node may still wake.
@@ -67,8 +67,8 @@ class GangRun:
             slots[held.machine] += held.slots
         return slots
 
-    def leases_of(self, copy: int) -> list[HeldLease]:
-        return [held for held in self.leases if held.lease.copy == copy]
+    def leases_of(self, replica: int) -> list[HeldLease]:
+        return [held for held in self.leases if held.lease.replica == replica]
 
     def is_live(self, generation: int) -> bool:
         return self.record.live and generation == self.record.current
@@ -186,13 +186,13 @@ class Generations:
         return [gang.relays[-1 - id].lease for id in nodes]
 
     def end_lease(self, gang: GangRun, held: HeldLease, reason: str) -> None:
-        """Only the end of a rank's last copy aborts the generation. The driver decides about any other."""
+        """Only the end of a rank's last replica aborts the generation. The driver decides about any other."""
         lease = held.lease
         if lease.id not in self._table.leases:
             return
         if lease.rank < 0:
             del gang.relays[lease.rank]
-        elif not gang.spares.pop((lease.copy, lease.rank), None):
+        elif not gang.spares.pop((lease.replica, lease.rank), None):
             if not (heirs := [key for key in gang.spares if key[1] == lease.rank]):
                 return self.abort(gang, lease.generation, reason)
             gang.members[lease.rank] = gang.spares.pop(min(heirs))
@@ -221,8 +221,8 @@ class Generations:
             gang.relays[lease.rank] = held
             return
         if (other := gang.members.setdefault(lease.rank, held)) is not held:
-            gang.members[lease.rank], spare = sorted((held, other), key=lambda each: each.lease.copy)
-            gang.spares[spare.lease.copy, lease.rank] = spare
+            gang.members[lease.rank], spare = sorted((held, other), key=lambda each: each.lease.replica)
+            gang.spares[spare.lease.replica, lease.rank] = spare
         if gang.members[lease.rank] is held:
             gang.nodes |= {lease.node}
 

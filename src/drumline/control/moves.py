@@ -1,4 +1,4 @@
-"""Spare copies of a running gang's ranks, which replace a slow machine or stay as replicas."""
+"""Spare replicas of a running gang's ranks, which replace a slow machine or stand by."""
 
 from collections import Counter
 from collections.abc import Sequence
@@ -15,15 +15,15 @@ from drumline.protocol.control_messages import AdmitGang
 from drumline.protocol.move_messages import (
     TOO_FEW_SLOTS,
     CouldSpread,
-    EndCopy,
-    LeaseCopy,
+    EndReplica,
+    LeaseReplica,
     MoveRefusedError,
     NoteMove,
     SparesWanted,
 )
 from drumline.protocol.types import Lease
 
-# A driver knows which of a rank's copies it can do without, so it gets this long to end them itself.
+# A driver knows which of a rank's replicas it can do without, so it gets this long to end them itself.
 GIVE_BACK_S = 2.0
 WORTH_SPREADING = 1.05  # The step now, over that after a restart.
 WANTED = "another gang is waiting for the free slots"
@@ -41,28 +41,28 @@ class Moves:
         self._table, self._queue = state.allocator.table, state.allocator.queue
         self._wanted_since: float | None = None
 
-    def lease_copy(self, request: LeaseCopy) -> list[Lease]:
-        admission, copy = request.admission, request.copy
+    def lease_replica(self, request: LeaseReplica) -> list[Lease]:
+        admission, replica = request.admission, request.replica
         gang = self._runs.checked(admission.caller, admission.run)
         if not gang.is_live(admission.after):
             raise MoveRefusedError(f"generation {admission.after} is over")
-        if not (leases := [held.lease for held in gang.leases_of(copy)]):
+        if not (leases := [held.lease for held in gang.leases_of(replica)]):
             machine = self._choose(gang, request)
             shape = machine.info.id, gang.record.slots_per_worker
             for rank in request.ranks:
                 id = self._table.new_lease_id()
                 leases.append(
-                    Lease(id, admission.caller, admission.run, *shape, "gang", admission.after, rank, copy)
+                    Lease(id, admission.caller, admission.run, *shape, "gang", admission.after, rank, replica)
                 )
                 self._generations.adopt(gang, leases[-1])
                 self._table.lend(self._table.leases[id], True)
         return sorted(leases, key=lambda lease: lease.rank)
 
-    def end_copy(self, request: EndCopy) -> None:
+    def end_replica(self, request: EndReplica) -> None:
         gang = self._runs.checked(request.caller, request.run)
         if gang.is_live(request.generation):
             for held in gang.leases:
-                if held.lease.id in request.leases or held.lease.copy == request.copy:
+                if held.lease.id in request.leases or held.lease.replica == request.replica:
                     self._generations.end_lease(gang, held, request.reason)
 
     def could_spread(self, request: CouldSpread) -> bool:
@@ -103,7 +103,7 @@ class Moves:
                 for held in list(gang.spares.values()):
                     self._generations.end_lease(gang, held, WANTED)
 
-    def _choose(self, gang: GangRun, request: LeaseCopy) -> Machine:
+    def _choose(self, gang: GangRun, request: LeaseReplica) -> Machine:
         """The node on which a turn is predicted to be shortest, if possible on a host of its own."""
         admission, each = request.admission, gang.record.slots_per_worker
         if request.in_place_of is not None:

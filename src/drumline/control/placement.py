@@ -116,7 +116,7 @@ def _with_most_twins(options: list[_Option], nodes: Sequence[Candidate]) -> list
 
 
 def _without_twin(option: _Option, nodes: Sequence[Candidate]) -> int:
-    """How many members could have no second copy. A team's twin is whole, and on another node."""
+    """How many members could have no replica. A team's twin is whole, and on another node."""
     free, lacking = {node: node.room - option.members[node] for node in nodes}, 0
     for node, count in option.members.most_common():
         others = (other for other in free if other is not node and other.processor == node.processor)

@@ -19,9 +19,9 @@ from drumline.protocol.call_messages import ListCalls, NoteCall, ReturnRun
 from drumline.protocol.drain_messages import Vacate
 from drumline.protocol.move_messages import (
     CouldSpread,
-    EndCopy,
-    LeaseCopy,
+    EndReplica,
     LeaseRelays,
+    LeaseReplica,
     NoteMove,
 )
 from drumline.protocol.node_messages import ReadLog
@@ -92,8 +92,8 @@ class ProgramService:
             messages.FindCheckpoint: runs.reply_checkpoint,
             messages.FinishUnchanged: answering(lambda request: runs.finish_unchanged(run_of(request))),
             LeaseRelays: answering(lambda request: generations.lease_relays(run_of(request), request)),
-            LeaseCopy: answering(moves.lease_copy),
-            EndCopy: answering(moves.end_copy),
+            LeaseReplica: answering(moves.lease_replica),
+            EndReplica: answering(moves.end_replica),
             CouldSpread: answering(moves.could_spread),
             NoteMove: answering(moves.note),
             NoteCall: answering(state.calls.note),

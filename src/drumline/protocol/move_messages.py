@@ -1,4 +1,6 @@
-"""What a driver asks of the controller to give ranks a second copy. Each request is safe to repeat."""
+"""What a driver asks of the controller to give ranks a replica. Each request is safe to repeat."""
+
+from msgspec import field
 
 from drumline.errors import Error
 from drumline.protocol.control_messages import AdmitGang, generation_topic
@@ -9,7 +11,7 @@ TOO_FEW_SLOTS = "the other nodes have too few free slots"
 
 
 class MoveRefusedError(Error):
-    """There is no place for the copy, and the message says why."""
+    """There is no place for the replica, and the message says why."""
 
 
 class LeaseRelays(Request[list[Lease]], id=305):
@@ -21,26 +23,26 @@ class LeaseRelays(Request[list[Lease]], id=305):
     nodes: dict[int, str]  # By the relay's id. Its lease has the rank -1 - id.
 
 
-class LeaseCopy(Request[list[Lease]], id=306):
+class LeaseReplica(Request[list[Lease]], id=306):
     """Spare leases for these ranks on one other node, at once or not at all. Raises `MoveRefusedError`.
 
     Their slots begin as lent, so batch work leaves them only when the driver says so.
     """
 
     admission: AdmitGang  # Its `after` is the running generation.
-    copy: int  # Above 0, and higher for each further one.
+    replica: int = field(name="copy")  # Above 0, and higher for each further one.
     ranks: tuple[int, ...]
     shunned: list[str]  # Nodes.
-    in_place_of: int | None = None  # A spare copy, which ends and leaves its node to this one.
+    in_place_of: int | None = None  # A spare replica, which ends and leaves its node to this one.
 
 
-class EndCopy(Request[None], id=307):
+class EndReplica(Request[None], id=307):
     """End the leases of that number and these others. If a rank is left with none, the generation ends."""
 
     caller: Caller
     run: str
     generation: int
-    copy: int | None
+    replica: int | None = field(name="copy")
     leases: list[str]
     reason: str
 
@@ -63,7 +65,7 @@ class CouldSpread(Request[bool], id=319):
 
 
 class SparesWanted(Request[None], id=309):
-    """To the driver: a gang is waiting for the slots of its spare copies, and will soon be given them."""
+    """To the driver: a gang is waiting for the slots of its spare replicas, and will soon be given them."""
 
     run: str
     generation: int

@@ -29,7 +29,7 @@ class Keep(IntEnum):
     RECOVERY = 1  # Read again only if something is lost.
     INTERMEDIATE = 2
     PASSING = 3  # Read and deleted within seconds, so writing it to disk would be a waste.
-    REPLICA = 4  # Ranges of other nodes' rows that each epoch reads here: dropped, not spilled.
+    REREAD = 4  # Ranges of other nodes' rows that each epoch reads here: dropped, not spilled.
     VALUE = 5
     ROWS = 6
 

@@ -117,7 +117,7 @@ def _prepare(ddp: DistributedDataParallel) -> None:
 
 
 def _fix_buckets(ddp: DistributedDataParallel) -> None:
-    """Left alone, a reducer lays out its buckets anew in its second step, which a new copy of a rank would
+    """Left alone, a reducer lays out its buckets anew in its second step, which a new replica of a rank would
     reach alone. So it does that at once. It takes the layout from two broadcasts, which are answered here."""
     parameters, is_sparse = (each[::-1] for each in ddp._build_params_for_reducer())
     limits = [min(dist._DEFAULT_FIRST_BUCKET_BYTES, ddp.bucket_bytes_cap), ddp.bucket_bytes_cap]

@@ -1,4 +1,4 @@
-"""What passes between the driver and the members about second copies of their ranks."""
+"""What passes between the driver and the members about replicas of their ranks."""
 
 from drumline.training.messages import FromMember, HandOver
 
@@ -21,6 +21,6 @@ class StateDigested(FromMember[None], id=1106):
 
 
 class LeftLoop(FromMember[None], id=1107):
-    """The loop over epochs has ended. A copy that does not lead goes no further."""
+    """The loop over epochs has ended. A replica that does not lead goes no further."""
 
     step: int

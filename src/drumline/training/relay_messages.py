@@ -9,7 +9,7 @@ from drumline.training.collectives.relay.layout import Layout
 from drumline.training.collectives.relay.reports import Report
 from drumline.training.messages import FromMember, Sender
 
-HAND_OVER_FLAG = 8  # It reaches one copy's members, all with the same result.
+HAND_OVER_FLAG = 8  # It reaches one replica's members, all with the same result.
 # Have the members hand over their state; keep no results for a second try; let the members write files.
 Command = Literal["hand over", "accept", "lift"]
 FILE_LEASE_S = 5.0
@@ -30,9 +30,9 @@ class FromRelay(FromMember[None], id=1301):
 
 
 class LeaseTerms(Struct, frozen=True):
-    """A copy that writes files lives on a lease while a twin could take its place."""
+    """A replica that writes files lives on a lease while a twin could take its place."""
 
-    twin: int | None  # None ends the lease, and lets the copy live.
+    twin: int | None  # None ends the lease, and lets the replica live.
     members: list[int] = []  # Their process ids.
     heard_s: float = 0  # The `sent_s` of its newest message. A renewal counts from then, however late it is.
 

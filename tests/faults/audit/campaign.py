@@ -396,7 +396,7 @@ class Audit:
         (self.record.folder / "slow").unlink(missing_ok=True)
         wait_for(lambda: not self.is_running(), "the job's end", 180)
         self.stop_watching()
-        if self.record.refresh()["spoilt"] and "the two copies of" in self.job.output:
+        if self.record.refresh()["spoilt"] and "the two replicas of" in self.job.output:
             self.load()
         elif self.job.returncode or not self.record["trained"]:
             self.complaints.append(f"the job ended with {self.job.returncode}: {self.job.output[-3000:]}")

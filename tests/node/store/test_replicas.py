@@ -63,7 +63,7 @@ def test_replicas_do_not_fill_a_tight_disk(nodes, monkeypatch, free_mb):
     for at in range(3):
         reader.store.put(f"j1/g/{at}", [DATA[:MB]], Keep.RECOVERY)
     reader.store.put("j1/g/own", [DATA[:MB]], Keep.ROWS)
-    place = reader.store._call(Reserve(reader.store._pins.client, MB, Keep.REPLICA, True))
+    place = reader.store._call(Reserve(reader.store._pins.client, MB, Keep.REREAD, True))
     assert (place is None, reader.service.spilled_bytes) == ((True, MB) if free_mb == 1 else (False, 2 * MB))
 
 
@@ -89,15 +89,15 @@ def filled_budget(*keeps):
 
 def test_a_read_does_not_wait_while_room_is_made_for_a_replica():
     budget = filled_budget(*[Keep.RECOVERY] * 3)
-    [(do, victim)] = budget.request(replica := Extent(7, MB, Keep.REPLICA, memory_only=True))
+    [(do, victim)] = budget.request(replica := Extent(7, MB, Keep.REREAD, memory_only=True))
     assert do is Do.SPILL
     assert budget.request(gather := Extent(8, MB, None)) == [(Do.GRANT, gather)]
     assert budget.spill_ended(victim, written=True) == [(Do.GRANT, replica)]
 
 
 def test_replicas_do_not_displace_each_other_but_yield_when_the_disk_is_full():
-    budget = filled_budget(*[Keep.REPLICA] * 3)
-    replica, output = (Extent(7, MB, keep, memory_only=True) for keep in (Keep.REPLICA, Keep.RECOVERY))
+    budget = filled_budget(*[Keep.REREAD] * 3)
+    replica, output = (Extent(7, MB, keep, memory_only=True) for keep in (Keep.REREAD, Keep.RECOVERY))
     assert budget.request(replica) == [(Do.REFUSE, replica)]
     assert [do for do, _ in budget.request(output)] == [Do.FORGET, Do.GRANT]
 

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from drumline.training.collectives.relay.flags import MOST_CALLS_AHEAD
-from drumline.training.collectives.relay.reports import CopyDiffers, LinkLost
+from drumline.training.collectives.relay.reports import LinkLost, ReplicaDiffers
 from tests.support.waiting import wait_for
 from tests.training.collectives.gangs import RelayedGang, added_in_order, vector
 
@@ -164,7 +164,7 @@ def test_a_copy_that_contributes_something_else_gets_no_result(nodes):
         new = gang.add_relay(0, "follows")
         newcomers, first = gang.start(steps(before=wrong), [new]), gang.start(steps())
         assert results_of(first) == [expected(len(nodes))] * len(nodes)
-        assert "collective call 34" in gang.await_report(CopyDiffers).where
+        assert "collective call 34" in gang.await_report(ReplicaDiffers).where
         assert gang.relays[new].team.delivered == 33 and not any(each.done() for each in newcomers)
 
 

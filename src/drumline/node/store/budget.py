@@ -45,7 +45,7 @@ class Do(Enum):
     GRANT = auto()
     REFUSE = auto()
     SPILL = auto()
-    FORGET = auto()  # A cached copy or a replica has been dropped.
+    FORGET = auto()  # A copy of an object or of ranges has been dropped.
     UNLINK = auto()
 
 
@@ -67,7 +67,7 @@ class Budget:
         self._object_bytes = 0
         self._leaving_bytes = 0
         self._disk_is_full = False
-        self.disk_is_tight = False  # Then a replica, which only saves time, has nothing spilled for it.
+        self.disk_is_tight = False  # Then nothing is spilled for a copy of ranges, which only saves time.
         self._resident: dict[Keep, dict[Extent, None]] = {keep: {} for keep in Keep}  # Oldest first.
         self._waiting: deque[Extent] = deque()
 
@@ -89,8 +89,8 @@ class Budget:
         """Ends, now or after some spills, in a `GRANT`, or a `REFUSE` if it was for memory only."""
         if not self._waiting:
             self._disk_is_full = False
-        # A replica can wait, so it must not hold up anything else while room is made for it.
-        passed = sum(other.keep is Keep.REPLICA is not extent.keep for other in self._waiting)
+        # A copy of ranges can wait, so it must not hold up anything else while room is made for it.
+        passed = sum(other.keep is Keep.REREAD is not extent.keep for other in self._waiting)
         self._waiting.insert(len(self._waiting) - passed, extent)
         return self._advance()
 
@@ -186,16 +186,16 @@ class Budget:
             is_lower = extent.temporary or keep < (extent.keep or 0)
             if keep is Keep.CACHED:
                 may_leave = cached_too
-            elif keep is Keep.REPLICA:  # It also makes way for a producer whose disk is full.
+            elif keep is Keep.REREAD:  # It also makes way for a producer whose disk is full.
                 may_leave = is_lower or (extent.memory_only and extent.keep is not keep)
             else:
-                lacks_disk = self._disk_is_full or (self.disk_is_tight and extent.keep is Keep.REPLICA)
+                lacks_disk = self._disk_is_full or (self.disk_is_tight and extent.keep is Keep.REREAD)
                 may_leave = is_lower and not lacks_disk
             if may_leave:
                 yield from (victim for victim in reversed(resident) if not victim.pins)
 
     def _evict(self, victim: Extent) -> Effect:
-        if victim.keep in (Keep.CACHED, Keep.REPLICA):
+        if victim.keep in (Keep.CACHED, Keep.REREAD):
             victim.named = False
             self._reclaim(victim)
             return Effect(Do.FORGET, victim)

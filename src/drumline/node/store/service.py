@@ -18,7 +18,7 @@ from drumline.node.store.indexes import sum_buckets
 from drumline.node.store.lanes import Read
 from drumline.node.store.link import Link
 from drumline.node.store.pacing import Pace
-from drumline.node.store.replicas import Replicas
+from drumline.node.store.range_copies import RangeCopies
 from drumline.node.store.sender import serve_reader
 from drumline.node.store.shortages import Shortages
 from drumline.protocol import store_messages as m
@@ -40,7 +40,7 @@ COPY_BYTES_PER_S, COPY_BYTES_PER_S_IN_GANG = 64 * 2**20, 16 * 2**20
 @dataclass
 class _Client:
     caller: Caller
-    replicas: Replicas
+    copies: RangeCopies
     pinned: dict[int, Extent] = field(default_factory=dict)
     pinned_together: dict[int, list[Extent]] = field(default_factory=dict)
     pace: Pace = field(default_factory=Pace)
@@ -120,7 +120,7 @@ class StoreService:
     def _open(self, connection: Connection, request: m.OpenStore) -> m.Arena:
         client = next(self._ids)
         self._clients[client] = _Client(
-            request.caller, Replicas(self._catalog, f"{request.caller.job}/replicas-{client}")
+            request.caller, RangeCopies(self._catalog, f"{request.caller.job}/replicas-{client}")
         )
         connection.on_close(partial(self._forget_client, client))
         return m.Arena(client, self._space.arena_path, self._space.label)
@@ -134,7 +134,7 @@ class StoreService:
         return self._clients[id]
 
     def _forget_client(self, client: int) -> None:
-        (gone := self._clients.pop(client)).replicas.close()
+        (gone := self._clients.pop(client)).copies.close()
         for extent in itertools.chain(gone.pinned.values(), *gone.pinned_together.values()):
             self._space.unpin(extent)
 
@@ -269,23 +269,23 @@ class StoreService:
         if request.is_spare:
             extent = await self._gather_spare(client, request.ranges, size)
         else:
-            with client.replicas.redirected(request.ranges) as ranges:
+            with client.copies.redirected(request.ranges) as ranges:
                 on_full = partial(self.shortages.refused, client.caller.job)
                 extent = await self._space.fill(size, None, fetch, on_full)
-        client.replicas.keep(request.ranges, request.kept, extent)
+        client.copies.keep(request.ranges, request.kept, extent)
         return self._hand_over(connection, request.client, extent)
 
     async def _gather_spare(self, client: _Client, wanted: list[m.Range], size: int) -> Extent:
         """It displaces no rows. Its memory stays pinned, so the disk must have room for other things."""
         extent = None
-        if any(map(client.replicas.is_far, wanted)):
+        if any(map(client.copies.is_far, wanted)):
             with contextlib.suppress(OSError):
                 if (await off_loop(shutil.disk_usage, self._space.folder)).free > self._capacity * SPARE_DISK:
                     extent = await self._space.reserve(size, m.Keep.VALUE, memory_only=True)
         if extent is None:
             raise OutOfSpaceError(f"{self.address} reads no further ahead")
         try:
-            with client.replicas.redirected(wanted) as ranges:
+            with client.copies.redirected(wanted) as ranges:
                 spread = client.pace.begin(is_ahead=True, is_spare=True)
                 await self._fetcher.gather(ranges, self._space.in_arena(extent, 0, size), spread)
         except Exception:

@@ -53,7 +53,7 @@ class StagedCheckpoint:
     @property
     def is_whole(self) -> bool:
         """A rank may leave a piece to another. Once ranks have changed hands, that is checked."""
-        if not any(rank.sender.copy for rank in self.ranks):
+        if not any(rank.sender.replica for rank in self.ranks):
             return True
         sent = {part.digest for rank in self.ranks for part in (*rank.lasting, *rank.parts)}
         return all(sent.issuperset(rank.state.digests()) for rank in self.ranks)

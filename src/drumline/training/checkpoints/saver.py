@@ -78,7 +78,7 @@ class Saver:
         self._serials[taken.sender] = max(taken.serial, self._serials.get(taken.sender, 0))
 
     def note_dropped(self, sender: Sender) -> None:
-        """No later snapshot of this copy will be added."""
+        """No later snapshot of this replica will be added."""
         self._serials[sender] = math.inf
 
     def add(self, taken: SnapshotTaken) -> None:
@@ -244,7 +244,7 @@ class Saver:
             self.discard(taken)
 
     def _delete_lasting_before(self, serial: int) -> None:
-        """A copy that lags is still using its pieces, however far the saved checkpoints have come."""
+        """A replica that lags is still using its pieces, however far the saved checkpoints have come."""
         for (node, name), (sender, used_in) in list(self._lasting.items()):
             if used_in < min(serial, self._serials[sender]):
                 del self._lasting[node, name]

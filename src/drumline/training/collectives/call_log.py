@@ -1,4 +1,4 @@
-"""The results of the calls that a new copy of a rank makes again, alone, on its way to the running step."""
+"""The results of the calls that a new replica makes again, alone, on its way to the running step."""
 
 import os
 import sys

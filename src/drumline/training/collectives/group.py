@@ -133,7 +133,7 @@ class CollectiveGroup:
             raise ValueError(f"root must be a rank from 0 to {self.size - 1}, not {root}")
         offer = dumps(obj, keeps_order=True) if self.rank == root else None  # The root keeps its object.
         [pickled] = self._gather(Call("broadcast", root=root), offer, 0, 1)
-        # A new copy of the root must go on with what the other ranks were given.
+        # A new replica of the root must go on with what the other ranks were given.
         return obj if offer and not (self.is_replaying and pickled != offer) else pickle.loads(pickled)
 
     def all_gather(

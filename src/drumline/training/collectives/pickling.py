@@ -1,4 +1,4 @@
-"""Pickles what a rank sends so that its two copies, which are compared, give the same bytes."""
+"""Pickles what a rank sends so that its two replicas, which are compared, give the same bytes."""
 
 import datetime
 import decimal
@@ -23,7 +23,7 @@ _SHOWN_EXACTLY = frozenset(
 
 
 class _Pickler(ModulePickler):
-    """A pickle shows which equal values are one object, and a copy that was restored shares other ones.
+    """A pickle shows which equal values are one object, and a replica that was restored shares other ones.
 
     So each immutable value gives way to the first that equals it, and each tuple to a new one.
     """

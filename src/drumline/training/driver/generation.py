@@ -31,8 +31,8 @@ from drumline.training.checkpoints.saver import Saver
 from drumline.training.collectives.group import Peer
 from drumline.training.collectives.relay.layout import spans_machines
 from drumline.training.driver import generation_state as state
-from drumline.training.driver.copies.messages import Closing, SlotsWanted, SpreadOut
-from drumline.training.driver.copies.performer import Copies
+from drumline.training.driver.replicas.messages import Closing, SlotsWanted, SpreadOut
+from drumline.training.driver.replicas.performer import Replicas
 from drumline.training.driver.run_state import RunState
 from drumline.training.driver.stalls import TICK_S
 from drumline.training.driver.yielding import Yielding
@@ -44,7 +44,7 @@ from drumline.training.repeats import RepeatAgainError
 
 OUTPUT_WAIT_S = 1.0
 
-_ABOUT_COPIES = FromRelay, SnapshotTaken, AwaitRelays, HandedOver, StateDigested, LeftLoop
+_ABOUT_REPLICAS = FromRelay, SnapshotTaken, AwaitRelays, HandedOver, StateDigested, LeftLoop
 _NOTICES: tuple[type, ...] = (
     GenerationAborted,
     SparesWanted,
@@ -63,7 +63,7 @@ class Generation:
         self._session, self._owner, self._leases = session, owner, placement.leases
         self._start, self._spec = start, owner.member_spec(start)
         self._run, self._progress = placement.leases[0].pool, owner.progress
-        self._nodes = nodes  # Of each rank's leading copy.
+        self._nodes = nodes  # Of each rank's leading replica.
         self._full_at_start = session.health.full  # It is on those only if it cannot do without them.
         self._state = state.GenerationState(nodes, owner.spec.step_timeout_s)
         self._snapshot_group = f"{session.caller.job}/snapshots-{self._run}-{self.number}"
@@ -72,10 +72,10 @@ class Generation:
         self._members: list[ActorHandle] = []
         self.tasks = BackgroundTasks(lambda error: self.handle(state.DriverFailed(error)))
         self.key = os.urandom(32)
-        self._copies = Copies(self, owner, placement.leases)
-        self.lend = self._copies.lend
+        self._replicas = Replicas(self, owner, placement.leases)
+        self.lend = self._replicas.lend
         self.saver = Saver(
-            session, owner, nodes, self._snapshot_group, self._copies.node_of, self._copies.retire
+            session, owner, nodes, self._snapshot_group, self._replicas.node_of, self._replicas.retire
         )
         self._yielding = Yielding(self._yield, self._is_checkable, lambda: self._progress.step)
         owner.after_saved, owner.check.after_record = self._yielding.on_saved, self._yielding.end_if_ready
@@ -127,7 +127,7 @@ class Generation:
         return Launch(sender, spec, self._session.address, peers, self._snapshot_group, resumption, relay)
 
     def move(self, rank: int, node: str, pid: int | None) -> None:
-        """Another copy leads this rank. The saver and the state share the list of nodes."""
+        """Another replica leads this rank. The saver and the state share the list of nodes."""
         member = self._progress.members[rank]
         self._nodes[rank], member.node, member.pid = node, node, pid
 
@@ -171,7 +171,7 @@ class Generation:
         self._session.leader.notify(abort)
 
     def _vacate(self, report: Vacating) -> None:
-        self._copies.vacate(report)
+        self._replicas.vacate(report)
         # The node may stop before its ranks have moved.
         if not self._session.drains.nodes.isdisjoint(self._nodes):
             self._yielding.order_checkpoint()
@@ -191,15 +191,15 @@ class Generation:
         exit = await exit_of(member)
         if not self._outcome.done() and (exit.is_crash or exit.cause in ("not started", "stopped")):
             self._session.health.note_crash(self._leases[rank].node, time.monotonic())
-        self._copies.on_end(
+        self._replicas.on_end(
             Sender(self._run, self.number, rank), exit.message, state.MemberExited(rank, exit)
         )
 
     async def _launch(self, peers: list[Peer]) -> None:
-        self._copies.begin(self._members, peers, [each.pid for each in self._progress.members])
+        self._replicas.begin(self._members, peers, [each.pid for each in self._progress.members])
         relays: dict[int, str] | None = {}
         if spans_machines(peers) or self._owner.spec.replicas > 1:
-            relays = await self._copies.start_relays()
+            relays = await self._replicas.start_relays()
         if relays is None:
             return self.handle(state.NoBetterCause("a node was lost before its relay began"))
         for rank in range(len(self._members)):
@@ -224,13 +224,13 @@ class Generation:
         self.tasks.cancel()
         for member in self._members:
             kill(member)
-        self._copies.stop()
+        self._replicas.stop()
         self._show_stall(None)
         self._recorder.tick(is_last=True)
         if output_wait_s and not self._session.thread.failure:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(output_wait_s):
-                    for ended in list(map(exit_of, self._copies.leaders or self._members)):
+                    for ended in list(map(exit_of, self._replicas.leaders or self._members)):
                         await ended
 
     def _on_message(
@@ -238,7 +238,7 @@ class Generation:
     ) -> object:
         match message:
             case SparesWanted():
-                self._copies.handle(SlotsWanted())
+                self._replicas.handle(SlotsWanted())
                 return None
             case YieldWanted():
                 self._yielding.on_wanted(message)
@@ -246,18 +246,18 @@ class Generation:
             case messages.AwaitSaveOrder():
                 return self.tasks.spawn(self._yielding.await_order())
             case GenerationAborted():
-                self._copies.handle(Closing())
+                self._replicas.handle(Closing())
             case messages.AwaitRollCall():
                 return self.tasks.spawn(self._await_roll_call())
             case messages.ReadSavedPiece(digest=digest) if self._start:
                 return self.tasks.spawn(self._start.piece(digest), is_awaited=True)
             case messages.MemberCutOff():
-                self._copies.on_end(message.sender, message.detail, message)
+                self._replicas.on_end(message.sender, message.detail, message)
                 return None
-            case messages.FromMember() if isinstance(message, _ABOUT_COPIES) or not self._copies.leads(
+            case messages.FromMember() if isinstance(message, _ABOUT_REPLICAS) or not self._replicas.leads(
                 message.sender
             ):
-                return self._copies.on_message(connection, message)
+                return self._replicas.on_message(connection, message)
             case messages.MemberFailed() if self._has_filled_up(message):
                 self.handle(state.DriverFailed(GenerationLostError(message.error.partition(": ")[2])))
             case StepSummary() if not self._outcome.done():
@@ -275,7 +275,7 @@ class Generation:
                 self._recorder.add(message.sender.rank, message.metrics)
             case MemberProgress():
                 self._show_progress(message)
-                self._copies.on_progress(message)
+                self._replicas.on_progress(message)
         self.handle(message)
         return None
 

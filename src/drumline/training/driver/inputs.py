@@ -77,12 +77,12 @@ class Inputs:
     def tickets(self) -> dict[str, RowTicket]:
         return {dataset: service.ticket for dataset, service in self._services.items()}
 
-    def add_readers(self, copy: int, ranks: Sequence[int]) -> dict[str, RowTicket]:
-        return {dataset: service.add_readers(copy, ranks) for dataset, service in self._services.items()}
+    def add_readers(self, replica: int, ranks: Sequence[int]) -> dict[str, RowTicket]:
+        return {dataset: service.add_readers(replica, ranks) for dataset, service in self._services.items()}
 
-    def drop_readers(self, copy: int, ranks: Sequence[int]) -> None:
+    def drop_readers(self, replica: int, ranks: Sequence[int]) -> None:
         for service in self._services.values():
-            service.drop_readers(copy, ranks)
+            service.drop_readers(replica, ranks)
 
     async def open(self, records: Mapping[str, bytes]) -> None:
         """Pin the inputs, or take the pins from a checkpoint's records. No rows are made yet."""

@@ -54,7 +54,7 @@ class Recorder:
         progress.rows_per_s = progress.left_s = progress.idle_s = progress.recent = None
 
     def measure_speed(self, report: MemberProgress) -> None:
-        """Call it with each report of every rank, from one copy of each."""
+        """Call it with each report of every rank, from one replica of each."""
         self._times.add(report)
         self.slow_steps.add(report)
         if report.sender.rank == 0:

@@ -1,4 +1,4 @@
-"""Ends a generation that would be faster in another place, and that copies cannot take there."""
+"""Ends a generation that would be faster in another place, and that replicas cannot take there."""
 
 import asyncio
 import contextlib
@@ -10,7 +10,7 @@ from drumline.protocol.move_messages import CouldSpread
 from drumline.runtime.groups import admission
 from drumline.runtime.node_health import Trouble
 from drumline.runtime.session import Session
-from drumline.training.driver.copies.messages import SpreadOut
+from drumline.training.driver.replicas.messages import SpreadOut
 
 LOOK_S = 0.5
 FIRST_LOOKS, MOST_LOOKS = 4, 1200  # In a row that find room.

@@ -18,7 +18,7 @@ T = TypeVar("T")
 
 BUFFERS_PER_ANSWER = 16
 RANGES_PER_ANSWER = 8192  # No buffer is added past this many, since the driver's loop encodes the answer.
-WINDOWS_KEPT = 16  # A new copy of a rank reads this far behind the others.
+WINDOWS_KEPT = 16  # A new replica of a rank reads this far behind the others.
 BLOCKS_KEPT = 4096  # Of each window. A large block is in every rank's answer.
 
 

@@ -90,7 +90,7 @@ class PrefetchPolicy:
         self._urgent = None
 
     def add_reader(self, reader: int) -> None:
-        """A second copy of a rank. It is about to read from where the slowest reader is, or later."""
+        """A replica of a rank. It is about to read from where the slowest reader is, or later."""
         self._positions[reader] = min(self._positions.values())
 
     def drop_reader(self, reader: int) -> None:

@@ -50,7 +50,7 @@ _COUNTING = -1  # Stands for a rank, when the gang waits to know how many rows t
 
 class _RowRequest(NamedTuple):
     answer: asyncio.Future[Any]
-    # Its rank, plus the gang's size times the number of its copy. None if the driver asks, and wants only to
+    # Its rank, plus the gang's size times its replica's number. None if the driver asks, and wants only to
     # know when the rows are ready.
     reader: int | None
     row: int = 0
@@ -97,7 +97,7 @@ class RowService:
         self._readers: dict[int, Connection] = {}
         # By reader, the epoch and row up to which it was given ranges that had no second copy yet.
         self._single_until: dict[int, tuple[int, int]] = {}
-        self._copies: dict[int, Callable[[], object]] = {}  # By number, what ends their subscriptions.
+        self._replicas: dict[int, Callable[[], object]] = {}  # By number, what ends their subscriptions.
         self._starved = False
         self._stopped_by: BaseException | None = None
         self._pending_update: asyncio.Handle | None = None
@@ -121,20 +121,20 @@ class RowService:
         self._asked: dict[int, tuple[EpochRow, _RowRequest]] = {}  # Each reader's open question.
         self._unsubscribe = self._session.routes.subscribe(self.ticket.topic, _REQUESTS, self.handle)
 
-    def add_readers(self, copy: int, ranks: Sequence[int]) -> RowTicket:
-        """Second copies of these ranks read beside the first, until they are dropped or the gang restarts."""
+    def add_readers(self, replica: int, ranks: Sequence[int]) -> RowTicket:
+        """Replicas of these ranks read beside the first, until they are dropped or the gang restarts."""
         ticket = replace(self.ticket, topic=f"the reading of copy {secrets.token_hex(8)}")
-        self._copies[copy] = self._session.routes.subscribe(
-            ticket.topic, _REQUESTS, partial(self.handle, copy=copy)
+        self._replicas[replica] = self._session.routes.subscribe(
+            ticket.topic, _REQUESTS, partial(self.handle, replica=replica)
         )
         for rank in ranks:
-            self._prefetch.add_reader(copy * self._rules.workers + rank)
+            self._prefetch.add_reader(replica * self._rules.workers + rank)
         return ticket
 
-    def drop_readers(self, copy: int, ranks: Sequence[int]) -> None:
-        if unsubscribe := self._copies.pop(copy, None):
+    def drop_readers(self, replica: int, ranks: Sequence[int]) -> None:
+        if unsubscribe := self._replicas.pop(replica, None):
             unsubscribe()
-        for reader in (copy * self._rules.workers + rank for rank in ranks):
+        for reader in (replica * self._rules.workers + rank for rank in ranks):
             self._prefetch.drop_reader(reader)
             self._readers.pop(reader, None)
             self._single_until.pop(reader, None)
@@ -142,9 +142,9 @@ class RowService:
                 self._dismiss(reader)
         self._update_soon()
 
-    def _drop_copies(self) -> None:
-        while self._copies:
-            self._copies.popitem()[1]()
+    def _drop_replicas(self) -> None:
+        while self._replicas:
+            self._replicas.popitem()[1]()
 
     def resize(self, workers: int, epoch: int, resizes: Resizes) -> None:
         """Serve a gang of this size from this epoch on, with a new ticket if need be. Made rows are kept."""
@@ -187,7 +187,7 @@ class RowService:
         row = self._rules.first_step_read(step, batch_size) * batch_size if batch_size else 0
         position = self._position(epoch, 0, row, resizes)
         self._prefetch.restart(position)
-        self._drop_copies()
+        self._drop_replicas()
         for reader in list(self._asked):
             self._dismiss(reader)
         self._waiting.add(_RowRequest(ready := self._loop.create_future(), None), position)
@@ -202,7 +202,7 @@ class RowService:
         self._stop_watching_nodes()
         if self._on_shun in (callbacks := self._session.shunning.on_shun):
             callbacks.remove(self._on_shun)
-        self._drop_copies()
+        self._drop_replicas()
         self._unsubscribe()
         for task in filter(None, [self._starting, self._weighing]):
             task.cancel()
@@ -212,9 +212,11 @@ class RowService:
         if self._has_frozen:
             gc.unfreeze()
 
-    def handle(self, connection: Connection, request: Any, copy: int = 0) -> asyncio.Future[Any] | int | None:
+    def handle(
+        self, connection: Connection, request: Any, replica: int = 0
+    ) -> asyncio.Future[Any] | int | None:
         self._update_soon()
-        reader = copy * self._rules.workers + getattr(request, "rank", 0)
+        reader = replica * self._rules.workers + getattr(request, "rank", 0)
         match request:
             case AskForRows():
                 self._readers[reader] = connection

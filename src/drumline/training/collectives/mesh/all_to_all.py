@@ -19,7 +19,7 @@ def all_to_all(
     if len(objects) != group.size:
         raise ValueError(f"all_to_all needs an object for each of the {group.size} ranks, not {len(objects)}")
     pickles = [dumps(each) for each in objects]
-    # A rank's second copy has no place in a mesh, so then everything goes to every rank.
+    # A rank's replica has no place in a mesh, so then everything goes to every rank.
     if group.mesh_call is None and any(group.all_gather(is_twinned, "mesh")):
         return [pickle.loads(theirs[group.rank]) for theirs in group.all_gather(pickles)]
     mesh = open_mesh()

@@ -1,4 +1,4 @@
-"""The memory that a copy's members share with their relay."""
+"""The memory that a replica's members share with their relay."""
 
 import mmap
 import os

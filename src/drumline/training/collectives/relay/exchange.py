@@ -22,14 +22,14 @@ class RelayExchange:
         self, listener: Listener, address: str, rank: int, team: Sequence[int], generation: int
     ) -> None:
         self._rank, self._team, self._member = rank, team, team.index(rank)
-        self.link = link = Link(socket.socket(socket.AF_UNIX), rank, rank)  # For a new copy's file guard.
+        self.link = link = Link(socket.socket(socket.AF_UNIX), rank, rank)  # For a new replica's file guard.
         dial_peer(link, address, listener, generation)
         memory, bell, self.pieces_fd = receive_descriptors(link, 3)
         self._board = Board(len(team), memory, bell)
         self.begin_at(0)
 
     def begin_at(self, call: int) -> None:
-        """A copy that joins a running gang begins where its twin handed over."""
+        """A replica that joins a running gang begins where its twin handed over."""
         self.call = call
         self._board.begin_at(self._member, call)
 

@@ -1,8 +1,8 @@
-"""How a team's copies agree on a call's flags. No I/O.
+"""How a team's replicas agree on a call's flags. No I/O.
 
-Flags come from a member's clock, so only the leading copy's count. But either copy's part may be the first,
+Flags come from a member's clock, so only the leading replica's count. But either's part may be the first,
 so both must put them in the same call. The leader proposes a later call, and confirms it if all accept in
-time. It never waits for them. A copy that has accepted waits for the verdict, which is sent at once.
+time. It never waits for them. A replica that has accepted waits for the verdict, which is sent at once.
 """
 
 from collections.abc import Collection

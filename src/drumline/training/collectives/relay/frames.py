@@ -19,12 +19,12 @@ CALLS_KEPT = 2  # No team is further behind the newest call, so a new hub can fi
 class Kind(IntEnum):
     PART = 0  # A team's partial sums of one slice, to a hub.
     SUM = 1  # A hub's answer.
-    TURN = 2  # In place of a part, from a copy that only follows, so that the hub can time it.
+    TURN = 2  # In place of a part, from a replica that only follows, so that the hub can time it.
     DISTRICT_PART = 3  # A district's partial sums of one slice, to a hub of another district.
     NUDGE = 4  # From a team whose answer is overdue. This and the next two make TCP notice a lost packet.
     HUB_NUDGE = 5  # From a hub that lacks a part.
     ECHO = 6
-    PROPOSE = 7  # This and the rest pass between a team's copies. See `flags.py`.
+    PROPOSE = 7  # This and the rest pass between a team's replicas. See `flags.py`.
     ACCEPT = 8
     CONFIRM = 9
     CANCEL = 10

@@ -1,4 +1,4 @@
-"""A hub's work: it adds each team's first part as that arrives, and answers every copy. No I/O."""
+"""A hub's work: it adds each team's first part as that arrives, and answers every replica. No I/O."""
 
 from collections import defaultdict, deque
 from collections.abc import Callable, Mapping, Sequence

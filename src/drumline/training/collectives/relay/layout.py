@@ -22,7 +22,7 @@ MOST_TEAMS_ALL_TO_ALL, MOST_BYTES_ALL_TO_ALL = 8, 512 * 2**10
 # From here on the links are the limit, and the slices are finer, so that adding overlaps sending.
 LONG_BYTES, LONG_POSTS_PER_HUB = 2**20, 2
 
-# The copy that leads speaks for its team. One that counts contributes too. One that follows only compares.
+# The replica that leads speaks for its team. One that counts contributes too. One that follows only compares.
 Standing = Literal["leads", "counts", "follows"]
 
 
@@ -47,14 +47,14 @@ class Layout(Struct, frozen=True):
 
     def partners(self, relay: int) -> set[int]:
         hubs = {hub for holders in self.hubs for hub in holders}
-        own = self.relays if relay in hubs else self.copies_of(self.relays[relay].team)
+        own = self.relays if relay in hubs else self.replicas_of(self.relays[relay].team)
         return hubs.union(own) - {relay}
 
     def holders(self, post: int) -> list[int]:
         """The districts take the first posts in turn. After those come the posts of long vectors."""
         return self.hubs[post % len(self.hubs)]
 
-    def copies_of(self, team: int) -> list[int]:
+    def replicas_of(self, team: int) -> list[int]:
         return [id for id, peer in self.relays.items() if peer.team == team]
 
 
@@ -78,7 +78,7 @@ def teams_of(peers: Sequence[Peer]) -> tuple[tuple[int, ...], ...]:
 
 
 def first_layout(peers: Sequence[Peer], addresses: Sequence[str]) -> Layout:
-    """One copy of each team. `addresses` are their relays', in the order of `teams_of`."""
+    """One replica of each team. `addresses` are their relays', in the order of `teams_of`."""
     teams, hosts = teams_of(peers), len({peer.host for peer in peers})
     posts = min(len(teams), MOST_HUBS, max(hosts, HUBS_ON_FEW_HOSTS))
     relays = {team: RelayPeer(address, team) for team, address in enumerate(addresses)}

@@ -11,7 +11,7 @@ from drumline.training.collectives.connect import Listener
 from drumline.training.collectives.relay.frames import Header, Kind
 from drumline.training.collectives.relay.hub import Hub
 from drumline.training.collectives.relay.layout import Layout
-from drumline.training.collectives.relay.reports import CopyHeld, RelayProgress, Report
+from drumline.training.collectives.relay.reports import RelayProgress, ReplicaHeld, Report
 from drumline.training.collectives.relay.spill import Spill
 from drumline.training.collectives.relay.team_end import TeamEnd
 from drumline.training.collectives.relay.trees import Trees
@@ -121,7 +121,7 @@ class Relay:
         with contextlib.suppress(OSError):
             if harm := sock.recv(LONGEST_HARM_BYTES):
                 if sock in self._members:
-                    self._tell(CopyHeld(harm.decode(errors="replace"), self.team.delivered))
+                    self._tell(ReplicaHeld(harm.decode(errors="replace"), self.team.delivered))
                 return
         self.poller.remove(sock.fileno())
         sock.close()

@@ -4,11 +4,11 @@ from msgspec import Struct
 
 
 class Arrivals(Struct, array_like=True):
-    """One copy's parts, as a hub saw them."""
+    """One replica's parts, as a hub saw them."""
 
     count: int = 0
     turn_s: float = 0  # Summed: from the hub's last answer to the arrival.
-    held_s: float = 0  # Summed: how long the hub waited for this copy alone.
+    held_s: float = 0  # Summed: how long the hub waited for this replica alone.
 
 
 class RelayProgress(Struct, frozen=True, tag=True):
@@ -33,13 +33,13 @@ class CallsUnmatched(Struct, frozen=True, tag=True):
     message: str
 
 
-class CopyDiffers(Struct, frozen=True, tag=True):
-    """This copy contributed something else than the one that counted. Its members never get that result."""
+class ReplicaDiffers(Struct, frozen=True, tag="CopyDiffers"):
+    """It contributed something else than the one that counted. Its members never get that result."""
 
     where: str
 
 
-class CopyHeld(Struct, frozen=True, tag=True):
+class ReplicaHeld(Struct, frozen=True, tag="CopyHeld"):
     """A member is kept waiting in a system call that would harm a file, or reach a server."""
 
     harm: str
@@ -52,4 +52,4 @@ class ResultsDiffer(Struct, frozen=True, tag=True):
     where: str
 
 
-Report = RelayProgress | LinkLost | CallsUnmatched | CopyDiffers | CopyHeld | ResultsDiffer
+Report = RelayProgress | LinkLost | CallsUnmatched | ReplicaDiffers | ReplicaHeld | ResultsDiffer

@@ -1,4 +1,4 @@
-"""Keeps on disk the sums that a copy is far behind with."""
+"""Keeps on disk the sums that a replica is far behind with."""
 
 import os
 import tempfile

@@ -19,7 +19,7 @@ from drumline.training.collectives.relay.frames import CALLS_KEPT, NO_BYTES, Hea
 from drumline.training.collectives.relay.hub import ANSWERS_TIMED
 from drumline.training.collectives.relay.layout import Layout, Route, route_for
 from drumline.training.collectives.relay.patience import Patience
-from drumline.training.collectives.relay.reports import CallsUnmatched, CopyDiffers, Report
+from drumline.training.collectives.relay.reports import CallsUnmatched, ReplicaDiffers, Report
 from drumline.training.collectives.relay.spill import Spill, Spilled
 from drumline.training.collectives.relay.trees import Trees
 from drumline.training.collectives.stamp import describe, mismatch
@@ -41,9 +41,9 @@ class _Contribution:
 
 
 class TeamEnd:
-    """Owns one copy's calls. Its members get a result only if they contributed what counted for their team.
+    """Owns one replica's calls. Its members get a result only if they contributed what counted for the team.
 
-    So a copy that lags, or that has just begun, is compared with its twin in every call as it catches up.
+    So a replica that lags, or that has just begun, is compared with its twin in every call as it catches up.
     """
 
     def __init__(
@@ -64,7 +64,7 @@ class TeamEnd:
         self.board, self.agreement = Board.create(len(self._ranks)), FlagAgreement(send)
         self.pieces_fd = linux.memfd_create("drumline-pieces")  # Only the members map it.
         self._subtrees = [array("q", self._steps_of(tree)) for tree in trees.subtrees[team]]
-        self.own_flags = 0  # They go with the next result, to this copy's members alone.
+        self.own_flags = 0  # They go with the next result, to this replica's members alone.
         self.received = self.delivered = self.backlog_bytes = 0
         self.lacks_room = False  # Until a member has taken an older result. Call `advance` again soon.
         self._calls, self._own_s, self._delivered_at = 0, 0.0, 0.0
@@ -75,7 +75,7 @@ class TeamEnd:
         self._results: dict[int, _Slices] = {}  # By call and post.
         self._answered: dict[tuple[int, int], int] = {}  # By post and relay, the newest call.
         self._previous = self._replayable_bytes = 0
-        # Until a new copy is accepted, its delivered results are kept for a second set of members.
+        # Until a new replica is accepted, its delivered results are kept for a second set of members.
         self.replayable: dict[int, _Slices] | None = None
         self.use(layout)
 
@@ -83,7 +83,7 @@ class TeamEnd:
         self._layout, standing = layout, layout.relays[self._id].standing
         self._contributes = standing != "follows"
         self._is_compared = len(layout.relays) > len(layout.teams)
-        self.agreement.use(set(layout.copies_of(self._team)) - {self._id}, standing == "leads")
+        self.agreement.use(set(layout.replicas_of(self._team)) - {self._id}, standing == "leads")
         for contribution in list(self._kept):
             for post in contribution.parts:
                 self._send_part(contribution, post)
@@ -140,10 +140,12 @@ class TeamEnd:
         if header.post not in slices:
             slices[header.post] = header, payload
             self.backlog_bytes += len(payload)
-            # The driver drops such a copy sooner, unless it is paused.
+            # The driver drops such a replica sooner, unless it is paused.
             replayable = self._replayable_bytes if self.replayable else 0
             if self.backlog_bytes + replayable > MOST_BACKLOG_BYTES + MOST_BACKLOG_BYTES // 8:
-                raise MemoryError(f"this copy has fallen over {MOST_BACKLOG_BYTES >> 20} MiB of sums behind")
+                raise MemoryError(
+                    f"this replica has fallen over {MOST_BACKLOG_BYTES >> 20} MiB of sums behind"
+                )
             if self._spill and self.backlog_bytes + replayable > MOST_IN_MEMORY_BYTES:
                 slices[header.post] = header, self._spill.keep(payload)
             if len(slices) == header.slices:
@@ -218,7 +220,7 @@ class TeamEnd:
                 header.part_digest, own.parts[header.post][0].part_digest
             ):
                 self._open = None
-                return self._tell(CopyDiffers(describe(note.stamp)))
+                return self._tell(ReplicaDiffers(describe(note.stamp)))
             self.board.fill(note.call, own.route.slices[header.post][0], payload)
             own.filled += 1
         if own.filled == own.route.answers:

@@ -48,7 +48,7 @@ class OneModel:
             self._modules[module] = self._is_set_up, parameters
 
     def begin_afresh(self) -> None:
-        """At a hand-over, both copies of a rank keep only the modules that set-up has shared."""
+        """At a hand-over, both replicas of a rank keep only the modules that set-up has shared."""
         self._modules = WeakKeyDictionary({key: each for key, each in self._modules.items() if each[0]})
 
     def parameters(self) -> Iterator[Any]:
@@ -131,7 +131,7 @@ class OneModel:
         if not ((inputs := self.piece_inputs(True)) or self._modules or self._unequal):
             return {}
         own, digest = self._own_memory(), ArrayDigests().of
-        # A new copy of a rank has met fewer modules, and in another order. So modules go by their parameters'
+        # A new replica has met fewer modules, and in another order. So modules go by their parameters'
         # names, and are compared between ranks that have equally many with those names.
         kinds: defaultdict[tuple[str, ...], list[tuple[str, ...]]] = defaultdict(list)
         for module, (_, parameters) in self._modules.items():

@@ -42,7 +42,7 @@ class OwnLogs:
         self._folder, self._sender, self._saved_by = folder, sender, saved_by
         self.names: dict[str, None] = {}
         self._spliced: dict[str, Splice] = {}  # This rank's, until the program says that the file is right.
-        self._apart: set[str] = set()  # Of those, a copy's own files. Its twin's have the same names.
+        self._apart: set[str] = set()  # Of those, a replica's own files. Its twin's have the same names.
         self._all_spliced: set[str] | None = None  # Any rank's, as of the first read in this part of the run.
         self._repairs: dict[str, int] = {}  # Of each, as it was restored.
         self._streams: WeakSet[io.IOBase] = WeakSet()
@@ -86,7 +86,7 @@ class OwnLogs:
         saved, room = {}, MOST_SAVED_BYTES
         for name in list(self.names):
             self.cut_repeat(name)
-            may_lag = self._sender.copy and name not in self._apart  # Behind its twin's lines.
+            may_lag = self._sender.replica and name not in self._apart  # Behind its twin's lines.
             saved[name] = now = (
                 None if name in self._encoded else self._contents(name, 0 if may_lag else room)
             )
@@ -129,7 +129,7 @@ class OwnLogs:
                 # So that nothing is taken out of it.
                 new[name] = Splice(len(before) if len(before) < offset else None, offset)
         self._spliced |= new
-        if self._sender.copy:
+        if self._sender.replica:
             self._apart |= self._spliced.keys()
         elif saved:
             self._ask(written_files.add_splices, self._sender.rank, new, [*saved], self._saved_by)
@@ -148,7 +148,7 @@ class OwnLogs:
         return own_from > len(saved) or not saved.startswith(self._read(name, 0, own_from))
 
     def _lacks_lines(self, name: str, splice: Splice) -> bool:
-        """As on a copy's machine, or when a finished run goes on and its set-up has begun the log anew."""
+        """As on a replica's machine, or when a finished run goes on and its set-up has begun the log anew."""
         saved, size = splice
         if saved is None:
             return True
@@ -163,7 +163,7 @@ class OwnLogs:
 
     def before_unseen_reads(self, names: Iterable[str]) -> None:
         """Puts right those that are sure to be this rank's alone. It refuses none, as none may be read."""
-        for name in self._spliced.keys() & names if not self._sender.copy else ():
+        for name in self._spliced.keys() & names if not self._sender.replica else ():
             stamp = stamps.stamp_of(self._path(name), stamps.Lines)
             if stamp and stamps.is_by(stamp, self.writer) and stamp.reaches(self._size_of(name)):
                 with self._locked(name, "a+b") as file, contextlib.suppress(GangFailedError):
@@ -172,7 +172,9 @@ class OwnLogs:
 
     @property
     def _may_follow_a_loss(self) -> bool:
-        return not self._sender.copy and (self._sender.generation > 0 or self._saved_by != self._sender.run)
+        return not self._sender.replica and (
+            self._sender.generation > 0 or self._saved_by != self._sender.run
+        )
 
     def after_native_read(self, name: str) -> None:
         """Raises unless the log had the right lines."""

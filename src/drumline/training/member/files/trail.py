@@ -52,7 +52,7 @@ class Trail:
     """It stays empty until `follow`, and where the kernel gives no filter."""
 
     def __init__(self, is_needed: bool, guard: socket.socket | None = None) -> None:
-        """A copy's guard is its watcher."""
+        """A replica's guard is its watcher."""
         self._watcher = guard
         self.spans: list[Span] = []  # When lost steps ran.
         self._lost = range(now := now_ns(), now)

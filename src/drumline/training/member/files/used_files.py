@@ -12,8 +12,8 @@ class UsedFiles:
     def __init__(self, launch: Launch, link: DriverLink) -> None:
         self._link, self._watch = link, None
         if (call := launch.spec.call) is not None:
-            # The kernel lets a process have one supervisor, and a copy's is its guard.
-            self._watch = FileWatch(call, launch.spec.leftovers, asks_kernel=not launch.sender.copy)
+            # The kernel lets a process have one supervisor, and a replica's is its guard.
+            self._watch = FileWatch(call, launch.spec.leftovers, asks_kernel=not launch.sender.replica)
             watch_calls_for(call, launch.spec.leftovers)
 
     def report(self, has_raised: bool = False) -> None:

@@ -82,7 +82,7 @@ class MapReduce:
         self, group: CollectiveGroup, purity: Purity, seed: int, keeps_draw: bool, slots: int
     ) -> None:
         self.is_computing = False
-        # Until two copies of this rank have been compared, each call ends by computing the same piece in
+        # Until two replicas of this rank have been compared, each call ends by computing the same piece in
         # both. Their scratch space would otherwise hold whichever piece each had taken last.
         self.is_compared = False
         self.purity = purity
@@ -124,7 +124,7 @@ class MapReduce:
     @property
     def counts(self) -> bytes:
         """What decides the next calls, for a process that takes this one's place."""
-        for found in self.findings.values():  # Both copies must offer the same digests.
+        for found in self.findings.values():  # Both twins must offer the same digests.
             found.inputs.forget_large()
         return pickle.dumps((self.findings, self._other_calls))
 

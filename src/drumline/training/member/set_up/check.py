@@ -41,7 +41,9 @@ class SetUpCheck:
     def __init__(self, launch: Launch, link: DriverLink, group: CollectiveGroup, tracker: Tracker) -> None:
         self._link, self._group, self._tracker = link, group, tracker
         self._spec, resumption = launch.spec, launch.resumption
-        self._is_copy = launch.hand_over is not None  # Its whole state is compared with its twin's instead.
+        self._is_replica = (
+            launch.hand_over is not None
+        )  # Its whole state is compared with its twin's instead.
         self._is_resumed = bool(resumption and resumption.saved.artifact.owner != launch.sender.run)
         self._is_resized = bool(resumption and resumption.is_resized)
         self._saved = resumption.state if resumption else None
@@ -134,7 +136,7 @@ class SetUpCheck:
             if not (is_refilled or not changed.keys().isdisjoint(_holders(pair))):
                 lost.append(pair.name)
         self._lost, self._taken, self._new_arrays, self._now = [], [], {}, Record([])
-        if self._first and not self._is_copy:
+        if self._first and not self._is_replica:
             self._judge_restore(lost, [pair.name for pair in overruled])
         self._first = {}
 

@@ -14,7 +14,7 @@ _GIVEN_UP = "lost"
 
 
 def _cipher_of(key: bytes) -> AESSIV:
-    """Equal values give equal bytes, as copies of a rank need."""
+    """Equal values give equal bytes, as replicas of a rank need."""
     return AESSIV(hmac.digest(key, b"variables in checkpoints", "sha512"))
 
 

@@ -60,10 +60,10 @@ class Snapshots:
         self.summaries_s = 0.0  # Spent since the last snapshot. It counts towards the next one's cost.
         handed = launch.hand_over
         self.serial = handed.serial if handed else 0
-        # Copies of a rank must make equal calls, and a piece may hold timings. So from its first hand-over
+        # Replicas of a rank must make equal calls, and a piece may hold timings. So from its first hand-over
         # on, a rank offers the others no pieces, and hands over each that they do not offer.
         self.is_twinned = handed is not None
-        self._prefix = f"{launch.snapshot_group}/{launch.sender.copy}-"
+        self._prefix = f"{launch.snapshot_group}/{launch.sender.replica}-"
         self.aside, self._overflow = SetAside(link, store, self._prefix), Overflow()
         self._unanswered: int | None = None  # Rank 0's call that the driver answers once it has saved.
         self._taken_at, self._interval_s = time.monotonic(), launch.spec.first_checkpoint_s
@@ -172,7 +172,7 @@ class Snapshots:
             self._schedule()
 
     def capture_whole(self, position: Position) -> tuple[RankState, Pieces]:
-        """With the lasting pieces, for a new copy of this rank."""
+        """With the lasting pieces, for a new replica of this rank."""
         state, pieces = self._capture(position, 0, NO_VALUE)
         initial = self._tracker.initial
         return state, {**(initial.pieces if initial else {}), **self._made[1], **self._start_pieces, **pieces}

@@ -1,4 +1,4 @@
-"""The actor that relays one copy's sums. It runs none of the user's code."""
+"""The actor that relays one replica's sums. It runs none of the user's code."""
 
 import gc
 import os
@@ -12,7 +12,7 @@ from drumline.training.collectives.connect import Listener
 from drumline.training.collectives.relay.loop import Relay
 from drumline.training.collectives.relay.reports import Report
 from drumline.training.collectives.relay.spill import Spill
-from drumline.training.member.copies.lease import FileLease
+from drumline.training.member.replicas.lease import FileLease
 from drumline.training.relay_messages import (
     FILE_LEASE_S,
     HAND_OVER_FLAG,
@@ -56,7 +56,7 @@ class RelayActor:
             channel = Channel.open(launch.driver, self._worker.key)
             spill = Spill(lambda: current_worker().scratch)
             relay = Relay(launch.relay, launch.layout, self._listener, launch.sender.generation, tell, spill)
-            if launch.sender.copy:
+            if launch.sender.replica:
                 relay.team.replayable = {}
             relay.poller.add(channel.fileno(), obey)
             gc.freeze()  # A full collection would hold up the whole gang.

@@ -1,6 +1,6 @@
-"""Which teams hold the gang back, and whether a new copy is faster. Pure. See journal/copies.md.
+"""Which teams hold the gang back, and whether a new replica is faster. Pure. See journal/copies.md.
 
-A copy's turn runs from a hub's answer to the arrival of its next part. So it holds the members' own work,
+A replica's turn runs from a hub's answer to the arrival of its next part. So it holds the members' own work,
 their waking and the distance, and is what the gang waits for.
 """
 
@@ -23,31 +23,33 @@ LEAST_LOSS_S = 1e-4  # Less is noise, however short the step.
 LEAST_SAVED_S, SHORTEST_REST_OF_RUN_S = 0.5, 3.0
 RESTART_SHARE, RESTART_SAVES_S = 0.1, 20.0  # The least, of a step and in all, for which a gang starts again.
 RESTART_REPAID = 2  # It must also save so many times its cost, since a slow spell may end by itself.
-# A new copy fetches all its rows, which slows others and makes them suspects too. See journal/steps.md.
+# A new replica fetches all its rows, which slows others and makes them suspects too. See journal/steps.md.
 SHARE_REPLACED_AT_ONCE = 1 / 16
 EPOCHS_TO_PAY = 2  # After the present one, for a mild case. The new node needs one to collect its rows.
-SHORT_OF_ROWS = 0.2  # A copy is, if its wait for them is a larger share of its time than its twin's by this.
+SHORT_OF_ROWS = (
+    0.2  # A replica is, if its wait for them is a larger share of its time than its twin's by this.
+)
 RACE_S, LEAST_GAIN = 1.0, 0.04  # Of a step.
 SHUNNED_S, SHUNNED_BY_REPLICAS_S = 120.0, 20.0  # A node that was left, or that lost a race.
 FAR_SLOWER = 2  # A team may still try the loser of a race, if its turns take this many times the loser's.
 # After an attempt, a team's next one waits. The wait doubles each time, and halves with each calm spell.
 FIRST_WAIT_S, FIRST_REPLICA_WAIT_S, LONGEST_WAIT_S, CALM_S = 4.0, 0.5, 600.0, 60.0
 NO_ROOM_WAIT_S = 4.0
-# With fewer slots than this many times the gang's, copies wait until the rows are made. See journal/steps.md.
+# With fewer slots than this many times the gang's, replicas wait for the rows. See journal/steps.md.
 AMPLE_SLOTS = 3
-# If a new copy would take longer to catch up, the gang waits for it in short spells, once.
+# If a new replica would take longer to catch up, the gang waits for it in short spells, once.
 LONGEST_CATCHING_UP_S, LONGEST_UNHURRIED_S = 3.0, 10.0
-# Of a replica. If its twin is lost, the gang waits until it has caught up.
+# Of a replica that stays. If its twin is lost, the gang waits until it has caught up.
 LONGEST_LAG_S, SILENT_S = 1.0, 2.0
-LONGEST_HEIRS_LAG_S = 10.0  # A restart is quicker than waiting for a copy that is further behind.
-LONGEST_FETCHING_LAG_S = 120.0  # Of a new copy, while its node collects rows that it will read again.
-LONGEST_UNCHECKED_S = 30.0  # Checkpoints wait this long for the copy that takes a lost replica's place.
-# In the gang's steps. A copy whose work takes less catches up by itself, and one that takes more never stays.
+LONGEST_HEIRS_LAG_S = 10.0  # A restart is quicker than waiting for a replica that is further behind.
+LONGEST_FETCHING_LAG_S = 120.0  # Of a new replica, while its node collects rows that it will read again.
+LONGEST_UNCHECKED_S = 30.0  # Checkpoints wait this long for the replica that takes a lost one's place.
+# In the gang's steps. A replica whose work takes less catches up by itself, and a slower one never stays.
 GAINS_ALONE, NEAR_PACE = 0.8, 1.15
 
 
 class Times(NamedTuple):
-    """Sums for one copy."""
+    """Sums for one replica."""
 
     calls: float = 0
     own_s: float = 0
@@ -100,17 +102,17 @@ class Backoff:
 
 
 class Watch:
-    """The copies' sums as they stood at recent moments."""
+    """The replicas' sums as they stood at recent moments."""
 
     def __init__(self) -> None:
         self._moments: deque[tuple[float, Mapping[int, Times]]] = deque()
-        self._nearest_s: dict[int, float] = {}  # By copy, the least that its turns have added to its work.
+        self._nearest_s: dict[int, float] = {}  # By replica, the least that its turns have added to its work.
 
     def clear(self) -> None:
         self._moments.clear()
 
     def add(self, now_s: float, totals: Mapping[int, Times]) -> None:
-        """`totals` are the leading copies', by id."""
+        """`totals` are the leading replicas', by id."""
         moments = self._moments
         moments.append((now_s, totals))
         while len(moments) > 1 and (middle := self._back(len(moments) - 1, SUSPICIONS[-1][0] / 2)):
@@ -119,7 +121,7 @@ class Watch:
             moments.popleft()
 
     def suspects(self, hub: int | None) -> dict[int, Suspicion]:
-        """`hub` is the copy that timed the turns, and so has no distance. It is None on one host."""
+        """`hub` is the replica that timed the turns, and so has no distance. It is None on one host."""
         found: dict[int, Suspicion] = {}
         last = len(self._moments) - 1
         for seconds, least, ratio in SUSPICIONS[: 1 if hub is None else None]:
@@ -193,10 +195,10 @@ def restart_would_pay(suspicion: Suspicion, left_s: float | None, cost_s: float)
 
 
 def race(old: Times, new: Times, seconds: float, is_hub: bool) -> tuple[bool, float, float] | None:
-    """Whether the new copy has won, and both times. None until that can be said."""
+    """Whether the new replica has won, and both times. None until that can be said."""
     if seconds < RACE_S or min(old.calls, new.calls) < FEWEST_CALLS:
         return None
-    # A copy that is far behind is not timed, which would flatter it.
+    # A replica that is far behind is not timed, which would flatter it.
     by_turns = not is_hub and new.turns > old.turns / 2
     old_s, new_s = (old.turn, new.turn) if by_turns else (old.own, new.own)
     return old_s - new_s > max(LEAST_GAIN * seconds / old.calls, LEAST_LOSS_S), old_s, new_s

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from drumline.errors import ActorDiedError, Error
 from drumline.protocol.drain_messages import Vacating
-from drumline.protocol.move_messages import EndCopy, LeaseCopy, LeaseRelays, NoteMove
+from drumline.protocol.move_messages import EndReplica, LeaseRelays, LeaseReplica, NoteMove
 from drumline.protocol.types import Lease
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection
@@ -24,23 +24,27 @@ from drumline.training.checkpoints.saver import Saver
 from drumline.training.collectives.connect import Peer
 from drumline.training.collectives.relay.layout import Layout, first_layout, teams_of
 from drumline.training.driver import generation_state
-from drumline.training.driver.copies import messages as m
-from drumline.training.driver.copies.choosing import AMPLE_SLOTS
-from drumline.training.driver.copies.fences import Fence
-from drumline.training.driver.copies.snapshots import RankSnapshots
-from drumline.training.driver.copies.state import CopiesState
-from drumline.training.driver.copies.teams import Stage
 from drumline.training.driver.generation_state import MemberExited, NoBetterCause
+from drumline.training.driver.replicas import messages as m
+from drumline.training.driver.replicas.choosing import AMPLE_SLOTS
+from drumline.training.driver.replicas.fences import Fence
+from drumline.training.driver.replicas.snapshots import RankSnapshots
+from drumline.training.driver.replicas.state import ReplicasState
+from drumline.training.driver.replicas.teams import Stage
 from drumline.training.driver.run_state import RunState
 from drumline.training.messages import FromMember, HandOver, Launch, Sender, SnapshotTaken
 from drumline.training.move_messages import AwaitRelays, HandedOver, LeftLoop, StateDigested
 from drumline.training.relay_messages import FromRelay, LeaseTerms, RelayLaunch, RelayOrder
 
-LEADER_TIMEOUT_S = 5.0  # Training goes on while no controller leads, and a new copy can wait.
+LEADER_TIMEOUT_S = 5.0  # Training goes on while no controller leads, and a new replica can wait.
 END_WAIT_S = 2.0  # For the last output of muted members.
 REPORTS_KEPT = 64  # Of a member that does not lead, to fill the gap if it comes to.
 _PRINTED_ONCE = "gang moved", "gang stays", "replica missing", "copy took over"
-_OF_THE_MOMENT = "gang stays", "copy started", "copy ended"  # `status` shows these only while they hold.
+_OF_THE_MOMENT = (
+    "gang stays",
+    "copy started",
+    "copy ended",
+)  # `status` shows these only while they hold.
 
 
 class Host(Protocol):
@@ -61,7 +65,7 @@ class Host(Protocol):
 
 @dataclass(eq=False)
 class Crew:
-    """One copy's processes."""
+    """One replica's processes."""
 
     id: int
     ranks: tuple[int, ...]
@@ -79,13 +83,13 @@ class Crew:
     unsent: list[RelayOrder] = field(default_factory=list)  # Until its relay has connected.
     work: asyncio.Task[None] | None = None
     answers: defaultdict[type, dict[int, Any]] = field(default_factory=lambda: defaultdict(dict))  # By rank.
-    handed: list[HandedOver] = field(default_factory=list)  # By its members, until a new copy takes that.
+    handed: list[HandedOver] = field(default_factory=list)  # By its members, until a new replica takes that.
     given: tuple[str, Sequence[HandedOver]] = "", ()  # To its members, and by which node.
     unrecorded: deque[tuple[int, Mapping[str, bytes]]] = field(default_factory=deque)
 
 
-class Copies:
-    """Owns a generation's relays and every copy of its teams, and leaves none running after `stop`.
+class Replicas:
+    """Owns a generation's relays and every replica of its teams, and leaves none running after `stop`.
 
     Of the members' messages, it lets through only those that speak for their rank.
     """
@@ -93,7 +97,7 @@ class Copies:
     def __init__(self, host: Host, run: RunState, leases: Sequence[Lease]) -> None:
         self._host, self._run, self._session, self._first_leases = host, run, run.session, leases
         self._name = leases[0].pool
-        self._state = CopiesState([], run.judge, False)
+        self._state = ReplicasState([], run.judge, False)
         self._crews: dict[int, Crew] = {}  # By id.
         self._peers: list[Peer] = []
         self._team_of: dict[int, int] = {}  # By rank.
@@ -112,7 +116,7 @@ class Copies:
         return [each for team in self._state.teams for each in self._crews[team.leader.id].members]
 
     def node_of(self, sender: Sender) -> str:
-        return self._nodes[sender.copy] if sender.copy else self._first_leases[sender.rank].node
+        return self._nodes[sender.replica] if sender.replica else self._first_leases[sender.rank].node
 
     def begin(self, members: Sequence[ActorHandle], peers: list[Peer], pids: Sequence[int | None]) -> None:
         """The first members have all started."""
@@ -125,14 +129,14 @@ class Copies:
         unchecked = "with deterministic=False, the steps of new members cannot be checked"
         placed = [(ranks, peers[ranks[0]].node) for ranks in teams]
         obstacle = None if spec.member.deterministic else unchecked
-        self._state = CopiesState(placed, self._run.judge, spec.replicas > 1, obstacle)
+        self._state = ReplicasState(placed, self._run.judge, spec.replicas > 1, obstacle)
         for slow in self._run.spreading.slow_nodes():
             self._state.pass_over(*slow)
         ticking = self._host.tasks.spawn(self._tick())
         ticking.add_done_callback(lambda _: self._session.health.gang_nodes.pop(self, None))
 
     async def start_relays(self) -> dict[int, str] | None:
-        """Those of the first copies. Returns the address of each rank's, or None if one has been lost."""
+        """Those of the first replicas. Returns the address of each rank's, or None if one has been lost."""
         crews = [self._crews[id] for id in range(len(self._state.teams))]
         try:
             addresses = await self._start_relays(crews)
@@ -176,7 +180,7 @@ class Copies:
         loop.call_later(END_WAIT_S, workers.muted.difference_update, self._muted)
 
     def on_end(self, sender: Sender, reason: str, cause: generation_state.Event) -> None:
-        """One of a copy's processes has ended, or cannot go on."""
+        """One of a replica's processes has ended, or cannot go on."""
         if not self._crews:
             self._host.handle(cause)
         elif crew := self._crew_of(sender):
@@ -186,7 +190,7 @@ class Copies:
         return not self._crews or ((crew := self._crew_of(sender)) is not None and self._leads(crew))
 
     def on_message(self, connection: Connection, message: FromMember[Any]) -> object:
-        """Any that is about copies, or that comes from one that does not lead."""
+        """Any that is about replicas, or that comes from one that does not lead."""
         sender = message.sender
         if isinstance(message, FromRelay):
             self._on_relay(connection, message)
@@ -290,9 +294,9 @@ class Copies:
 
     def _crew_of(self, sender: Sender) -> Crew | None:
         """None if it has been dropped."""
-        copies = self._state.teams[self._team_of[sender.rank]].copies
-        crews = (self._crews.get(copy.id) for copy in copies)
-        return next((crew for crew in crews if crew and crew.number == sender.copy), None)
+        replicas = self._state.teams[self._team_of[sender.rank]].replicas
+        crews = (self._crews.get(replica.id) for replica in replicas)
+        return next((crew for crew in crews if crew and crew.number == sender.replica), None)
 
     def _leads(self, crew: Crew) -> bool:
         return self._state.teams[self._team_of[crew.ranks[0]]].leader.id == crew.id
@@ -349,10 +353,10 @@ class Copies:
         for taken in used:
             self._host.save(taken)
 
-    # Starting a copy.
+    # Starting a replica.
 
     def _set_to(self, crew: Crew, work: Coroutine[Any, Any, None]) -> None:
-        """Whatever goes wrong in the work ends only that copy."""
+        """Whatever goes wrong in the work ends only that replica."""
 
         def on_done(task: asyncio.Task[None]) -> None:
             if not task.cancelled() and (error := task.exception()):
@@ -365,7 +369,7 @@ class Copies:
 
     async def _place(self, crew: Crew, shunned: list[str], in_place_of: int | None = None) -> None:
         asked = admission(self._session, self._name, self._host.number, None, lent=False)
-        request = LeaseCopy(asked, crew.number, crew.ranks, shunned, in_place_of)
+        request = LeaseReplica(asked, crew.number, crew.ranks, shunned, in_place_of)
         crew.leases = await self._session.leader.call(request, LEADER_TIMEOUT_S)
         crew.node = self._nodes[crew.number] = crew.leases[0].node
         self._mute(crew, True)
@@ -381,7 +385,7 @@ class Copies:
         self.handle(m.Started(crew.id, address))
 
     async def _fence_twin(self, crew: Crew, digested: m.Digested) -> None:
-        """The comparison makes this copy an heir, so its twin must live on a lease before that."""
+        """The comparison makes this replica an heir, so its twin must live on a lease before that."""
         twin = self._crews[self._state.teams[self._team_of[crew.ranks[0]]].leader.id]
         self._send_lease(twin, twin.fence.begin(crew.id, twin.pids))
         await twin.fence.is_held.wait()
@@ -511,7 +515,7 @@ class Copies:
             self._host.saver.note_dropped(self._sender(crew, rank))
         self._run.inputs.drop_readers(crew.number, crew.ranks)
         ids = [lease.id for lease in filter(None, (*crew.leases, crew.relay_lease))]
-        ending = EndCopy(
+        ending = EndReplica(
             self._session.caller, self._name, self._host.number, crew.number or None, ids, reason
         )
         self._host.tasks.spawn(self._end(ending))
@@ -521,7 +525,7 @@ class Copies:
             lifting = self._lift_after(crew, leader, self._lifting.get(crew.ranks))
             self._lifting[crew.ranks] = self._host.tasks.spawn(lifting)
 
-    async def _end(self, request: EndCopy) -> None:
+    async def _end(self, request: EndReplica) -> None:
         with contextlib.suppress(Error):  # The generation's end takes its leases along.
             await self._session.leader.call(request)
 

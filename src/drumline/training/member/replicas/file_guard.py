@@ -1,4 +1,4 @@
-"""Keeps a copy of a member that does not lead away from the files and servers that its twin uses.
+"""Keeps a replica of a member that does not lead away from the files and servers that its twin uses.
 
 A seccomp filter has the kernel ask a supervisor about each system call that could, whether Python, native
 code or a child process makes it. The supervisor is a process, since native code may wait with the GIL held.
@@ -38,7 +38,7 @@ class FileGuard:
     So it does each call that would reach a server, since a read cannot be told from a write there.
 
     It says so on `overseer`, and any byte from there lifts the guard, which lets the held calls go on. So
-    neither needs this process to run. A filter cannot be removed, so only new copies get one. Raises
+    neither needs this process to run. A filter cannot be removed, so only new replicas get one. Raises
     `OSError` if the kernel gives none. If the supervisor ends, this process is killed, as a lost member.
     """
 

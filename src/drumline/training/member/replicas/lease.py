@@ -1,4 +1,4 @@
-"""Ends a copy that may have been dropped, before its twin is let at the same files. See journal/copies.md."""
+"""Ends a replica that may have been dropped, before its twin gets at its files. See journal/copies.md."""
 
 import contextlib
 import os

@@ -7,19 +7,19 @@ from drumline.training.messages import SnapshotTaken
 
 
 class RankSnapshots:
-    """The leading copy's snapshot is used, once every copy that counts has been compared as far as that.
+    """The leading replica's snapshot is used, once each that counts has been compared as far as that.
 
-    A copy has been compared up to a snapshot if it has sent its own, since that ends with a collective call.
+    A replica has been compared up to a snapshot if it has sent its own, which ends with a collective call.
     """
 
     def __init__(self) -> None:
         self.used = 0  # The newest serial that has been passed on.
-        self._held: defaultdict[int, dict[int, SnapshotTaken]] = defaultdict(dict)  # By serial and copy.
-        self._sent: defaultdict[int, int] = defaultdict(int)  # By copy, the newest serial.
+        self._held: defaultdict[int, dict[int, SnapshotTaken]] = defaultdict(dict)  # By serial and replica.
+        self._sent: defaultdict[int, int] = defaultdict(int)  # By replica, the newest serial.
 
-    def add(self, copy: int, taken: SnapshotTaken) -> None:
-        self._held[taken.serial][copy] = taken
-        self._sent[copy] = taken.serial
+    def add(self, replica: int, taken: SnapshotTaken) -> None:
+        self._held[taken.serial][replica] = taken
+        self._sent[replica] = taken.serial
 
     def take(
         self, leader: int, others: Sequence[tuple[int, int | None]]
@@ -33,7 +33,7 @@ class RankSnapshots:
                         break
                     taken = next(iter(self._held[serial].values()))  # From before this leader's hand-over.
                 end = taken.position.step if taken.state.value else -1
-                if not all(self._sent[copy] >= serial or left_at == end for copy, left_at in others):
+                if not all(self._sent[replica] >= serial or left_at == end for replica, left_at in others):
                     break
                 self.used = serial
                 used.append(taken)

@@ -12,7 +12,7 @@ from drumline.protocol.store_messages import Keep, Range
 from drumline.rpc.sockets import TURN_BYTES, split_address
 
 
-class Replicas:
+class RangeCopies:
     """One client's copies. The store may drop any that is not being read, and its ranges are then fetched.
 
     An object never changes under its name, so a copy cannot be stale.
@@ -62,7 +62,7 @@ class Replicas:
 
     async def _copy(self, starts: dict[Range, int], gathered: Extent) -> None:
         space = self._catalog.space
-        extent = await space.reserve(sum(wanted.length for wanted in starts), Keep.REPLICA, memory_only=True)
+        extent = await space.reserve(sum(wanted.length for wanted in starts), Keep.REREAD, memory_only=True)
         if extent is not None:
             at = 0
             for wanted, start in starts.items():

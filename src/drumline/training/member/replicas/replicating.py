@@ -1,4 +1,4 @@
-"""A member's part when its rank gets a second copy: it hands over its state, or goes on from its twin's."""
+"""A member's part when its rank gets a replica: it hands over its state, or goes on from its twin's."""
 
 import pickle
 import signal
@@ -21,9 +21,9 @@ from drumline.training.checkpoints.format import MAX_INLINE_BYTES, Position
 from drumline.training.collectives.call_log import MOST_BYTES, MOST_CALLS, Replay, Section
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.collectives.relay.exchange import RelayExchange
-from drumline.training.member.copies.file_guard import FileGuard
-from drumline.training.member.copies.whole_state import WholeState
 from drumline.training.member.driver_link import DriverLink
+from drumline.training.member.replicas.file_guard import FileGuard
+from drumline.training.member.replicas.whole_state import WholeState
 from drumline.training.member.state.snapshots import Snapshots
 from drumline.training.member.state.tracking import Tracker
 from drumline.training.messages import HandOver, Launch, Resumption
@@ -35,7 +35,7 @@ _CALLS = "calls"
 
 
 def read_pieces(handed: HandOver, store: Store) -> dict[str, bytes]:
-    """Raises `GangFailedError` if this machine has no room for a new copy."""
+    """Raises `GangFailedError` if this machine has no room for a new replica."""
     if handed.memory_bytes > available_memory_bytes():
         raise GangFailedError("the new machine has too little free memory")
     pieces = dict(handed.resumption.inline)
@@ -44,10 +44,10 @@ def read_pieces(handed: HandOver, store: Store) -> dict[str, bytes]:
     return pieces
 
 
-class Copying:
-    """Owns the log of calls, and in a new copy the file guard. Make it before any of the user's code runs.
+class Replicating:
+    """Owns the log of calls, and in a new replica the file guard. Make it before any of the user's code runs.
 
-    A new copy runs set-up and the code above the batch loop as a restart would. The calls in that code are
+    A new replica runs set-up and the code above the batch loop as a restart would. The calls in that code are
     answered from its twin's log, until it reaches the place of the hand-over and `join`s the running calls.
     """
 
@@ -124,7 +124,7 @@ class Copying:
         self._link.notify(StateDigested(self._link.sender, step, *self._state.digests()))
 
     def leave_loop(self, step: int) -> None:
-        """Blocks a copy until it leads."""
+        """Blocks a replica until it leads."""
         self._group.log.is_open = False
         self._link.notify(LeftLoop(self._link.sender, step))
         if self._guard:
@@ -135,12 +135,12 @@ class Copying:
         if distributed and distributed.is_initialized() and distributed.get_backend() != "drumline":
             return "torch.distributed has connections of its own"
         if self._group.mesh_call is not None:
-            return "it uses gang.table or all_to_all, whose connections a second copy cannot share"
+            return "it uses gang.table or all_to_all, whose connections a replica cannot share"
         # A handler makes a call that waits for the file guard fail with EINTR, which `os.rename` would raise.
         for each in RECURRING_SIGNALS:
             if callable(signal.getsignal(each)):
-                return f"it handles {each.name}, which could interrupt a new copy's writes"
-        if self._carrier.hides_its_end():  # Both copies would run the code below the loop.
+                return f"it handles {each.name}, which could interrupt a new replica's writes"
+        if self._carrier.hides_its_end():  # Both replicas would run the code below the loop.
             return "a variable holds the iterator of a loop over epochs that has a `break` or `return`"
         if None in self._group.log.sections.values():
             limit = f"{MOST_CALLS:,} calls or {MOST_BYTES >> 20} MiB"
@@ -154,7 +154,7 @@ class Copying:
         state, pieces = snapshots.capture_whole(position)
         if obstacle := (state.carried and state.carried.obstacle) or self._state.digests()[1]:
             return obstacle
-        prefix = f"{self._launch.snapshot_group}/over-{sender.copy}-{group.team[0]}-{group.calls}-"
+        prefix = f"{self._launch.snapshot_group}/over-{sender.replica}-{group.team[0]}-{group.calls}-"
         inline = {digest: bytes(each) for digest, each in pieces.items() if len(each) <= MAX_INLINE_BYTES}
         stored = {digest: each for digest, each in pieces.items() if digest not in inline}
         if group.rank == group.team[0]:

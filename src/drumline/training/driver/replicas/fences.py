@@ -1,4 +1,4 @@
-"""The driver's side of file leases: a copy writes files only once all that led before it have ended."""
+"""The driver's side of file leases: a replica writes files only once all that led before it have ended."""
 
 import asyncio
 import contextlib
@@ -13,7 +13,7 @@ RENEWED_AFTER_S = FILE_LEASE_S / 10
 
 
 class Fence:
-    """One copy's lease. It is needed only while that copy has a twin that could take over."""
+    """One replica's lease. It is needed only while that replica has a twin that could take over."""
 
     def __init__(self) -> None:
         self.is_held = asyncio.Event()

@@ -1,4 +1,4 @@
-"""The one order to a gang with direct links: to go on through relays, so that it can take in new copies."""
+"""The one order to a gang with direct links: to go on through relays, so that it can take in new replicas."""
 
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.loop.awaited_order import AwaitedOrder

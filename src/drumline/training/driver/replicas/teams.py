@@ -1,4 +1,4 @@
-"""What the driver knows of a team and its copies."""
+"""What the driver knows of a team and its replicas."""
 
 from collections import deque
 from dataclasses import dataclass, field
@@ -6,13 +6,13 @@ from enum import IntEnum, auto
 
 from drumline.training.collectives.relay import reports
 from drumline.training.collectives.relay.layout import Standing
-from drumline.training.driver.copies.choosing import Backoff, Times
-from drumline.training.driver.copies.messages import TICK_S
+from drumline.training.driver.replicas.choosing import Backoff, Times
+from drumline.training.driver.replicas.messages import TICK_S
 from drumline.training.repeats import Digests
 
 
 class Stage(IntEnum):
-    """A new copy goes through these in order. It either races its twin, or stays as a replica that counts."""
+    """A new replica goes through these in order. It either races its twin, or stays and counts."""
 
     STARTING = auto()
     LINKING = auto()  # Until every hub sends it the results.
@@ -21,12 +21,12 @@ class Stage(IntEnum):
     CATCHING_UP = auto()  # From here on it is trusted, holds its team's post, and could go on alone.
     RACING = auto()
     RELIEVING = auto()  # Its twin is ceasing to contribute, so that no sum mixes the two.
-    RETIRING = auto()  # It has been replaced, and stays until the new copy has made a call of its own.
+    RETIRING = auto()  # It has been replaced, and stays until the new replica has made a call of its own.
     COUNTING = auto()
 
 
 @dataclass(eq=False)
-class Copy:
+class Replica:
     id: int
     node: str = ""
     stage: Stage = Stage.STARTING
@@ -43,10 +43,10 @@ class Copy:
     )  # When results came that it has not taken.
     times: Times = field(default_factory=Times)
     marked: Times = field(default_factory=Times)  # Its times when the team's measurement began.
-    marked_wait_s: float = 0  # How long the gang had waited for copies by then.
+    marked_wait_s: float = 0  # How long the gang had waited for replicas by then.
     first_lag: tuple[float, float] | None = None  # When it was first found not to gain, and its lag then.
     is_waited_for: bool = False  # By the gang, in every other tick, until it is level.
-    lacked_rows_at_s: float = 0  # When it was last seen to, as a new copy.
+    lacked_rows_at_s: float = 0  # When it was last seen to, as a new replica.
     is_warm: bool = False  # In a race, once the hub's reports have none of its late arrivals.
     digests: Digests | None = None
     first_try: Digests | None = None
@@ -71,7 +71,7 @@ class Copy:
         return self.lag_s(now_s) - lag_s <= (pace - 1) * (now_s - since_s) + TICK_S
 
     def is_stranded(self, for_s: float) -> bool:
-        """No relay keeps old results, so a copy that has missed one can never go on."""
+        """No relay keeps old results, so a replica that has missed one can never go on."""
         return self.missed_s is not None and self.heard_s - self.missed_s >= for_s
 
     @property
@@ -86,36 +86,36 @@ class Copy:
 @dataclass(eq=False)
 class Team:
     ranks: tuple[int, ...]
-    leader: Copy
+    leader: Replica
     backoff: Backoff
-    second: Copy | None = None
-    waiting: Copy | None = None  # It contributes nothing for a moment, so that its twin can catch up.
-    asked_for: Copy | None = None  # The leader has yet to answer an order to hand over to this copy.
+    second: Replica | None = None
+    waiting: Replica | None = None  # It contributes nothing for a moment, so that its twin can catch up.
+    asked_for: Replica | None = None  # The leader has yet to answer an order to hand over to this replica.
     cause: str = ""  # Why the leader is to be replaced.
     slowness: float = 1
     is_mild: bool = False  # Then a failure to replace it is not worth telling the user.
     is_worth_restart: bool = False
     takes_s: float = 0  # A turn, when it was last suspected.
     must_leave: bool = False
-    refusal: str = ""  # Why its last new copy came to nothing.
-    lost_replica: bool = False  # Two copies have agreed before, so a new one that differs shows a fault.
-    unchecked_until_s: float = 0  # Until then, checkpoints wait for a new copy to agree with the survivor.
+    refusal: str = ""  # Why its last new replica came to nothing.
+    lost_replica: bool = False  # Two replicas have agreed before, so a new one that differs shows a fault.
+    unchecked_until_s: float = 0  # Until then, checkpoints wait for a new replica to agree with the survivor.
 
     @property
-    def copies(self) -> list[Copy]:
+    def replicas(self) -> list[Replica]:
         return [self.leader, self.second] if self.second else [self.leader]
 
     @property
     def witnesses(self) -> tuple[int, list[tuple[int, int | None]]]:
-        """The leader, and any other copy that a checkpoint waits for, with where its loop ended."""
-        others = [each for each in self.copies[1:] if each.stage >= Stage.RETIRING]
+        """The leader, and any other replica that a checkpoint waits for, with where its loop ended."""
+        others = [each for each in self.replicas[1:] if each.stage >= Stage.RETIRING]
         return self.leader.id, [(each.id, each.left_at) for each in others]
 
-    def standing_of(self, copy: Copy) -> Standing:
+    def standing_of(self, replica: Replica) -> Standing:
         is_relieved = self.second and self.second.stage is Stage.RELIEVING
-        if copy is self.waiting or copy.stage is not Stage.COUNTING or is_relieved:
+        if replica is self.waiting or replica.stage is not Stage.COUNTING or is_relieved:
             return "follows"
-        return "leads" if copy is self.leader else "counts"
+        return "leads" if replica is self.leader else "counts"
 
     def __str__(self) -> str:
         first, *others = self.ranks

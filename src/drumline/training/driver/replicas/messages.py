@@ -1,4 +1,4 @@
-"""The events and instructions of `CopiesState`. A copy is named by its relay's id."""
+"""The events and instructions of `ReplicasState`. A replica is named by its relay's id."""
 
 from msgspec import Struct
 
@@ -18,14 +18,14 @@ class Event(Struct, frozen=True):
 class Ticked(Event, frozen=True):
     left_s: float | None = None  # Of the run.
     lacks_rows: bool = False
-    rows_need_slots: bool = False  # Copies would take those that are making the gang's rows.
+    rows_need_slots: bool = False  # Replicas would take those that are making the gang's rows.
     # The epochs after this one, for which a node can keep rows. None if rows are read once, and 0 until made.
     epochs_left: int | None = None
     restart_s: float = 0  # What the last checkpoint and this generation's start took.
 
 
 class RelaysStarted(Event, frozen=True):
-    """Those of the first copies, which the members use or are about to. None if they could not start."""
+    """Those of the first replicas, which the members use or are about to. None if they could not start."""
 
     layout: Layout | None
 
@@ -33,7 +33,7 @@ class RelaysStarted(Event, frozen=True):
 class Stepped(Event, frozen=True):
     """From one member."""
 
-    copy: int
+    replica: int
     steps: int
     own_s: float
     rows_s: float = 0
@@ -41,44 +41,44 @@ class Stepped(Event, frozen=True):
 
 
 class Placed(Event, frozen=True):
-    copy: int
+    replica: int
     node: str
 
 
 class Refused(Event, frozen=True):
     """There is no place for it."""
 
-    copy: int
+    replica: int
     reason: str
 
 
 class Started(Event, frozen=True):
     """Its relay and its members wait to be launched."""
 
-    copy: int
+    replica: int
     address: str
 
 
 class Reported(Event, frozen=True):
-    copy: int
+    replica: int
     report: Report
 
 
 class StateTaken(Event, frozen=True):
-    """Every member of this copy has answered the order to hand over."""
+    """Every member of this replica has answered the order to hand over."""
 
-    copy: int
+    replica: int
     obstacle: str | None
 
 
 class Digested(Event, frozen=True):
-    copy: int
+    replica: int
     digests: Digests
     obstacle: str | None
 
 
 class LoopEnded(Event, frozen=True):
-    copy: int
+    replica: int
     step: int
 
 
@@ -87,15 +87,15 @@ class Closing(Event, frozen=True):
 
 
 class Lost(Event, frozen=True):
-    """One of its processes has ended or failed. `cause` is for the generation, if no other copy can go on."""
+    """One of its processes has ended or failed. `cause` is for the generation, if no twin can go on."""
 
-    copy: int
+    replica: int
     reason: str
     cause: generation_state.Event
 
 
 class Leave(Event, frozen=True):
-    """Replace every copy on this node, whether or not another is faster. It may be repeated."""
+    """Replace every replica on this node, whether or not another is faster. It may be repeated."""
 
     node: str
     reason: str
@@ -116,7 +116,7 @@ class Instruction(Struct, frozen=True):
 
 
 class Place(Instruction, frozen=True):
-    copy: int
+    replica: int
     team: int
     shunned: list[str]
 
@@ -126,7 +126,7 @@ class StartRelays(Instruction, frozen=True):
 
 
 class Start(Instruction, frozen=True):
-    copy: int
+    replica: int
 
 
 class Arrange(Instruction, frozen=True):
@@ -136,34 +136,34 @@ class Arrange(Instruction, frozen=True):
 
 
 class Order(Instruction, frozen=True):
-    copy: int
+    replica: int
     command: Command
 
 
 class LaunchFrom(Instruction, frozen=True):
-    """Launch a copy's members with the state that its twin has handed over."""
+    """Launch a replica's members with the state that its twin has handed over."""
 
-    copy: int
+    replica: int
     twin: int
 
 
 class TryAgain(Instruction, frozen=True):
-    """Put new members, with this number, in the place of the copy's, and launch them with the same state."""
+    """Put new members, with this number, in place of the replica's, and launch them with the same state."""
 
-    copy: int
+    replica: int
     number: int
 
 
 class Lead(Instruction, frozen=True):
-    """From now on, this copy speaks for its team."""
+    """From now on, this replica speaks for its team."""
 
-    copy: int
+    replica: int
 
 
 class Drop(Instruction, frozen=True):
-    """End its processes and leases. Once they have ended, the team's leading copy may write files."""
+    """End its processes and leases. Once they have ended, the team's leading replica may write files."""
 
-    copy: int
+    replica: int
     leader: int
     reason: str
 

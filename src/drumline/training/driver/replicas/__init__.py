@@ -1,0 +1,1 @@
+"""Replicas of a running gang's teams, which replace a slow machine or stand by."""

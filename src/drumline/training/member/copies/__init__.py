@@ -1,1 +1,0 @@
-"""A member's part in second copies of its rank, and the relays through which they take part."""
