@@ -36,8 +36,8 @@ def state_of(step, weights, velocity, eaten, lineage, last):
 
 def saved_state(gang):
     """What the loop is about to get back."""
-    saved, pieces = gang._tracker._saved, gang._tracker._pieces
-    return saved and {name: unpack(packed, pieces) for name, packed in saved.tracked.items()}
+    saved, blobs = gang._tracker._saved, gang._tracker._blobs
+    return saved and {name: unpack(packed, blobs) for name, packed in saved.tracked.items()}
 
 
 def hold(folder, point):

@@ -62,9 +62,9 @@ async def saved(session, rows, name):
         if stream.failed.done():
             raise stream.failed.result()
         await asyncio.sleep(0.05)
-    pieces = b"".join(await stream.record())
+    blobs = b"".join(await stream.record())
     stream.close()
-    return record.decode(pieces)
+    return record.decode(blobs)
 
 
 def summary(kept):

@@ -79,8 +79,8 @@ def stored(library, version):
 
 @each_library
 def test_a_stored_booster_predicts_as_it_did(library, version):
-    state, pieces, predicted = stored(library, version)
-    saved = unpack(state.tracked["booster"], pieces)
+    state, blobs, predicted = stored(library, version)
+    saved = unpack(state.tracked["booster"], blobs)
     assert (saved["version"], saved["first_round"], saved["best_rounds"]) == (version, 0, STORED_ROUNDS)
     booster = getattr(dl, library).load_booster(dl.Checkpoint(STORED_ROUNDS, {"booster": saved}))
     assert predictions(booster) == pytest.approx(predicted, rel=1e-5)
@@ -88,8 +88,8 @@ def test_a_stored_booster_predicts_as_it_did(library, version):
 
 @each_library
 def test_three_stored_rounds_and_two_more_are_five(library, version):
-    state, pieces, predicted = stored(library, version)
-    resumed = predictions(train(library, 5, Tracker(state, pieces), STORED_ROUNDS))
+    state, blobs, predicted = stored(library, version)
+    resumed = predictions(train(library, 5, Tracker(state, blobs), STORED_ROUNDS))
     assert resumed == pytest.approx(predictions(train(library, 5, Tracker())), rel=1e-5)
     assert resumed != pytest.approx(predicted, rel=1e-2)
 

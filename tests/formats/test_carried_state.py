@@ -41,8 +41,8 @@ def run(tracker, count, snapshots, fit=fit):
 
 
 def test_three_stored_steps_and_two_more_are_five():
-    state, pieces = msgspec.msgpack.decode(FIXTURE.read_bytes(), type=tuple[RankState, dict[str, bytes]])
-    assert run(Tracker(state, pieces), 2, []) == run(Tracker(), 5, [])
+    state, blobs = msgspec.msgpack.decode(FIXTURE.read_bytes(), type=tuple[RankState, dict[str, bytes]])
+    assert run(Tracker(state, blobs), 2, []) == run(Tracker(), 5, [])
 
 
 if __name__ == "__main__":

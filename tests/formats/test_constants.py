@@ -29,9 +29,9 @@ def fit(rate, tracker, steps):
 
 
 def test_stored_counts_go_on_beside_an_edited_constant():
-    state, pieces = msgspec.msgpack.decode(FIXTURE.read_bytes(), type=tuple[RankState, dict[str, bytes]])
+    state, blobs = msgspec.msgpack.decode(FIXTURE.read_bytes(), type=tuple[RankState, dict[str, bytes]])
     both = {"rate": 0.25, "steps": 5}
-    assert run(Tracker(state, pieces, True), 2, [], partial(fit, 0.25)) == (both, [0.25, 5], both, both)
+    assert run(Tracker(state, blobs, True), 2, [], partial(fit, 0.25)) == (both, [0.25, 5], both, both)
     assert state.began_in == 4
 
 

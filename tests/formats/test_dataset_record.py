@@ -204,4 +204,4 @@ def test_an_old_run_on_collected_rows_resumes_as_its_refusal_says(monkeypatch):
 
 def test_a_later_record_is_refused():
     with pytest.raises(dl.ResumeError, match=f"format {record.VERSION + 1}"):
-        record.decode(record.encode_piece(record.VERSION + 1, []))
+        record.decode(record.encode_blob(record.VERSION + 1, []))

@@ -51,8 +51,8 @@ def with_every_form(tracker, steps):
     [(with_a_subclass, FIXTURE.with_name("rank-state-2-subclass.bin")), (with_every_form, FIXTURE)],
 )
 def test_three_stored_steps_and_two_more_are_five(fit, fixture):
-    state, pieces = msgspec.msgpack.decode(fixture.read_bytes(), type=tuple[RankState, dict[str, bytes]])
-    assert run(Tracker(state, pieces), 2, [], fit) == run(Tracker(), 5, [], fit)
+    state, blobs = msgspec.msgpack.decode(fixture.read_bytes(), type=tuple[RankState, dict[str, bytes]])
+    assert run(Tracker(state, blobs), 2, [], fit) == run(Tracker(), 5, [], fit)
 
 
 if __name__ == "__main__":

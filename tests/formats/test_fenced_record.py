@@ -47,7 +47,7 @@ def test_the_other_side_of_an_old_runs_split_follows_that_run(monkeypatch, versi
     def sides():
         return dl.range(1000).unique().unique("id").random_split([0.8, 0.2])
 
-    saved = record.encode_piece(version, [], record.QueryRecord(version, pins=[b""]))
+    saved = record.encode_blob(version, [], record.QueryRecord(version, pins=[b""]))
     train, held_out = sides()
     record_of(train.plan, saved)
     found = held_out.collect()
@@ -99,6 +99,6 @@ def test_the_check_of_an_old_runs_sums_leaves_its_split_alone(monkeypatch, kind)
 
 def test_the_other_side_of_an_old_runs_split_by_nanoseconds_is_not_drawn_the_new_way():
     train, held_out = dl.range(1000).random_split([0.8, 0.2], by=(c("id") * 1000).cast(pl.Datetime("ns")))
-    record_of(train.plan, record.encode_piece(4, [], record.QueryRecord(4, pins=[b""])))
+    record_of(train.plan, record.encode_blob(4, [], record.QueryRecord(4, pins=[b""])))
     with pytest.raises(dl.PlanError, match="DRUMLINE_DATASET_VERSION to 5"):
         held_out.count()

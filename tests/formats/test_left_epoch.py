@@ -52,15 +52,15 @@ def stored():
 
 
 def test_the_state_of_a_left_epoch_opens():
-    final, pieces = stored()
-    assert final.left_epoch.position == POSITION and set(final.digests()) == pieces.keys()
-    assert set(final.left_epoch.state.digests()) <= pieces.keys()
+    final, blobs = stored()
+    assert final.left_epoch.position == POSITION and set(final.digests()) == blobs.keys()
+    assert set(final.left_epoch.state.digests()) <= blobs.keys()
 
 
 def test_a_stored_operand_comes_back():
     """An operand's name has a hash of bytecode. Another Python computes it again."""
-    final, pieces = stored()
-    found = run(Tracker(final.left_epoch.state, pieces), 9, 2)
+    final, blobs = stored()
+    found = run(Tracker(final.left_epoch.state, blobs), 9, 2)
     assert found == (7000 if sys.version_info[:2] == (3, 11) else 9000, 5)
 
 

@@ -24,8 +24,8 @@ def fit(tracker, steps):
 
 
 def test_three_stored_steps_and_two_more_are_five():
-    state, pieces = msgspec.msgpack.decode(FIXTURE.read_bytes(), type=tuple[RankState, dict[str, bytes]])
-    assert run(Tracker(state, pieces), 2, [], fit) == run(Tracker(), 5, [], fit)
+    state, blobs = msgspec.msgpack.decode(FIXTURE.read_bytes(), type=tuple[RankState, dict[str, bytes]])
+    assert run(Tracker(state, blobs), 2, [], fit) == run(Tracker(), 5, [], fit)
 
 
 if __name__ == "__main__":

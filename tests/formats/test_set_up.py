@@ -25,8 +25,8 @@ def stored():
 
 
 def test_the_stored_first_values_come_back():
-    state, pieces = stored()
-    first = Record.decode(unpack(state.made, pieces)["record"])
+    state, blobs = stored()
+    first = Record.decode(unpack(state.made, blobs)["record"])
     now = record_of({"fit.made": (made := made_at(7))})
     pairs, partners = compare(first, now)
     FirstValues(first, now, partners).put_back(pair for pair in pairs if pair.path[0] == "fit.made")
@@ -34,21 +34,21 @@ def test_the_stored_first_values_come_back():
 
 
 def test_an_equal_set_up_has_the_stored_digests():
-    state, pieces = stored()
+    state, blobs = stored()
     pairs, _ = compare(
-        Record.decode(unpack(state.made, pieces)["record"]), record_of({"fit.made": made_at(0)})
+        Record.decode(unpack(state.made, blobs)["record"]), record_of({"fit.made": made_at(0)})
     )
     assert not [pair.name for pair in pairs if pair.path[0] == "fit.made"]
 
 
 def test_the_end_of_the_loop_opens():
-    state, pieces = stored()
+    state, blobs = stored()
     assert (state.ended_by, state.left_epoch.position.step, state.left_epoch.position.batch) == (
         "limit",
         3,
         3,
     )
-    assert unpack(state.made, pieces)["limits"] == (2, 3) and set(state.digests()) == pieces.keys()
+    assert unpack(state.made, blobs)["limits"] == (2, 3) and set(state.digests()) == blobs.keys()
 
 
 if __name__ == "__main__":
@@ -62,7 +62,7 @@ if __name__ == "__main__":
 
     async def read(reader):
         state = reader.manifest.ranks[0]
-        return state, {digest: await reader.piece(digest) for digest in state.digests()}
+        return state, {digest: await reader.blob(digest) for digest in state.digests()}
 
     with dl.connect(nodes=1, slots=1):
         dl.train(fit, dl.range(100), workers=1, name="fixture")

@@ -63,8 +63,8 @@ def run_apart(tracker, count, snapshots):
 
 
 def test_three_stored_steps_and_two_more_are_five():
-    state, pieces = msgspec.msgpack.decode(FIXTURE.read_bytes(), type=tuple[RankState, dict[str, bytes]])
-    assert run_apart(Tracker(state, pieces), 2, []) == run_apart(Tracker(), 5, [])
+    state, blobs = msgspec.msgpack.decode(FIXTURE.read_bytes(), type=tuple[RankState, dict[str, bytes]])
+    assert run_apart(Tracker(state, blobs), 2, []) == run_apart(Tracker(), 5, [])
 
 
 if __name__ == "__main__":

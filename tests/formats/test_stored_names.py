@@ -16,11 +16,11 @@ def test_checkpoints_lie_in_the_folder_that_earlier_releases_used():
 
 def test_a_tensor_names_only_the_module_that_never_moves():
     torch = pytest.importorskip("torch")
-    packed = pack(torch.arange(3), "a tensor", pieces := {})
-    texts = [text for _, text, _ in pickletools.genops(bytes(pieces[packed.pickle[0]])) if type(text) is str]
+    packed = pack(torch.arange(3), "a tensor", blobs := {})
+    texts = [text for _, text, _ in pickletools.genops(bytes(blobs[packed.pickle[0]])) if type(text) is str]
     assert [text for text in texts if "drumline" in text] == ["drumline.pickled"]
     assert "rebuild_tensor" in texts
-    assert unpack(packed, pieces).tolist() == [0, 1, 2]
+    assert unpack(packed, blobs).tolist() == [0, 1, 2]
 
 
 @pytest.mark.parametrize(

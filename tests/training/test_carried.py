@@ -198,8 +198,8 @@ def test_constants_and_writers_are_not_stored(connected):
                     with lock:
                         total += (table[gang.step] < 1) * words["2"][0]
                     print(total, file=log)
-        state, pieces = gang._tracker.capture(None)
-        return total, sum(map(len, pieces.values())), state.carried.unsaved
+        state, blobs = gang._tracker.capture(None)
+        return total, sum(map(len, blobs.values())), state.carried.unsaved
 
     result = train(fit, "constants")
     total, stored_bytes, unsaved = result.values[0]

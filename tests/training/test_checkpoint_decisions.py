@@ -44,7 +44,7 @@ def test_equal_models_are_stored_once():
 
 @pytest.mark.parametrize("size", [1, 3, 16])
 def test_each_piece_is_handed_over_once_by_a_rank_that_has_it_and_the_work_is_even(size):
-    model = [f"model{piece}" for piece in range(48)]
+    model = [f"model{blob}" for blob in range(48)]
     held = [[*model, f"own{rank}", f"pair{rank // 2}"] for rank in range(size)]
     uploads = [[upload.digest for upload in uploads_of(rank, held)] for rank in range(size)]
     assert sorted(digest for own in uploads for digest in own) == sorted(set().union(*held))

@@ -301,8 +301,8 @@ def as_release_4(gang):
     capture, snapshots = gang._tracker.capture, gang._steps._snapshots
 
     def without(*arguments, **keywords):
-        state, pieces = capture(*arguments, **keywords)
-        return replace(state, set_up=None), pieces
+        state, blobs = capture(*arguments, **keywords)
+        return replace(state, set_up=None), blobs
 
     gang._tracker.capture, snapshots.keep_made = without, lambda *_: None
 

@@ -75,11 +75,11 @@ def write(baseline):
 def check(program):
     step, baseline = start(program)
     results = [repr(step()) for _ in range(SAVED_AT)]
-    writer, pieces = write(baseline), {}
+    writer, blobs = write(baseline), {}
     assert writer.obstacle is None
     data = {name: list(map(arrays.data_of, found)) for name, found in writer.arrays.items()}
-    packed = pack((data, generators.generator_states()), "arrays", pieces)
-    data, states = unpack(packed, pieces)
+    packed = pack((data, generators.generator_states()), "arrays", blobs)
+    data, states = unpack(packed, blobs)
     results += [repr(step()) for _ in range(SAVED_AT, STEPS)]
 
     step, baseline = start(program)
@@ -664,9 +664,9 @@ def test_what_the_frame_shares_comes_back(fit, is_sent):
         )
 
     run(Tracker(), 3, snapshots := [], sent())
-    state, pieces = snapshots[-1]
+    state, blobs = snapshots[-1]
     for more in 0, 2:
-        resumed = run(Tracker(state, {key: bytes(each) for key, each in pieces.items()}), more, [], sent())
+        resumed = run(Tracker(state, {key: bytes(each) for key, each in blobs.items()}), more, [], sent())
         assert resumed == run(Tracker(), 3 + more, [], sent())
 
 

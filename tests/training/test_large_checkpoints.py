@@ -83,7 +83,7 @@ def test_a_large_record_reaches_new_holders_and_resumes(make_cluster):
 
 
 def test_a_restart_fetches_a_model_once_for_each_node_and_members_keep_no_copy(make_cluster):
-    cluster = make_cluster(nodes=2, slots=3, memory="128MB")  # So some of its pieces spill.
+    cluster = make_cluster(nodes=2, slots=3, memory="128MB")  # So some of its blobs spill.
     clean, restarted = (last_line(cluster.run(LARGE_MODEL, dies_in)) for dies_in in (-1, 4))
     assert [rank[:2] for rank in restarted] == [[1, True]] * 6
     assert max(rank[2] for rank in restarted) < max(rank[2] for rank in clean) + 0.9

@@ -13,9 +13,9 @@ def save_as_released(gang, is_lightning=False):
     snapshots = gang._steps._snapshots
     complete = snapshots.complete_final
 
-    def complete_final(final, pieces):
-        whole, pieces = complete(final, pieces)
-        return replace(final, carried=whole.left_epoch.state.carried if is_lightning else None), pieces
+    def complete_final(final, blobs):
+        whole, blobs = complete(final, blobs)
+        return replace(final, carried=whole.left_epoch.state.carried if is_lightning else None), blobs
 
     snapshots.complete_final = complete_final
     snapshots.keep_made = lambda *_: None

@@ -18,7 +18,7 @@ import drumline as dl
 
 def fit(gang):
     weights = np.zeros(3)
-    large = np.zeros(5000), np.zeros(5000)  # Snapshots hold a piece that ranks share, and one with timings.
+    large = np.zeros(5000), np.zeros(5000)  # Snapshots hold a blob that ranks share, and one with timings.
     gang.track(weights=weights)
     scratch = np.zeros((1, 3))
 

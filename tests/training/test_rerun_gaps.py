@@ -70,7 +70,7 @@ answer_refusals(), answer(train_and_lose_machine(dl.range(30), fit))
 def test_the_rows_of_an_older_run_are_checked_after_a_swap(tmp_path):
     pl.DataFrame({"id": [1]}).write_parquet(path := tmp_path / "rows.parquet")
     plan, was = dl.read_parquet(path).plan, path.stat()
-    saved = record.encode_piece(4, [], record.QueryRecord(4, pins=list(pin(plan).pins.values())))
+    saved = record.encode_blob(4, [], record.QueryRecord(4, pins=list(pin(plan).pins.values())))
     pl.DataFrame({"id": [2]}).write_parquet(path), os.utime(path, ns=(was.st_atime_ns, was.st_mtime_ns))
     assert has_other_origin(dl.read_parquet(path).plan, saved, is_resumed=True)
 

@@ -40,11 +40,11 @@ def train(name, epochs, make=lambda: "open sesame", token="first", old_token="",
 def stored_in(name):
     async def read(reader):
         state = reader.manifest.ranks[0]
-        return state, {digest: await reader.piece(digest) for digest in state.digests()}
+        return state, {digest: await reader.blob(digest) for digest in state.digests()}
 
-    state, pieces = read_named(name, read)[0]
-    stored = [*map(bytes, pieces.values())]
-    for each in unpack(state.made, pieces).values():
+    state, blobs = read_named(name, read)[0]
+    stored = [*map(bytes, blobs.values())]
+    for each in unpack(state.made, blobs).values():
         with contextlib.suppress(TypeError, zlib.error):
             stored.append(zlib.decompress(each))
     return b"".join(stored)

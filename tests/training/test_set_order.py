@@ -61,7 +61,7 @@ def test_a_packed_set_behaves_as_the_original(kind, before, after):
     behaviour(members := kind(), before)
     frozen = frozenset(members)
     state = OrderedDict(deep=[SimpleNamespace(held=deque([members]))], alias=members, keys={frozen: 1})
-    copy = unpack(pack(state, "it", pieces := {}), pieces)
+    copy = unpack(pack(state, "it", blobs := {}), blobs)
     assert copy["alias"] is copy["deep"][0].held[0]
     assert repr(copy["keys"]) == repr(state["keys"])
     assert behaviour(copy["alias"], after) == behaviour(members, after)
@@ -117,10 +117,10 @@ def test_members_hashed_by_address_get_their_own_state_back(kind):
 
 def test_a_process_with_other_hashes_gets_a_sound_set():
     words = {f"word {number}" for number in range(100)}
-    packed = pack(words, "it", pieces := {})
+    packed = pack(words, "it", blobs := {})
     program = f"""
 from drumline.training.checkpoints.packing import Packed, unpack
-words = unpack({packed!r}, { {name: bytes(piece) for name, piece in pieces.items()}!r})
+words = unpack({packed!r}, { {name: bytes(blob) for name, blob in blobs.items()}!r})
 assert len(words) == 100 and all(f"word {{number}}" in words for number in range(100))"""
     environment = os.environ | {"PYTHONHASHSEED": "12345"}
     subprocess.run([sys.executable, "-c", program], env=environment, cwd=REPOSITORY, check=True)

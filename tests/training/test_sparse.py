@@ -163,8 +163,8 @@ def test_a_run_that_began_by_gathering_keeps_that_order_of_sums(connected):
 
 def test_only_a_checkpoint_without_the_record_goes_on_gathering():
     assert Tracker(*Tracker().capture()).table_use
-    state, pieces = Tracker().capture()
-    old = Tracker(replace(state, touched=None), pieces)
+    state, blobs = Tracker().capture()
+    old = Tracker(replace(state, touched=None), blobs)
     assert old.table_use is None and Tracker(*old.capture()).table_use is None
 
 

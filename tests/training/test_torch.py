@@ -255,10 +255,10 @@ def test_the_process_that_holds_torch_ready_ends_after_its_job(cluster):
 def test_equal_tensors_are_stored_once_and_come_back(make):
     import torch
 
-    pieces, original = {}, make(torch)
-    packed = pack(original, "a tensor", pieces)
+    blobs, original = {}, make(torch)
+    packed = pack(original, "a tensor", blobs)
     assert packed == pack(make(torch), "another", {})
-    copy = unpack(packed, pieces)
+    copy = unpack(packed, blobs)
     assert torch.equal(copy, original)
     assert (type(copy), copy.dtype, copy.requires_grad) == (
         type(original),

@@ -44,11 +44,11 @@ def test_a_night_keeps_its_own_encoders_and_the_weights_of_earlier_codes(connect
 
 
 def started(before, now):
-    pieces = {}
+    blobs = {}
     states = {name: obj.state_dict() if hasattr(obj, "state_dict") else obj for name, obj in before.items()}
-    tracked = {name: pack(state, name, pieces) for name, state in states.items()}
-    anchors = pack({}, "anchors", pieces)
-    initial = InitialState("r1", tracked, anchors, {digest: bytes(piece) for digest, piece in pieces.items()})
+    tracked = {name: pack(state, name, blobs) for name, state in states.items()}
+    anchors = pack({}, "anchors", blobs)
+    initial = InitialState("r1", tracked, anchors, {digest: bytes(blob) for digest, blob in blobs.items()})
     return initial_states(now, now, initial)
 
 

@@ -137,9 +137,9 @@ class Agent:
     async def _read(self, backup: Backup, folder: str, take: Callable[[bytes], object]) -> StoredRun:
         """Hands over the history and the parts, end to end. Raises `DamagedCopyError`."""
         stored = await self._do(backup.description, folder)
-        pieces = backup.checked_pieces(folder, stored)
-        while (piece := await self._do(lambda: next(pieces, None))) is not None:
-            take(piece)
+        chunks = backup.checked_chunks(folder, stored)
+        while (chunk := await self._do(lambda: next(chunks, None))) is not None:
+            take(chunk)
         return stored
 
     async def _restore(self, backup: Backup, order: messages.RestoreCopy) -> messages.CopyRestored:

@@ -121,17 +121,17 @@ class Backup:
     def write_pack(self, folder: str, number: int, data: bytes) -> None:
         self._place.write(f"runs/{folder}/pack-{number}", data)
 
-    def checked_pieces(self, folder: str, stored: StoredRun) -> Iterator[bytes]:
-        """The packs' bytes. Raises `DamagedCopyError` after the last piece of a part that is wrong."""
+    def checked_chunks(self, folder: str, stored: StoredRun) -> Iterator[bytes]:
+        """The packs' bytes. Raises `DamagedCopyError` after the last chunk of a part that is wrong."""
         packs = (self._read_pack(folder, number) for number in range(-(-stored.size // PACK_BYTES)))
         rest = memoryview(b"")
         for digest, left in stored.history, *stored.parts:
             hasher = xxhash.xxh3_128()
             while left and (rest := rest or memoryview(next(packs, b""))):
-                piece, rest = bytes(rest[:left]), rest[left:]
-                left -= len(piece)
-                hasher.update(piece)
-                yield piece
+                chunk, rest = bytes(rest[:left]), rest[left:]
+                left -= len(chunk)
+                hasher.update(chunk)
+                yield chunk
             if hasher.hexdigest() != digest:
                 raise self.damage(folder, f"part {digest} does not match its digest")
 

@@ -203,7 +203,7 @@ class BlockStream(Query):
 
     async def record(self) -> list[bytes]:
         """Joined, these are `saved`. Most are the same objects as in the last call."""
-        return await self._writer.all_pieces()
+        return await self._writer.all_blobs()
 
     def close(self) -> None:
         """Frees its executors and objects."""

@@ -195,7 +195,7 @@ def is_plain(values: Iterable[object]) -> bool:
 
 
 def pack(obj: object, what: str) -> list[bytes | memoryview]:
-    """Return pieces to concatenate. Arrays are not copied, and lie aligned so that `unpack` need not copy."""
+    """Return chunks to concatenate. Arrays are not copied, and lie aligned so that `unpack` need not copy."""
     if type(obj) in _PLAIN_TYPES:
         return [pickle.dumps(obj, 5)]
     buffers: list[pickle.PickleBuffer] = []
@@ -204,13 +204,13 @@ def pack(obj: object, what: str) -> list[bytes | memoryview]:
         return [data]
     parts: list[bytes | memoryview] = [data, *(buffer.raw() for buffer in buffers)]
     header = _COUNT.pack(_WITH_BUFFERS, len(parts)) + struct.pack(f"<{len(parts)}Q", *map(len, parts))
-    pieces: list[bytes | memoryview] = [header]
+    chunks: list[bytes | memoryview] = [header]
     offset = len(header)
     for part in parts:
         padding = -offset % ALIGNMENT
-        pieces += bytes(padding), part
+        chunks += bytes(padding), part
         offset += padding + len(part)
-    return pieces
+    return chunks
 
 
 def unpack(data: bytes | memoryview) -> Any:

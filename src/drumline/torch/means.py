@@ -52,18 +52,18 @@ def weighted_means(gang: Gang, terms: Sequence[Term], weight: int | None) -> lis
     # and more than all ranks could for one that has to be gathered. Sparse rows have a count of their own.
     ends = list(accumulate([*sizes, len(terms), len(terms) * (use is not None)], initial=0))
     sums = np.empty(ends[-1] + 1, dtype)
-    *pieces, counts, row_counts = (sums[start:end] for start, end in pairwise(ends))
+    *spans, counts, row_counts = (sums[start:end] for start, end in pairwise(ends))
     sums[ends[-3] :] = 0
     others: dict[int, Tensor] = {}
-    for index, ((like, gradient, is_table), piece) in enumerate(zip(terms, pieces, strict=True)):
+    for index, ((like, gradient, is_table), span) in enumerate(zip(terms, spans, strict=True)):
         if gradient is not None and gradient.layout == torch.strided and (has_rows[index] or not is_table):
-            _shaped_like(like, piece).copy_(gradient.detach())
-            torch.from_numpy(piece).mul_(weight)
+            _shaped_like(like, span).copy_(gradient.detach())
+            torch.from_numpy(span).mul_(weight)
             counts[index] = 1
             continue
-        piece.fill(-0.0 if has_rows[index] else 0.0)
+        span.fill(-0.0 if has_rows[index] else 0.0)
         if gradient is not None and has_rows[index] and _is_by_rows(gradient):
-            _add_rows(piece, gradient.detach(), sent.get(index), weight)
+            _add_rows(span, gradient.detach(), sent.get(index), weight)
             row_counts[index] = 1
         elif gradient is not None:
             others[index] = gradient.detach().coalesce() if gradient.is_sparse else gradient.detach()
@@ -75,14 +75,14 @@ def weighted_means(gang: Gang, terms: Sequence[Term], weight: int | None) -> lis
 
     means: list[Tensor | None] = []
     touched = dict.fromkeys(tables, 0)
-    for index, ((like, _, is_table), piece) in enumerate(zip(terms, pieces, strict=True)):
+    for index, ((like, _, is_table), span) in enumerate(zip(terms, spans, strict=True)):
         parts = [theirs[index] * share for share, theirs in gathered if index in theirs]
         if counts[index] % (gang.size + 1):
-            torch.from_numpy(piece).div_(total)
+            torch.from_numpy(span).div_(total)
             touched[index] = len(like) if is_table else 0
-            parts.append(torch.empty_like(like).copy_(_shaped_like(like, piece)))
+            parts.append(torch.empty_like(like).copy_(_shaped_like(like, span)))
         elif has_rows[index] and row_counts[index]:
-            parts.append(mean := _sparse_mean(like, piece, sent.get(index), total))
+            parts.append(mean := _sparse_mean(like, span, sent.get(index), total))
             touched[index] = mean._nnz()
         means.append(_sum(parts) if parts else None)
     if use is not None and tables:
@@ -115,17 +115,17 @@ def _own_rows(table: Term) -> np.ndarray:
     return np.arange(len(table.like) if gradient is not None and gradient.layout == torch.strided else 0)
 
 
-def _add_rows(piece: np.ndarray, gradient: Tensor, ids: np.ndarray | None, weight: int) -> None:
+def _add_rows(span: np.ndarray, gradient: Tensor, ids: np.ndarray | None, weight: int) -> None:
     """Onto zeros and in their order, as a dense backward pass does. `coalesce` would sort them first."""
     at, width = gradient._indices()[0].numpy(), prod(gradient.shape[1:])
     places = torch.from_numpy(at if ids is None else ids.searchsorted(at))
-    rows = torch.from_numpy(piece).view(-1, width)
+    rows = torch.from_numpy(span).view(-1, width)
     rows.index_fill_(0, places, 0.0)
     rows.index_add_(0, places, gradient._values().reshape(-1, width).to(rows.dtype)).mul_(weight)
 
 
-def _sparse_mean(like: Tensor, piece: np.ndarray, ids: np.ndarray | None, total: float) -> Tensor:
-    rows = piece.reshape(-1, prod(like.shape[1:]))
+def _sparse_mean(like: Tensor, span: np.ndarray, ids: np.ndarray | None, total: float) -> Tensor:
+    rows = span.reshape(-1, prod(like.shape[1:]))
     if ids is None:
         # As a whole number, -0.0 is the least there is.
         words = rows.view(f"i{rows.itemsize}")
@@ -154,7 +154,7 @@ def _sum(terms: list[Tensor]) -> Tensor:
     return total.coalesce() if total.is_sparse else total
 
 
-def _shaped_like(like: Tensor, piece: np.ndarray) -> Tensor:
-    return torch.from_numpy(piece.view(f"c{2 * piece.itemsize}") if like.is_complex() else piece).view(
+def _shaped_like(like: Tensor, span: np.ndarray) -> Tensor:
+    return torch.from_numpy(span.view(f"c{2 * span.itemsize}") if like.is_complex() else span).view(
         like.shape
     )

@@ -17,14 +17,14 @@ def output_of(task):
 def written(writer):
     while writer.take_section():
         pass
-    return writer.pieces()
+    return writer.blobs()
 
 
 @pytest.fixture(autouse=True)
-def small_pieces(monkeypatch):
-    for name, value in [("PARTS_PER_SECTION", 5), ("SECTIONS_PER_PIECE", 2), ("PIECES_PER_MERGE", 4)]:
+def small_blobs(monkeypatch):
+    for name, value in [("PARTS_PER_SECTION", 5), ("SECTIONS_PER_BLOB", 2), ("BLOBS_PER_MERGE", 4)]:
         monkeypatch.setattr(record, name, value)
-    monkeypatch.setattr(record, "HEAD_PIECE_BYTES", 100)
+    monkeypatch.setattr(record, "HEAD_BLOB_BYTES", 100)
 
 
 def test_every_record_is_whole_and_costs_about_what_is_new():
@@ -33,11 +33,11 @@ def test_every_record_is_whole_and_costs_about_what_is_new():
     for task in random.Random(0).sample(range(2000), 2000):
         stage.record(task, made.setdefault(task, output_of(task)))
         if len(made) % 7 == 0 or len(made) == 2000:
-            sent.update(pieces := written(writer))
-            found = record.decode(b"".join(pieces))
+            sent.update(blobs := written(writer))
+            found = record.decode(b"".join(blobs))
             assert (found.pins, found.outputs) == (query.pins, {"last": made})
-    assert sum(map(len, sent)) < 4 * sum(map(len, pieces))
-    assert all(again is piece for again, piece in zip(written(writer), pieces, strict=True))
+    assert sum(map(len, sent)) < 4 * sum(map(len, blobs))
+    assert all(again is blob for again, blob in zip(written(writer), blobs, strict=True))
 
 
 def test_saved_outputs_are_written_once_whenever_their_stage_takes_them_over():
@@ -65,7 +65,7 @@ def test_a_busy_loop_does_not_starve_the_record(monkeypatch):
         return now_s[0]
 
     async def write():
-        task = asyncio.create_task(record.RecordWriter(record.QueryRecord(), {"last": stage}).all_pieces())
+        task = asyncio.create_task(record.RecordWriter(record.QueryRecord(), {"last": stage}).all_blobs())
         while not task.done():
             now_s[0] += 0.04
             turns.append(now_s[0])

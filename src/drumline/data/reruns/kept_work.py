@@ -206,12 +206,12 @@ class KeptWork:
             others = (node for node in session.drains.staying() if node.id != os.environ.get("DRUMLINE_NODE"))
             nodes = sorted(others, key=lambda node: next(turns.setdefault(node.zone, itertools.count())))
             usable = [node.id for node in nodes if node.id not in session.health.avoided]
-            return await record.RecordWriter(query.saved, query.stages).all_pieces(), usable
+            return await record.RecordWriter(query.saved, query.stages).all_blobs(), usable
 
-        pieces, nodes = session.run(encode())
+        blobs, nodes = session.run(encode())
         for node in nodes[:RECORD_COPIES]:
             with contextlib.suppress(Error, KeyError), self._store_on(node) as store:
-                store.put_if_room(f"{self._record_group}/whole", b"".join(pieces), Keep.VALUE)
+                store.put_if_room(f"{self._record_group}/whole", b"".join(blobs), Keep.VALUE)
                 holders.add(node)
         self._write(record_on=sorted(holders))
 

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from drumline.node.store.catalog import Catalog
 from drumline.node.store.pacing import REQUEST_S, Pacer, Spread, Want
-from drumline.node.store.sender import pieces_of
+from drumline.node.store.sender import spans_of
 from drumline.protocol.store_messages import SILENT_SOURCE_S, Range, ReadRanges, UnreadableError, by_source
 from drumline.rpc import frames
 from drumline.rpc.auth import HANDSHAKES_AT_ONCE, dial_async
@@ -202,10 +202,10 @@ class Fetcher:
 
     async def _copy_own(self, wants: list[Want]) -> None:
         def copy() -> None:
-            for (extent, offset, _), (_, target) in zip(pieces, wants, strict=True):
+            for (extent, offset, _), (_, target) in zip(spans, wants, strict=True):
                 self._catalog.space.read_into(extent, offset, target)
 
         ranges = [wanted for wanted, _ in wants]
         with self._catalog.pinned(wanted.name for wanted in ranges) as extents:
-            pieces = pieces_of(self._catalog, ranges, extents)
+            spans = spans_of(self._catalog, ranges, extents)
             await self._catalog.space.off_loop(extents, copy)

@@ -22,7 +22,7 @@ FEW_STEPS = 64  # In memory, so few take less time than a turn. A gang's reads t
 DISK_READS_AT_ONCE = 4
 WAITING_FACTOR = 3  # A turn that reads blocks, and takes this many times its CPU time, waits for the disk.
 LOOK_S = QUEUED_EVERY_S / 2
-# A disk that finishes not one piece in this time hangs. Looks are counted, since the node may be paused.
+# A disk that finishes not one span in this time hangs. Looks are counted, since the node may be paused.
 STUCK_S = 10.0
 
 

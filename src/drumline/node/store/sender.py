@@ -31,28 +31,28 @@ STALLED_READER_S = 60.0
 BESIDE_GANG_BYTES_PER_S = 128 * 2**20
 
 # With its offset and length. A shuffle makes many, and a named tuple is slow to make.
-Piece = tuple[Extent, int, int]
+Span = tuple[Extent, int, int]
 AwaitArrival = Callable[[list[Range]], Awaitable[None]]
 
 
-def pieces_of(catalog: Catalog, ranges: Sequence[Range], extents: Sequence[Extent]) -> list[Piece]:
+def spans_of(catalog: Catalog, ranges: Sequence[Range], extents: Sequence[Extent]) -> list[Span]:
     return [
         _checked(catalog, extent, wanted.offset, extent.size if wanted.length < 0 else wanted.length)
         for wanted, extent in zip(ranges, extents, strict=True)
     ]
 
 
-def _checked(catalog: Catalog, extent: Extent, offset: int, length: int) -> Piece:
+def _checked(catalog: Catalog, extent: Extent, offset: int, length: int) -> Span:
     if offset < 0 or length < 0 or offset + length > extent.size:
         raise UnreadableError(f"{catalog.address} was asked for bytes beyond the end of an object")
     return extent, offset, length
 
 
-def _runs(pieces: Sequence[Piece]) -> Iterator[list[Piece]]:
-    """Groups that each have a bounded number of pieces, and of bytes from disk. There is at least one."""
-    run: list[Piece] = []
+def _runs(spans: Sequence[Span]) -> Iterator[list[Span]]:
+    """Groups that each have a bounded number of spans, and of bytes from disk. There is at least one."""
+    run: list[Span] = []
     room = STAGING_BYTES
-    for extent, offset, length in pieces:
+    for extent, offset, length in spans:
         if len(run) == MAX_WRITE_BUFFERS:
             yield run
             run, room = [], STAGING_BYTES
@@ -85,30 +85,30 @@ class _Answer(Read):
 
     async def ranges(self, request: ReadRanges) -> None:
         async with self._catalog.reading([wanted.name for wanted in request.ranges], self) as extents:
-            pieces = pieces_of(self._catalog, request.ranges, extents)
-            await self._send([length for _, _, length in pieces], pieces)
+            spans = spans_of(self._catalog, request.ranges, extents)
+            await self._send([length for _, _, length in spans], spans)
 
     async def buckets(self, request: ReadBuckets) -> None:
         catalog = self._catalog
 
-        def piece_at(at: int) -> Piece:
+        def span_at(at: int) -> Span:
             return _checked(catalog, extents[at], *buckets.data_range(entries[at]))
 
         async with catalog.reading([f"{request.group}/{key}" for key in request.keys], self) as extents:
             entries = await entries_in(catalog.space, extents, request.start, request.stop, self)
             wanted = [] if request.index_only else [at for at, each in enumerate(entries) if each]
-            await self._send(entries, await catalog.space.in_memory.map(piece_at, wanted, self))
+            await self._send(entries, await catalog.space.in_memory.map(span_at, wanted, self))
 
     async def refuse(self, error: UnreadableError) -> None:
         if self._has_replied:  # Hanging up is all that the reader can still understand.
             raise frames.ConnectionLostError(str(error))
         await self._say([frames.failure_frame(self._call_id, error)])
 
-    async def _send(self, reply: object, pieces: Sequence[Piece]) -> None:
+    async def _send(self, reply: object, spans: Sequence[Span]) -> None:
         space, head = self._catalog.space, frames.reply_frame(self._call_id, reply)
-        for run in _runs(pieces):
+        for run in _runs(spans):
             is_spilled = [extent.offset is None for extent, _, _ in run]
-            views = await space.map(lambda piece: space.view(*piece), run, is_spilled, self)
+            views = await space.map(lambda span: space.view(*span), run, is_spilled, self)
             self._has_replied, size = True, sum(map(len, views))
             self._link.sent_bytes += size
             await self._say([head + RUN.pack(size) if size else head, *views])

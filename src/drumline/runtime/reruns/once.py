@@ -119,12 +119,12 @@ def _call_under(key: str, fn: Callable[[], T]) -> T:
 
 
 def _pickled(key: str, result: object) -> bytes:
-    pieces, refs = pack_with_refs(result, what := f"the result of once({key!r})")
+    chunks, refs = pack_with_refs(result, what := f"the result of once({key!r})")
     if refs:
         raise PicklingError(f"{what} holds a ref or an actor, which end with the program's machine")
-    if (size := sum(map(len, pieces))) > MAX_CONTENT_BYTES:
+    if (size := sum(map(len, chunks))) > MAX_CONTENT_BYTES:
         raise PicklingError(
             f"{what} takes {size:,} bytes, and a job records at most {MAX_CONTENT_BYTES:,}. "
             "Write it to a file, and return the path"
         )
-    return b"".join(pieces)
+    return b"".join(chunks)

@@ -18,7 +18,7 @@ from drumline.runtime.tasks.messages import ReadValue, Stored, Value
 from drumline.runtime.tasks.worker_pools import JobState
 from drumline.storage.object_reader import ObjectReader
 
-PIECE_BYTES = 8 * 2**20
+CHUNK_BYTES = 8 * 2**20
 READ_AGAIN_S = 0.25
 KNOCK_S = 1.0
 COPIED_BYTES, COPIED_VALUES = 64 * 2**20, 200  # In one request.
@@ -38,13 +38,13 @@ class ValueKeeper:
         drains.movers.append(self._vacate)
 
     async def read(self, order: ReadValue) -> Value | None:
-        """For a reader whose node cannot fetch it: the next piece, its loss, or None to look it up again."""
+        """For a reader whose node cannot fetch it: the next chunk, its loss, or None to look it up again."""
         stored = order.stored
         if not self._references.is_at(order.id, stored):
             return None
-        piece = Range(stored.source, stored.name, order.offset, min(PIECE_BYTES, stored.size - order.offset))
+        chunk = Range(stored.source, stored.name, order.offset, min(CHUNK_BYTES, stored.size - order.offset))
         try:
-            return Value(bytes(*await asyncio.to_thread(self._reader.read_ranges, [piece])))
+            return Value(bytes(*await asyncio.to_thread(self._reader.read_ranges, [chunk])))
         except Error as error:
             is_missing = isinstance(error, MissingObjectError)
         holder = self._cluster.nodes.get(stored.node)

@@ -134,7 +134,7 @@ class Wait(_Compact, tag=8):
 
 
 class ReadValue(_Compact, tag=9):
-    """After a failed read. Answered with a piece of its bytes, with its loss, or with None to ask again."""
+    """After a failed read. Answered with a chunk of its bytes, with its loss, or with None to ask again."""
 
     ticket: int
     id: int

@@ -97,12 +97,12 @@ def read(client: Client | None, ref: int, value: Value, deadline: float | None =
 def _read_through_driver(client: Client, order: ReadValue) -> bytearray | None:
     data = bytearray()
     while len(data) < order.stored.size:
-        [piece] = client.ask(replace(order, offset=len(data)))
-        if piece is None:
+        [chunk] = client.ask(replace(order, offset=len(data)))
+        if chunk is None:
             return None
-        if piece.failure:
-            raise error_of(piece.failure)
-        data += piece.data
+        if chunk.failure:
+            raise error_of(chunk.failure)
+        data += chunk.data
     return data
 
 

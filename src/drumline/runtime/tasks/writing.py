@@ -19,21 +19,21 @@ def write_value(
     client: Client | None, obj: object, what: str, inline_bytes: int = INLINE_BYTES, rebuildable: bool = False
 ) -> tuple[Value, list[ObjectRef[Any]]]:
     """Also return the refs inside, which must outlive the sending of the value."""
-    pieces, refs = pack_with_refs(obj, what)
+    chunks, refs = pack_with_refs(obj, what)
     ids = tuple(ref.id for ref in refs) if refs else ()
-    if sum(map(len, pieces)) <= inline_bytes:
-        return Value(b"".join(pieces), ids), refs
+    if sum(map(len, chunks)) <= inline_bytes:
+        return Value(b"".join(chunks), ids), refs
     digest = xxhash.xxh3_128()
     if rebuildable:
-        for piece in pieces:
-            digest.update(piece)
+        for chunk in chunks:
+            digest.update(chunk)
 
     job = client.job if client else current_worker().caller.job
     checksum = digest.hexdigest() if rebuildable else ""
 
     def put(node: NodeInfo, store: Store) -> Stored:
         # A name for each attempt, so that deleting a lost copy never deletes its successor.
-        info = store.put(f"{job}/values/{secrets.token_hex(12)}", pieces, Keep.VALUE)
+        info = store.put(f"{job}/values/{secrets.token_hex(12)}", chunks, Keep.VALUE)
         return Stored(node.id, store.address, info.name, info.size, checksum)
 
     return Value(b"", ids, with_store(client, put)), refs

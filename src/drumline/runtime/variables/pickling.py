@@ -60,13 +60,13 @@ class _Sink:
 
     def empty(self) -> None:
         self.hash, self.room = xxhash.xxh3_128(), self._most
-        self.pieces: list[memoryview] = []
+        self.chunks: list[memoryview] = []
 
     def write(self, data: Any) -> None:
         self.hash.update(view := pickle.PickleBuffer(data).raw())
         self.room -= len(view)
-        self.pieces = self.pieces if self.room >= 0 else []
-        self.pieces.append(view)
+        self.chunks = self.chunks if self.room >= 0 else []
+        self.chunks.append(view)
 
 
 class NotingPickler(CodePickler):
@@ -101,7 +101,7 @@ class NotingPickler(CodePickler):
             self._sink.empty()
             self.marks.clear()
             objects = self._dump(value)
-        data = b"".join(self._sink.pieces) if self._sink.room >= 0 else None
+        data = b"".join(self._sink.chunks) if self._sink.room >= 0 else None
         code = [
             (each, type(each) is FunctionType and each not in self._bound)
             for each in (*self._code, *self._bound)

@@ -52,14 +52,14 @@ class StagedCheckpoint:
 
     @property
     def is_whole(self) -> bool:
-        """A rank may leave a piece to another. Once ranks have changed hands, that is checked."""
+        """A rank may leave a blob to another. Once ranks have changed hands, that is checked."""
         if not any(rank.sender.replica for rank in self.ranks):
             return True
         sent = {part.digest for rank in self.ranks for part in (*rank.lasting, *rank.parts)}
         return all(sent.issuperset(rank.state.digests()) for rank in self.ranks)
 
     def to_artifact(self, records: Records, nodes: int = 0) -> tuple[Artifact, list[ArtifactPart]]:
-        """Return the artifact and its parts. Equal pieces appear once. A record's have no source."""
+        """Return the artifact and its parts. Equal blobs appear once. A record's have no source."""
         inline: dict[str, bytes] = {}
         parts: dict[str, ArtifactPart] = {}
         for part in (part for rank in self.ranks for part in (*rank.lasting, *rank.parts)):
@@ -67,12 +67,12 @@ class StagedCheckpoint:
                 inline[part.digest] = part.inline
             else:
                 parts[part.digest] = part
-        record_digests = {name: [digest for digest, _ in pieces] for name, pieces in records.items()}
-        for digest, piece in (each for pieces in records.values() for each in pieces):
-            if len(piece) <= MAX_INLINE_BYTES:
-                inline[digest] = piece
+        record_digests = {name: [digest for digest, _ in blobs] for name, blobs in records.items()}
+        for digest, blob in (each for blobs in records.values() for each in blobs):
+            if len(blob) <= MAX_INLINE_BYTES:
+                inline[digest] = blob
             else:
-                parts[digest] = ArtifactPart(digest, len(piece))
+                parts[digest] = ArtifactPart(digest, len(blob))
         states = [rank.state for rank in self.ranks]
         manifest = Manifest(
             VERSION, self.position, self.resumable, states, record_digests, inline, list(parts)

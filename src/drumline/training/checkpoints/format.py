@@ -1,4 +1,4 @@
-"""The stored form of a checkpoint: a manifest, and pieces that are named by their content."""
+"""The stored form of a checkpoint: a manifest, and blobs that are named by their content."""
 
 import re
 from collections.abc import Iterator
@@ -13,7 +13,7 @@ from drumline.errors import ResumeError
 from drumline.training.loader.resizing import Resize, Resizes
 
 VERSION = 5
-# Smaller pieces travel in messages and lie in the manifest, which saves a file and an fsync for each.
+# Smaller blobs travel in messages and lie in the manifest, which saves a file and an fsync for each.
 MAX_INLINE_BYTES = 16 * 2**10
 # These cannot be saved, but between two steps they hold nothing that set-up does not give them again.
 STATELESS = ("(lock)", "(RLock)", "(Struct)")
@@ -41,14 +41,14 @@ class Position(Struct, frozen=True):
 
 
 class Packed(Struct, frozen=True):
-    """A pickled object. The pickle and each out-of-band buffer are lists of pieces' digests."""
+    """A pickled object. The pickle and each out-of-band buffer are lists of blobs' digests."""
 
     pickle: list[str]
     buffers: list[list[str]]
 
     def digests(self) -> Iterator[str]:
-        for pieces in (self.pickle, *self.buffers):
-            yield from pieces
+        for blobs in (self.pickle, *self.buffers):
+            yield from blobs
 
 
 class CarriedValue(Struct, frozen=True):
@@ -114,7 +114,7 @@ class Touched(Struct, frozen=True):
     most: int  # The most that one rank had to name.
 
 
-class RowPiece(Struct, frozen=True, array_like=True):
+class RowBlob(Struct, frozen=True, array_like=True):
     """Float32 rows of a table, by their keys: see `tables.layout`."""
 
     array: int  # 0 for the values. The optimiser's state follows.
@@ -133,11 +133,12 @@ class TableState(Struct, frozen=True):
     updates: int
     optimiser_steps: int
     rate: float | None  # If the loop has changed it.
-    pieces: list[RowPiece] | None = None  # None if the code at that moment did not use the table.
+    # None if the code at that moment did not use the table.
+    blobs: list[RowBlob] | None = msgspec.field(default=None, name="pieces")
 
     def within(self, keys: range) -> "TableState":
-        pieces = self.pieces and [p for p in self.pieces if max(p.start, keys.start) < min(p.stop, keys.stop)]
-        return replace(self, pieces=pieces)
+        blobs = self.blobs and [p for p in self.blobs if max(p.start, keys.start) < min(p.stop, keys.stop)]
+        return replace(self, blobs=blobs)
 
 
 Moment = Literal["origin", "start", "now"]  # As `init_from` gave it, as the epoch began, and at the snapshot.
@@ -145,9 +146,7 @@ TablesByMoment = dict[Moment, dict[str, TableState]]
 
 
 def digests_in(tables: TablesByMoment) -> set[str]:
-    return {
-        piece.digest for named in tables.values() for each in named.values() for piece in each.pieces or ()
-    }
+    return {blob.digest for named in tables.values() for each in named.values() for blob in each.blobs or ()}
 
 
 class RankState(Struct, frozen=True):
@@ -201,9 +200,9 @@ class Manifest(Struct, frozen=True):
     position: Position
     resumable: bool  # False if it does not hold the function's state.
     ranks: list[RankState]
-    records: dict[str, list[str]]  # By dataset: the pieces of its pins, counts and digests.
+    records: dict[str, list[str]]  # By dataset: the blobs of its pins, counts and digests.
     inline: dict[str, bytes]
-    parts: list[str]  # The pieces that are parts of the artifact, rather than inline.
+    parts: list[str]  # The blobs that are parts of the artifact, rather than inline.
 
 
 def encode_manifest(manifest: Manifest) -> bytes:

@@ -1,4 +1,4 @@
-"""Objects to content-named pieces and back. Large arrays are not copied on the way out."""
+"""Objects to content-named blobs and back. Large arrays are not copied on the way out."""
 
 import gc
 import io
@@ -19,7 +19,7 @@ from drumline.training.checkpoints import set_layouts
 from drumline.training.checkpoints.format import Packed
 
 OUT_OF_BAND_BYTES = 2**20
-PIECE_BYTES = 8 * 2**20  # Bounds what a node holds in memory while it copies a checkpoint.
+BLOB_BYTES = 8 * 2**20  # Bounds what a node holds in memory while it copies a checkpoint.
 _SCALARS = frozenset({bool, bytes, float, int, str, type(None)})
 _CONTAINERS = frozenset({dict, list, tuple, OrderedDict})
 MOST_LEVELS, MOST_IN_LEVEL, MOST_IN_SEQUENCE = 8, 10_000, 512
@@ -89,8 +89,8 @@ def _may_hold_sets(obj: object) -> bool:
     return bool(containers)
 
 
-def pack(obj: object, what: str, pieces: dict[str, memoryview]) -> Packed:
-    """Add the object's pieces to `pieces`. They may be views of the object, so use them at once."""
+def pack(obj: object, what: str, blobs: dict[str, memoryview]) -> Packed:
+    """Add the object's blobs to `blobs`. They may be views of the object, so use them at once."""
     buffers: list[memoryview] = []
 
     def stays_in_band(buffer: pickle.PickleBuffer) -> bool:
@@ -100,9 +100,9 @@ def pack(obj: object, what: str, pieces: dict[str, memoryview]) -> Packed:
         return False
 
     def cut(data: memoryview) -> list[str]:
-        views = [data[at : at + PIECE_BYTES] for at in range(0, len(data), PIECE_BYTES)]
+        views = [data[at : at + BLOB_BYTES] for at in range(0, len(data), BLOB_BYTES)]
         digests = [digest_of(view) for view in views]
-        pieces.update(zip(digests, views, strict=True))
+        blobs.update(zip(digests, views, strict=True))
         return digests
 
     stream = io.BytesIO()
@@ -115,16 +115,16 @@ def pack(obj: object, what: str, pieces: dict[str, memoryview]) -> Packed:
     return Packed(cut(memoryview(stream.getvalue())), [cut(buffer) for buffer in buffers])
 
 
-def unpack(packed: Packed, pieces: Mapping[str, bytes]) -> Any:
-    """Return a fresh copy, which shares no memory with `pieces`."""
+def unpack(packed: Packed, blobs: Mapping[str, bytes]) -> Any:
+    """Return a fresh copy, which shares no memory with `blobs`."""
 
     def join(digests: list[str]) -> bytearray:
         joined, end = bytearray(), 0
-        for digest in digests:  # One at a time, since `pieces` may make a copy of each.
-            piece = pieces[digest]
-            joined = joined or bytearray(len(piece) * len(digests))  # Only the last piece is shorter.
-            joined[end : end + len(piece)] = piece
-            end += len(piece)
+        for digest in digests:  # One at a time, since `blobs` may make a copy of each.
+            blob = blobs[digest]
+            joined = joined or bytearray(len(blob) * len(digests))  # Only the last blob is shorter.
+            joined[end : end + len(blob)] = blob
+            end += len(blob)
         del joined[end:]
         return joined
 

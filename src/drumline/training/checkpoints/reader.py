@@ -43,15 +43,15 @@ class CheckpointReader:
 
     async def read(self, objects: Iterable[Packed]) -> dict[str, bytes]:
         digests = {digest for packed in objects for digest in packed.digests()}
-        return {digest: await self.piece(digest) for digest in digests}
+        return {digest: await self.blob(digest) for digest in digests}
 
     async def records(self) -> dict[str, bytes]:
         records = self.manifest.records
-        return {name: b"".join([await self.piece(digest) for digest in records[name]]) for name in records}
+        return {name: b"".join([await self.blob(digest) for digest in records[name]]) for name in records}
 
     async def verify(self) -> None:
         for digest in self.manifest.parts:
-            await self.piece(digest)
+            await self.blob(digest)
 
     async def initial_state(self) -> InitialState:
         state = (ranks := self.manifest.ranks)[0]
@@ -61,9 +61,9 @@ class CheckpointReader:
         ]
         own = [{name: each.tracked.get(name, state.tracked[name]) for name in apart} for each in ranks]
         shared = *state.tracked.values(), state.anchors, *filter(None, [state.set_up])
-        pieces = await self.read([*shared, *(packed for each in own for packed in each.values())])
+        blobs = await self.read([*shared, *(packed for each in own for packed in each.values())])
         initial = InitialState(
-            self.saved.artifact.owner, state.tracked, state.anchors, pieces, state.set_up, state.codes
+            self.saved.artifact.owner, state.tracked, state.anchors, blobs, state.set_up, state.codes
         )
         return replace(
             initial, own=own, per_rank=state.per_rank or [], workers=len(ranks), tables=self.tables
@@ -132,7 +132,7 @@ class CheckpointReader:
         pairs = zip(ranks, found, strict=True)
         return found[0].position, [replace(rank, rows=left.rows) for rank, left in pairs]
 
-    async def piece(self, digest: str) -> bytes:
+    async def blob(self, digest: str) -> bytes:
         if digest in self.manifest.inline:
             return self.manifest.inline[digest]
         return await read_part(self.session.pool, *self.saved.source_of(digest), digest)
@@ -142,9 +142,9 @@ def whole_tables(ranks: list[RankState]) -> TablesByMoment:
     return {
         moment: {
             name: first
-            if first.pieces is None
+            if first.blobs is None
             else replace(
-                first, pieces=[each for rank in ranks for each in rank.tables[moment][name].pieces or ()]
+                first, blobs=[each for rank in ranks for each in rank.tables[moment][name].blobs or ()]
             )
             for name, first in named.items()
         }

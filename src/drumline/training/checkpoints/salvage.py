@@ -39,8 +39,8 @@ def state_of(copy: ArtifactLayout) -> dict[str, Any]:
     manifest = decode_manifest(_read(copy, copy.artifact.root))
     tracked = manifest.ranks[0].tracked
     stored = {digest for packed in tracked.values() for digest in packed.digests()} - manifest.inline.keys()
-    pieces = manifest.inline | {digest: _read(copy, digest) for digest in stored}
-    return {name: unpack(packed, pieces) for name, packed in tracked.items()}
+    blobs = manifest.inline | {digest: _read(copy, digest) for digest in stored}
+    return {name: unpack(packed, blobs) for name, packed in tracked.items()}
 
 
 def tables_of(copy: ArtifactLayout) -> dict[str, Any]:

@@ -120,7 +120,7 @@ class Saver:
                 self._waiting, began = None, time.monotonic()
                 self._warn_of_obstacle(staged)
                 if (staged.final or staged.resumable) and not staged.is_whole:
-                    raise GenerationLostError("a snapshot lacked a piece that a replaced member had kept")
+                    raise GenerationLostError("a snapshot lacked a blob that a replaced member had kept")
                 if staged.final:
                     return await self._save_final(staged)
                 if staged.resumable:
@@ -244,7 +244,7 @@ class Saver:
             self.discard(taken)
 
     def _delete_lasting_before(self, serial: int) -> None:
-        """A replica that lags is still using its pieces, however far the saved checkpoints have come."""
+        """A replica that lags is still using its blobs, however far the saved checkpoints have come."""
         for (node, name), (sender, used_in) in list(self._lasting.items()):
             if used_in < min(serial, self._serials[sender]):
                 del self._lasting[node, name]

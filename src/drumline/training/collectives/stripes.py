@@ -12,7 +12,7 @@ from drumline.training.collectives.link import Link
 from drumline.training.collectives.schedule import NOTE_BYTES, Buffer, ByteSpan, Schedule
 from drumline.training.collectives.stamp import mismatch
 
-SEGMENT_BYTES = 2**20  # A long vector goes in pieces that stay in the cache.
+SEGMENT_BYTES = 2**20  # A long vector goes in segments that stay in the cache.
 BYTES_EACH = 2 * SEGMENT_BYTES  # Of a node's memory. Only what is used takes any.
 
 

@@ -249,8 +249,8 @@ class Generation:
                 self._replicas.handle(Closing())
             case messages.AwaitRollCall():
                 return self.tasks.spawn(self._await_roll_call())
-            case messages.ReadSavedPiece(digest=digest) if self._start:
-                return self.tasks.spawn(self._start.piece(digest), is_awaited=True)
+            case messages.ReadSavedBlob(digest=digest) if self._start:
+                return self.tasks.spawn(self._start.blob(digest), is_awaited=True)
             case messages.MemberCutOff():
                 self._replicas.on_end(message.sender, message.detail, message)
                 return None

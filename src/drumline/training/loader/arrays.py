@@ -59,8 +59,8 @@ def arrange(segments: Sequence[Records], columns: Columns, order: NDArray[np.int
     """Copy rows of any layouts into new arrays of the given types, in the given order."""
     arranged, parts = {}, []
     for each in segments:
-        (piece := Piece(PieceLayout(each.layout, len(each.rows)))).add(each, np.arange(len(each.rows)))
-        parts.append(piece.arrays(is_flat=False))
+        (slab := Slab(SlabLayout(each.layout, len(each.rows)))).add(each, np.arange(len(each.rows)))
+        parts.append(slab.arrays(is_flat=False))
     for column in columns:
         dtype = np.dtype(column.dtype)
         values = parts[0][column.name]
@@ -71,7 +71,7 @@ def arrange(segments: Sequence[Records], columns: Columns, order: NDArray[np.int
     return arranged
 
 
-class PieceLayout:
+class SlabLayout:
     """Where the columns of up to so many rows lie in one stretch of memory."""
 
     def __init__(self, layout: BlockLayout, rows: int) -> None:
@@ -92,10 +92,10 @@ class PieceLayout:
         self.fields = np.array(fields, np.intp)
 
 
-class Piece:
+class Slab:
     """Rows that are copied out of one or more buffers, cheaply enough for every step."""
 
-    def __init__(self, layout: PieceLayout) -> None:
+    def __init__(self, layout: SlabLayout) -> None:
         self.layout, self.rows, self._memory = layout, 0, _aligned_memory(layout.size)
         self._heaps: list[list[Lists]] = []
 

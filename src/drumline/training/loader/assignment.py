@@ -284,7 +284,7 @@ def _split(starts: Numbers, lengths: Numbers, cuts: Numbers) -> tuple[Numbers, N
 
 
 def _starts_in_turn(lengths: Numbers, bits: NDArray[np.uint64]) -> Numbers:
-    """Lay each row's pieces end to end, in the order of their bits, and return where each starts."""
+    """Lay each row's parts end to end, in the order of their bits, and return where each starts."""
     turns, ends = np.argsort(bits), np.empty_like(lengths)
     np.put_along_axis(ends, turns, np.take_along_axis(lengths, turns, axis=-1).cumsum(axis=-1), axis=-1)
     return ends - lengths

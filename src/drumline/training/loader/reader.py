@@ -17,7 +17,7 @@ from drumline.rpc.channel import Channel
 from drumline.rpc.frames import ConnectionLostError
 from drumline.rpc.idle import is_readable
 from drumline.storage.object_client import Gathering, Store
-from drumline.training.loader.arrays import Piece, PieceLayout, arrange, as_lists, no_rows
+from drumline.training.loader.arrays import Slab, SlabLayout, arrange, as_lists, no_rows
 from drumline.training.loader.blocks import Arrays, Columns, Records
 from drumline.training.loader.buffer_read import BufferRead, Scratch
 from drumline.training.loader.messages import AskForRows, RowsAwaited, RowsReached, RowsUnreadable, RowTicket
@@ -27,7 +27,7 @@ from drumline.training.loader.resizing import Resizes
 BUFFERS_KNOWN_AHEAD = 16  # All ranks ask at once, and the driver answers them in turn.
 MOST_OPEN_SPARES = 3
 FEWEST_ROWS_COPIED = 256  # At a time: each copy has a fixed cost for every column.
-LARGEST_PIECE_BYTES = 32 * 2**20  # A batch size may be far more than there are rows.
+LARGEST_SLAB_BYTES = 32 * 2**20  # A batch size may be far more than there are rows.
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.005, 0.2
 CHECK_NODE_AFTER_S = 5.0  # TCP may take a quarter of an hour to give up on a request.
 
@@ -76,12 +76,12 @@ class RowReader:
         self._coming: deque[BufferRead | EpochEnd] = deque()
         self._to_ask: tuple[int, int] | None = epoch, row  # None after the last epoch.
         self._asked: int | None = None  # The id of the call for `_to_ask`.
-        self._pieces: Iterator[RowBatch] = iter(())  # The rest of the current buffer.
+        self._slabs: Iterator[RowBatch] = iter(())  # The rest of the current buffer.
         self._spares: dict[Gathering, list[BufferRead]] = {}  # Those that the node has not answered.
         self._scratch = Scratch()
-        self._begun: Piece | None = None  # A batch that the next buffer will go on with.
+        self._begun: Slab | None = None  # A batch that the next buffer will go on with.
         self._owes_reads = False
-        self._piece_layout = lru_cache(maxsize=4)(PieceLayout)
+        self._slab_layout = lru_cache(maxsize=4)(SlabLayout)
         # An epoch's buffers have few lengths, and drawing an order costs more than applying it.
         self._buffer_order = lru_cache(maxsize=4)(recipient.ticket.rules.buffer_order)
 
@@ -90,7 +90,7 @@ class RowReader:
         pause_s = FIRST_RETRY_S
         while True:
             try:
-                if rows := next(self._pieces, None):
+                if rows := next(self._slabs, None):
                     self.row += rows.length
                     return rows
                 if not may_wait and not self._is_ready():
@@ -111,7 +111,7 @@ class RowReader:
         return as_lists(no_rows(end.columns), end.columns if self.is_flat else ())
 
     def close(self) -> None:
-        self._pieces, self._begun = iter(()), None
+        self._slabs, self._begun = iter(()), None
         self._hang_up(0)
         self._to_ask = self.epoch, self.row
 
@@ -159,7 +159,7 @@ class RowReader:
                 _wait_for_any(channel)
             elif isinstance(first := self._coming[0], EpochEnd):
                 if self._begun:
-                    self._pieces = self._end_begun()
+                    self._slabs = self._end_begun()
                     return None
                 if self._reads_next(self.epoch):
                     self._report(channel, self.epoch + 1, 0)
@@ -182,13 +182,13 @@ class RowReader:
             order = self._buffer_order(self.epoch, self._recipient.rank, buffer.rows)
         is_plain = len(segments := read.records()) == 1 and segments[0].layout.columns == read.columns
         if is_plain:
-            self._pieces = self._pick(segments[0], order, buffer.first_row)
+            self._slabs = self._pick(segments[0], order, buffer.first_row)
         else:
             arrays = as_lists(arrange(segments, read.columns, order), read.columns if self.is_flat else ())
-            self._pieces = map(self._unread, [arrays], [buffer.first_row], [buffer.rows])
+            self._slabs = map(self._unread, [arrays], [buffer.first_row], [buffer.rows])
         if self._begun and not (is_plain and self._begun.layout.block is segments[0].layout):
-            self._pieces = chain(self._end_begun(), self._pieces)
-        self._coming.popleft()  # The buffer is unpinned once its last piece is copied.
+            self._slabs = chain(self._end_begun(), self._slabs)
+        self._coming.popleft()  # The buffer is unpinned once its last slab is copied.
         self.ahead.took(buffer.size, time.monotonic())
         self.ahead.batch_bytes = self.batch_rows * buffer.size // (part or buffer).rows
         if read.ends_answer:
@@ -197,13 +197,13 @@ class RowReader:
         self._owes_reads = (
             is_plain
             and self.ahead.is_steady
-            and self.row + 3 * self._piece_rows < buffer.first_row + buffer.rows
+            and self.row + 3 * self._slab_rows < buffer.first_row + buffer.rows
         )
         if not self._owes_reads:
             self._read_ahead(channel)
 
     @property
-    def _piece_rows(self) -> int:
+    def _slab_rows(self) -> int:
         return self.batch_rows * -(-FEWEST_ROWS_COPIED // self.batch_rows)
 
     def _end_begun(self) -> Iterator[RowBatch]:
@@ -211,24 +211,24 @@ class RowReader:
         return iter([RowBatch(begun.rows, begun.arrays(self.is_flat))] if begun else [])
 
     def _pick(self, records: Records, order: NDArray[np.intp], first_row: int) -> Iterator[RowBatch]:
-        """A piece at a time, so that each is still in the cache when it is used, and no step is long.
+        """A slab at a time, so that each is still in the cache when it is used, and no step is long.
 
-        A piece that is one batch may span buffers.
+        A slab that is one batch may span buffers.
         """
-        rows, count = self._piece_rows, len(order)
-        spans = rows == self.batch_rows and rows * records.rows.itemsize <= LARGEST_PIECE_BYTES
-        layout = self._piece_layout(records.layout, rows if spans else min(rows, count))
+        rows, count = self._slab_rows, len(order)
+        spans = rows == self.batch_rows and rows * records.rows.itemsize <= LARGEST_SLAB_BYTES
+        layout = self._slab_layout(records.layout, rows if spans else min(rows, count))
         while (read := self.row - first_row) < count:
             start = read - self.row % rows
             if start > 0:
                 self._work_ahead(rows / max(rows, count - read - rows))
-            piece, self._begun = self._begun or Piece(layout), None
-            piece.add(records, order[max(0, start) : start + rows])
+            slab, self._begun = self._begun or Slab(layout), None
+            slab.add(records, order[max(0, start) : start + rows])
             if spans and start + rows > count:
-                self._begun = piece
+                self._begun = slab
                 return
             end = first_row + min(start + rows, count)
-            yield self._unread(piece.arrays(self.is_flat), end - piece.rows, piece.rows)
+            yield self._unread(slab.arrays(self.is_flat), end - slab.rows, slab.rows)
 
     def _work_ahead(self, share: float) -> None:
         """Unpack this share of what is left of the next buffer."""

@@ -166,7 +166,7 @@ class RowService:
         return self._stream.vocabularies
 
     async def record(self) -> list[bytes]:
-        """What a checkpoint must hold. The pieces, joined, are a successor's `saved`."""
+        """What a checkpoint must hold. The blobs, joined, are a successor's `saved`."""
         return [header_of(self._rules), *await self._stream.record()]
 
     @property

@@ -205,7 +205,7 @@ def start_digest(spec: TrainSpec) -> str:
     if not isinstance(state := spec.initial, InitialState):
         return ""
     tables = {
-        f"table {name}": [piece.digest for piece in each.pieces or ()] for name, each in state.tables.items()
+        f"table {name}": [blob.digest for blob in each.blobs or ()] for name, each in state.tables.items()
     }
     return digest_of({name: list(packed.digests()) for name, packed in state.tracked.items()} | tables)
 

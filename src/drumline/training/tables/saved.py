@@ -21,8 +21,8 @@ from drumline.training.names import read_named
 from drumline.training.tables.ids import Pool, read_ids
 from drumline.training.tables.layout import Layout
 
-PIECES_AT_ONCE = 4
-Piece = tuple[int, int, str]  # The first key of some rows' values, their end, and their digest.
+BLOBS_AT_ONCE = 4
+Blob = tuple[int, int, str]  # The first key of some rows' values, their end, and their digest.
 
 
 @dataclass(frozen=True)
@@ -35,7 +35,7 @@ class SavedTable:
     width: int
     updates: int
     _content: str = field(repr=False)
-    _pieces: tuple[Piece, ...] = field(repr=False, compare=False)
+    _pieces: tuple[Blob, ...] = field(repr=False, compare=False)  # Stored pickles have this name.
 
     def lookup(self, ids: Any, pool: Pool = None) -> np.ndarray:
         """As `Table.lookup`. The first call on a node copies the table to its disk, for all its workers."""
@@ -53,11 +53,11 @@ class SavedTable:
             partial(_frames, self), schema=schema
         )
 
-    def _read(self, pieces: Sequence[Piece]) -> Iterator[bytes]:
-        return read_pieces(self.run, self.name, [digest for *_, digest in pieces])
+    def _read(self, blobs: Sequence[Blob]) -> Iterator[bytes]:
+        return read_blobs(self.run, self.name, [digest for *_, digest in blobs])
 
-    def _rows_in(self, piece: Piece, stored: bytes) -> tuple[np.ndarray, np.ndarray]:
-        is_real = (ids := Layout(self.rows).ids_of(range(*piece[:2]))) < self.rows
+    def _rows_in(self, blob: Blob, stored: bytes) -> tuple[np.ndarray, np.ndarray]:
+        is_real = (ids := Layout(self.rows).ids_of(range(*blob[:2]))) < self.rows
         return ids[is_real], np.frombuffer(stored, np.float32).reshape(-1, self.width).compress(is_real, 0)
 
     def _assemble(self, stored: Iterable[bytes]) -> np.ndarray:
@@ -68,16 +68,16 @@ class SavedTable:
 
 
 def saved_table(name: str, run: str, state: TableState) -> SavedTable:
-    pieces = tuple((each.start, each.stop, each.digest) for each in state.pieces or () if not each.array)
+    blobs = tuple((each.start, each.stop, each.digest) for each in state.blobs or () if not each.array)
     return SavedTable(
-        name, run, state.rows, state.width, state.updates, digest_of(repr(pieces).encode()), pieces
+        name, run, state.rows, state.width, state.updates, digest_of(repr(blobs).encode()), blobs
     )
 
 
-def read_pieces(run: str, table: str, digests: Sequence[str]) -> Iterator[bytes]:
-    for at in range(0, len(digests), PIECES_AT_ONCE):
+def read_blobs(run: str, table: str, digests: Sequence[str]) -> Iterator[bytes]:
+    for at in range(0, len(digests), BLOBS_AT_ONCE):
         try:
-            found, _ = read_named(run, partial(_read_some, digests[at : at + PIECES_AT_ONCE]), running=True)
+            found, _ = read_named(run, partial(_read_some, digests[at : at + BLOBS_AT_ONCE]), running=True)
         except ResumeError:
             found = None
         if found is None:
@@ -91,12 +91,12 @@ def read_pieces(run: str, table: str, digests: Sequence[str]) -> Iterator[bytes]
 async def _read_some(digests: Sequence[str], reader: CheckpointReader) -> list[bytes] | None:
     if set(digests) - {*reader.manifest.parts, *reader.manifest.inline}:
         return None
-    return [await reader.piece(digest) for digest in digests]
+    return [await reader.blob(digest) for digest in digests]
 
 
 def _frames(table: SavedTable, numbers: pl.DataFrame) -> Iterator[pl.DataFrame]:
-    pieces = [table._pieces[number] for number in numbers["id"]]
-    for ids, vectors in map(table._rows_in, pieces, table._read(pieces)):
+    blobs = [table._pieces[number] for number in numbers["id"]]
+    for ids, vectors in map(table._rows_in, blobs, table._read(blobs)):
         yield pl.DataFrame({"id": ids, "vector": pl.Series(vectors, dtype=pl.Array(pl.Float32, table.width))})
 
 

@@ -6,15 +6,15 @@ from functools import cached_property
 import numpy as np
 
 from drumline.storage.artifact_client import digest_of
-from drumline.training.checkpoints.format import RowPiece, TableState
-from drumline.training.checkpoints.packing import PIECE_BYTES
+from drumline.training.checkpoints.format import RowBlob, TableState
+from drumline.training.checkpoints.packing import BLOB_BYTES
 from drumline.training.collectives.mesh.rows import Update
 from drumline.training.tables.layout import Layout
 from drumline.training.tables.optimisers import RowSGD
 
 CACHED_FLOATS = 2**15  # Updated at a time, so that a row is still in the cache when it is written.
 Init = float | Callable[[np.ndarray], np.ndarray]
-Read = Callable[[Sequence[str]], Iterable[bytes]]  # Pieces, by their digests.
+Read = Callable[[Sequence[str]], Iterable[bytes]]  # Blobs, by their digests.
 
 
 class Shard:
@@ -56,14 +56,14 @@ class Shard:
                 array.view(whole := f"V{rows.strides[0]}").put(at, rows.view(whole))
         return self.arrays[0]
 
-    def pack(self, pieces: dict[str, memoryview]) -> list[RowPiece]:
-        """Adds views of the rows to `pieces`, so use them at once."""
+    def pack(self, blobs: dict[str, memoryview]) -> list[RowBlob]:
+        """Adds views of the rows to `blobs`, so use them at once."""
         found = []
         for index, array in enumerate(self.arrays):
-            for part in _parts(len(array), PIECE_BYTES // (4 * array.shape[1])):
+            for part in _parts(len(array), BLOB_BYTES // (4 * array.shape[1])):
                 view = array[part].data.cast("B")
-                pieces[digest := digest_of(view)] = view
-                found.append(RowPiece(index, self.keys[part].start, self.keys[part].stop, digest))
+                blobs[digest := digest_of(view)] = view
+                found.append(RowBlob(index, self.keys[part].start, self.keys[part].stop, digest))
         return found
 
     def _make(self, values: np.ndarray) -> None:
@@ -78,7 +78,7 @@ class Shard:
                 stripe -= np.float32(0.5)
                 stripe *= np.float32(2 * self._init)
             return
-        for part in _parts(len(values), PIECE_BYTES // (4 * self.width)):
+        for part in _parts(len(values), BLOB_BYTES // (4 * self.width)):
             ids = self.layout.ids_of(self.keys[part])
             if len(ids := ids[is_real := ids < self.layout.rows]):
                 if (rows := np.asarray(self._init(ids))).shape != (wanted := (len(ids), self.width)):
@@ -89,12 +89,10 @@ class Shard:
         """The saved table may have fewer rows, or another optimiser."""
         old, depth = Layout(saved.rows), self.layout.depth
         keys = range(self.keys.start // depth * old.depth, self.keys.stop // depth * old.depth)
-        pieces = [
-            each for each in saved.within(keys).pieces or () if not each.array or saved.kind == self.kind
-        ]
-        for piece, data in zip(pieces, read([each.digest for each in pieces]), strict=True):
-            array, own = arrays[piece.array], range(max(piece.start, keys.start), min(piece.stop, keys.stop))
-            rows = np.frombuffer(data, np.float32).reshape(-1, array.shape[1])[own.start - piece.start :]
+        blobs = [each for each in saved.within(keys).blobs or () if not each.array or saved.kind == self.kind]
+        for blob, data in zip(blobs, read([each.digest for each in blobs]), strict=True):
+            array, own = arrays[blob.array], range(max(blob.start, keys.start), min(blob.stop, keys.stop))
+            rows = np.frombuffer(data, np.float32).reshape(-1, array.shape[1])[own.start - blob.start :]
             if old == self.layout:
                 array[own.start - keys.start :][: len(own)] = rows[: len(own)]
             else:

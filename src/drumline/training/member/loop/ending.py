@@ -8,7 +8,7 @@ from drumline.errors import ResumeError
 from drumline.training.checkpoints.format import EndedBy, LeftEpoch, Position, RankState
 from drumline.training.member.carried.marks import Leaf
 from drumline.training.member.set_up.edits import Limits
-from drumline.training.member.state.kept_pieces import Pieces
+from drumline.training.member.state.kept_blobs import Blobs
 from drumline.training.member.state.snapshots import Snapshots
 
 OLD_EXIT = "exit"  # In `changed`, it lets a run go on that an earlier release saved as finished.
@@ -33,14 +33,14 @@ class Ending:
     def __init__(self, snapshots: Snapshots) -> None:
         self._snapshots = snapshots
         self.kept: LeftEpoch | None = None
-        self._pieces: Pieces = {}
+        self._blobs: Blobs = {}
         self._ended_by: EndedBy = "own code"
 
     def keep(self, position: Position, rows: int, is_in_batches: bool, ended_by: EndedBy = "limit") -> None:
         self._snapshots.tables.mark_end(True)
-        state, pieces = self._snapshots.capture_end(position, rows, is_in_batches)
+        state, blobs = self._snapshots.capture_end(position, rows, is_in_batches)
         self.kept, self._ended_by = LeftEpoch(position, replace(state, ended_by=ended_by)), ended_by
-        self._pieces = self._snapshots.aside.keep("end", pieces)
+        self._blobs = self._snapshots.aside.keep("end", blobs)
         if is_in_batches and state.carried and state.carried.obstacle:
             self._snapshots.tell(
                 f"cannot be given a higher limit than its {position.step} steps: {state.carried.obstacle}"
@@ -49,14 +49,14 @@ class Ending:
     def forget_own_exit(self) -> None:
         """Another `for` has taken up the epochs."""
         if self._ended_by == "own code":
-            self.kept, self._pieces = None, {}
+            self.kept, self._blobs = None, {}
             self._snapshots.tables.mark_end(False)
 
-    def add_to(self, final: RankState, pieces: Pieces) -> tuple[RankState, Pieces]:
+    def add_to(self, final: RankState, blobs: Blobs) -> tuple[RankState, Blobs]:
         kept, (tables, rows) = self.kept, self._snapshots.tables.at_end(final.tables)
         if kept and kept.state:
             kept = replace(kept, state=replace(kept.state, tables=kept.state.tables | tables))
-        return replace(final, left_epoch=kept, ended_by=self._ended_by), {**self._pieces, **rows, **pieces}
+        return replace(final, left_epoch=kept, ended_by=self._ended_by), {**self._blobs, **rows, **blobs}
 
 
 def is_higher(first: Limits, now: Limits) -> bool:

@@ -34,14 +34,14 @@ RECURRING_SIGNALS = signal.SIGALRM, signal.SIGCHLD, signal.SIGPROF, signal.SIGVT
 _CALLS = "calls"
 
 
-def read_pieces(handed: HandOver, store: Store) -> dict[str, bytes]:
+def read_blobs(handed: HandOver, store: Store) -> dict[str, bytes]:
     """Raises `GangFailedError` if this machine has no room for a new replica."""
     if handed.memory_bytes > available_memory_bytes():
         raise GangFailedError("the new machine has too little free memory")
-    pieces = dict(handed.resumption.inline)
-    for digest in set(handed.resumption.state.digests()) - pieces.keys():
-        pieces[digest] = bytes(store.get(handed.prefix + digest, [handed.store]))
-    return pieces
+    blobs = dict(handed.resumption.inline)
+    for digest in set(handed.resumption.state.digests()) - blobs.keys():
+        blobs[digest] = bytes(store.get(handed.prefix + digest, [handed.store]))
+    return blobs
 
 
 class Replicating:
@@ -151,17 +151,17 @@ class Replicating:
         self, position: Position, rows: int, keeps_start: bool, piece_counts: bytes, objects: list[str]
     ) -> HandOver | str:
         group, snapshots, sender = self._group, self._snapshots, self._link.sender
-        state, pieces = snapshots.capture_whole(position)
+        state, blobs = snapshots.capture_whole(position)
         if obstacle := (state.carried and state.carried.obstacle) or self._state.digests()[1]:
             return obstacle
         prefix = f"{self._launch.snapshot_group}/over-{sender.replica}-{group.team[0]}-{group.calls}-"
-        inline = {digest: bytes(each) for digest, each in pieces.items() if len(each) <= MAX_INLINE_BYTES}
-        stored = {digest: each for digest, each in pieces.items() if digest not in inline}
+        inline = {digest: bytes(each) for digest, each in blobs.items() if len(each) <= MAX_INLINE_BYTES}
+        stored = {digest: each for digest, each in blobs.items() if digest not in inline}
         if group.rank == group.team[0]:
             stored = {**stored, _CALLS: pickle.dumps(group.log.sections)}
-        for name, piece in stored.items():
+        for name, blob in stored.items():
             objects.append(prefix + name)
-            self._store.put(prefix + name, [bytes(piece)], Keep.VALUE)
+            self._store.put(prefix + name, [bytes(blob)], Keep.VALUE)
         unsaved = SavedCheckpoint(Artifact(sender.run, sender.generation, position.step, False, ""), [])
         self.compared_at = position.step + self._steps_to_compare(position.step)
         assert isinstance(group.exchange, RelayExchange)

@@ -49,7 +49,7 @@ class SetUpCheck:
         self._saved = resumption.state if resumption else None
         self._first: dict[str, Any] = {}
         if self._saved and self._saved.made:
-            self._first = unpack(self._saved.made, tracker.saved_pieces)
+            self._first = unpack(self._saved.made, tracker.saved_blobs)
         looks = self._spec.earlier_look
         self._earlier_look = looks[group.rank] if len(looks) == group.size else None
         self._began = own_values.clocks()
@@ -112,8 +112,8 @@ class SetUpCheck:
             "unsteady": sorted(self._unsteady),
             "python": sys.version_info[:2],
         }
-        pieces: dict[str, memoryview] = {}
-        return pack(made, "the record of set-up", pieces), pieces
+        blobs: dict[str, memoryview] = {}
+        return pack(made, "the record of set-up", blobs), blobs
 
     def after_baseline(self) -> None:
         """A restore takes an array's unwritten elements from set-up, which must not be done with these."""

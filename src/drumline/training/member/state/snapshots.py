@@ -26,7 +26,7 @@ from drumline.training.checkpoints.sharing import Upload, uploads_of
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.determinism.one_model import OneModel
 from drumline.training.member.driver_link import DriverLink
-from drumline.training.member.state.kept_pieces import Overflow, Piece, Pieces, SetAside, StoredPiece
+from drumline.training.member.state.kept_blobs import Blob, Blobs, Overflow, SetAside, StoredBlob
 from drumline.training.member.state.tracking import NO_VALUE, Tracker
 from drumline.training.messages import Launch, SnapshotTaken
 
@@ -36,16 +36,16 @@ START_SHARE = 0.005  # An epoch is short if copying its first state would take m
 
 class TableStates(Protocol):
     def earlier(self, has_start: bool) -> TablesByMoment: ...
-    def now(self, pieces: dict[str, memoryview]) -> TablesByMoment: ...
+    def now(self, blobs: dict[str, memoryview]) -> TablesByMoment: ...
     def mark_end(self, is_over: bool) -> None: ...
-    def at_end(self, final: TablesByMoment) -> tuple[TablesByMoment, dict[str, Piece]]: ...
+    def at_end(self, final: TablesByMoment) -> tuple[TablesByMoment, dict[str, Blob]]: ...
 
 
 class Snapshots:
     """Owns a member's snapshots until the driver has them. Only rank 0 keeps the time between them.
 
     A snapshot in mid-epoch also holds the epoch's first state, and any holds what `init_from` filled in
-    and the record of set-up. These lasting pieces are handed over once, and later snapshots refer to them.
+    and the record of set-up. These lasting blobs are handed over once, and later snapshots refer to them.
     """
 
     tables: TableStates  # They set this.
@@ -60,8 +60,8 @@ class Snapshots:
         self.summaries_s = 0.0  # Spent since the last snapshot. It counts towards the next one's cost.
         handed = launch.hand_over
         self.serial = handed.serial if handed else 0
-        # Replicas of a rank must make equal calls, and a piece may hold timings. So from its first hand-over
-        # on, a rank offers the others no pieces, and hands over each that they do not offer.
+        # Replicas of a rank must make equal calls, and a blob may hold timings. So from its first hand-over
+        # on, a rank offers the others no blobs, and hands over each that they do not offer.
         self.is_twinned = handed is not None
         self._prefix = f"{launch.snapshot_group}/{launch.sender.replica}-"
         self.aside, self._overflow = SetAside(link, store, self._prefix), Overflow()
@@ -72,15 +72,15 @@ class Snapshots:
         self.every_steps = launch.spec.checkpoint_steps
         self.ask_at = math.inf  # Until then there is no need to call `is_due`.
         self.marks: Iterable[int] | None = None  # From before the first batch of the last epoch kept.
-        self.complete_final: Callable[[RankState, Pieces], tuple[RankState, Pieces]] = lambda *both: both
-        self._made: tuple[Packed | None, Pieces] = None, {}  # The record of set-up.
+        self.complete_final: Callable[[RankState, Blobs], tuple[RankState, Blobs]] = lambda *both: both
+        self._made: tuple[Packed | None, Blobs] = None, {}  # The record of set-up.
         self._notices: list[str] = []
         self.start: EpochStart | None = None  # Of this epoch, if it is kept.
-        self._start_pieces: Pieces = {}
+        self._start_blobs: Blobs = {}
         self.start_cost_s = 0.0
         self._epochs: deque[tuple[int, float]] = deque(maxlen=2)  # The last ones' steps and seconds.
-        # Lasting pieces, by what they are of: those not yet handed over, and then those that were.
-        self._waiting: dict[str, Pieces] = {"origin": tracker.initial.pieces} if tracker.initial else {}
+        # Lasting blobs, by what they are of: those not yet handed over, and then those that were.
+        self._waiting: dict[str, Blobs] = {"origin": tracker.initial.blobs} if tracker.initial else {}
         self._lasting: dict[str, tuple[set[str], list[ArtifactPart]]] = {}  # Digests, and this rank's parts.
         self._schedule()
 
@@ -89,9 +89,9 @@ class Snapshots:
         if self._paces:
             self._notices.append(notice)
 
-    def keep_made(self, made: Packed, pieces: Pieces) -> None:
+    def keep_made(self, made: Packed, blobs: Blobs) -> None:
         """Call before any epoch's first state is kept."""
-        self._made, self._waiting["made"] = (made, pieces), pieces
+        self._made, self._waiting["made"] = (made, blobs), blobs
 
     def wants_start(self, step: int, epoch_steps: int, epoch_s: float, is_whole: bool) -> bool:
         """Say after an epoch whether to keep the next one's first state.
@@ -108,26 +108,26 @@ class Snapshots:
 
     def keep_start(self, step: int) -> None:
         began = time.monotonic()
-        state, pieces = self._tracker.capture(in_epoch=False)
+        state, blobs = self._tracker.capture(in_epoch=False)
         self.start = EpochStart(step, replace(state, origin=None))
-        self._waiting["start"] = self._start_pieces = self.aside.keep(self._start_label, pieces)
+        self._waiting["start"] = self._start_blobs = self.aside.keep(self._start_label, blobs)
         self.start_cost_s = time.monotonic() - began
 
-    def keep_earlier(self, pieces: Pieces, is_of_epoch: bool) -> None:
+    def keep_earlier(self, blobs: Blobs, is_of_epoch: bool) -> None:
         """Add a table's rows to the epoch's first state, or to the run's. Call before a snapshot has that."""
         key, label = ("start", self._start_label) if is_of_epoch else ("first rows", "first")
-        self._waiting[key] = {**self._waiting.get(key, {}), **self.aside.keep(label, pieces)}
+        self._waiting[key] = {**self._waiting.get(key, {}), **self.aside.keep(label, blobs)}
         if is_of_epoch:
-            self._start_pieces = self._waiting[key]
+            self._start_blobs = self._waiting[key]
 
     def inherit_start(self, start: EpochStart) -> None:
-        """Other ranks may count on this one for a piece of it, and a new capture might not have that."""
-        self.start, pieces = start, self._tracker.saved_pieces
-        inherited = {each: pieces[each] for each in start.state.digests()}
-        self._waiting["start"] = self._start_pieces = self.aside.keep(self._start_label, inherited)
+        """Other ranks may count on this one for a blob of it, and a new capture might not have that."""
+        self.start, blobs = start, self._tracker.saved_blobs
+        inherited = {each: blobs[each] for each in start.state.digests()}
+        self._waiting["start"] = self._start_blobs = self.aside.keep(self._start_label, inherited)
 
     def drop_start(self) -> None:
-        self.start, self._start_pieces = None, {}
+        self.start, self._start_blobs = None, {}
         self._waiting.pop("start", None)
         self._lasting.pop("start", None)
 
@@ -171,25 +171,23 @@ class Snapshots:
             self._unanswered = None
             self._schedule()
 
-    def capture_whole(self, position: Position) -> tuple[RankState, Pieces]:
-        """With the lasting pieces, for a new replica of this rank."""
-        state, pieces = self._capture(position, 0, NO_VALUE)
+    def capture_whole(self, position: Position) -> tuple[RankState, Blobs]:
+        """With the lasting blobs, for a new replica of this rank."""
+        state, blobs = self._capture(position, 0, NO_VALUE)
         initial = self._tracker.initial
-        return state, {**(initial.pieces if initial else {}), **self._made[1], **self._start_pieces, **pieces}
+        return state, {**(initial.blobs if initial else {}), **self._made[1], **self._start_blobs, **blobs}
 
-    def capture_end(self, position: Position, rows: int, is_in_batches: bool) -> tuple[RankState, Pieces]:
-        """Where the loop ends, with the pieces of the epoch's first state if that is needed."""
-        state, pieces = self._capture(position, rows, NO_VALUE, is_last=not is_in_batches)
-        return state, {**(self._start_pieces if state.epoch_start else {}), **pieces}
+    def capture_end(self, position: Position, rows: int, is_in_batches: bool) -> tuple[RankState, Blobs]:
+        """Where the loop ends, with the blobs of the epoch's first state if that is needed."""
+        state, blobs = self._capture(position, rows, NO_VALUE, is_last=not is_in_batches)
+        return state, {**(self._start_blobs if state.epoch_start else {}), **blobs}
 
     def _capture(
         self, position: Position, rows: int, value: object, is_last: bool = False
-    ) -> tuple[RankState, Pieces]:
-        state, pieces = self._tracker.capture(value, position.batch is not None and not is_last, is_last)
+    ) -> tuple[RankState, Blobs]:
+        state, blobs = self._tracker.capture(value, position.batch is not None and not is_last, is_last)
         start = self.start if value is NO_VALUE and not is_last else None
-        marks = (
-            None if self.marks is None else pack(np.fromiter(self.marks, "<u8").tobytes(), "marks", pieces)
-        )
+        marks = None if self.marks is None else pack(np.fromiter(self.marks, "<u8").tobytes(), "marks", blobs)
         state = replace(
             state,
             threads=self._threads,
@@ -204,23 +202,23 @@ class Snapshots:
         )
         if start and (before := start.state.carried) and before.obstacle and state.carried:
             state = replace(state, carried=replace(state.carried, obstacle=before.obstacle))
-        return state, pieces
+        return state, blobs
 
     def copy(self, position: Position, rows: int, value: object = NO_VALUE) -> SnapshotTaken:
         began = time.monotonic()
         self.serial += 1
-        state, pieces = self._capture(position, rows, value)
+        state, blobs = self._capture(position, rows, value)
         now = self.tables.now(of_tables := dict[str, memoryview]())
-        state, pieces = replace(state, tables=state.tables | now), {**pieces, **of_tables}
+        state, blobs = replace(state, tables=state.tables | now), {**blobs, **of_tables}
         if value is not NO_VALUE:
-            state, pieces = self.complete_final(state, pieces)
+            state, blobs = self.complete_final(state, blobs)
         if not state.epoch_start:
             self.drop_start()
         if not state.origin:
             self._waiting.pop("origin", None)
         has_obstacle = bool(value is NO_VALUE and state.carried and state.carried.obstacle)
         waited_s = self._group.waited_s
-        parts = self._link.guarded(self._hand_over, pieces, has_obstacle)
+        parts = self._link.guarded(self._hand_over, blobs, has_obstacle)
         waited_s = self._group.waited_s - waited_s
         state = replace(state, is_one_model=self.one_model.is_checked)
         times, self.summaries_s = (time.monotonic() - began - waited_s + self.summaries_s, waited_s), 0
@@ -231,17 +229,17 @@ class Snapshots:
             self._link.sender, self.serial, position, state, parts or [], *times, lasting, notices
         )
 
-    def _hand_over(self, pieces: Pieces, has_obstacle: bool) -> list[ArtifactPart] | None:
+    def _hand_over(self, blobs: Blobs, has_obstacle: bool) -> list[ArtifactPart] | None:
         """Returns None if any rank cannot be saved."""
-        groups = self._waiting | {"step": pieces}
-        # The origin outlasts the epoch's start, so a piece of both belongs to it.
+        groups = self._waiting | {"step": blobs}
+        # The origin outlasts the epoch's start, so a blob of both belongs to it.
         seen = {digest for digests, _ in self._lasting.values() for digest in digests}
         still_used = set(seen)
         for key, group in groups.items():
-            groups[key] = {digest: piece for digest, piece in group.items() if digest not in seen}
+            groups[key] = {digest: blob for digest, blob in group.items() if digest not in seen}
             seen.update(group)
         large = {
-            key: [digest for digest, piece in group.items() if len(piece) > MAX_INLINE_BYTES]
+            key: [digest for digest, blob in group.items() if len(blob) > MAX_INLINE_BYTES]
             for key, group in groups.items()
         }
         own = None if has_obstacle else {} if self.is_twinned else large, self.one_model.offer()
@@ -251,7 +249,7 @@ class Snapshots:
             return None
         self._overflow.keep_only(still_used)
         for key, group in groups.items():
-            uploads = [Upload(digest, 1) for digest, piece in group.items() if len(piece) <= MAX_INLINE_BYTES]
+            uploads = [Upload(digest, 1) for digest, blob in group.items() if len(blob) <= MAX_INLINE_BYTES]
             offered = [offer.get(key, ()) for offer in offers]
             uploads += uploads_of(self._group.rank, offered)
             if self.is_twinned:
@@ -260,11 +258,11 @@ class Snapshots:
         self._waiting = {}
         return self._lasting.pop("step")[1]
 
-    def _place(self, upload: Upload, piece: Piece, key: str) -> ArtifactPart:
-        if upload.travels_inline(len(piece), self._group.size):
-            return ArtifactPart(upload.digest, len(piece), inline=bytes(piece))
+    def _place(self, upload: Upload, blob: Blob, key: str) -> ArtifactPart:
+        if upload.travels_inline(len(blob), self._group.size):
+            return ArtifactPart(upload.digest, len(blob), inline=bytes(blob))
         name = f"{self._prefix}{self.serial}-{key}-{upload.digest}"
-        data = bytes(piece) if isinstance(piece, StoredPiece) else piece
+        data = bytes(blob) if isinstance(blob, StoredBlob) else blob
         if not self._store.put_if_room(name, data, Keep.VALUE):
             return self._overflow.add(upload.digest, data)
-        return ArtifactPart(upload.digest, len(piece), objects=[(self._store.address, name)])
+        return ArtifactPart(upload.digest, len(blob), objects=[(self._store.address, name)])

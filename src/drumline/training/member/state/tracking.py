@@ -45,7 +45,7 @@ class Tracker:
     def __init__(
         self,
         saved: RankState | None = None,
-        pieces: Mapping[str, bytes] | None = None,
+        blobs: Mapping[str, bytes] | None = None,
         is_resumed: bool = False,
         initial: InitialState | None = None,
     ) -> None:
@@ -60,7 +60,7 @@ class Tracker:
         self.resize: Callable[[RankState, Callable[[RankState], None]], None] | None = None
         self.restore_tables: Callable[[Moment], None] = lambda _: None
         if saved and (origin := saved.origin):
-            own = {digest: (pieces or {})[digest] for digest in origin.digests()}
+            own = {digest: (blobs or {})[digest] for digest in origin.digests()}
             initial = InitialState(origin.run, origin.tracked, origin.anchors, own)
         self.initial = initial
         self._filled: set[str] = set()  # Names that `init_from` filled before they were tracked.
@@ -74,7 +74,7 @@ class Tracker:
         # What set-up made, as the loop began: by tracked name, and of the schedulers.
         self._constants: dict[str, tracked_constants.Constants] = {}
         self._schedulers: Schedulers | None = None
-        self._old_set_up = unpack(saved.set_up, pieces or {}) if saved and saved.set_up else {}
+        self._old_set_up = unpack(saved.set_up, blobs or {}) if saved and saved.set_up else {}
         self._first_set_up = FirstSetUp() if self._old_set_up.get("assignments") else None
         self._figures: dict[str, warm_start.Digests] = {}  # Of arrays, before `init_from` fills any.
         self._rates = FirstRates()
@@ -89,13 +89,13 @@ class Tracker:
             None  # A booster's, for the check of repeated steps.
         )
         self.has_left_loop = False
-        self._pieces, self._is_resumed = pieces or {}, is_resumed
+        self._blobs, self._is_resumed = blobs or {}, is_resumed
         # Before format 5, edits were not named, and code below the loop could change what a resume got.
         self._tracked_wins = is_resumed and not (saved and saved.made)
         self._saved = saved  # Until it has been restored where it was saved.
         # Where `track` restores at once: the names that have yet to be restored for good.
         self._owed: dict[str, Packed] = dict(saved.tracked) if saved and saved.fills_at_track else {}
-        self._kept_at_track = unpack(saved.anchors, self._pieces) if saved else {}
+        self._kept_at_track = unpack(saved.anchors, self._blobs) if saved else {}
 
     @property
     def awaits_its_loop(self) -> bool:
@@ -115,12 +115,12 @@ class Tracker:
     @property
     def follows_a_loss(self) -> bool:
         """Whether steps were lost before the checkpoint. Call before that has been restored for good."""
-        return bool(self._saved and "files lost" in unpack(self._saved.generators, self._pieces))
+        return bool(self._saved and "files lost" in unpack(self._saved.generators, self._blobs))
 
     @property
-    def saved_pieces(self) -> Mapping[str, bytes]:
+    def saved_blobs(self) -> Mapping[str, bytes]:
         """Until the checkpoint has been restored for good."""
-        return self._pieces
+        return self._blobs
 
     def call_from(self, top: FrameType) -> None:
         """`top` is the frame that calls the training function."""
@@ -151,9 +151,9 @@ class Tracker:
                 if self.sees_tracked_early:
                     self._add_to_baseline(name, obj)
         if initial := self.initial:
-            kept = unpack(initial.anchors, initial.pieces)
+            kept = unpack(initial.anchors, initial.blobs)
             new = [name for name in new if name not in self._filled]
-            set_up = unpack(initial.set_up, initial.pieces) if initial.set_up else {}
+            set_up = unpack(initial.set_up, initial.blobs) if initial.set_up else {}
             given, figures = set_up.get("given", {}), set_up.get("figures", {})
             self._rates.note(objects[name] for name in new)
             for name, state in warm_start.initial_states(new, self.objects, initial).items():
@@ -168,7 +168,7 @@ class Tracker:
             self._anchors[name, "track"] = in_place.find_anchors(obj)
             packed = saved.tracked[name] if saved and at_once else self._owed.get(name)
             if packed and not (saved and saved.carried and name in saved.carried.rebound):
-                _load(name, obj, unpack(packed, self._pieces), self._kept_at_track.get((name, "track"), {}))
+                _load(name, obj, unpack(packed, self._blobs), self._kept_at_track.get((name, "track"), {}))
             if not saved:
                 self._owed.pop(name, None)
             if self._first_set_up and not (self._has_looped or at_once):
@@ -243,7 +243,7 @@ class Tracker:
             self._saved = None
             self._owed = {name: packed for name, packed in self._owed.items() if name not in self.objects}
             if not self._owed:
-                self._pieces = {}
+                self._blobs = {}
 
     def leaves(self) -> dict[str, Leaf]:
         return leaves_of(self.carrier.live_variables(), self.objects)
@@ -254,14 +254,14 @@ class Tracker:
     def saved_arrays(self) -> list[Any]:
         """Call before the checkpoint has been restored for good."""
         tracked = self._saved.tracked if self._saved else {}
-        return list(_arrays_in({name: unpack(each, self._pieces) for name, each in tracked.items()}).values())
+        return list(_arrays_in({name: unpack(each, self._blobs) for name, each in tracked.items()}).values())
 
     def follows_edit_of(self, obj: object) -> bool:
         return bool(self._schedulers and self._schedulers.follows(obj))
 
     def marks_in(self, saved: RankState) -> Collection[int]:
         """Call before the checkpoint has been restored for good."""
-        return set(np.frombuffer(unpack(saved.marks, self._pieces), "<u8").tolist()) if saved.marks else ()
+        return set(np.frombuffer(unpack(saved.marks, self._blobs), "<u8").tolist()) if saved.marks else ()
 
     def _restore(self, saved: RankState, point: Point, with_generators: bool) -> None:
         """The carried state goes first, so that `load_state_dict` finds objects of the saved structure.
@@ -285,12 +285,12 @@ class Tracker:
                 self._load_tracked(saved, point, self._unpack(saved, changed))
         if self._schedulers and saved.set_up and (self._is_resumed or self.resize):
             self._schedulers.follow_edits(
-                (set_up := unpack(saved.set_up, self._pieces))["schedulers"], set_up.get("lambdas", {})
+                (set_up := unpack(saved.set_up, self._blobs))["schedulers"], set_up.get("lambdas", {})
             )
         elif self._schedulers and self._tracked_wins:
             self._schedulers.follow_unrecorded_edits()
         if with_generators:
-            restore_generators(states := unpack(saved.generators, self._pieces))
+            restore_generators(states := unpack(saved.generators, self._blobs))
             if self._settings and "settings" in states:
                 self._settings.restore(states["settings"], self._is_resumed)
             self.files.restore(states.get("files", {}))
@@ -301,21 +301,21 @@ class Tracker:
                 self.table_use.restore(saved.touched or {})
 
     def _unpack(self, saved: RankState, names: Collection[str]) -> dict[str, Any]:
-        return {name: unpack(saved.tracked[name], self._pieces) for name in names if name in saved.tracked}
+        return {name: unpack(saved.tracked[name], self._blobs) for name in names if name in saved.tracked}
 
     def _restore_carried(self, saved: RankState, point: Point, lent: LentArrays) -> None:
         if saved.carried:
             self.carrier.baseline.may_be_edited = self._is_resumed or bool(self.resize)
-            self.carrier.restore(saved.carried, self._pieces, lent, in_epoch=point == "batches")
+            self.carrier.restore(saved.carried, self._blobs, lent, in_epoch=point == "batches")
             for name, obj in self.carrier.late.items():
                 self._follow(name, obj)
 
     def _load_tracked(self, saved: RankState, point: Point, states: dict[str, Any]) -> None:
-        kept = unpack(saved.anchors, self._pieces)
+        kept = unpack(saved.anchors, self._blobs)
         # The first object of a rebound name may have other uses. The new one comes with the carried state.
         rebound = saved.carried.rebound if saved.carried else ()
         constants = (
-            unpack(saved.set_up, self._pieces)["tracked"] if saved.set_up and self._tracked_wins else {}
+            unpack(saved.set_up, self._blobs)["tracked"] if saved.set_up and self._tracked_wins else {}
         )
         for name, state in states.items():
             if name not in rebound:
@@ -340,7 +340,7 @@ class Tracker:
             ".".join(map(str, path)): f"{array.dtype}{list(array.shape)}" for path, array in found.items()
         }
         if self._saved and self._saved.shapes:
-            for path, before in unpack(self._saved.shapes, self._pieces).get(name, {}).items():
+            for path, before in unpack(self._saved.shapes, self._blobs).get(name, {}).items():
                 if now.get(path, before) != before:
                     raise ResumeError(
                         f"tracked {name!r} does not fit the checkpoint: {path or 'it'} is {now[path]}, and "
@@ -367,11 +367,11 @@ class Tracker:
         self, value: object = NO_VALUE, in_epoch: bool = True, is_last: bool = False
     ) -> tuple[RankState, dict[str, memoryview]]:
         """`is_last` is for the end of the loop over the epochs. With a `value`, the function has returned."""
-        pieces: dict[str, memoryview] = {}
+        blobs: dict[str, memoryview] = {}
         states = self.states()
         moved = self._in_helpers() if value is NO_VALUE and not is_last else {}
         states |= {name: in_place.state_of(obj) for name, obj in moved.items()}
-        tracked = {name: pack(state, f"tracked {name!r}", pieces) for name, state in states.items()}
+        tracked = {name: pack(state, f"tracked {name!r}", blobs) for name, state in states.items()}
         generators, carried = self._process_state(), None
         if self._has_looped and self.carrier.top:
             if value is not NO_VALUE:
@@ -384,17 +384,17 @@ class Tracker:
             rebound = [
                 name for name, obj in (self.objects | moved).items() if obj is not self._holders[name].first
             ]
-            carried, self.unsaved = capture.pack(rebound, pieces), capture.unsaved
+            carried, self.unsaved = capture.pack(rebound, blobs), capture.unsaved
         generators["gradient weights"] = self.gradient_weights.state()
         kept = {key: in_place.find_kept(self.objects[key[0]], found) for key, found in self._anchors.items()}
         state = RankState(
             tracked,
-            pack(kept, "a key of a tracked dict", pieces),
-            pack(generators, "the random generators", pieces),
-            None if value is NO_VALUE else pack(value, "the training function's return value", pieces),
+            pack(kept, "a key of a tracked dict", blobs),
+            pack(generators, "the random generators", blobs),
+            None if value is NO_VALUE else pack(value, "the training function's return value", blobs),
             carried,
             fills_at_track=self._fills_at_track or not self._has_looped,
-            shapes=pack(self._shapes, "the shapes", pieces),
+            shapes=pack(self._shapes, "the shapes", blobs),
             touched=dict(self.table_use.touched) if self.table_use else None,
             began_in=self.began_in,
             series=self.series,
@@ -407,10 +407,10 @@ class Tracker:
                 "figures": self._figures,
                 "lambdas": self._schedulers.lambdas,
             }
-            state = replace(state, set_up=pack(set_up, "the constants of set-up", pieces))
+            state = replace(state, set_up=pack(set_up, "the constants of set-up", blobs))
         if (initial := self.initial) and self._has_looped:
             state = replace(state, origin=Origin(initial.run, initial.tracked, initial.anchors))
-        return state, pieces
+        return state, blobs
 
     def states(self) -> dict[str, Any]:
         """What to save for each name, which is that of the new object if the function has rebound it."""

@@ -39,7 +39,7 @@ def initial_states(names: Iterable[str], tracked: Mapping[str, Any], initial: In
                 f"{', '.join(initial.tracked) or 'nothing'}. Leave {name!r} untracked to start it afresh: "
                 "it is still saved and restored"
             )
-    saved = {name: unpack(initial.tracked[name], initial.pieces) for name in tracked}
+    saved = {name: unpack(initial.tracked[name], initial.blobs) for name in tracked}
     growth = growth_of(tracked, initial, saved)
     return {name: _fitted(tracked[name], saved[name], growth, {}) for name in names}
 
@@ -48,7 +48,7 @@ def growth_of(
     tracked: Mapping[str, Any], initial: InitialState, saved: Mapping[str, Any] | None = None
 ) -> Growth:
     """Raises `ResumeError` unless the rows keep the earlier run's codes."""
-    saved = saved or {name: unpack(initial.tracked[name], initial.pieces) for name in tracked}
+    saved = saved or {name: unpack(initial.tracked[name], initial.blobs) for name in tracked}
     growth = {
         sizes
         for name, obj in tracked.items()

@@ -13,8 +13,8 @@ from drumline.training.checkpoints.format import Moment, TablesByMoment, TableSt
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.set_up.edits import is_among
 from drumline.training.member.state import warm_start
-from drumline.training.member.state.kept_pieces import Piece
-from drumline.training.member.state.saved_pieces import SavedPieces
+from drumline.training.member.state.kept_blobs import Blob
+from drumline.training.member.state.saved_blobs import SavedBlobs
 from drumline.training.member.state.snapshots import Snapshots
 from drumline.training.member.state.tracking import Tracker
 from drumline.training.member.tables.table import Table
@@ -35,12 +35,12 @@ class TableStates:
         self._link, self._tracker, self._snapshots = link, tracker, snapshots
         self._resumption, self._initial = launch.resumption, launch.spec.initial
         self._saved = launch.resumption.tables if launch.resumption else {}
-        self._pieces, self._changed = tracker.saved_pieces, launch.spec.changed
+        self._blobs, self._changed = tracker.saved_blobs, launch.spec.changed
         self._first_rates: dict[str, float] = {}  # As set-up left them.
         self._earlier: TablesByMoment = {"origin": {}}
         self._moment: Moment | None = "origin"  # The one that the function is at.
         self._end: dict[str, TableState] = {}
-        self._end_pieces: dict[str, Piece] = {}
+        self._end_blobs: dict[str, Blob] = {}
         tracker.restore_tables, snapshots.tables = self._restore, self
 
     def add(self, table: Table) -> None:
@@ -89,20 +89,20 @@ class TableStates:
         self._moment = None
 
     def mark_end(self, is_over: bool) -> None:
-        self._moment, self._end, self._end_pieces = None, self._described() if is_over else {}, {}
+        self._moment, self._end, self._end_blobs = None, self._described() if is_over else {}, {}
 
     def needs_rows(self, table: Table, is_change: bool) -> bool:
         """Whether `keep_rows` must come before this use."""
         states = self._earlier[self._moment] if self._moment else self._end if is_change else {}
-        return table.name in states and states[table.name].pieces is None
+        return table.name in states and states[table.name].blobs is None
 
     def keep_rows(self, table: Table) -> None:
-        states, pieces = self._earlier[self._moment] if self._moment else self._end, dict[str, memoryview]()
-        states[table.name] = replace(states[table.name], pieces=self._link.guarded(table._shard.pack, pieces))
+        states, blobs = self._earlier[self._moment] if self._moment else self._end, dict[str, memoryview]()
+        states[table.name] = replace(states[table.name], blobs=self._link.guarded(table._shard.pack, blobs))
         if self._moment:
-            self._snapshots.keep_earlier(pieces, is_of_epoch=self._moment == "start")
+            self._snapshots.keep_earlier(blobs, is_of_epoch=self._moment == "start")
         else:
-            self._end_pieces |= self._snapshots.aside.keep("end", pieces)
+            self._end_blobs |= self._snapshots.aside.keep("end", blobs)
 
     def earlier(self, has_start: bool) -> TablesByMoment:
         moments = self._earlier.items()
@@ -110,21 +110,21 @@ class TableStates:
             moment: dict(states) for moment, states in moments if states and (has_start or moment != "start")
         }
 
-    def now(self, pieces: dict[str, memoryview]) -> TablesByMoment:
+    def now(self, blobs: dict[str, memoryview]) -> TablesByMoment:
         """Call when no update is unsent."""
         states = {
-            name: replace(state, pieces=self._link.guarded(self.tables[name]._shard.pack, pieces))
+            name: replace(state, blobs=self._link.guarded(self.tables[name]._shard.pack, blobs))
             for name, state in self._described().items()
         }
         return {"now": states} if states else {}
 
-    def at_end(self, final: TablesByMoment) -> tuple[TablesByMoment, dict[str, Piece]]:
-        """As `now` would have been where the loop ended, with the pieces that the final state lacks."""
+    def at_end(self, final: TablesByMoment) -> tuple[TablesByMoment, dict[str, Blob]]:
+        """As `now` would have been where the loop ended, with the blobs that the final state lacks."""
         states = {
-            name: replace(state, pieces=final["now"][name].pieces) if state.pieces is None else state
+            name: replace(state, blobs=final["now"][name].blobs) if state.blobs is None else state
             for name, state in self._end.items()
         }
-        return {"now": states} if states else {}, self._end_pieces
+        return {"now": states} if states else {}, self._end_blobs
 
     def _restore(self, moment: Moment) -> None:
         for name, table in self.tables.items():
@@ -136,14 +136,14 @@ class TableStates:
         self._earlier["origin"][table.name] = self._described()[table.name]
 
     def _start_from(self, table: Table, saved: TableState, read: Read) -> None:
-        table._shard.start_from(saved, partial(self._refuse_new_use, table) if saved.pieces is None else read)
+        table._shard.start_from(saved, partial(self._refuse_new_use, table) if saved.blobs is None else read)
         table._updates, table._optimiser_steps = saved.updates, saved.optimiser_steps
         table._ahead = table._next = None
         table.rate = self._first_rates.get(table.name, table.rate) if saved.rate is None else saved.rate
 
     def _read_saved(self, digests: Sequence[str]) -> "map[bytes]":
-        assert isinstance(self._pieces, SavedPieces)
-        return map(self._pieces.read_once, digests)
+        assert isinstance(self._blobs, SavedBlobs)
+        return map(self._blobs.read_once, digests)
 
     def _described(self) -> dict[str, TableState]:
         return {

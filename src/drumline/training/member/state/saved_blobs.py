@@ -1,4 +1,4 @@
-"""The pieces of the checkpoint that a member starts from. The members of a node fetch each one once."""
+"""The blobs of the checkpoint that a member starts from. The members of a node fetch each one once."""
 
 import contextlib
 import fcntl
@@ -11,10 +11,10 @@ from drumline.protocol.store_messages import Keep
 from drumline.runtime.context import WorkerContext
 from drumline.storage.artifact_client import read_part_blocking
 from drumline.training.member.driver_link import DriverLink
-from drumline.training.messages import CheckpointUnreadable, Launch, ReadSavedPiece, Resumption
+from drumline.training.messages import CheckpointUnreadable, Launch, ReadSavedBlob, Resumption
 
 
-class SavedPieces(Mapping[str, bytes]):
+class SavedBlobs(Mapping[str, bytes]):
     """Keeps them in the node's store until the generation ends, and copies one out whenever it is used.
 
     So they take none of the member's memory, and outlast the checkpoint. A failure halts the member.
@@ -25,7 +25,7 @@ class SavedPieces(Mapping[str, bytes]):
         self._prefix = f"{launch.snapshot_group}/saved-"
         self._in_memory = dict(start.inline)
         self._digests = start.digests()
-        # Ranks differ in their first holder and their order of pieces, which spreads the reads.
+        # Ranks differ in their first holder and their order of blobs, which spreads the reads.
         for holders in filter(None, (start.saved.holders, *start.saved.volumes)):
             first = launch.sender.rank % len(holders)
             holders[:] = holders[first:] + holders[:first]
@@ -56,9 +56,9 @@ class SavedPieces(Mapping[str, bytes]):
         store, name = self._worker.store, self._prefix + digest
         with self._alone_on_node(name):
             if not store.holds(name):
-                piece = self.read_once(digest)
-                if not store.put_if_room(name, piece, Keep.RECOVERY):
-                    self._in_memory[digest] = piece
+                blob = self.read_once(digest)
+                if not store.put_if_room(name, blob, Keep.RECOVERY):
+                    self._in_memory[digest] = blob
 
     def _read(self, digest: str) -> bytes:
         """The program has read the manifest, so it can pass on what this node's links cannot."""
@@ -67,13 +67,13 @@ class SavedPieces(Mapping[str, bytes]):
             with contextlib.suppress(DataLostError):
                 return read_part_blocking(self._worker.key, holders, artifact, digest)
         holders.clear()
-        return self._link.channel.call(ReadSavedPiece(self._link.sender, digest))
+        return self._link.channel.call(ReadSavedBlob(self._link.sender, digest))
 
     @contextlib.contextmanager
     def _alone_on_node(self, name: str) -> Iterator[None]:
         """The lock only saves reads, so a disk that refuses its file stops nothing."""
         with contextlib.ExitStack() as stack:
             with contextlib.suppress(OSError):
-                file = stack.enter_context((self._worker.scratch / "saved-pieces.lock").open("ab"))
+                file = stack.enter_context((self._worker.scratch / "saved-blobs.lock").open("ab"))
                 fcntl.lockf(file, fcntl.LOCK_EX, 1, zlib.crc32(name.encode()))
             yield
