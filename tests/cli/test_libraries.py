@@ -2,7 +2,6 @@
 
 import hashlib
 import os
-import shutil
 import site
 import subprocess
 import sys
@@ -174,18 +173,12 @@ def test_a_retry_does_again_what_was_done_with_a_library_that_has_changed_on_the
 
 
 @pytest.mark.parametrize("says", ["older", "new"])
-def test_a_retry_asks_the_nodes_about_a_library_that_the_programs_host_lacks(make_cluster, tmp_path, says):
-    def install(says):
-        shutil.rmtree(tmp_path / "site", ignore_errors=True)
-        shutil.unpack_archive(wheel(tmp_path, "1.0", says=says), tmp_path / "site", "zip")
-
-    install("older")
-    c = make_cluster(up=False)
-    c.cli("up", "--nodes=2", "--slots=2", "--memory=64MB", env={"PYTHONPATH": str(tmp_path / "site")})
-    lacking = f"    import sys; sys.path.remove('{tmp_path}/site')"
-    words = "submit", "--key=k", c.write(lacking + NIGHT)
+def test_a_retry_asks_the_nodes_about_a_library_that_the_programs_host_lacks(cluster, tmp_path, says):
+    c, python = cluster, environment(env := tmp_path / "env", wheel(tmp_path, "1.0", says="older"))
+    lacking = "    import site, sys; sys.path.remove(site.getsitepackages()[0])"
+    words = "submit", "--key=k", "--python", python, c.write(lacking + NIGHT)
     assert (first := c.cli(*words, check=False)).returncode == 3, first.output
-    install(says)
+    environment(env, wheel(tmp_path, "1.0", says=says))
     (c.work / "go").touch()
     kept, made_again = "older ['older in 0'] ['older in 0', 'older in 1']", "new ['new in 1'] ['new in 1']"
     assert (kept if says == "older" else made_again) in c.cli(*words).output
