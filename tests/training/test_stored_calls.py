@@ -82,6 +82,14 @@ def test_a_timing_in_a_module_is_no_other_call_unless_it_changes_the_steps(clust
     assert "cannot go on with run 'held'" in found[0] if is_used else found == [4, 4950]
 
 
+def test_a_drawn_float_that_the_first_steps_do_not_use_is_no_timing(cluster):
+    program = """decay, inner = float(np.random.default_rng(int(again)).uniform(0.003, 0.009)), summing()
+fit = lambda gang: (inner(gang), decay)
+answer_refusals(), answer(*train_and_lose_machine(dl.range(100), fit))
+"""
+    assert "cannot go on with run 'held': decay is not the same" in answer_of(cluster, program)[0]
+
+
 def test_the_log_holds_no_value_of_a_call_in_clear(shared_cluster, tmp_path):
     program = """from drumline.protocol.call_messages import ListCalls
 password = "".join(["hunter", "2000"])

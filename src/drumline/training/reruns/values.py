@@ -30,6 +30,8 @@ from drumline.runtime.variables.api import data_variables
 MOST_VALUES, LONGEST_TEXT = 2048, 1024  # Any more are data, which must be equal.
 REF_WAIT_S = 1.0  # The task behind a ref may be waiting for the call that is being described.
 _MOST_CHARACTERS = 100_000
+# Any float from 16 up is a multiple of this. So are the differences of a clock's readings, and their sums.
+_CLOCK_GRAIN_S = 2.0**-48
 _KINDS = str, int, float, dt.datetime, dt.date, dt.timedelta, uuid.UUID
 _TEXTS = str, PurePath, uuid.UUID
 _LONG_ID = re.compile(r"[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}|(?=\d*[a-f])[0-9a-f]{16,}")
@@ -230,5 +232,7 @@ def _with_text(value: Any, old: str, new: str) -> Any:
 
 
 def _is_timing(value: Any, attempt: Interval) -> bool:
-    seconds = value.total_seconds() if type(value) is dt.timedelta else value
-    return type(seconds) is float and 0 <= seconds <= attempt.end - attempt.start
+    longest_s = attempt.end - attempt.start
+    if type(value) is dt.timedelta:
+        return 0 <= value.total_seconds() <= longest_s
+    return type(value) is float and 0 <= value <= longest_s and value % _CLOCK_GRAIN_S == 0
