@@ -17,7 +17,7 @@ def test_a_rank_that_waits_for_its_own_gangs_slots_times_out_with_the_cause(shar
     slots = sum(node.slots for node in dl.connect().nodes.values())
     dl.train(fit, dl.range(slots), workers=slots, step_timeout=4, max_restarts=0)
     """
-    error = shared_cluster.run(program, check=False, timeout=40).stderr
+    error = shared_cluster.run(program, check=False).stderr
     assert "step_timeout passed" in error and "and none has them free" in error
 
 
@@ -93,7 +93,7 @@ def test_a_rank_times_out_too_behind_a_group_or_a_task_that_waits(cluster, group
     held = {grouped} and Scorer.options(lease=(group := dl.reserve(1)).leases[0]).remote()
     dl.train(fit, dl.range(slots), workers=slots, step_timeout=2, max_restarts=0)
     """
-    assert "step_timeout passed" in cluster.run(program, check=False, timeout=20).stderr
+    assert "step_timeout passed" in cluster.run(program, check=False).stderr
 
 
 def test_a_wait_for_a_call_that_has_its_slots_is_no_stall(shared_cluster):
@@ -120,9 +120,7 @@ def test_a_rank_times_out_behind_a_group_without_actors(make_cluster):
     with dl.reserve(1):
         dl.train(fit, dl.range(1), workers=1, step_timeout=2, max_restarts=0)
     """
-    assert (
-        "step_timeout passed" in make_cluster(nodes=2, slots=1).run(program, check=False, timeout=15).stderr
-    )
+    assert "step_timeout passed" in make_cluster(nodes=2, slots=1).run(program, check=False).stderr
 
 
 def test_two_gangs_whose_ranks_wait_for_each_others_slots_time_out(make_cluster):
@@ -142,4 +140,4 @@ def test_two_gangs_whose_ranks_wait_for_each_others_slots_time_out(make_cluster)
     """
     jobs = [c.start(program) for _ in range(2)]
     jobs[0].wait_for_output("waiting")
-    assert any("step_timeout passed" in job.wait(15, check=False).stderr for job in jobs)
+    assert any("step_timeout passed" in job.wait(check=False).stderr for job in jobs)

@@ -96,6 +96,9 @@ def test_replicas_last_through_epochs_and_take_over(make_cluster, kind):
     pytest.importorskip(NEEDS[kind])
     cluster, job = start(make_cluster, kind)
     try:
+        # Its libraries load in the program, the members and the replicas in turn, so each has its own wait.
+        cluster.wait_for_status(lambda status: status["gangs"], "the run")
+        cluster.wait_for_status(lambda status: status["gangs"][0]["step"], "the first step")
         wait_for(lambda: len(events(cluster, "replica ready")) >= (1 if kind == "best" else 2), "replicas")
         step = cluster.status()["gangs"][0]["step"]
         cluster.wait_for_status(lambda status: status["gangs"][0]["step"] > step + 110)
