@@ -12,6 +12,7 @@
 | Files with many tests went first, so long fault files came last | Replayed on 24 workers, the measured files take 799 s in that order and 723 s with the slowest first. By size they take 908 s | The slowest go first, from `tests/support/durations.json` |
 | OpenBLAS's idle threads spin after NumPy's import | 1.6 s of CPU for each program on 32 cores, against 0.1 s | The tests set `OPENBLAS_THREAD_TIMEOUT`. The number of threads stays |
 | pip compiled every module on one core | The install took 132 s, with 120 s of CPU | `compileall` on every core |
+| Each command that a test started copied pytest's process, because of a `preexec_fn` | 85 ms of CPU for each, against 1 ms. This came after the result below | pytest itself heeds Ctrl-C, so its children need no such function |
 | The linters, packaging and the two version checks came before the tests, or one after another | | They run beside the tests |
 
 ## What more workers showed
