@@ -1,7 +1,7 @@
 """One shuffle of two passes, on a new cluster: its time, CPU, room and traffic. The answer is checked.
 
 Rows have ten numbers. Each key has 32 rows, which are neighbours, or scattered over all maps. With hot keys,
-a fifth of the rows go to 16 keys. By default the maps' pieces have 16 KB, as they do at 40 TB.
+a fifth of the rows go to 16 keys. By default the maps' parcels have 16 KB, as they do at 40 TB.
 """
 
 import argparse

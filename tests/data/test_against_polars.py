@@ -15,7 +15,7 @@ from tests.data.generated import generate
 def block_sizes(request, monkeypatch):
     """With tiny sizes, the planner shuffles these small tables as it would large ones."""
     if request.param != "default":
-        for name, value in {"MIB": 200, "BLOCK_BYTES": 600, "BROADCAST_BYTES": 0, "PIECE_BYTES": 1}.items():
+        for name, value in {"MIB": 200, "BLOCK_BYTES": 600, "BROADCAST_BYTES": 0, "PARCEL_BYTES": 1}.items():
             monkeypatch.setattr(sizes, name, value)
     if request.param == "sampled":  # Joins then sample their sides, and filter one by the other's keys.
         monkeypatch.setattr(sizes, "BROADCAST_BYTES", 150)
@@ -48,7 +48,7 @@ def test_row_order_is_the_same_in_other_processes_on_another_cluster(shared_clus
         from drumline.data.planner import sizes
         from generated import generate
 
-        sizes.MIB, sizes.BLOCK_BYTES, sizes.BROADCAST_BYTES, sizes.PIECE_BYTES = 200, 600, 0, 1
+        sizes.MIB, sizes.BLOCK_BYTES, sizes.BROADCAST_BYTES, sizes.PARCEL_BYTES = 200, 600, 0, 1
         dl.connect()
         for seed in range(1000, 1025):
             rows = generate(seed).dataset

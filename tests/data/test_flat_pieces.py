@@ -1,4 +1,4 @@
-"""Pieces that are written or read without Arrow are the messages that Arrow reads and writes."""
+"""Parcels that are written or read without Arrow are the messages that Arrow reads and writes."""
 
 import numpy as np
 import polars as pl
@@ -45,15 +45,15 @@ def test_pieces_pass_between_arrow_and_the_native_loops(names, rows, buckets):
     coder, ours, arrows = codec.codec_for(frame), written(frame, targets), []
     in_order = frame[np.argsort(targets, kind="stable")]
     batch = coder.batch(coder.portable(in_order))
-    for bucket, piece in enumerate(ours):
-        assert_frame_equal(coder.decode([piece]), frame.filter(targets == bucket))
-        if piece:
-            pa.ipc.read_record_batch(pa.py_buffer(piece), batch.schema).validate(full=True)
+    for bucket, parcel in enumerate(ours):
+        assert_frame_equal(coder.decode([parcel]), frame.filter(targets == bucket))
+        if parcel:
+            pa.ipc.read_record_batch(pa.py_buffer(parcel), batch.schema).validate(full=True)
             own = batch.slice((targets < bucket).sum(), (targets == bucket).sum())
             arrows.append(memoryview(own.serialize()))
-    for pieces in (list(filter(None, ours)), arrows):
-        assert coder.flat.read(pieces).equals(batch)
-        assert_frame_equal(coder.decode(pieces), in_order)
+    for parcels in (list(filter(None, ours)), arrows):
+        assert coder.flat.read(parcels).equals(batch)
+        assert_frame_equal(coder.decode(parcels), in_order)
 
 
 def test_the_bytes_do_not_depend_on_what_the_memory_held(monkeypatch):
@@ -67,12 +67,12 @@ def test_the_bytes_do_not_depend_on_what_the_memory_held(monkeypatch):
 def test_pieces_with_nulls_are_left_to_arrow():
     frame = table(100, ["short", "text"]).with_columns(pl.when(pl.col("short") != 50).then("text"))
     coder = codec.codec_for(frame)
-    pieces = [memoryview(coder.batch(part).serialize()) for part in frame.iter_slices(2)]
-    assert_frame_equal(coder.decode(pieces), frame)
+    parcels = [memoryview(coder.batch(part).serialize()) for part in frame.iter_slices(2)]
+    assert_frame_equal(coder.decode(parcels), frame)
 
 
 def test_a_piece_that_is_cut_short_is_refused():
     frame = table(100, ["short", "text"])
-    *pieces, last = written(frame, np.arange(100) % 20)
+    *parcels, last = written(frame, np.arange(100) % 20)
     with pytest.raises(ValueError, match="do not match"):
-        codec.codec_for(frame).decode([*pieces, last[:-9]])
+        codec.codec_for(frame).decode([*parcels, last[:-9]])

@@ -6,7 +6,7 @@ import polars as pl
 import pyarrow.parquet as pq
 import pytest
 
-from drumline.data.io.listing import Piece
+from drumline.data.io.listing import Portion
 from drumline.data.io.parquet_footer import Footer
 from drumline.data.io.parquet_groups import row_groups
 from drumline.data.io.parquet_statistics import groups_that_may_match, groups_that_may_pass
@@ -50,7 +50,7 @@ def kept_groups(path, predicate, schema=ROWS.schema, keep=groups_that_may_pass, 
     file = File(str(path), path.stat().st_size, "")
     with path.open("rb") as stream:
         footer = Footer(file, stream)
-    groups = list(row_groups(footer, Piece(file, 0, file.size), ROWS.columns))
+    groups = list(row_groups(footer, Portion(file, 0, file.size), ROWS.columns))
     return [group.number for group in keep(footer, groups, predicate, schema)]
 
 

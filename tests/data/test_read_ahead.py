@@ -44,7 +44,9 @@ def fetched(monkeypatch):
 def as_one_task(dataset, split_bytes, predicate=None):
     source = dataset.plan.source
     splits = source.splits(source.pin(), split_bytes)
-    with closing(ReadAhead(source.storage, source.pieces_to_fetch(splits, predicate, PLAIN_SCAN))) as storage:
+    with closing(
+        ReadAhead(source.storage, source.portions_to_fetch(splits, predicate, PLAIN_SCAN))
+    ) as storage:
         for split in splits:
             yield from source.through(storage).read([split], None, predicate, Tally())
 

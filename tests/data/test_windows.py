@@ -18,7 +18,7 @@ ROWS = table(random.Random(1), 300)
 
 def cut_small(monkeypatch, block_bytes, broadcast_bytes=0):
     """The planner then cuts small tables, and their keys, as it would large ones."""
-    limits = {"MIB": 200, "BLOCK_BYTES": block_bytes, "BROADCAST_BYTES": broadcast_bytes, "PIECE_BYTES": 1}
+    limits = {"MIB": 200, "BLOCK_BYTES": block_bytes, "BROADCAST_BYTES": broadcast_bytes, "PARCEL_BYTES": 1}
     for name, value in limits.items():
         monkeypatch.setattr(sizes, name, value)
 

@@ -23,7 +23,7 @@ from drumline.rpc.frames import ConnectionLostError, Request
 from drumline.rpc.handshake import MAGIC, NONCE_BYTES
 from drumline.rpc.sockets import split_address
 from drumline.storage import buckets
-from drumline.storage.pieces import pack, unpack
+from drumline.storage.parcels import pack, unpack
 
 KEY = b"the token"
 seeded = settings(
@@ -147,16 +147,16 @@ def test_a_request_without_an_id_cannot_be_defined():
 @seeded
 @given(st.dictionaries(st.integers(0, 12), st.binary(max_size=20)), st.data())
 def test_any_range_of_buckets_reads_back(contents, data):
-    pieces = sorted(contents.items())
+    parcels = sorted(contents.items())
     start = data.draw(st.integers(0, 14))
     stop = data.draw(st.integers(start, 14))
     stride, head = data.draw(st.sampled_from([1, 3, 512])), data.draw(st.sampled_from([8, 64, 2**14]))
     with mock.patch.object(buckets, "STRIDE", stride):
-        whole = memoryview(b"".join(pack({bucket: memoryview(piece) for bucket, piece in pieces})))
+        whole = memoryview(b"".join(pack({bucket: memoryview(parcel) for bucket, parcel in parcels})))
         entries = buckets.find(whole[:head], lambda offset, length: whole[offset:][:length], start, stop)
     offset, length = buckets.data_range(entries)
     found = zip(buckets.ENTRY.iter_unpack(entries), unpack(entries, whole[offset:][:length]), strict=True)
-    assert [(entry[0], piece) for entry, piece in found] == [p for p in pieces if start <= p[0] < stop]
+    assert [(entry[0], parcel) for entry, parcel in found] == [p for p in parcels if start <= p[0] < stop]
 
 
 def test_errors_keep_their_class_and_the_connection():

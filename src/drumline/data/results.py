@@ -72,10 +72,10 @@ class Results:
         engine, coder = self._query.engine, codec.codec_of(part.schema)
 
         def read(source: str) -> list[pl.DataFrame]:
-            pieces = engine.reader.read_buckets(self._stage.group, {source: [key]}, 0, part.blocks)[
+            parcels = engine.reader.read_buckets(self._stage.group, {source: [key]}, 0, part.blocks)[
                 key
-            ].pieces
-            return [coder.decode([piece]) for piece in pieces] if keep_frames else [coder.decode(pieces)]
+            ].parcels
+            return [coder.decode([parcel]) for parcel in parcels] if keep_frames else [coder.decode(parcels)]
 
         while True:
             await self._query.until(lambda: task not in self._stage.missing)

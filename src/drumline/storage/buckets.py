@@ -1,7 +1,7 @@
-"""The layout of an indexed object: a count, the fences, an entry for each piece, and then the pieces.
+"""The layout of an indexed object: a count, the fences, an entry for each parcel, and then the parcels.
 
-A piece is what one map wrote for one bucket. Pieces are ordered by bucket, and an empty bucket takes no
-room. A piece is compressed if its length is less than its size. A fence is the bucket of every `STRIDE`th
+A parcel is what one map wrote for one bucket. Parcels are ordered by bucket, and an empty bucket takes no
+room. A parcel is compressed if its length is less than its size. A fence is the bucket of every `STRIDE`th
 entry, so a large index need not be read whole.
 """
 
@@ -22,7 +22,7 @@ Read = Callable[[int, int], memoryview]  # Takes an offset and a length in the o
 
 
 def aligned(offset: int) -> int:
-    """Round up to the multiple of 8 bytes to which each piece is padded."""
+    """Round up to the multiple of 8 bytes to which each parcel is padded."""
     return (offset + 7) & ~7
 
 
@@ -36,10 +36,10 @@ def index_bytes(head: memoryview) -> int:
     return _entries_at(count) + count * ENTRY.size
 
 
-def build_index(count: int, pieces: Iterable[tuple[int, int, int]]) -> list[memoryview]:
-    """From each piece's bucket, size and length, in order."""
+def build_index(count: int, parcels: Iterable[tuple[int, int, int]]) -> list[memoryview]:
+    """From each parcel's bucket, size and length, in order."""
     entries, offset = array("I"), _entries_at(count) + count * ENTRY.size
-    for bucket, size, length in pieces:
+    for bucket, size, length in parcels:
         if (end := offset + aligned(length)) > MAX_OBJECT_BYTES:
             raise Error(f"one task's shuffle output is over the limit of {MAX_OBJECT_BYTES:,} bytes")
         entries.extend((bucket, size, offset, length))
@@ -67,7 +67,7 @@ def _words(head: memoryview, read: Read, start: int, stop: int) -> memoryview:
 
 
 def data_range(entries: bytes) -> tuple[int, int]:
-    """The offset and length of the pieces that these entries describe."""
+    """The offset and length of the parcels that these entries describe."""
     if not entries:
         return 0, 0
     start = ENTRY.unpack_from(entries)[2]
@@ -76,5 +76,5 @@ def data_range(entries: bytes) -> tuple[int, int]:
 
 
 def total_size(entries: bytes) -> int:
-    """Of the pieces that these entries describe, before compression."""
+    """Of the parcels that these entries describe, before compression."""
     return sum(memoryview(entries).cast("I")[1::4])

@@ -25,7 +25,7 @@ from drumline.storage import spill_files
 from drumline.storage.buckets import HEAD_BYTES, Read
 from drumline.storage.object_forks import keep_for_children
 from drumline.storage.object_reader import InPlace, ObjectReader
-from drumline.storage.pieces import pack
+from drumline.storage.parcels import pack
 
 # Anything contiguous with the buffer protocol, which Python 3.11 has no name for.
 Buffer: TypeAlias = Any
@@ -33,7 +33,7 @@ Buffer: TypeAlias = Any
 OPEN_TIMEOUT_S = 15.0  # `close` cannot interrupt a connection that is still being made.
 CHECK_AGAIN_S = 1.0
 REMOTE_CHUNK_BYTES = 4 * 2**20
-MAX_MAPPED_READS = 4  # Each costs a call to the node and a lasting pin, so more pieces are copied.
+MAX_MAPPED_READS = 4  # Each costs a call to the node and a lasting pin, so more parcels are copied.
 PINS_IN_A_CALL = 1024  # About a millisecond of the node's loop.
 
 
@@ -164,11 +164,11 @@ class Store(ObjectReader):
         item_bytes: int = 8,
     ) -> ObjectInfo:
         """Store an indexed object, which `read_buckets` can read by range. Give the buckets in order."""
-        pieces = {
-            bucket: list(map(_as_bytes, piece)) if isinstance(piece, list) else _as_bytes(piece)
-            for bucket, piece in buckets.items()
+        parcels = {
+            bucket: list(map(_as_bytes, parcel)) if isinstance(parcel, list) else _as_bytes(parcel)
+            for bucket, parcel in buckets.items()
         }
-        return self._put(name, pack(pieces, compresses, item_bytes), keep)
+        return self._put(name, pack(parcels, compresses, item_bytes), keep)
 
     def annotate(self, name: str, note: bytes) -> None:
         """Leave a note on an object, for whoever lists it. Does not wait."""

@@ -27,7 +27,7 @@ from drumline.rpc.frames import R, Request, request_frame
 from drumline.rpc.idle import SOCKETS_FOR_ALL_STORES, IdleSockets
 from drumline.storage import buckets
 from drumline.storage.answers import receive_bytes, receive_reply
-from drumline.storage.pieces import unpack
+from drumline.storage.parcels import unpack
 
 K = TypeVar("K")
 T = TypeVar("T")
@@ -43,7 +43,7 @@ class Found(Struct, gc=False):
     """What one object holds in a range of buckets."""
 
     entries: bytes
-    pieces: list[memoryview]
+    parcels: list[memoryview]
 
 
 class ObjectReader:
@@ -69,7 +69,7 @@ class ObjectReader:
 
         request_for = partial(ReadBuckets, group, start=start, stop=stop)
         return self._read(
-            keys_by_source, request_for, _receive_pieces, f"{group}/".__add__, in_place, may_map=True
+            keys_by_source, request_for, _receive_parcels, f"{group}/".__add__, in_place, may_map=True
         )
 
     def find_buckets(self, group: str, keys_by_source: Keys, start: int, stop: int) -> dict[str, bytes]:
@@ -176,6 +176,6 @@ def _receive(sock: socket.socket, lengths: list[int]) -> list[memoryview]:
     return [data[end - length : end] for end, length in zip(accumulate(lengths), lengths, strict=True)]
 
 
-def _receive_pieces(sock: socket.socket, indexes: list[bytes]) -> list[Found]:
+def _receive_parcels(sock: socket.socket, indexes: list[bytes]) -> list[Found]:
     data = _receive(sock, [buckets.data_range(entries)[1] for entries in indexes])
     return list(map(Found, indexes, map(unpack, indexes, data)))

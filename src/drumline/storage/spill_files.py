@@ -49,7 +49,7 @@ def read_into(path: str, size: int, offset: int, target: memoryview) -> None:
     start, end = offset - offset % CHUNK_BYTES, offset + len(target)
     before, after = bytearray(offset - start), bytearray(min(-end % CHUNK_BYTES, size - end))
     views = [memoryview(before), target, memoryview(after)]
-    fd = os.open(path, os.O_RDONLY)  # A file object would cost more than reading a shuffle's piece does.
+    fd = os.open(path, os.O_RDONLY)  # A file object would cost more than reading a shuffle's parcel does.
     try:
         _transfer(os.preadv, fd, start, views)
         sums = _sums(path, start, views)

@@ -71,7 +71,7 @@ class Fleet:
         return self.remote[stage] / self.runs[stage]
 
     def maps_for_a_request(self, at_once):
-        """For a reader that fetches the pieces of so many neighbouring maps at once."""
+        """For a reader that fetches the parcels of so many neighbouring maps at once."""
         holders = [holder for holder in self.merge.holders for _ in range(MERGED)]
         return len(holders) / sum(
             len(set(holders[at : at + at_once])) for at in range(0, len(holders), at_once)

@@ -17,28 +17,28 @@ from drumline.protocol.store_messages import Keep
 
 
 def stored(heights):
-    stage, pieces = Stage("g", "store", [Needs()] * len(heights)), {}
+    stage, parcels = Stage("g", "store", [Needs()] * len(heights)), {}
     for task, (start, stop) in enumerate(itertools.pairwise([0, *itertools.accumulate(heights)])):
 
         def emit_buckets(part, buckets, *_, task=task):
             stage.record(task, output := Output((part,), 0))
             [(key, _)] = output.objects(task)
-            pieces[key] = [memoryview(b"".join(parts)) for parts in buckets.values()]
+            parcels[key] = [memoryview(b"".join(parts)) for parts in buckets.values()]
 
         frame = pl.DataFrame({"id": range(start, stop)})
         context = SimpleNamespace(emit_buckets=emit_buckets, version=Version.V0_1)
         WriteBlocks(Keep.INTERMEDIATE, False)(context, iter([frame]))
-    return StoredBlocks(stage, frame.schema, keep_frames=False), pieces
+    return StoredBlocks(stage, frame.schema, keep_frames=False), parcels
 
 
 @pytest.mark.parametrize("heights", [(20,), (10, 10), (7, 6, 7), (1, 2, 3, 14), (3,) * 6 + (2,)])
 def test_even_partitions_have_the_same_rows_in_any_order_of_tasks(heights):
-    blocks, pieces = stored(heights)
+    blocks, parcels = stored(heights)
     [branch], reads = blocks.evenly(5).branches, []
 
     def read(_, keys, *__):
         reads.extend(keys)
-        return {key: pieces[key] for key in keys}
+        return {key: parcels[key] for key in keys}
 
     for order in itertools.permutations(range(5)):
         context = SimpleNamespace(cache={}, read=read, task=SimpleNamespace(holders=defaultdict(str)))

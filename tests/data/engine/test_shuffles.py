@@ -15,7 +15,7 @@ import drumline as dl
 from drumline.data.operators import codec, exchange
 from drumline.data.operators.exchange import ByHash, WriteBuckets
 from drumline.data.operators.groups import Combine, Recombine
-from drumline.data.operators.pieces import Locations, MapOutput
+from drumline.data.operators.parcels import Locations, MapOutput
 from drumline.data.operators.steps import Fused, Operation, aggregate
 from drumline.data.planner import sizes
 from drumline.data.planner.aggregates import recombining
@@ -34,16 +34,16 @@ def test_pieces_do_not_shrink_as_a_shuffle_grows(size):
     maps = sizes.ceil_div(size, 6 * MIB)
     count = sizes.first_pass_buckets(sizes.bucket_count(size, maps, may_grow=False), maps, size)
     factor = sizes.split_factor(size // count, size)
-    assert 6 * MIB // count >= sizes.PIECE_BYTES <= sizes.FRAME_BYTES // factor
+    assert 6 * MIB // count >= sizes.PARCEL_BYTES <= sizes.FRAME_BYTES // factor
     assert size // (count * factor) <= max(sizes.FRAME_BYTES, size // sizes.MAX_PARTITIONS)
     assert (factor == 1) == (size == GIB)
 
 
 def read(size, **held):
-    found = {key: Found(b"", pieces) for key, pieces in held.items()}
+    found = {key: Found(b"", parcels) for key, parcels in held.items()}
     locations = Locations("g", [MapOutput(key, "store", b"schema") for key in "xyz"])
-    [(_, pieces)] = locations.read(SimpleNamespace(read_buckets=lambda *_: found), 0, 9, size)
-    return b"".join(pieces)
+    [(_, parcels)] = locations.read(SimpleNamespace(read_buckets=lambda *_: found), 0, 9, size)
+    return b"".join(parcels)
 
 
 def test_a_reducer_takes_each_piece_once_in_map_order():
@@ -81,15 +81,15 @@ def test_large_pieces_with_nulls_have_the_bytes_and_buckets_of_small_ones(monkey
         [(part, buckets, _)] = made
         return part, list(buckets.values())
 
-    part, pieces = written()
-    assert all(isinstance(piece, list) for piece in pieces)
+    part, parcels = written()
+    assert all(isinstance(parcel, list) for parcel in parcels)
     monkeypatch.setattr(exchange, "UNCOPIED_BYTES", GIB)
     monkeypatch.setattr(exchange, "HASHED_ROWS", GIB)
     copied_part, copied = written()
     assert part == copied_part
-    for parts, piece in zip(pieces, copied, strict=True):
+    for parts, parcel in zip(parcels, copied, strict=True):
         rows = codec.codec_of(part.schema).decode([memoryview(b"".join(parts))])
-        assert_frame_equal(rows, codec.codec_of(part.schema).decode([memoryview(piece)]))
+        assert_frame_equal(rows, codec.codec_of(part.schema).decode([memoryview(parcel)]))
         assert rows["id"].is_sorted()
 
 
@@ -141,11 +141,11 @@ def test_stacked_columns_of_any_type_come_back_as_they_were():
     rng = np.random.default_rng(0)
     columns = {f"c{at}": kind.gather(rng.integers(0, 3, 50)) for at, kind in enumerate(kinds * 5)}
     frame = pl.DataFrame(columns).with_row_index("id")
-    part, pieces = scattered(frame, 20)
+    part, parcels = scattered(frame, 20)
     assert part.schema != codec.codec_for(frame).id
     coder = codec.codec_of(part.schema)
-    assert_frame_equal(coder.decode(pieces).sort("id"), frame)
-    assert_frame_equal(pl.concat(coder.decode([piece]) for piece in pieces).sort("id"), frame)
+    assert_frame_equal(coder.decode(parcels).sort("id"), frame)
+    assert_frame_equal(pl.concat(coder.decode([parcel]) for parcel in parcels).sort("id"), frame)
 
 
 SPLIT = """

@@ -5,7 +5,7 @@ import contextlib
 import numpy as np
 import pytest
 
-from drumline.storage import _bit_packing, buckets, pieces
+from drumline.storage import _bit_packing, buckets, parcels
 
 ODD_FLOATS = [
     0.0,
@@ -69,7 +69,7 @@ def test_prices_are_packed_and_words_are_compressed(is_text):
     draws = np.random.default_rng(0)
     prices, words = (draws.random((40, 500)) * 100).round(2), draws.choice([b"arrival ", b"delay"], (40, 500))
     given = [each.tobytes() for each in (words if is_text else prices)]
-    whole = memoryview(b"".join(pieces.pack(dict(enumerate(map(memoryview, given))))))
+    whole = memoryview(b"".join(parcels.pack(dict(enumerate(map(memoryview, given))))))
     offset, length = buckets.data_range(entries := buckets.find(whole, None, *buckets.ALL))
-    assert pieces.unpack(entries, whole[offset:]) == given
+    assert parcels.unpack(entries, whole[offset:]) == given
     assert (whole[offset] != 0xFF) if is_text else length < 40 * 1000

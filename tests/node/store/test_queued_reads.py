@@ -119,7 +119,7 @@ def test_a_spilled_index_is_read_once_and_goes_with_its_object(start_node, slow)
     store.put_buckets("j1/g/1", {0: DATA, 1: b"small"}, Keep.INTERMEDIATE, compresses=False)
     reader, room = start_node("reader").store, space.index_room
     for _ in range(3):
-        assert reader.read_buckets("j1/g", {store.address: ["1"]}, 1, 2)["1"].pieces == [b"small"]
+        assert reader.read_buckets("j1/g", {store.address: ["1"]}, 1, 2)["1"].parcels == [b"small"]
     assert slow.offsets.count(0) == 1 and space.index_room < room
     store.delete(["j1/g/1"])
     eventually(lambda: not space.indexes and space.index_room == room)
@@ -158,8 +158,8 @@ def test_only_the_source_that_was_lost_is_asked_again(start_node, monkeypatch): 
 def test_thousands_of_pieces_come_in_order_from_memory_and_disk(start_node):  # noqa: F811
     holder, keys = start_node("holder", MB), [str(at) for at in range(1500)]
     for at, key in enumerate(keys):
-        pieces = {0: DATA[at : at + 700], 2: key.encode()} if at % 7 else {0: b"none in the second"}
-        holder.store.put_buckets(f"j1/g/{key}", pieces, Keep.INTERMEDIATE, compresses=False)
+        parcels = {0: DATA[at : at + 700], 2: key.encode()} if at % 7 else {0: b"none in the second"}
+        holder.store.put_buckets(f"j1/g/{key}", parcels, Keep.INTERMEDIATE, compresses=False)
     assert holder.service.spilled_bytes and holder.service.stored_bytes
     found = start_node("reader").store.read_buckets("j1/g", {holder.store.address: keys}, 1, 3)
-    assert [found[key].pieces for key in keys] == [[key.encode()] * bool(int(key) % 7) for key in keys]
+    assert [found[key].parcels for key in keys] == [[key.encode()] * bool(int(key) % 7) for key in keys]

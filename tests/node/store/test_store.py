@@ -95,8 +95,8 @@ def test_objects_past_the_capacity_spill_and_read_back_from_any_node(start_node)
 
 
 def put_maps(node, maps):
-    for key, pieces in maps.items():
-        node.store.put_buckets(f"j1/s/{key}", {at: p for at, p in enumerate(pieces) if p}, Keep.INTERMEDIATE)
+    for key, parcels in maps.items():
+        node.store.put_buckets(f"j1/s/{key}", {at: p for at, p in enumerate(parcels) if p}, Keep.INTERMEDIATE)
 
 
 def test_buckets_are_summed_and_read_by_range(start_node):
@@ -110,8 +110,8 @@ def test_buckets_are_summed_and_read_by_range(start_node):
         assert sums == [sum(len(maps[key][bucket]) for key in mine) for bucket in range(9)]
     for start, stop in [(0, 9), (3, 4), (8, 9), (2, 2)]:
         read = nodes[0].store.read_buckets("j1/s", keys, start, stop)
-        expected = {key: list(filter(None, pieces[start:stop])) for key, pieces in maps.items()}
-        assert {key: found.pieces for key, found in read.items()} == expected
+        expected = {key: list(filter(None, parcels[start:stop])) for key, parcels in maps.items()}
+        assert {key: found.parcels for key, found in read.items()} == expected
         entries = nodes[0].store.find_buckets("j1/s", keys, start, stop)
         assert entries == {key: found.entries for key, found in read.items()}
         in_place = nodes[0].store.read_buckets("j1/s", {nodes[0].store.address: ["2"]}, start, stop)
@@ -132,17 +132,17 @@ def test_a_process_copies_its_own_nodes_pieces_from_memory_by_itself(start_node,
     node.store.delete([f"j1/s/{key}" for key in maps])
     eventually(lambda: node.service.stored_bytes == 0)
     node.store.put("j1/s/over", [bytes(MB)], Keep.VALUE)
-    assert {key: found.pieces for key, found in read.items()} == maps
+    assert {key: found.parcels for key, found in read.items()} == maps
 
 
 def test_pieces_are_stored_compressed_and_summed_as_they_were_given(start_node):
     a, b = start_node("a"), start_node("b")
-    pieces = [np.arange(50_000).tobytes(), b"short", random.Random(2).randbytes(5000), bytes(MB + 3)]
-    put_maps(a, {"0": pieces})
+    parcels = [np.arange(50_000).tobytes(), b"short", random.Random(2).randbytes(5000), bytes(MB + 3)]
+    put_maps(a, {"0": parcels})
     assert a.service.stored_bytes < MB // 10
-    assert Channel.open(a.info.address, KEY).call(SumBuckets("j1/s", ["0"], 4)) == list(map(len, pieces))
+    assert Channel.open(a.info.address, KEY).call(SumBuckets("j1/s", ["0"], 4)) == list(map(len, parcels))
     for node in (a, b):
-        assert node.store.read_buckets("j1/s", {a.store.address: ["0"]}, 0, 4)["0"].pieces == pieces
+        assert node.store.read_buckets("j1/s", {a.store.address: ["0"]}, 0, 4)["0"].parcels == parcels
 
 
 def test_a_view_outlives_deletion_and_its_closed_store(start_node):

@@ -25,7 +25,7 @@ from drumline.data.io.csv_values import CsvColumnRules, Example, Kind
 from drumline.data.io.drift import folded, spelled_as
 from drumline.data.io.files import SAMPLING_THREADS, ReadRequest
 from drumline.data.io.hive import folder_of
-from drumline.data.io.listing import Listing, Piece
+from drumline.data.io.listing import Listing, Portion
 from drumline.data.io.numbers import is_text, may_be_rounded, unnamed
 from drumline.data.io.source import Tally
 from drumline.data.io.storage import File, Storage
@@ -256,7 +256,7 @@ class CsvFormat:
 
     # In executors
 
-    def read(self, pieces: Sequence[Piece], request: ReadRequest) -> Iterator[pl.DataFrame]:
+    def read(self, portions: Sequence[Portion], request: ReadRequest) -> Iterator[pl.DataFrame]:
         nulls = self.null_values
         skipper = LineSkipper(request, list(nulls.values()) if isinstance(nulls, Mapping) else nulls)
         notes: set[str] = set()
@@ -276,26 +276,26 @@ class CsvFormat:
             rows = request.with_keys(rows, origin.folder, origin.keys) if origin.keys else rows
             return request.finish(rows).collect(engine="in-memory")
 
-        chunks = (chunk for piece in pieces for chunk in self._chunks(piece, request))
+        chunks = (chunk for portion in portions for chunk in self._chunks(portion, request))
         yield from self.decoder.parse(request.storage, chunks, parse)
-        more = " or a file beside it" if len(pieces) > 1 else ""
+        more = " or a file beside it" if len(portions) > 1 else ""
         for note in sorted(notes):
-            log.warning("read_csv: in %s%s, %s", pieces[0].file.path, more, note)
+            log.warning("read_csv: in %s%s, %s", portions[0].file.path, more, note)
 
-    def _chunks(self, piece: Piece, request: ReadRequest) -> Iterator[Chunk[_Origin]]:
-        with self.decoder.open(request.storage, piece.file) as text:
+    def _chunks(self, portion: Portion, request: ReadRequest) -> Iterator[Chunk[_Origin]]:
+        with self.decoder.open(request.storage, portion.file) as text:
             offset, layout = self._layout(text, request.schema)
             syntax, width = layout.syntax, len(layout.names)
             if not width:
                 return
             padding = _padding(layout, request.schema)
             names = [name for name in layout.names if name not in padding]
-            keys = tuple(request.keys_in_folder(piece.file, names))
-            origin = _Origin(layout, folder_of(piece.file.path) if keys else "", keys)
+            keys = tuple(request.keys_in_folder(portion.file, names))
+            origin = _Origin(layout, folder_of(portion.file.path) if keys else "", keys)
             if complaint := self.rules.complaint([*names, *keys], request.schema):
                 raise RecordError(offset, advice.on_other_columns(names, request.schema, syntax) or complaint)
             boundary = partial(syntax.boundary, text, text.offset, width=width)
-            stop = text.enter(piece, None if syntax.comment else boundary)
+            stop = text.enter(portion, None if syntax.comment else boundary)
             for start, data in text.chunks(syntax, stop):
                 if (end := syntax.last_end(data)) < len(data):
                     raise RecordError(start + end, syntax.unending())
@@ -306,7 +306,7 @@ class CsvFormat:
                     and _ends_in_record(data, layout)
                 ):
                     raise RecordError(start + len(data) - 1, advice.NO_LINE_END)
-                yield Chunk(piece.file, start, data, origin)
+                yield Chunk(portion.file, start, data, origin)
 
     def _parse(self, data: bytes, layout: Layout, request: ReadRequest, notes: set[str]) -> pl.DataFrame:
         names, syntax = layout.names, layout.syntax

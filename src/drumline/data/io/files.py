@@ -22,7 +22,7 @@ from drumline.data.io.hive import (
     partition_schema,
     partition_values,
 )
-from drumline.data.io.listing import Listing, Piece, cut
+from drumline.data.io.listing import Listing, Portion, cut
 from drumline.data.io.ranges import WHOLE_BYTES
 from drumline.data.io.s3_client import REQUESTS_AT_ONCE
 from drumline.data.io.source import FRAME_BYTES, PLAIN_SCAN, ScanOptions, Split, Tally
@@ -40,7 +40,7 @@ NOTED_FOOTERS = 10  # Are read for what Drumline noted about the rows.
 
 @dataclass(frozen=True)
 class ReadRequest:
-    """What a format is to make of some pieces."""
+    """What a format is to make of some portions."""
 
     storage: Storage
     schema: Mapping[str, Any]  # Of all columns that are in the files.
@@ -99,7 +99,7 @@ class Format(Protocol):
     def noted_keys(self, storage: Storage, files: Sequence[File]) -> set[str]:
         """The columns that these files do not hold, but note as the keys of their partitions."""
 
-    def read(self, pieces: Sequence[Piece], request: ReadRequest) -> Iterator[pl.DataFrame]: ...
+    def read(self, portions: Sequence[Portion], request: ReadRequest) -> Iterator[pl.DataFrame]: ...
 
 
 @dataclass(frozen=True)
@@ -339,30 +339,30 @@ class FileSource:
         options: ScanOptions = PLAIN_SCAN,
     ) -> Generator[pl.DataFrame, None, None]:
         names = list(self.schema if columns is None else columns)
-        pieces = [piece for split in splits for piece in split.place]
+        portions = [portion for split in splits for portion in split.place]
         is_empty = True
-        for frame in _coalesce(self._read(pieces, names, predicate, tally, options)):
+        for frame in _coalesce(self._read(portions, names, predicate, tally, options)):
             is_empty = False
             yield frame
         if is_empty:
             yield pl.DataFrame(schema={name: self.schema[name] for name in names})
 
-    def pieces_to_fetch(
+    def portions_to_fetch(
         self, splits: Sequence[Split], predicate: pl.Expr | None, options: ScanOptions
-    ) -> list[Piece]:
+    ) -> list[Portion]:
         """Those of which `read` will want every byte."""
-        pieces: list[Piece] = [piece for split in splits for piece in split.place]
+        portions: list[Portion] = [portion for split in splits for portion in split.place]
         if self.is_columnar:
-            pieces = [piece for piece in pieces if piece.file.size <= WHOLE_BYTES]
+            portions = [portion for portion in portions if portion.file.size <= WHOLE_BYTES]
         if tests := self._folder_tests(predicate, options):
-            folders = dict.fromkeys(_folder(piece.file) for piece in pieces)
+            folders = dict.fromkeys(_folder(portion.file) for portion in portions)
             wanted = {
                 each
                 for each in folders
                 if pl.DataFrame(partition_values(each, self.hive)).filter(tests).height
             }
-            pieces = [piece for piece in pieces if _folder(piece.file) in wanted]
-        return pieces
+            portions = [portion for portion in portions if _folder(portion.file) in wanted]
+        return portions
 
     def through(self, storage: Storage) -> Self:
         other = copy.copy(self)
@@ -378,7 +378,7 @@ class FileSource:
 
     def _read(
         self,
-        pieces: list[Piece],
+        portions: list[Portion],
         columns: list[str],
         predicate: pl.Expr | None,
         tally: Tally,
@@ -389,11 +389,11 @@ class FileSource:
         tests = self._folder_tests(predicate, options)
         calls_function = predicate is not None and has_function(predicate)
 
-        def origin(piece: Piece) -> tuple[str, str]:
-            folder = _folder(piece.file) if self.hive else ""
-            return folder, piece.file.path if self._path_column in used else ""
+        def origin(portion: Portion) -> tuple[str, str]:
+            folder = _folder(portion.file) if self.hive else ""
+            return folder, portion.file.path if self._path_column in used else ""
 
-        for (folder, path), run in groupby(pieces, origin):
+        for (folder, path), run in groupby(portions, origin):
             partition = partition_values(folder, self.hive)
             if tests and pl.DataFrame(partition).filter(tests).is_empty():
                 continue

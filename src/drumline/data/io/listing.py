@@ -42,7 +42,7 @@ _EXPANSION = 5  # A guess, which only sizes tasks.
 _OPENING_BYTES = 16 << 10  # Opening a file takes about as long as parsing this much.
 
 
-class Piece(NamedTuple):
+class Portion(NamedTuple):
     """The records or row groups of a file that begin in this range of bytes."""
 
     file: File
@@ -251,29 +251,29 @@ def decode_pins(pinned: bytes) -> list[File]:
 
 
 def cut(files: list[File], target_bytes: int) -> list[Split]:
-    return cut_pieces((Piece(file, 0, file.size) for file in files), target_bytes)
+    return cut_portions((Portion(file, 0, file.size) for file in files), target_bytes)
 
 
-def cut_pieces(pieces: Iterable[Piece], target_bytes: int) -> list[Split]:
+def cut_portions(portions: Iterable[Portion], target_bytes: int) -> list[Split]:
     """Large ones in even parts, and runs of small ones together."""
     splits: list[Split] = []
-    run: list[Piece] = []
+    run: list[Portion] = []
     run_bytes = 0
-    for piece in pieces:
-        file, size = piece.file, piece.stop - piece.start
+    for portion in portions:
+        file, size = portion.file, portion.stop - portion.start
         is_compressed = file.path.lower().endswith(_COMPRESSED)
         weight = max(size * _EXPANSION if is_compressed else size, _OPENING_BYTES)
         if run and run_bytes + weight > target_bytes:
             splits.append(Split(run_bytes, run))
             run, run_bytes = [], 0
         if is_compressed or size <= target_bytes:
-            run.append(piece)
+            run.append(portion)
             run_bytes += weight
             continue
         parts = -(-size // target_bytes)
         for part in range(parts):
-            start, stop = piece.start + size * part // parts, piece.start + size * (part + 1) // parts
-            splits.append(Split(stop - start, [Piece(file, start, stop)]))
+            start, stop = portion.start + size * part // parts, portion.start + size * (part + 1) // parts
+            splits.append(Split(stop - start, [Portion(file, start, stop)]))
     return [*splits, Split(run_bytes, run)] if run else splits
 
 

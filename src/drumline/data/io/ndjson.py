@@ -16,7 +16,7 @@ from drumline.data.io.drift import ColumnRules, spelled_as
 from drumline.data.io.files import ReadRequest
 from drumline.data.io.hive import folder_of
 from drumline.data.io.json_values import Guess, mended, rounded
-from drumline.data.io.listing import Piece
+from drumline.data.io.listing import Portion
 from drumline.data.io.numbers import may_be_rounded
 from drumline.data.io.source import FRAME_BYTES, Tally
 from drumline.data.io.storage import File, Storage
@@ -123,30 +123,30 @@ class NdjsonFormat:
                     0, f"the values from here on have no common type ({error}). Pass schema=."
                 ) from None
 
-    def read(self, pieces: Sequence[Piece], request: ReadRequest) -> Iterator[pl.DataFrame]:
+    def read(self, portions: Sequence[Portion], request: ReadRequest) -> Iterator[pl.DataFrame]:
         def parse(data: bytes, origin: _Origin) -> pl.DataFrame:
             rows = self._parse(data, request, dict(origin.spellings)).lazy()
             rows = request.with_keys(rows, origin.folder, origin.keys) if origin.keys else rows
             return request.finish(rows).collect(engine="in-memory")
 
-        chunks = (chunk for piece in pieces for chunk in self._chunks(piece, request))
+        chunks = (chunk for portion in portions for chunk in self._chunks(portion, request))
         return self.decoder.parse(request.storage, chunks, parse)
 
-    def _chunks(self, piece: Piece, request: ReadRequest) -> Iterator[Chunk[_Origin]]:
-        with self.decoder.open(request.storage, piece.file) as text:
+    def _chunks(self, portion: Portion, request: ReadRequest) -> Iterator[Chunk[_Origin]]:
+        with self.decoder.open(request.storage, portion.file) as text:
             lines = Lines(text.eol)
             first = text.record(lines)
             text.unread(first)
             spellings = tuple(_spellings([first], request.schema).items())
-            named = request.keys_in_folder(piece.file)
+            named = request.keys_in_folder(portion.file)
             head = first + text.ahead(lines) if named else b""
             keys = tuple(key for key in named if not _mentions(head, key))
-            origin = _Origin(spellings, folder_of(piece.file.path) if keys else "", keys)
-            stop = text.enter(piece, lambda offset: text.next_line(offset - 1, lines.eol))
+            origin = _Origin(spellings, folder_of(portion.file.path) if keys else "", keys)
+            stop = text.enter(portion, lambda offset: text.next_line(offset - 1, lines.eol))
             # Parsing JSON takes several times its size in memory.
             for start, data in text.chunks(lines, stop, FRAME_BYTES // 2):
                 data = data if lines.eol == b"\n" else data.replace(lines.eol, b"\n")
-                yield Chunk(piece.file, start, data, origin)
+                yield Chunk(portion.file, start, data, origin)
 
     def _parse(self, data: bytes, request: ReadRequest, spellings: dict[str, str]) -> pl.DataFrame:
         schema = {

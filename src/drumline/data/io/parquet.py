@@ -23,7 +23,7 @@ from drumline.data.io import parquet_arrow, parquet_keys
 from drumline.data.io.drift import ColumnRules, FarTimes, OnlyNulls, convert, in_microseconds, spelled_as
 from drumline.data.io.files import ReadRequest
 from drumline.data.io.hive import as_text, folder_of, partition_of, partition_values
-from drumline.data.io.listing import Piece
+from drumline.data.io.listing import Portion
 from drumline.data.io.parquet_footer import POLARS_ERRORS, Columns, Footer, byte_range
 from drumline.data.io.parquet_groups import RowGroup, row_groups, runs
 from drumline.data.io.parquet_pages import pages_are_sound
@@ -71,16 +71,16 @@ class ParquetFormat:
         notes = footer_entries(storage, files, parquet_keys.NOTE)
         return {key.name for _, note in notes for key in parquet_keys.noted(note).values()}
 
-    def read(self, pieces: Sequence[Piece], request: ReadRequest) -> Iterator[pl.DataFrame]:
+    def read(self, portions: Sequence[Portion], request: ReadRequest) -> Iterator[pl.DataFrame]:
         reader = _Reader(self.rules, request)
         for is_small, run in groupby(
-            (piece for piece in pieces if _has_bytes(piece.file, request)), _is_small
+            (portion for portion in portions if _has_bytes(portion.file, request)), _is_small
         ):
             if is_small:
-                yield from reader.read_small(piece.file for piece in run)
+                yield from reader.read_small(portion.file for portion in run)
             else:
-                for piece in run:
-                    yield from reader.read_piece(piece)
+                for portion in run:
+                    yield from reader.read_portion(portion)
 
 
 def _has_bytes(file: File, request: ReadRequest) -> bool:
@@ -108,33 +108,34 @@ def footer_entries(storage: Storage, files: Iterable[File], key: str) -> Iterato
 
 def one_group_of(split: Split, storage: Storage) -> Split:
     """A split of one row group, from where this one begins. Its `bytes` are that group's part of the file."""
-    if (found := _largest_piece(split, storage)) is None or _is_small(found[0]):
+    if (found := _largest_portion(split, storage)) is None or _is_small(found[0]):
         return split
-    (piece, footer), size = found, found[0].file.size
-    at = bisect_right(footer.first_rows, piece.start * footer.rows // size)
+    (portion, footer), size = found, found[0].file.size
+    at = bisect_right(footer.first_rows, portion.start * footer.rows // size)
     start, stop = (row * size // footer.rows for row in footer.first_rows[at - 1 : at + 1])
-    return Split(stop - start, [Piece(piece.file, start, start + 1)])
+    return Split(stop - start, [Portion(portion.file, start, start + 1)])
 
 
 def decoded_share(split: Split, storage: Storage, columns: Sequence[str]) -> float | None:
     """The bytes that these columns take in memory, for each of the split's `bytes`. None if unknown."""
-    if (found := _largest_piece(split, storage)) is None:
+    if (found := _largest_portion(split, storage)) is None:
         return None
-    piece, footer = found
-    group = next(row_groups(footer, Piece(piece.file, 0, piece.file.size), columns))
+    portion, footer = found
+    group = next(row_groups(footer, Portion(portion.file, 0, portion.file.size), columns))
     stored_bytes = sum(each.stop - each.start for each in split.place)
     return (
-        group.decoded_bytes / group.rows * footer.rows / piece.file.size * stored_bytes / split.bytes or None
+        group.decoded_bytes / group.rows * footer.rows / portion.file.size * stored_bytes / split.bytes
+        or None
     )
 
 
-def _largest_piece(split: Split, storage: Storage) -> tuple[Piece, Footer] | None:
+def _largest_portion(split: Split, storage: Storage) -> tuple[Portion, Footer] | None:
     """With its footer, if the file has rows. A bad file is left to its reader, which may skip it."""
-    piece = max(split.place, key=lambda each: each.stop - each.start, default=None)
-    if piece is not None and piece.file.size:
-        with suppress(InputError, DataLostError), blamed(piece.file), storage.open(piece.file) as stream:
-            if (footer := footer_of(piece.file, stream)).rows:
-                return piece, footer
+    portion = max(split.place, key=lambda each: each.stop - each.start, default=None)
+    if portion is not None and portion.file.size:
+        with suppress(InputError, DataLostError), blamed(portion.file), storage.open(portion.file) as stream:
+            if (footer := footer_of(portion.file, stream)).rows:
+                return portion, footer
     return None
 
 
@@ -232,18 +233,18 @@ class _Reader:
         for small in files:  # What Polars has not done.
             if done < small.rows:
                 footer = self._with_folder_keys(Footer(small.file, stream := io.BytesIO(small.data)))
-                groups = row_groups(footer, Piece(small.file, 0, small.file.size), names)
+                groups = row_groups(footer, Portion(small.file, 0, small.file.size), names)
                 yield from self._by_arrow(footer, stream, groups, names, skipped_rows=done)
             done = max(0, done - small.rows)
 
-    def read_piece(self, piece: Piece) -> Iterator[pl.DataFrame]:
+    def read_portion(self, portion: Portion) -> Iterator[pl.DataFrame]:
         request = self._request
         read = self._read_local if request.storage.is_local else self._read_remote
-        with request.storage.open(piece.file) as stream:
-            with blamed(piece.file):
-                footer = self._with_folder_keys(footer_of(piece.file, stream))
-                columns = self._present(piece.file, footer.columns)
-                groups = list(row_groups(footer, piece, columns)) if self._keys_pass(footer.columns) else []
+        with request.storage.open(portion.file) as stream:
+            with blamed(portion.file):
+                footer = self._with_folder_keys(footer_of(portion.file, stream))
+                columns = self._present(portion.file, footer.columns)
+                groups = list(row_groups(footer, portion, columns)) if self._keys_pass(footer.columns) else []
                 numbers = [group.number for group in groups]
                 footer.check_times_of_day(stream, numbers, footer.columns.leaves(columns))
                 groups = groups_that_may_match(footer, groups, request.options.key_ranges, request.schema)
@@ -382,8 +383,8 @@ class _Reader:
         )
 
 
-def _is_small(piece: Piece) -> bool:
-    return piece.stop - piece.start == piece.file.size <= SMALL_FILE_BYTES
+def _is_small(portion: Portion) -> bool:
+    return portion.stop - portion.start == portion.file.size <= SMALL_FILE_BYTES
 
 
 def _are_alike(one: Columns, other: Columns) -> bool:

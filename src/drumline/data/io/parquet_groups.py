@@ -1,4 +1,4 @@
-"""Which row groups a piece of a Parquet file reads, and which of them make one frame.
+"""Which row groups a portion of a Parquet file reads, and which of them make one frame.
 
 These cuts decide the blocks of saved runs, so they must stay as they are.
 """
@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
 from typing import Any, NamedTuple
 
-from drumline.data.io.listing import Piece
+from drumline.data.io.listing import Portion
 from drumline.data.io.parquet_footer import Footer, byte_range
 from drumline.data.io.ranges import Range
 
@@ -22,11 +22,11 @@ class RowGroup(NamedTuple):
     decoded_bytes: int
 
 
-def row_groups(footer: Footer, piece: Piece, columns: Sequence[str]) -> Iterator[RowGroup]:
-    """Rows are taken to lie evenly along the file. A group belongs to the piece that has its first."""
+def row_groups(footer: Footer, portion: Portion, columns: Sequence[str]) -> Iterator[RowGroup]:
+    """Rows are taken to lie evenly along the file. A group belongs to the portion that has its first."""
     leaves = footer.columns.leaves(columns)
     for number, (start, stop) in enumerate(pairwise(footer.first_rows)):
-        if start < stop and piece.start <= start * piece.file.size // footer.rows < piece.stop:
+        if start < stop and portion.start <= start * portion.file.size // footer.rows < portion.stop:
             chunks = footer.chunks(number, leaves)
             ranges = list(map(byte_range, chunks))
             yield RowGroup(number, start, stop - start, ranges, sum(map(_decoded_bytes, chunks)))

@@ -15,7 +15,7 @@ from itertools import chain, pairwise, takewhile
 
 from drumline import linux
 from drumline.data.io.csv_syntax import LOOKAHEAD_BYTES
-from drumline.data.io.listing import Piece
+from drumline.data.io.listing import Portion
 from drumline.data.io.ranges import RangeReader
 from drumline.data.io.s3 import S3Storage
 from drumline.data.io.s3_client import REQUESTS_AT_ONCE
@@ -31,16 +31,16 @@ _MARGIN_BYTES = 4 * BUFFER_BYTES  # For a header, or the rest of a record.
 
 @dataclass(eq=False)
 class _Block:
-    piece: int
+    portion: int
     file: File
     span: range
     data: "Future[bytes] | None" = None
 
 
 class ReadAhead:
-    """A storage for one task, which will open these pieces' files in this order. Close it afterwards."""
+    """A storage for one task, which will open these portions' files in this order. Close it afterwards."""
 
-    def __init__(self, storage: Storage, pieces: Sequence[Piece]) -> None:
+    def __init__(self, storage: Storage, portions: Sequence[Portion]) -> None:
         self._storage, self.is_local = storage, storage.is_local
         self.find, self.list = storage.find, storage.list
         self._fetch = storage.read if isinstance(storage, S3Storage) else _into_page_cache
@@ -49,12 +49,14 @@ class ReadAhead:
         self._unopened: dict[File, deque[int]] = defaultdict(deque)
         self._started, self._waiting = deque[_Block](), deque[_Block]()
         is_at_hand: dict[File, bool] = {}
-        for number, piece in enumerate(pieces):
-            if self.is_local and piece.file not in is_at_hand:
-                is_at_hand[piece.file] = piece.file.size <= _LEAST_LOCAL_BYTES or _seems_cached(piece.file)
-            if piece.file.size and not is_at_hand.get(piece.file):
-                self._unopened[piece.file].append(number)
-                self._waiting += (_Block(number, piece.file, span) for span in _spans(piece))
+        for number, portion in enumerate(portions):
+            if self.is_local and portion.file not in is_at_hand:
+                is_at_hand[portion.file] = portion.file.size <= _LEAST_LOCAL_BYTES or _seems_cached(
+                    portion.file
+                )
+            if portion.file.size and not is_at_hand.get(portion.file):
+                self._unopened[portion.file].append(number)
+                self._waiting += (_Block(number, portion.file, span) for span in _spans(portion))
 
     def close(self) -> None:
         self._threads.shutdown(wait=False, cancel_futures=True)
@@ -62,20 +64,20 @@ class ReadAhead:
 
     @contextlib.contextmanager
     def open(self, file: File) -> Iterator[io.BufferedReader]:
-        piece = self._unopened[file].popleft() if self._unopened.get(file) else None
-        if piece is not None and (first := next((b for b in self._blocks() if b.piece >= piece), None)):
+        portion = self._unopened[file].popleft() if self._unopened.get(file) else None
+        if portion is not None and (first := next((b for b in self._blocks() if b.portion >= portion), None)):
             self._go_to(first)
-        if piece is None or self.is_local:
+        if portion is None or self.is_local:
             with self._storage.open(file) as stream:
                 yield stream
         else:
-            reader = RangeReader(partial(self._fetch, file), file.size, partial(self._fetched, piece))
+            reader = RangeReader(partial(self._fetch, file), file.size, partial(self._fetched, portion))
             yield io.BufferedReader(reader, BUFFER_BYTES)
 
-    def _fetched(self, piece: int, position: int, is_progress: bool) -> memoryview | None:
+    def _fetched(self, portion: int, position: int, is_progress: bool) -> memoryview | None:
         """The bytes from there to the end of their block. A mere look ahead gives up no block."""
         blocks = self._blocks() if is_progress else iter(self._started)
-        own = takewhile(lambda block: block.piece == piece, blocks)
+        own = takewhile(lambda block: block.portion == portion, blocks)
         if (block := next((each for each in own if position in each.span), None)) is None:
             return None
         if is_progress:
@@ -100,14 +102,14 @@ class ReadAhead:
             block.data = self._threads.submit(self._fetch, block.file, block.span)
 
 
-def _spans(piece: Piece) -> Iterator[range]:
-    """In the order of a text reader: the header, the first record of the next piece, and then the body."""
-    size = piece.file.size
-    start, stop = max(piece.start - 1, 0), min(piece.stop + _MARGIN_BYTES, size)
+def _spans(portion: Portion) -> Iterator[range]:
+    """In the order of a text reader: the header, the first record of the next portion, and then the body."""
+    size = portion.file.size
+    start, stop = max(portion.start - 1, 0), min(portion.stop + _MARGIN_BYTES, size)
     if start:
         yield range(min(_MARGIN_BYTES, size))
-    if piece.stop < size:
-        yield range(piece.stop - 1, min(stop + LOOKAHEAD_BYTES, size))
+    if portion.stop < size:
+        yield range(portion.stop - 1, min(stop + LOOKAHEAD_BYTES, size))
     # Stores keep objects in parts, usually of this size. A range across two of them may cost the store both.
     bounds = start, *range(start - start % BLOCK_BYTES + BLOCK_BYTES, stop, BLOCK_BYTES), stop
     yield from (range(*each) for each in pairwise(bounds))

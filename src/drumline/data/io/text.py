@@ -18,7 +18,7 @@ from typing import Any, Generic, Literal, NamedTuple, TypeVar
 
 import polars as pl
 
-from drumline.data.io.listing import Piece
+from drumline.data.io.listing import Portion
 from drumline.data.io.source import FRAME_BYTES
 from drumline.data.io.storage import BUFFER_BYTES, File, Storage, is_hidden
 from drumline.data.io.streams import Streams
@@ -114,17 +114,17 @@ class Text:
             self._stream.seek(offset)
             self._buffer, self._used, self.offset = b"", 0, offset
 
-    def enter(self, piece: Piece, boundary: Callable[[int], int] | None) -> int | None:
-        """Moves on to the piece's first record, and returns the `stop` for its chunks.
+    def enter(self, portion: Portion, boundary: Callable[[int], int] | None) -> int | None:
+        """Moves on to the portion's first record, and returns the `stop` for its chunks.
 
         `boundary` finds the first record at or after an offset. A file that cannot be cut is read whole,
-        with its first piece.
+        with its first portion.
         """
         if boundary is None or not self.is_plain:
-            return self.offset if piece.start else None
+            return self.offset if portion.start else None
         body = self.offset
-        stop = boundary(piece.stop) if body < piece.stop < piece.file.size else max(body, piece.stop)
-        self.seek(boundary(piece.start) if piece.start > body else body)
+        stop = boundary(portion.stop) if body < portion.stop < portion.file.size else max(body, portion.stop)
+        self.seek(boundary(portion.start) if portion.start > body else body)
         return stop
 
     def read_at(self, offset: int, size: int) -> bytes:

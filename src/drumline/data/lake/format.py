@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from drumline.data.io.drift import ColumnRules, in_microseconds
 from drumline.data.io.files import ReadRequest
-from drumline.data.io.listing import Piece
+from drumline.data.io.listing import Portion
 from drumline.data.io.parquet import SMALL_FILE_BYTES, ParquetFormat, blamed, footer_of
 from drumline.data.io.parquet_footer import Columns, Footer, stored_schema
 from drumline.data.io.parquet_groups import row_groups
@@ -30,7 +30,7 @@ _PARQUET = ParquetFormat(ColumnRules("raise", "ignore"))
 
 
 class TableFile(File):
-    """It takes its entry along to whichever executor gets a piece of it."""
+    """It takes its entry along to whichever executor gets a portion of it."""
 
     entry: Entry
 
@@ -63,22 +63,22 @@ class TableFormat:
     def noted_keys(self, storage: Storage, files: Sequence[File]) -> set[str]:
         return set()
 
-    def read(self, pieces: Sequence[Piece], request: ReadRequest) -> Iterator[pl.DataFrame]:
+    def read(self, portions: Sequence[Portion], request: ReadRequest) -> Iterator[pl.DataFrame]:
         try:
-            yield from self._read(pieces, request)
+            yield from self._read(portions, request)
         except DataLostError as error:
             raise DataLostError(
                 f"{self.snapshot} cannot be read whole. Has the table been vacuumed, or the snapshot "
                 f"expired? {error}"
             ) from None
 
-    def _read(self, pieces: Sequence[Piece], request: ReadRequest) -> Iterator[pl.DataFrame]:
+    def _read(self, portions: Sequence[Portion], request: ReadRequest) -> Iterator[pl.DataFrame]:
         """Small files of one schema and partition are read together."""
-        opened, run, run_bytes = _Opened(request.storage), list[Piece](), 0
+        opened, run, run_bytes = _Opened(request.storage), list[Portion](), 0
         stored, alike = request, None
-        for piece in pieces:
-            assert isinstance(piece.file, TableFile)
-            entry, piece = piece.file.entry, piece._replace(file=(file := File(*piece.file)))
+        for portion in portions:
+            assert isinstance(portion.file, TableFile)
+            entry, portion = portion.file.entry, portion._replace(file=(file := File(*portion.file)))
             is_small, has_deletes = file.size <= SMALL_FILE_BYTES, entry.deleted or entry.delete_files
             with request.storage.open(file) as stream:
                 with blamed(file):
@@ -91,12 +91,12 @@ class TableFormat:
                     stored = _stored_request(request, opened, self._layout(footer, request), entry)
                 opened.streams[file] = held
                 if joins:
-                    run.append(piece)
+                    run.append(portion)
                     run_bytes += file.size
                 elif has_deletes:
-                    yield from _without_deleted(piece, footer, _deleted_rows(entry, request), stored)
+                    yield from _without_deleted(portion, footer, _deleted_rows(entry, request), stored)
                 else:
-                    yield from _PARQUET.read([piece], stored)
+                    yield from _PARQUET.read([portion], stored)
         yield from _PARQUET.read(run, stored)
 
     def _layout(self, footer: Footer, request: ReadRequest) -> _Layout:
@@ -167,12 +167,12 @@ def _stored_request(request: ReadRequest, storage: Storage, layout: _Layout, ent
 
 
 def _without_deleted(
-    piece: Piece, footer: Footer, deleted: NDArray[np.int64], stored: ReadRequest
+    portion: Portion, footer: Footer, deleted: NDArray[np.int64], stored: ReadRequest
 ) -> Iterator[pl.DataFrame]:
     """Rows are deleted by their position, so none may be skipped before that."""
     whole = ReadRequest(stored.storage, stored.schema, stored.needed, (), None, stored.needed, stored.tally)
-    start = next((group.first_row for group in row_groups(footer, piece, ())), 0)
-    for frame in _PARQUET.read([piece], whole):
+    start = next((group.first_row for group in row_groups(footer, portion, ())), 0)
+    for frame in _PARQUET.read([portion], whole):
         first, last = np.searchsorted(deleted, [start, start + frame.height])
         is_kept = np.ones(frame.height, bool)
         is_kept[deleted[first:last] - start] = False
@@ -186,7 +186,7 @@ def _deleted_rows(entry: Entry, request: ReadRequest) -> NDArray[np.int64]:
         return np.flatnonzero(np.unpackbits(np.frombuffer(zlib.decompress(entry.deleted), np.uint8)))
     schema, is_own = {"file_path": pl.String(), "pos": pl.Int64()}, pl.col("file_path") == entry.url
     own = ReadRequest(request.storage, schema, list(schema), (), is_own, ["pos"], request.tally)
-    frames = _PARQUET.read([Piece(file, 0, file.size) for file in entry.delete_files], own)
+    frames = _PARQUET.read([Portion(file, 0, file.size) for file in entry.delete_files], own)
     return np.sort(np.concatenate([np.empty(0, np.int64), *(frame["pos"].to_numpy() for frame in frames)]))
 
 

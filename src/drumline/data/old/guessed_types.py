@@ -15,7 +15,7 @@ import polars as pl
 from drumline.data.io.drift import in_microseconds, widen
 from drumline.data.io.files import FileSource
 from drumline.data.io.hive import partition_of
-from drumline.data.io.listing import Piece
+from drumline.data.io.listing import Portion
 from drumline.data.io.ndjson import NdjsonFormat
 from drumline.data.io.source import Split, Tally
 from drumline.data.io.storage import File
@@ -74,7 +74,7 @@ def _types_in(source: FileSource, file: File) -> dict[str, Any]:
                 pl.scan_ndjson(io.BytesIO(b"".join(lines)), infer_schema_length=None).collect_schema()
             )
     as_texts = source.retyped(dict.fromkeys(source.guessed, pl.String()))
-    split = Split(file.size, [Piece(file, 0, file.size)])
+    split = Split(file.size, [Portion(file, 0, file.size)])
     with closing(as_texts.read([split], source.guessed, None, Tally())) as frames:
         texts = next(frames)
     options = {name: bool(option(name)) for name in ("decimal_comma", "try_parse_dates")}

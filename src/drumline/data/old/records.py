@@ -16,7 +16,7 @@ import xxhash
 
 from drumline.data.io import parquet
 from drumline.data.io.files import FileSource
-from drumline.data.io.listing import Piece
+from drumline.data.io.listing import Portion
 from drumline.data.io.parquet_arrow import far_columns
 from drumline.data.io.parquet_footer import Footer, arrow_types
 from drumline.data.io.parquet_groups import row_groups
@@ -80,7 +80,7 @@ def misreading(storage: Storage, file: File, columns: Sequence[str]) -> str | No
         present = [name for name in columns if name in footer.schema]
         is_streamed = file.size > parquet.SMALL_FILE_BYTES and any(
             not storage.is_local or group.decoded_bytes > parquet.GROUP_BYTES
-            for group in row_groups(footer, Piece(file, 0, file.size), present)
+            for group in row_groups(footer, Portion(file, 0, file.size), present)
         )
         if footer.rows != footer.metadata.num_rows and (storage.is_local or not is_streamed):
             return f"{file.path}: rows were lost, because the total in its footer is wrong"

@@ -1,4 +1,4 @@
-/* Moves the values of flat columns into a shuffle's pieces, and out again. See flat_pieces.py. */
+/* Moves the values of flat columns into a shuffle's parcels, and out again. See flat_parcels.py. */
 #define PY_SSIZE_T_CLEAN
 #define Py_LIMITED_API 0x030b0000
 #include <Python.h>
@@ -89,17 +89,17 @@ static PyObject *scatter_texts(PyObject *module, PyObject *args) {
 }
 
 static PyObject *join(PyObject *module, PyObject *args) {
-    Py_buffer b[3], piece;
+    Py_buffer b[3], parcel;
     PyObject *list;
     if (!PyArg_ParseTuple(args, "O!y*y*w*", &PyList_Type, &list, b, b + 1, b + 2)) return NULL;
     const uint64_t *starts = b[0].buf, *lengths = b[1].buf;
     size_t count = PyList_Size(list), done = 0;
     int ok = ITEMS(b[0], uint64_t) == count && b[1].len == b[0].len;
     for (size_t at = 0; ok && at < count; done += lengths[at++]) {
-        if (PyObject_GetBuffer(PyList_GetItem(list, at), &piece, PyBUF_SIMPLE)) return finish(0, b, 3);
-        if ((ok = fits(starts[at], lengths[at], &piece) && fits(done, lengths[at], b + 2)))
-            memcpy((char *)b[2].buf + done, (char *)piece.buf + starts[at], lengths[at]);
-        PyBuffer_Release(&piece);
+        if (PyObject_GetBuffer(PyList_GetItem(list, at), &parcel, PyBUF_SIMPLE)) return finish(0, b, 3);
+        if ((ok = fits(starts[at], lengths[at], &parcel) && fits(done, lengths[at], b + 2)))
+            memcpy((char *)b[2].buf + done, (char *)parcel.buf + starts[at], lengths[at]);
+        PyBuffer_Release(&parcel);
     }
     return finish(ok && done == (size_t)b[2].len, b, 3);
 }

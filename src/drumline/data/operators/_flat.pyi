@@ -14,5 +14,5 @@ def scatter_texts(
 ) -> None:
     """The same for the texts' offsets, of which the first must be there. Texts go from `starts` on."""
 
-def join(pieces: list[memoryview], starts: _Places, lengths: _Places, out: NDArray[Any], /) -> None:
-    """Fills `out` with one run of bytes from each piece."""
+def join(parcels: list[memoryview], starts: _Places, lengths: _Places, out: NDArray[Any], /) -> None:
+    """Fills `out` with one run of bytes from each parcel."""

@@ -12,7 +12,7 @@ import xxhash
 from msgspec import Struct
 
 from drumline.data.io.files import FileSource
-from drumline.data.io.listing import cut_pieces
+from drumline.data.io.listing import cut_portions
 from drumline.data.io.read_ahead import ReadAhead
 from drumline.data.io.source import PLAIN_SCAN, KeyRange, ScanOptions, Source, Split
 from drumline.data.operators import codec
@@ -56,14 +56,14 @@ class ReadSplit:
             yield self
             return
         parts = [each for split in splits for each in self._in_parts(split)]
-        pieces = source.pieces_to_fetch(parts, self.predicate, self._options(context))
-        with closing(ReadAhead(source.storage, pieces)) as storage:
+        portions = source.portions_to_fetch(parts, self.predicate, self._options(context))
+        with closing(ReadAhead(source.storage, portions)) as storage:
             yield replace(self, source=source.through(storage))
 
     def _in_parts(self, split: Split) -> list[Split]:
         """The driver leaves the finer cuts of a huge text input to the executors."""
         is_long = is_text(self.source) and split.bytes > sizes.MAX_SPLIT_BYTES
-        return cut_pieces(split.place, sizes.MAX_SPLIT_BYTES) if is_long else [split]
+        return cut_portions(split.place, sizes.MAX_SPLIT_BYTES) if is_long else [split]
 
     def _options(self, context: Context) -> ScanOptions:
         tests = [join.key_tests(context, self.source.schema) for join in self.joins]
@@ -145,21 +145,21 @@ class ReadBlocks:
         for ref in refs:
             if ref.rows is None or ref.key != last_key:
                 sources.setdefault(ref.part.blocks, {})[ref.key] = context.task.holders[self.group, ref.task]
-        pieces: dict[str, list[memoryview]] = {}
+        parcels: dict[str, list[memoryview]] = {}
         for blocks, keys in sources.items():
-            pieces |= context.read(self.group, keys, 0, blocks)
+            parcels |= context.read(self.group, keys, 0, blocks)
         for ref in refs:
             if ref.rows is None:
-                yield from self._decode(ref, pieces.pop(ref.key))
+                yield from self._decode(ref, parcels.pop(ref.key))
                 continue
             if ref.key != last_key:
-                last = codec.merge(self._decode(ref, pieces.pop(ref.key)))
+                last = codec.merge(self._decode(ref, parcels.pop(ref.key)))
                 context.cache[self.group] = ref.key, last
             yield last.slice(*ref.rows)
 
-    def _decode(self, ref: BlockRef, pieces: list[memoryview]) -> list[pl.DataFrame]:
+    def _decode(self, ref: BlockRef, parcels: list[memoryview]) -> list[pl.DataFrame]:
         coder = codec.codec_of(ref.part.schema)
-        blocks = [[piece] for piece in pieces] if self.keep_frames else [pieces]
+        blocks = [[parcel] for parcel in parcels] if self.keep_frames else [parcels]
         frames = map(coder.decode, blocks)
         return [frame if self.schema is None else codec.conform(frame, self.schema) for frame in frames]
 
@@ -206,7 +206,7 @@ class WriteEncoded:
 
     def __call__(self, context: Context, frames: Frames) -> None:
         if self.keep_small_frames:
-            frames = (piece for frame in frames for piece in codec.slices(frame, sizes.BLOCK_BYTES))
+            frames = (part for frame in frames for part in codec.slices(frame, sizes.BLOCK_BYTES))
         else:
             frames = rebatched(frames, sizes.BLOCK_BYTES)
         made = 0

@@ -1,4 +1,4 @@
-"""Frames as bytes: Arrow record batches, with the schema kept apart so that small pieces stay small."""
+"""Frames as bytes: Arrow record batches, with the schema kept apart so that small parcels stay small."""
 
 import io
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -11,7 +11,7 @@ import pyarrow as pa
 import xxhash
 from numpy.typing import NDArray
 
-from drumline.data.operators.flat_pieces import FlatPieces
+from drumline.data.operators.flat_parcels import FlatParcels
 from drumline.data.operators.stacking import Stacking
 from drumline.errors import PlanError
 from drumline.storage.compression import MAX_ITEM_BYTES
@@ -20,7 +20,7 @@ DataType = pl.DataType | pl.datatypes.DataTypeClass
 
 _STACKED = b"stacked"  # Ends the id of a codec that stacks columns.
 _NO_WIDTH = "__drumline_array_of_no_width"
-_FEW_PIECES = 16  # Arrow reads up to this many as fast as `FlatPieces` does.
+_FEW_PARCELS = 16  # Arrow reads up to this many as fast as `FlatParcels` does.
 
 
 def map_leaves(dtype: DataType, change: Callable[[DataType], DataType]) -> DataType:
@@ -103,8 +103,8 @@ class Codec:
         self.id = stream.getvalue() + _STACKED * is_stacked
 
     @cached_property
-    def flat(self) -> FlatPieces | None:
-        return None if self._stacking else FlatPieces.of(self._arrow_schema)
+    def flat(self) -> FlatParcels | None:
+        return None if self._stacking else FlatParcels.of(self._arrow_schema)
 
     @cached_property
     def item_bytes(self) -> int:
@@ -124,16 +124,16 @@ class Codec:
     def buffers(self, portable: pl.DataFrame) -> list[Any]:
         return in_parts(self.batch(portable))
 
-    def decode(self, pieces: Iterable[memoryview]) -> pl.DataFrame:
-        """One contiguous frame. A single piece is read in place."""
-        if not (filled := list(filter(None, pieces))):
+    def decode(self, parcels: Iterable[memoryview]) -> pl.DataFrame:
+        """One contiguous frame. A single parcel is read in place."""
+        if not (filled := list(filter(None, parcels))):
             return self.empty
-        batch = self.flat.read(filled) if len(filled) > _FEW_PIECES and self.flat else None
+        batch = self.flat.read(filled) if len(filled) > _FEW_PARCELS and self.flat else None
         return _cast(pl.DataFrame(self._read(filled) if batch is None else batch), self._from_portable)
 
-    def _read(self, pieces: list[memoryview]) -> pa.RecordBatch:
+    def _read(self, parcels: list[memoryview]) -> pa.RecordBatch:
         schema = self._stacking.stacked_schema if self._stacking else self._arrow_schema
-        batches = [pa.ipc.read_record_batch(pa.py_buffer(piece), schema) for piece in pieces]
+        batches = [pa.ipc.read_record_batch(pa.py_buffer(parcel), schema) for parcel in parcels]
         batch = batches[0] if len(batches) == 1 else pa.concat_batches(batches)
         return self._stacking.unstack(batch) if self._stacking else batch
 

@@ -25,7 +25,7 @@ class Context:
         self.version = version
         self.store = store
         self.task = task
-        self.compresses = compresses  # Shuffle pieces. Parts stay the same, so attempts may differ in this.
+        self.compresses = compresses  # Shuffle parcels. Parts stay the same, so attempts may differ in this.
         self.position = 0  # Of the partition in hand, within its branch.
         self.tally = Tally()
         self.parts: list[Part] = []
@@ -45,7 +45,7 @@ class Context:
         found = self.store.read_buckets(
             group, by_source((at, key) for key, at in sources.items()), start, stop
         )
-        return {key: each.pieces for key, each in found.items()}
+        return {key: each.parcels for key, each in found.items()}
 
     def emit(self, part: Part, buffers: Sequence[Buffer], keep: Keep) -> None:
         self.store.put(self._next_name(part), buffers, keep)

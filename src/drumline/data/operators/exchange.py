@@ -19,7 +19,7 @@ from drumline.data.operators import _flat, codec
 from drumline.data.operators.batching import handed_over, rebatched, transform
 from drumline.data.operators.context import Context, Frames, Step
 from drumline.data.operators.keys import hash_keys, scramble, spread
-from drumline.data.operators.pieces import Locations, MapOutput, Pieces
+from drumline.data.operators.parcels import Locations, MapOutput, Parcels
 from drumline.data.operators.work import Part
 from drumline.data.planner import sizes
 from drumline.data.versions import Version
@@ -31,8 +31,8 @@ Keys = tuple[str, ...] | None
 Routed = tuple[pl.DataFrame, NDArray[Any]]  # The rows to write, and for each a bucket below the count.
 Route = Callable[[Context, pl.DataFrame, int], Routed]
 
-STACKED_COLUMNS = 64  # From this width on, a piece has a header for each type instead of each column.
-UNCOPIED_BYTES = 32 << 10  # For each column of a piece. Fewer are quicker to copy than to list.
+STACKED_COLUMNS = 64  # From this width on, a parcel has a header for each type instead of each column.
+UNCOPIED_BYTES = 32 << 10  # For each column of a parcel. Fewer are quicker to copy than to list.
 HASHED_ROWS = 2**16  # At once, so that the hashes stay in a core's cache.
 FINE_BUCKET = "__drumline_bucket"
 SALT = "__drumline_salt"  # Where it is not 0, it stands in for the top bits of the keys' hash.
@@ -45,17 +45,17 @@ def _scatter(
     frame, targets = route(context, frame, count)
     is_stacked = frame.width >= STACKED_COLUMNS and not context.version.is_old
     lowest = int(targets.min())
-    if is_stacked and context.version.spares_lone_keys:  # One piece has one header anyway.
+    if is_stacked and context.version.spares_lone_keys:  # One parcel has one header anyway.
         is_stacked = lowest < int(targets.max())
     coder = codec.codec_for(frame, is_stacked)
     frame = coder.portable(frame)
     if coder.flat and not context.version.is_old and not any(column.has_nulls() for column in frame):
-        data, piece_bytes = coder.flat.write(
+        data, parcel_bytes = coder.flat.write(
             frame, np.subtract(targets, lowest, dtype=np.intp, casting="unsafe")
         )
-        spans = enumerate(pairwise(accumulate(piece_bytes, initial=0)), lowest)
-        pieces = {bucket: data[start:end] for bucket, (start, end) in spans if end > start}
-        return Part(frame.height, len(data), xxhash.xxh3_64_hexdigest(data), coder.id, count), pieces
+        spans = enumerate(pairwise(accumulate(parcel_bytes, initial=0)), lowest)
+        parcels = {bucket: data[start:end] for bucket, (start, end) in spans if end > start}
+        return Part(frame.height, len(data), xxhash.xxh3_64_hexdigest(data), coder.id, count), parcels
     heights = np.bincount(targets := np.ascontiguousarray(targets, np.uint32))
     if count > 1:
         order, columns = _in_bucket_order(targets, heights), frame.get_columns()
@@ -64,15 +64,15 @@ def _scatter(
     batch, start, buckets = coder.batch(frame), 0, {}
     fewest_uncopied = UNCOPIED_BYTES * frame.height * frame.width // codec.size_of(frame)
     for bucket, rows in zip((used := np.flatnonzero(heights)).tolist(), heights[used].tolist(), strict=True):
-        piece = batch.slice(start, rows)
-        buckets[bucket] = codec.in_parts(piece) if rows >= fewest_uncopied else piece.serialize()
+        parcel = batch.slice(start, rows)
+        buckets[bucket] = codec.in_parts(parcel) if rows >= fewest_uncopied else parcel.serialize()
         start += rows
-    size = sum(map(_size_of_piece, buckets.values()))
+    size = sum(map(_size_of_parcel, buckets.values()))
     return Part(frame.height, size, codec.digest([frame]), coder.id, count), buckets
 
 
-def _size_of_piece(piece: Buffer | list[Buffer]) -> int:
-    return sum(map(len, piece)) if isinstance(piece, list) else len(piece)
+def _size_of_parcel(parcel: Buffer | list[Buffer]) -> int:
+    return sum(map(len, parcel)) if isinstance(parcel, list) else len(parcel)
 
 
 def _in_bucket_order(targets: NDArray[np.uint32], heights: NDArray[np.intp]) -> pl.Series:
@@ -224,10 +224,10 @@ class ReducerInput:
         yield next(frames, self._decode([]))
         yield from frames
 
-    def _decode(self, pieces: Pieces) -> pl.DataFrame:
-        if not pieces:
+    def _decode(self, parcels: Parcels) -> pl.DataFrame:
+        if not parcels:
             return pl.DataFrame(schema=self.schema)
-        frames = [codec.codec_of(schema).decode(run) for schema, run in pieces]
+        frames = [codec.codec_of(schema).decode(run) for schema, run in parcels]
         return codec.merge([codec.conform(frame, self.schema) for frame in frames])
 
 
@@ -316,7 +316,7 @@ def rewrite(
             outputs.append(MapOutput(key := f"scratch.{uuid.uuid4().hex}", store.address, part.schema))
             names.append(f"{group}/{key}")
             store.put_buckets(names[-1], buckets, Keep.INTERMEDIATE, side.context.compresses)
-            by_bucket[list(buckets)] += list(map(_size_of_piece, buckets.values()))
+            by_bucket[list(buckets)] += list(map(_size_of_parcel, buckets.values()))
             del frame, buckets
     return replace(side, locations=Locations(group, outputs), is_partial=False), by_bucket
 

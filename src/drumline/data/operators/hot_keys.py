@@ -20,7 +20,7 @@ from drumline.data.operators import codec
 from drumline.data.operators.batching import batched, handed_over, rebatched, transform
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.exchange import ReducerInput, subdivide
-from drumline.data.operators.pieces import Locations, MapOutput
+from drumline.data.operators.parcels import Locations, MapOutput
 from drumline.data.operators.ranks import with_ranks
 from drumline.data.operators.steps import aggregate, collect
 from drumline.data.planner import aggregates, sizes
@@ -35,7 +35,7 @@ from drumline.protocol.store_messages import Keep
 from drumline.storage.object_client import Buffer
 
 PIVOTS = 1024
-# Each frame is copied as a piece for each set of columns. With so many sets, frames are joined first.
+# Each frame is copied as a parcel for each set of columns. With so many sets, frames are joined first.
 MANY_SETS = 32
 _COUNT, _PLACE = "__drumline_count", "__drumline_place"
 
@@ -206,10 +206,10 @@ def _copy_apart(
         table = whole.portable(frame).to_arrow()
         for bucket, (names, coder) in enumerate(coders.items()):
             [batch] = table.select(names).combine_chunks().to_batches()
-            buckets[bucket] = piece = batch.serialize()
-            key, held_bytes = key or f"scratch.{uuid.uuid4().hex}", held_bytes + piece.size
+            buckets[bucket] = parcel = batch.serialize()
+            key, held_bytes = key or f"scratch.{uuid.uuid4().hex}", held_bytes + parcel.size
             outputs[names].append(MapOutput(key, store.address, coder.id))
-            total_bytes[names] += piece.size
+            total_bytes[names] += parcel.size
             if held_bytes > sizes.BLOCK_BYTES or bucket == len(outputs) - 1:  # Sets may overlap many times.
                 stored.append(f"{group}/{key}")
                 store.put_buckets(stored[-1], buckets, Keep.INTERMEDIATE, context.compresses)

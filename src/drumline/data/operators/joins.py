@@ -83,8 +83,8 @@ class HeldSide:
         self._row_bytes = codec.size_of(frame) / max(frame.height, 1)
 
     def join(self, passing: pl.DataFrame) -> Frames:
-        for piece in self.pieces(passing):
-            yield self._spec.run(1 - self._side, piece, self._candidates(piece))
+        for chunk in self.chunks(passing):
+            yield self._spec.run(1 - self._side, chunk, self._candidates(chunk))
 
     def _hashes_of(self, side: int, frame: pl.DataFrame) -> Hashes:
         return hash_keys(frame, self._spec.keys[side], self._version)
@@ -112,8 +112,8 @@ class HeldSide:
     def rows_at_once(self, passing: pl.DataFrame) -> int:
         return max(int(2 * sizes.FRAME_BYTES / self.pair_bytes(passing)), 1)
 
-    def pieces(self, passing: pl.DataFrame) -> Frames:
-        """Cut so that no piece's result is much over a frame."""
+    def chunks(self, passing: pl.DataFrame) -> Frames:
+        """Cut so that no chunk's result is much over a frame."""
         allowed_rows = self.rows_at_once(passing)
         if not self._spec.makes_pairs or passing.height * self._frame.height <= allowed_rows:
             yield passing
@@ -174,19 +174,19 @@ class IndexedSide:
         if not passing.height:
             yield empty
             return
-        pieces = handed_over(list(passing.iter_slices(self.held.rows_at_once(passing))))
+        chunks = handed_over(list(passing.iter_slices(self.held.rows_at_once(passing))))
         del passing, theirs
-        yield from flat_map(partial(self._join_piece, self._index, empty.columns), pieces)
+        yield from flat_map(partial(self._join_chunk, self._index, empty.columns), chunks)
 
-    def _join_piece(self, index: KeyIndex, names: list[str], piece: pl.DataFrame) -> Frames:
-        rows, firsts = index.find(self._keys(1 - self._side, piece))
+    def _join_chunk(self, index: KeyIndex, names: list[str], chunk: pl.DataFrame) -> Frames:
+        rows, firsts = index.find(self._keys(1 - self._side, chunk))
         if not self._spec.makes_pairs:
-            matched = as_mask(piece.height, rows)
-            return handed_over([piece.filter(matched if self._spec.how == "semi" else ~matched)])
+            matched = as_mask(chunk.height, rows)
+            return handed_over([chunk.filter(matched if self._spec.how == "semi" else ~matched)])
         if index.repeats_keys:
-            pairs = self._many_partners(index, piece, rows, firsts)
+            pairs = self._many_partners(index, chunk, rows, firsts)
             return transform(lambda pair: self._side_by_side(*pair, names), pairs)
-        return handed_over([self._side_by_side(*self._one_partner(piece, rows, firsts, names), names)])
+        return handed_over([self._side_by_side(*self._one_partner(chunk, rows, firsts, names), names)])
 
     def key_tests(self, schema: pl.Schema) -> tuple[KeyRange | None, pl.Expr | None]:
         if self._index is None:
@@ -328,7 +328,7 @@ class ShuffleJoin:
         if not all(share.fits for share in pair):
             return None
         left, right = (share.whole() for share in pair)
-        is_small = len(list(HeldSide(pair[LEFT].context, self.spec, RIGHT, right).pieces(left))) <= 1
+        is_small = len(list(HeldSide(pair[LEFT].context, self.spec, RIGHT, right).chunks(left))) <= 1
         return self.spec.run(LEFT, left, right) if is_small else None
 
     def _stand_in(self, pair: Sequence[ReducerInput]) -> pl.DataFrame | None:
@@ -375,8 +375,8 @@ class ShuffleJoin:
                 yield spec.run(RIGHT, right.filter(~right_matched[at]), empty[LEFT])
 
     def _join_matched(self, context: Context, left: pl.DataFrame, right: pl.DataFrame) -> Frames:
-        """Every row has a partner, and each piece meets only its partners, so the kind adds no rows."""
-        pieces = list(HeldSide(context, self.spec, RIGHT, right).pieces(left))
-        for piece in pieces:
-            partners = right if len(pieces) == 1 else self.spec.with_partners(RIGHT, right, piece)
-            yield self.spec.run(LEFT, piece, partners)
+        """Every row has a partner, and each chunk meets only its partners, so the kind adds no rows."""
+        chunks = list(HeldSide(context, self.spec, RIGHT, right).chunks(left))
+        for chunk in chunks:
+            partners = right if len(chunks) == 1 else self.spec.with_partners(RIGHT, right, chunk)
+            yield self.spec.run(LEFT, chunk, partners)

@@ -1,6 +1,6 @@
-"""Merges the outputs of a run of maps on their node, so that a store serves one large piece for each bucket.
+"""Merges the outputs of a run of maps on their node, so that a store serves one large parcel for each bucket.
 
-A merged piece holds a count, the index entries of the maps' pieces, and those pieces as they were stored.
+A merged parcel holds a count, the index entries of the maps' parcels, and those parcels as they were stored.
 Its own entry gives the sum of their sizes before compression. See journal/shuffle-by-bucket.md.
 """
 
@@ -18,13 +18,13 @@ from numpy.typing import NDArray
 from drumline.data.operators import _flat
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.exchange import BucketRange, ReducerInput, Shuffled
-from drumline.data.operators.pieces import ENTRY, Locations, MapOutput, Pieces
+from drumline.data.operators.parcels import ENTRY, Locations, MapOutput, Parcels
 from drumline.data.operators.work import Part
 from drumline.data.planner import sizes
 from drumline.protocol.store_messages import Keep, Range
 from drumline.storage import buckets
 from drumline.storage.object_client import Store
-from drumline.storage.pieces import unpack
+from drumline.storage.parcels import unpack
 
 MERGED_BYTES = 32 * sizes.MIB  # Of one object, before compression.
 OBJECTS_AT_ONCE = 128  # Their indexes are held throughout.
@@ -54,7 +54,7 @@ class MergeMaps:
             index[entries["bucket"], at] = entries
         for run in sizes.runs(index["size"].sum(axis=1).tolist(), MERGED_BYTES):
             own = index[run.start : run.stop]
-            # A reader takes a piece whole, so a hot bucket gets several.
+            # A reader takes a parcel whole, so a hot bucket gets several.
             for few in sizes.runs(own["size"].max(axis=0).tolist(), sizes.BLOCK_BYTES):
                 self._write(context, run, maps.outputs[few.start : few.stop], own[:, few.start : few.stop])
 
@@ -69,24 +69,24 @@ class MergeMaps:
                 for (key, source, _), offset, length in places
             ]
         )
-        entries, pieces = [], []
+        entries, parcels = [], []
         starts = np.ascontiguousarray(lengths.cumsum(axis=0) - lengths)
         for at in np.flatnonzero(lengths.any(axis=1)):
             inner = index[at][lengths[at] > 0]
             head = len(inner).to_bytes(_COUNT_BYTES, "little") + inner.tobytes()
             _flat.join(views, starts[at], lengths[at], body := np.empty(lengths[at].sum(), np.uint8))
             entries.append((run[at], int(inner["size"].sum()), len(head) + len(body)))
-            pieces += [head, body]
+            parcels += [head, body]
         if entries:
             # The keys hold the maps' digests.
             digest = xxhash.xxh3_64_hexdigest("/".join(output.key for output in outputs).encode())
             part = Part(0, int(index["size"].sum()), f"{digest}.{run.start}.{run.stop}", outputs[0].schema)
-            context.emit(part, [*buckets.build_index(len(entries), entries), *pieces], Keep.INTERMEDIATE)
+            context.emit(part, [*buckets.build_index(len(entries), entries), *parcels], Keep.INTERMEDIATE)
 
 
 class _MergedLocations(Locations):
-    def read(self, store: Store, start: int, stop: int, size: int | None) -> Pieces:
-        return [run for pieces in self.stream(store, start, stop, size) for run in pieces]
+    def read(self, store: Store, start: int, stop: int, size: int | None) -> Parcels:
+        return [run for parcels in self.stream(store, start, stop, size) for run in parcels]
 
     def _unpack(self, entries: bytes, data: memoryview) -> list[memoryview]:
         end = _COUNT_BYTES + int.from_bytes(data[:_COUNT_BYTES], "little") * buckets.ENTRY.size

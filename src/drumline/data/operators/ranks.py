@@ -36,11 +36,11 @@ def _numbered(frames: Iterable[pl.DataFrame]) -> Frames:
 
 
 def _sorted(share: ReducerInput, by: str, descending: bool) -> Frames:
-    def pieces(frame: pl.DataFrame) -> Frames:
+    def chunks(frame: pl.DataFrame) -> Frames:
         frame = frame.sort(by, descending=descending, nulls_last=True, maintain_order=True)
         return codec.slices(frame, sizes.BLOCK_BYTES // 2) if frame.height else iter(())
 
-    return flat_map(pieces, in_ranges(share, SortOrder((by,), (descending,), (True,))))
+    return flat_map(chunks, in_ranges(share, SortOrder((by,), (descending,), (True,))))
 
 
 class _Ties:
@@ -73,7 +73,7 @@ class _Ties:
 
 
 def _beside(frames: Frames, column: Iterator[pl.Series]) -> Frames:
-    """Adds a column that comes in pieces of other lengths."""
+    """Adds a column that comes in chunks of other lengths."""
     held = next(column)
     for frame in frames:
         while len(held) < frame.height:

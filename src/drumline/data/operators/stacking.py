@@ -1,7 +1,7 @@
 """Stacks a wide batch's columns of one type into one column of arrays.
 
 An Arrow message has about 56 bytes of header for each column, and is as slow to write and read. A shuffle's
-piece of a few wide rows would otherwise be nearly all header.
+parcel of a few wide rows would otherwise be nearly all header.
 """
 
 import numpy as np

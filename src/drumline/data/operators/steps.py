@@ -245,7 +245,7 @@ def whole_block(label: str, widest_bytes: int | None, context: Context, frames: 
 
 
 def note_blocks(is_one_block: bool, context: Context, frames: Frames) -> Frames:
-    """Notes the rows of each of the user's blocks in the partition, and whether one came in pieces."""
+    """Notes the rows of each of the user's blocks in the partition, and whether one came in chunks."""
     heights: list[int] = []
 
     def noted(frame: pl.DataFrame) -> pl.DataFrame:

@@ -121,7 +121,7 @@ class Flow:
         return replace(self, branches=branches).as_blocks(False)
 
     def noting_blocks(self) -> Self:
-        """For storing, so that `StoredBlocks.flow` can put the pieces of a large block together again."""
+        """For storing, so that `StoredBlocks.flow` can put the chunks of a large block together again."""
         if self.stored or not any(each.is_blocks for each in self.branches):
             return self
         noting = (each.then(partial(steps.note_blocks, each.is_blocks)) for each in self.branches)

@@ -1,6 +1,6 @@
-"""Runs a shuffle's map side: in one pass, or in two where one would make too many small pieces.
+"""Runs a shuffle's map side: in one pass, or in two where one would make too many small parcels.
 
-One pass makes a piece for each map and reducer. With two, maps write at most `MAX_FAN_OUT` buckets, and then
+One pass makes a parcel for each map and reducer. With two, maps write at most `MAX_FAN_OUT` buckets, and then
 each task of the second pass splits one bucket of a run of maps. Rows keep their order in both.
 
 One node splits a bucket and reduces it, so the rows cross the network once. Where the reducers can be planned

@@ -15,7 +15,7 @@ MAX_SPLIT_BYTES = 48 * MIB
 # What one task makes of the pairs of a join's hot key, up to so many tasks.
 PAIR_BYTES, MAX_PAIR_TASKS = 64 * MIB, 4096
 # Below this, what one map sends to one bucket costs more in overhead than in bytes.
-PIECE_BYTES = 16 * 2**10
+PARCEL_BYTES = 16 * 2**10
 
 # Data is cut into about this many parts, as long as they stay between their least and largest sizes.
 PARTS = 256
@@ -25,7 +25,7 @@ MAX_BUCKETS = 8192
 # The most buckets in the first of a shuffle's two passes, or when a reducer splits its range.
 MAX_FAN_OUT = 256
 # A node that splits and reduces a bucket should hold it in memory, and hundreds of nodes each need a few.
-# So buckets past this size make the first pass wider, as far as pieces of `PIECE_BYTES` allow.
+# So buckets past this size make the first pass wider, as far as parcels of `PARCEL_BYTES` allow.
 NODE_BUCKET_BYTES, WIDEST_FAN_OUT = 2048 * MIB, 1000
 # Up to this many pairs of map and bucket, a second pass would cost more than it saves.
 FEW_PAIRS = 2**13
@@ -76,19 +76,19 @@ def partition_bytes(total_bytes: int, is_coarse: bool = False) -> int:
 def bucket_count(estimated_bytes: int, maps: int, may_grow: bool, is_coarse: bool = False) -> int:
     """A guess that only affects speed: small buckets are merged, and large ones are split again."""
     wanted = ceil_div(estimated_bytes, partition_bytes(estimated_bytes, is_coarse))
-    affordable = max(estimated_bytes // (maps * PIECE_BYTES), ceil_div(estimated_bytes, BLOCK_BYTES))
+    affordable = max(estimated_bytes // (maps * PARCEL_BYTES), ceil_div(estimated_bytes, BLOCK_BYTES))
     count = max(min(wanted, affordable), 32 if may_grow else 1)
     # Cores come in powers of two, and a few tasks more would take a round of their own.
     return min(1 << (count - 1).bit_length() if is_coarse and count < PARTS else count, MAX_BUCKETS)
 
 
 def first_pass_buckets(count: int, maps: int, estimated_bytes: int) -> int:
-    """Fewer than `count` if pieces would be so small that a second pass over the rows costs less."""
+    """Fewer than `count` if parcels would be so small that a second pass over the rows costs less."""
     maps = min(maps, MAX_TASKS)
     object_bytes = min(estimated_bytes // max(maps, 1), FRAME_BYTES)
-    if count <= 64 or maps * count <= FEW_PAIRS or object_bytes >= count * PIECE_BYTES // 2:
+    if count <= 64 or maps * count <= FEW_PAIRS or object_bytes >= count * PARCEL_BYTES // 2:
         return count
-    return min(max(object_bytes // (4 * PIECE_BYTES), math.isqrt(count), 32), MAX_FAN_OUT)
+    return min(max(object_bytes // (4 * PARCEL_BYTES), math.isqrt(count), 32), MAX_FAN_OUT)
 
 
 def node_buckets(estimated_bytes: int) -> int:
@@ -97,7 +97,7 @@ def node_buckets(estimated_bytes: int) -> int:
 
 
 def merged_maps(buckets: int) -> int:
-    """How many maps one task merges. With fewer buckets, a store can serve the pieces as they are."""
+    """How many maps one task merges. With fewer buckets, a store can serve the parcels as they are."""
     return 16 if buckets > 2 * MAX_FAN_OUT else 1
 
 

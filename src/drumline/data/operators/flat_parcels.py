@@ -1,6 +1,6 @@
-"""Writes and reads all of a shuffle's pieces at once, if the columns are numbers and texts without nulls.
+"""Writes and reads all of a shuffle's parcels at once, if the columns are numbers and texts without nulls.
 
-The pieces are ordinary Arrow messages. Arrow itself takes microseconds for each column of each piece, and
+The parcels are ordinary Arrow messages. Arrow itself takes microseconds for each column of each parcel, and
 needs the rows sorted by bucket first. Here each value is copied once. See journal/operator-speed.md.
 """
 
@@ -19,7 +19,7 @@ _PREFIX_BYTES = 8  # Before a message's FlatBuffer.
 _TEXT = 0  # In place of a width.
 
 
-class FlatPieces:
+class FlatParcels:
     """For one schema. Its messages' headers differ only in numbers, which lie at the same places in each."""
 
     def __init__(self, schema: pa.Schema, widths: list[int]) -> None:
@@ -50,7 +50,7 @@ class FlatPieces:
         return cls(schema, flat) if flat and flat == widths else None
 
     def write(self, frame: pl.DataFrame, targets: NDArray[np.intp]) -> tuple[memoryview, list[int]]:
-        """The pieces back to back, and the size of each bucket's. The bytes depend on the values alone."""
+        """The parcels back to back, and the size of each bucket's. The bytes depend on the values alone."""
         [batch] = frame.rechunk().to_arrow(compat_level=pl.CompatLevel.newest()).to_batches()
         heights = np.bincount(targets)
         lengths = np.zeros((len(heights), self._buffer_count), np.int64)
@@ -59,7 +59,7 @@ class FlatPieces:
             if width == _TEXT:
                 text_bytes = np.frombuffer(_fixed_part(column, VIEW_BYTES), np.uint32)[:: VIEW_BYTES // 4]
                 lengths[:, at + 1] = np.bincount(targets, text_bytes)
-        out, starts, sizes = self._blank_pieces(heights, lengths)
+        out, starts, sizes = self._blank_parcels(heights, lengths)
         narrow = targets.astype(np.uint32)
         for column, width, at in zip(batch.columns, self._widths, self._values, strict=True):
             values, cursors = _fixed_part(column, width or VIEW_BYTES), starts[:, at].copy()
@@ -72,10 +72,10 @@ class FlatPieces:
                 _flat.scatter(values, narrow, cursors, out)
         return out.data.cast("B"), sizes.tolist()
 
-    def _blank_pieces(
+    def _blank_parcels(
         self, heights: NDArray[np.intp], lengths: NDArray[np.int64]
     ) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.int64]]:
-        """Words with only headers and padding written, where each buffer starts, and the pieces' sizes."""
+        """Words with only headers and padding written, where each buffer starts, and the parcels' sizes."""
         padded, used = -(-lengths // WORD) * WORD, heights > 0
         ends = np.cumsum(padded, axis=1)
         headers = np.tile(self._header, (len(heights), 1))
@@ -83,19 +83,19 @@ class FlatPieces:
         headers[:, self._heights], headers[:, self._nulls] = heights[:, None], 0
         headers[:, self._starts], headers[:, self._lengths] = ends - padded, lengths
         sizes = (self._header_bytes + ends[:, -1]) * used
-        pieces = (np.cumsum(sizes) - sizes)[:, None]
-        ends += pieces + self._header_bytes
+        parcels = (np.cumsum(sizes) - sizes)[:, None]
+        ends += parcels + self._header_bytes
         out = np.empty(sizes.sum() // WORD, np.int64)
         out[ends[used] // WORD - 1] = 0
-        out[pieces[used] // WORD + np.arange(len(self._header))] = headers[used]
+        out[parcels[used] // WORD + np.arange(len(self._header))] = headers[used]
         return out, ends - padded, sizes
 
-    def read(self, pieces: list[memoryview]) -> pa.RecordBatch | None:
-        """All their rows, whoever wrote the pieces. None if there are nulls."""
-        joined = b"".join([piece[: self._header_bytes] for piece in pieces])
-        if len(joined) != len(pieces) * self._header_bytes:
+    def read(self, parcels: list[memoryview]) -> pa.RecordBatch | None:
+        """All their rows, whoever wrote the parcels. None if there are nulls."""
+        joined = b"".join([parcel[: self._header_bytes] for parcel in parcels])
+        if len(joined) != len(parcels) * self._header_bytes:
             return None
-        headers = np.frombuffer(joined, np.int64).reshape(len(pieces), -1)
+        headers = np.frombuffer(joined, np.int64).reshape(len(parcels), -1)
         if (headers[:, 0] != self._header[0]).any() or headers[:, self._nulls].any():
             return None
         heights = headers[:, self._rows].copy()
@@ -103,9 +103,9 @@ class FlatPieces:
         rows, arrays = int(heights.sum()), []
         for dtype, width, at in zip(self._schema.types, self._widths, self._values, strict=True):
             if width == _TEXT:
-                buffers = _joined_texts(pieces, heights, starts[at], starts[at + 1])
+                buffers = _joined_texts(parcels, heights, starts[at], starts[at + 1])
             else:
-                buffers = [_joined(pieces, starts[at], heights * width)]
+                buffers = [_joined(parcels, starts[at], heights * width)]
             arrays.append(pa.Array.from_buffers(dtype, rows, [None, *map(pa.py_buffer, buffers)]))
         return pa.RecordBatch.from_arrays(arrays, schema=self._schema)
 
@@ -122,23 +122,23 @@ def _fixed_part(column: pa.Array, width: int) -> pa.Buffer:
     return column.buffers()[1].slice(column.offset * width, len(column) * width)
 
 
-def _joined(pieces: list[memoryview], starts: NDArray[np.int64], lengths: NDArray[np.int64]) -> NDArray[Any]:
-    _flat.join(pieces, starts, lengths, out := np.empty(lengths.sum(), np.uint8))
+def _joined(parcels: list[memoryview], starts: NDArray[np.int64], lengths: NDArray[np.int64]) -> NDArray[Any]:
+    _flat.join(parcels, starts, lengths, out := np.empty(lengths.sum(), np.uint8))
     return out
 
 
 def _joined_texts(
-    pieces: list[memoryview],
+    parcels: list[memoryview],
     heights: NDArray[np.int64],
     at_offsets: NDArray[np.int64],
     at_texts: NDArray[np.int64],
 ) -> list[NDArray[Any]]:
-    """The offsets and the bytes. Each piece's own offsets begin with 0."""
+    """The offsets and the bytes. Each parcel's own offsets begin with 0."""
     offsets = np.zeros(heights.sum() + 1, np.int64)
-    _flat.join(pieces, at_offsets + WORD, heights * WORD, offsets[1:])
+    _flat.join(parcels, at_offsets + WORD, heights * WORD, offsets[1:])
     lengths = offsets[np.cumsum(heights)]
     offsets[1:] += np.repeat(np.cumsum(lengths) - lengths, heights)
-    return [offsets, _joined(pieces, at_texts, lengths)]
+    return [offsets, _joined(parcels, at_texts, lengths)]
 
 
 def _number(data: memoryview, at: int, size: int) -> int:

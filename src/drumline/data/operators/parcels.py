@@ -1,4 +1,4 @@
-"""Finds and reads a reducer's pieces in map order, whichever nodes hold them and however they came."""
+"""Finds and reads a reducer's parcels in map order, whichever nodes hold them and however they came."""
 
 import itertools
 from collections.abc import Iterable, Iterator, Sequence
@@ -16,9 +16,9 @@ from drumline.errors import DataLostError
 from drumline.protocol.store_messages import Range, by_source
 from drumline.storage import buckets
 from drumline.storage.object_client import Store
-from drumline.storage.pieces import unpack
+from drumline.storage.parcels import unpack
 
-Pieces = list[tuple[bytes, list[memoryview]]]  # Runs of one schema.
+Parcels = list[tuple[bytes, list[memoryview]]]  # Runs of one schema.
 ENTRY = np.dtype([(name, np.uint32) for name in ("bucket", "size", "offset", "length")])  # Of an index.
 
 
@@ -53,28 +53,28 @@ class Locations:
         entries = np.frombuffer(b"".join(index.values()), ENTRY)
         return list(map(int, np.bincount(entries["bucket"] - start, entries["size"], stop - start)))
 
-    def read(self, store: Store, start: int, stop: int, size: int | None) -> Pieces:
+    def read(self, store: Store, start: int, stop: int, size: int | None) -> Parcels:
         """These buckets, with one request to each node. They hold `size` bytes, if that is known."""
         found = store.read_buckets(self.group, self._keys_by_source(), start, stop)
-        # Runs without a piece stay. An empty frame can change the size that Polars gives for the frames that
+        # Runs without a parcel stay. An empty frame can change the size that Polars gives for the frames that
         # it is joined with, which decides where blocks are cut, and checkpoints hold blocks to their cuts.
-        runs = _by_schema((schema, found[key].pieces) for key, _, schema in self.outputs)
-        self._check(sum(sum(map(len, pieces)) for _, pieces in runs), size)
+        runs = _by_schema((schema, found[key].parcels) for key, _, schema in self.outputs)
+        self._check(sum(sum(map(len, parcels)) for _, parcels in runs), size)
         return runs
 
-    def stream(self, store: Store, start: int, stop: int, size: int | None) -> Iterator[Pieces]:
+    def stream(self, store: Store, start: int, stop: int, size: int | None) -> Iterator[Parcels]:
         """The same, about a block at a time."""
         index = self.find(store, start, stop)
         outputs = [output for output in self.outputs if index[output.key]]
         entries = [index[output.key] for output in outputs]
-        piece_bytes = list(map(buckets.total_size, entries))
-        self._check(sum(piece_bytes), size)
+        parcel_bytes = list(map(buckets.total_size, entries))
+        self._check(sum(parcel_bytes), size)
         ranges = [
             Range(source, f"{self.group}/{key}", *buckets.data_range(each))
             for (key, source, _), each in zip(outputs, entries, strict=True)
         ]
         data = _read_ahead(store, ranges)
-        for run in sizes.runs(piece_bytes, sizes.BLOCK_BYTES):
+        for run in sizes.runs(parcel_bytes, sizes.BLOCK_BYTES):
             yield _by_schema((outputs[at].schema, self._unpack(entries[at], next(data))) for at in run)
 
     def find(self, store: Store, start: int, stop: int) -> dict[str, bytes]:
@@ -88,7 +88,7 @@ class Locations:
 
     def _check(self, found_bytes: int, size: int | None) -> None:
         if size not in (None, found_bytes):
-            raise DataLostError(f"a reducer of {self.group} did not get each map's piece exactly once")
+            raise DataLostError(f"a reducer of {self.group} did not get each map's parcel exactly once")
 
 
 def _read_ahead(store: Store, ranges: Sequence[Range]) -> Iterator[memoryview]:
@@ -103,6 +103,6 @@ def _read_ahead(store: Store, ranges: Sequence[Range]) -> Iterator[memoryview]:
     yield from views
 
 
-def _by_schema(outputs: Iterable[tuple[bytes, list[memoryview]]]) -> Pieces:
+def _by_schema(outputs: Iterable[tuple[bytes, list[memoryview]]]) -> Parcels:
     runs = itertools.groupby(outputs, itemgetter(0))
-    return [(schema, [piece for _, pieces in run for piece in pieces]) for schema, run in runs]
+    return [(schema, [parcel for _, parcels in run for parcel in parcels]) for schema, run in runs]
