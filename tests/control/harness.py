@@ -139,7 +139,7 @@ class Bench:
         self._by_peer[peer] = node
         leader = self.send(messages.FindLeader(), peer).result()
         node.cluster = node.cluster or leader.cluster
-        copies = [messages.Replica(*copy) for copy in node.copies.items()]
+        copies = [messages.HeldCopy(*copy) for copy in node.copies.items()]
         drivers = [order.caller for order in node.drivers]
         report = messages.Register(
             node.info, 0, "", node.versions, node.cluster, node.term, node.leases, drivers, copies

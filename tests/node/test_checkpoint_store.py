@@ -10,7 +10,7 @@ import pytest
 
 from drumline.errors import ClusterUnavailableError, DataLostError, Error, OutOfSpaceError
 from drumline.node import checkpoint_store as vault
-from drumline.protocol.control_messages import CopyLost, Replica
+from drumline.protocol.control_messages import CopyLost, HeldCopy
 from drumline.protocol.node_messages import (
     ArtifactPart,
     CopyArtifact,
@@ -305,7 +305,7 @@ async def test_a_copy_that_was_unreadable_for_a_while_is_offered_again(rig, monk
             await held.check(artifact)
         assert held.copies == [] and lost == ([] if at_start else [artifact])
     rechecking = asyncio.create_task(held.recheck_forever())
-    assert await until(lambda: held.copies) == [Replica(artifact, 3)]
+    assert await until(lambda: held.copies) == [HeldCopy(artifact, 3)]
     assert not lost
     rechecking.cancel()
 
@@ -320,7 +320,7 @@ async def test_the_scrub_finds_damage_that_nobody_reads(rig, monkeypatch):
     await held.hold(intact, others)
     scrub = asyncio.create_task(held.scrub_forever())
     assert await until(lambda: lost) == [damaged]
-    assert held.copies == [Replica(intact, None)]
+    assert held.copies == [HeldCopy(intact, None)]
     scrub.cancel()
 
 

@@ -12,9 +12,9 @@ from drumline.protocol.control_messages import (
     CopyLost,
     DriverEnded,
     Heartbeat,
+    HeldCopy,
     LeaseEnded,
     Register,
-    Replica,
     SpeedSample,
     Witness,
 )
@@ -66,7 +66,7 @@ class Node(Client):
         follows = disk.cluster in (None, leader.cluster) and leader.term >= disk.term
         if follows:
             disk.cluster, disk.term = leader.cluster, leader.term
-        copies = [Replica(artifact, revision) for artifact, revision in disk.copies.items()]
+        copies = [HeldCopy(artifact, revision) for artifact, revision in disk.copies.items()]
         leases = list(self.leases.held.values())
         incarnation = yield Register(
             self.info, 0, "", {}, disk.cluster, disk.term, leases, list(self.drivers), copies, disk.witness

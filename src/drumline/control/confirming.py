@@ -58,7 +58,7 @@ class Confirming:
         self._events.add(CHECKPOINT_SAVED, record.id, f"step {artifact.step}, on {holders or 'its nodes'}")
         return True
 
-    def node_reported(self, copies: list[messages.Replica]) -> None:
+    def node_reported(self, copies: list[messages.HeldCopy]) -> None:
         """These records may be old, so an earlier leader may have confirmed any commit that a node noted."""
         for artifact in (copy.artifact for copy in copies if copy.revision is not None):
             if self._copies.recorded(artifact.owner) == artifact and not self._copies.is_new(artifact.run):

@@ -12,7 +12,7 @@ from drumline.control.slots import HeldLease, Machine
 from drumline.control.state import ClusterState
 from drumline.errors import ClusterUnavailableError
 from drumline.protocol import control_messages as messages
-from drumline.protocol.control_messages import NodesChanged, NotLeaderError, Register, Replica
+from drumline.protocol.control_messages import HeldCopy, NodesChanged, NotLeaderError, Register
 from drumline.protocol.insight_messages import NoteOutput, NoteStacks
 from drumline.protocol.node_messages import Assign, UnnotedCopies
 
@@ -40,7 +40,7 @@ class NodeService:
             messages.CopyLost: lambda node, request: state.copies.copy_lost(node.info.id, request.artifact),
         }
         self.unwritten_deaths: list[str] = []
-        self._unowned: list[tuple[MemberNode, Replica]] = []
+        self._unowned: list[tuple[MemberNode, HeldCopy]] = []
         self._uninformed: list[str] = []
         self._assign_version = 0
         if until := self._membership.ward_leases.silent_until:  # The records do not say whose they were.
@@ -204,7 +204,7 @@ class NodeService:
         artifacts = request.artifacts + self._copies.doubted(member, request.doubted)
         if unsaved := list(filter(self._runs.is_never_saved, artifacts)):
             self._outbox.when_durable(partial(self._copies.drop_unsound, member, unsaved))
-        copies = [Replica(artifact, None) for artifact in artifacts]
+        copies = [HeldCopy(artifact, None) for artifact in artifacts]
         self._unowned += [(member, copy) for copy in self._copies.found(member, copies)]
 
     def _note_output(self, _: MemberNode, note: NoteOutput) -> None:

@@ -22,7 +22,7 @@ import xxhash
 
 from drumline.errors import DataLostError, Error, OutOfSpaceError
 from drumline.node.disk import off_loop
-from drumline.protocol.control_messages import Replica
+from drumline.protocol.control_messages import HeldCopy
 from drumline.protocol.node_messages import (
     ArtifactPart,
     CopyArtifact,
@@ -83,8 +83,8 @@ class CheckpointStore:
         self._draft_numbers = itertools.count()
 
     @property
-    def copies(self) -> list[Replica]:
-        return [Replica(artifact, held.revision) for artifact, held in self._held.items()]
+    def copies(self) -> list[HeldCopy]:
+        return [HeldCopy(artifact, held.revision) for artifact, held in self._held.items()]
 
     @property
     def doubted(self) -> list[Artifact]:

@@ -38,7 +38,7 @@ class FindLeader(Request[Leader], id=2046540883):  # As every release has it.
 # From nodes.
 
 
-class Replica(Struct, frozen=True):
+class HeldCopy(Struct, frozen=True):
     """An artifact on a node's disk that matches its digests."""
 
     artifact: Artifact
@@ -73,7 +73,7 @@ class Register(Request[int], id=101):
     highest_term: int
     leases: list[Lease]
     drivers: list[Caller]
-    copies: list[Replica]
+    copies: list[HeldCopy]
     witness: Witness | None = None
     processor: Processor = Processor()
     was_stopped: bool = False  # The node's last process was told to end, and did not crash.
@@ -333,7 +333,7 @@ class AdmitGang(Request[Placement], id=116):
     unreachable: list[str] = []
     links_down: list[tuple[str, str]] = []
     has_yielded: bool = False  # It lost nothing, so it has no claim to go first.
-    replicas: int = 1  # It is placed so that this many copies of each node's members fit.
+    replicas: int = 1  # It is placed so that each node's members fit this many times.
     crashing: list[str] = []  # Nodes on which its job's members keep dying.
     blocks_job: bool = False  # Nothing else in its job is running, so nothing can release what that holds.
     saved_step: int | None = None  # The newest that its driver knows of, which old records would lack.
