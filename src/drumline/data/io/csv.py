@@ -23,7 +23,8 @@ from drumline.data.io.csv_skipping import LineSkipper
 from drumline.data.io.csv_syntax import SEARCHED_BYTES
 from drumline.data.io.csv_values import CsvColumnRules, Example, Kind
 from drumline.data.io.drift import folded, spelled_as
-from drumline.data.io.files import SAMPLING_THREADS, ReadRequest
+from drumline.data.io.files import SAMPLING_THREADS
+from drumline.data.io.formats import ReadRequest
 from drumline.data.io.hive import folder_of
 from drumline.data.io.listing import Listing, Portion
 from drumline.data.io.numbers import is_text, may_be_rounded, unnamed

@@ -13,7 +13,7 @@ import polars as pl
 from drumline.data.io._plain_lines import skip_lines
 from drumline.data.io.csv_layout import Layout
 from drumline.data.io.csv_plain import RULES, is_plain
-from drumline.data.io.files import ReadRequest
+from drumline.data.io.formats import ReadRequest
 from drumline.data.logical.expressions import conjuncts
 
 LEAST_BYTES = 256 * 2**10

@@ -21,7 +21,7 @@ import pyarrow as pa
 
 from drumline.data.io import parquet_arrow, parquet_keys
 from drumline.data.io.drift import ColumnRules, FarTimes, OnlyNulls, convert, in_microseconds, spelled_as
-from drumline.data.io.files import ReadRequest
+from drumline.data.io.formats import ReadRequest
 from drumline.data.io.hive import as_text, folder_of, partition_of, partition_values
 from drumline.data.io.listing import Portion
 from drumline.data.io.parquet_footer import POLARS_ERRORS, Columns, Footer, byte_range

@@ -14,7 +14,7 @@ import polars.selectors as cs
 from numpy.typing import NDArray
 
 from drumline.data.io.drift import ColumnRules, in_microseconds
-from drumline.data.io.files import ReadRequest
+from drumline.data.io.formats import ReadRequest
 from drumline.data.io.listing import Portion
 from drumline.data.io.parquet import SMALL_FILE_BYTES, ParquetFormat, blamed, footer_of
 from drumline.data.io.parquet_footer import Columns, Footer, stored_schema
