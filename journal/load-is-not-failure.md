@@ -60,7 +60,7 @@ Otherwise each output that was made again would have every node load a new table
 
 ## Blame
 
-`runtime/node_health.py` has one record for each shunned node, with its cause and whether its outputs can be read. The trial that never shunned redid nothing,
+`runtime/nodes/health.py` has one record for each shunned node, with its cause and whether its outputs can be read. The trial that never shunned redid nothing,
 but a link that stays cut would then stop the job. So before anyone is blamed, the driver reads the store itself. A reader that is blamed keeps its outputs.
 A hard cap could leave a job stuck behind more sick nodes than the cap, so beyond it one more is shunned every 10 s, and repeats last longer.
 That did not get past [a split network](bugs/split-network-outlasted-the-cap.md), so the cap is lifted after a minute without progress.

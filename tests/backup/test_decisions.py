@@ -8,9 +8,9 @@ import pytest
 from msgspec.structs import replace
 
 from drumline.backup import layout
-from drumline.control.backup_failures import LONGEST_RETRY_S, RETRY_S
-from drumline.control.backup_service import PATIENCE_S
-from drumline.control.backups import COPY_INTERVAL_S
+from drumline.control.backup.backups import COPY_INTERVAL_S
+from drumline.control.backup.failures import LONGEST_RETRY_S, RETRY_S
+from drumline.control.backup.service import PATIENCE_S
 from drumline.control.controller import Controller
 from drumline.errors import ClusterUnavailableError, DataLostError, Error
 from drumline.protocol import backup_messages as messages

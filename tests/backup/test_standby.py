@@ -6,8 +6,8 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from drumline.control.backup_failures import RETRY_S
-from drumline.control.backup_service import SILENCE_S
+from drumline.control.backup.failures import RETRY_S
+from drumline.control.backup.service import SILENCE_S
 from drumline.control.controller import NEWCOMERS_WAIT_S
 from drumline.errors import ClusterUnavailableError
 from drumline.protocol.backup_messages import AdoptRuns, AwaitKeys, AwaitRemoval, BackupProgress

@@ -2,7 +2,7 @@
 
 import pytest
 
-from drumline.control.demand import WISH_KEPT_S
+from drumline.control.scheduling.demand import WISH_KEPT_S
 from drumline.errors import GangRefusedError
 from drumline.protocol.control_messages import NODE_RETURN_S, CloseJob, RemoveNode
 from drumline.protocol.status_messages import WantSlots

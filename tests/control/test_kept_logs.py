@@ -2,7 +2,7 @@
 
 from drumline.control import kept_logs, schema
 from drumline.control.outbox import Outbox
-from drumline.node import program_log
+from drumline.node.programs import program_log
 from drumline.protocol.insight_messages import NoteOutput
 from drumline.protocol.node_messages import LogChunk, ReadLog
 from drumline.protocol.types import Caller

@@ -4,7 +4,7 @@ from itertools import pairwise
 
 import pytest
 
-from drumline.control.gang_queue import DEADLOCK_S, OVERTAKING_S, SUCCESSOR_WAIT_S
+from drumline.control.scheduling.gang_queue import DEADLOCK_S, OVERTAKING_S, SUCCESSOR_WAIT_S
 from drumline.errors import GangRefusedError
 from drumline.protocol import control_messages as messages
 from drumline.protocol.drain_messages import Drain

@@ -6,9 +6,9 @@ from dataclasses import replace
 
 import pytest
 
-from drumline.control.measurements import LANDMARKS, REPORT_HALF_LIFE_S, Measurements
-from drumline.control.placement import GangNeeds, place
-from drumline.control.step_model import Candidate, StepLoad, step_around_s
+from drumline.control.scheduling.measurements import LANDMARKS, REPORT_HALF_LIFE_S, Measurements
+from drumline.control.scheduling.placement import GangNeeds, place
+from drumline.control.scheduling.step_model import Candidate, StepLoad, step_around_s
 from drumline.protocol.control_messages import Heartbeat, Processor, SpeedSample
 from drumline.protocol.sum_tree import ranks_in, sum_tree
 from drumline.protocol.types import NodeInfo

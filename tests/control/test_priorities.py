@@ -1,7 +1,7 @@
 """`submit --priority`, in the controller. The cluster has eight slots."""
 
-from drumline.control.gang_queue import LULL_S
-from drumline.control.preemption import PATIENCE_S
+from drumline.control.scheduling.gang_queue import LULL_S
+from drumline.control.scheduling.preemption import PATIENCE_S
 from drumline.protocol.control_messages import AdmitGang, YieldWanted
 from tests.control.harness import Bench
 

@@ -2,7 +2,7 @@ import os
 
 import pytest
 
-from drumline.node import program_log
+from drumline.node.programs import program_log
 from drumline.protocol.node_messages import LogChunk
 
 

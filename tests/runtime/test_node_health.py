@@ -2,8 +2,8 @@
 
 import pytest
 
-from drumline.runtime import node_health
-from drumline.runtime.node_health import NodeHealth, Trouble
+from drumline.runtime.nodes import health as node_health
+from drumline.runtime.nodes.health import NodeHealth, Trouble
 
 NODES = [f"n{at}" for at in range(50)]
 

@@ -10,7 +10,7 @@ from drumline.rpc import frames
 from drumline.rpc.auth import Gate
 from drumline.rpc.connection import Routes, connect, serve
 from drumline.rpc.pool import ConnectionPool
-from drumline.runtime import node_links
+from drumline.runtime.nodes import links
 from drumline.storage import artifact_client
 from tests.support import own_clock
 
@@ -144,13 +144,13 @@ def test_an_answer_that_keeps_arriving_is_no_silence():
 
 
 def test_a_node_whose_bytes_keep_arriving_is_within_reach(monkeypatch):
-    monkeypatch.setattr(node_links, "PROBE_INTERVAL_S", 0.2)
+    monkeypatch.setattr(links, "PROBE_INTERVAL_S", 0.2)
 
     async def main():
         server, address = await dribbling(3)
         connection, health = await connect(address, b"key"), Mock()
         health.set_reachable.side_effect = lambda *_: connection.close()
-        await node_links.NodeLinks(Mock(), health)._probe("n0", connection)
+        await links.NodeLinks(Mock(), health)._probe("n0", connection)
         health.set_reachable.assert_called_once_with("n0", True)
         server.close()
 

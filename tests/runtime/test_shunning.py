@@ -7,8 +7,8 @@ from unittest.mock import Mock
 
 import pytest
 
-from drumline.runtime import shunning
-from drumline.runtime.node_health import NodeHealth, Trouble
+from drumline.runtime.nodes import shunning
+from drumline.runtime.nodes.health import NodeHealth, Trouble
 
 
 @pytest.mark.parametrize(("count", "asked_bytes"), [(8, 100), (2, 1)])

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from drumline.protocol import control_messages as messages
 from drumline.rpc.frames import FencedError
 from drumline.runtime.groups import admission
-from drumline.runtime.node_health import NodeHealth
+from drumline.runtime.nodes.health import NodeHealth
 from drumline.training.failures import GenerationLostError, Restarts
 from tests.simulation.cluster import Cluster
 from tests.simulation.programs import Driver

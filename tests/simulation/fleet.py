@@ -4,9 +4,9 @@ import random
 from collections import Counter
 from typing import NamedTuple
 
-from drumline.control import placement
-from drumline.control.measurements import LANDMARKS_AT_ONCE, Measurements
-from drumline.control.step_model import StepLoad
+from drumline.control.scheduling import placement
+from drumline.control.scheduling.measurements import LANDMARKS_AT_ONCE, Measurements
+from drumline.control.scheduling.step_model import StepLoad
 from drumline.protocol.control_messages import Processor, SpeedSample
 from drumline.protocol.types import NodeInfo
 from tests.simulation.world import require

@@ -13,7 +13,7 @@ from drumline.data.scheduler.stage import Needs, Stage
 from drumline.node.store import lanes
 from drumline.node.store.read_queue import ReadQueue
 from drumline.protocol import store_messages
-from drumline.runtime import node_health
+from drumline.runtime.nodes import health as node_health
 from tests.simulation.engine import OUTPUT
 from tests.simulation.world import World, require
 

@@ -5,7 +5,7 @@ from collections import Counter
 
 from drumline.data.scheduler import scheduler as decisions
 from drumline.data.scheduler.stage import Needs, Stage
-from drumline.runtime.node_health import NodeHealth, Trouble
+from drumline.runtime.nodes.health import NodeHealth, Trouble
 from tests.simulation.engine import OUTPUT
 from tests.simulation.world import World, require
 

@@ -5,7 +5,7 @@ import pytest
 from drumline.data.scheduler.scheduler import Scheduler
 from drumline.node.store.read_queue import ReadQueue
 from drumline.protocol import store_messages
-from drumline.runtime import node_health
+from drumline.runtime.nodes import health
 from tests.simulation.overload import Overload
 from tests.simulation.world import Violation
 
@@ -34,8 +34,8 @@ def keep_waiting(queue, turn, leave=ReadQueue.leave):
 
 DEFECTS = {
     "a queue is silent": ("slow is not lost", (store_messages, "QUEUED_EVERY_S", 1000)),
-    "nobody waits for a return": ("slow is not lost", (node_health, "RETURN_S", 0)),
-    "any number are shunned": ("few shunned", (node_health, "ONE_MORE_S", 0)),
+    "nobody waits for a return": ("slow is not lost", (health, "RETURN_S", 0)),
+    "any number are shunned": ("few shunned", (health, "ONE_MORE_S", 0)),
     "every read is admitted": ("bounded reads", (ReadQueue, "__init__", without_limit)),
     "a hang-up goes unnoticed": ("abandoned reads", (ReadQueue, "leave", keep_waiting)),
     "the wait never ends": ("recovery from load", (Scheduler, "stop_awaiting", lambda *_: None)),

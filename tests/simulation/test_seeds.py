@@ -2,15 +2,16 @@
 
 import pytest
 
-from drumline.control import controller, gang_queue, measurements, membership, placement
+from drumline.control import controller, membership
 from drumline.control.copies import Copies
 from drumline.control.generations import Generations
 from drumline.control.jobs import Jobs
 from drumline.control.moves import Moves
 from drumline.control.node_service import NodeService
 from drumline.control.outbox import Outbox
-from drumline.control.pools import Pools
 from drumline.control.runs import Runs
+from drumline.control.scheduling import gang_queue, measurements, placement
+from drumline.control.scheduling.pools import Pools
 from drumline.data.scheduler import scheduler
 from drumline.data.scheduler.scheduler import Scheduler
 from drumline.node.membership import Joins

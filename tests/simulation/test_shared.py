@@ -2,8 +2,8 @@
 
 import pytest
 
-from drumline.control.preemption import Preemption
 from drumline.control.runs import Runs
+from drumline.control.scheduling.preemption import Preemption
 from drumline.control.schema import JobRecord
 from tests.simulation.shared_cluster import SharedCluster
 from tests.simulation.world import Violation

@@ -4,7 +4,7 @@ import pytest
 
 from drumline.data.scheduler import scheduler
 from drumline.data.scheduler.scheduler import Scheduler
-from drumline.runtime.node_health import NodeHealth, Trouble
+from drumline.runtime.nodes.health import NodeHealth, Trouble
 from tests.simulation.sick_nodes import SickNodes
 from tests.simulation.world import Violation
 

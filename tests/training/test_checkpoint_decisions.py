@@ -5,7 +5,7 @@ import pytest
 
 from drumline.errors import GangFailedError, ResumeError
 from drumline.protocol.node_messages import ArtifactPart
-from drumline.runtime.node_health import NodeHealth
+from drumline.runtime.nodes.health import NodeHealth
 from drumline.training.checkpoints.assembler import CheckpointAssembler, StagedCheckpoint
 from drumline.training.checkpoints.format import Packed, Position, RankState, decode_manifest
 from drumline.training.checkpoints.pace import CheckpointPace

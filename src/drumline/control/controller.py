@@ -4,15 +4,15 @@ from collections.abc import Callable, Mapping
 from functools import partial
 
 from drumline.control import effects, resuming, schema, staleness
-from drumline.control.backup_service import BackupService
-from drumline.control.backups import Backups
+from drumline.control.backup.backups import Backups
+from drumline.control.backup.service import BackupService
 from drumline.control.draining import Draining
 from drumline.control.effects import Effect, Input, NotYet, Received, Reply, RequestId
 from drumline.control.moves import Moves
 from drumline.control.node_service import NodeService
 from drumline.control.outbox import Outbox
-from drumline.control.preemption import Preemption
 from drumline.control.records.interface import RESTORED_KEY
+from drumline.control.scheduling.preemption import Preemption
 from drumline.control.schema import ClusterRecord
 from drumline.control.service import NEEDS_CURRENT_RECORDS, ProgramService, check_size
 from drumline.control.stalls import Stalls

@@ -7,8 +7,8 @@ from dataclasses import dataclass, field
 from drumline.control.effects import Notify, Order, Refuse, Reply, RequestId
 from drumline.control.membership import MemberNode, Membership
 from drumline.control.outbox import Outbox
+from drumline.control.scheduling.slots import SlotTable
 from drumline.control.schema import is_run_id
-from drumline.control.slots import SlotTable
 from drumline.errors import DataLostError
 from drumline.protocol.control_messages import HeldCopy, SavedCheckpoint
 from drumline.protocol.node_messages import CopyArtifact, DropCopies, NoteCommit, PruneArtifacts

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from drumline.control.effects import RequestId
 from drumline.control.generations import GangRun
 from drumline.control.jobs import ATTACH_WAIT_S, Job
-from drumline.control.slots import Machine
+from drumline.control.scheduling.slots import Machine
 from drumline.control.state import ClusterState
 from drumline.errors import Error
 from drumline.protocol.control_messages import YIELD_REPEAT_S, YieldWanted

@@ -6,16 +6,16 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from drumline.control.allocator import Allocator
 from drumline.control.copies import Copies
 from drumline.control.effects import Reply, RequestId
-from drumline.control.gang_queue import Ticket
 from drumline.control.history import EventLog
 from drumline.control.jobs import Jobs
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
+from drumline.control.scheduling.allocator import Allocator
+from drumline.control.scheduling.gang_queue import Ticket
+from drumline.control.scheduling.slots import HeldLease, Machine
 from drumline.control.schema import RunRecord
-from drumline.control.slots import HeldLease, Machine
 from drumline.errors import Error, GangRefusedError
 from drumline.protocol.control_messages import (
     AbortGeneration,

@@ -7,10 +7,10 @@ from statistics import median
 from msgspec.structs import replace
 
 from drumline.control.generations import GangRun
-from drumline.control.placement import crowding, left_out
-from drumline.control.slots import Machine
+from drumline.control.scheduling.placement import crowding, left_out
+from drumline.control.scheduling.slots import Machine
+from drumline.control.scheduling.step_model import TYPICAL_LOAD, Candidate, landmarks_of
 from drumline.control.state import ClusterState
-from drumline.control.step_model import TYPICAL_LOAD, Candidate, landmarks_of
 from drumline.protocol.control_messages import AdmitGang
 from drumline.protocol.move_messages import (
     TOO_FEW_SLOTS,

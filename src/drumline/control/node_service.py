@@ -7,8 +7,8 @@ from typing import Any, NoReturn
 from drumline.control import staleness
 from drumline.control.effects import EndProcesses, HangUp, Notify, Order, RequestId
 from drumline.control.membership import MemberNode
+from drumline.control.scheduling.slots import HeldLease, Machine
 from drumline.control.schema import is_run_id
-from drumline.control.slots import HeldLease, Machine
 from drumline.control.state import ClusterState
 from drumline.errors import ClusterUnavailableError
 from drumline.protocol import control_messages as messages

@@ -9,12 +9,12 @@ from drumline.control import resuming
 from drumline.control.archive import Archive
 from drumline.control.copies import Copies
 from drumline.control.effects import RequestId
-from drumline.control.gang_queue import misfit
 from drumline.control.generations import GangRun, Generations
 from drumline.control.history import EventLog, shortened, summary_of
 from drumline.control.jobs import Jobs
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
+from drumline.control.scheduling.gang_queue import misfit
 from drumline.control.schema import ForgottenRecord, JobRecord, RunRecord, is_run_id, number_of
 from drumline.errors import Error, GangRefusedError
 from drumline.protocol.control_messages import (

@@ -3,7 +3,6 @@
 from collections.abc import Callable, Mapping
 
 from drumline.control import schema
-from drumline.control.allocator import Allocator
 from drumline.control.archive import Archive
 from drumline.control.calls import CallNotes
 from drumline.control.confirming import Confirming
@@ -16,6 +15,7 @@ from drumline.control.keys import Keys
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
 from drumline.control.runs import Runs
+from drumline.control.scheduling.allocator import Allocator
 
 TERM_IDS_KEPT = 32
 

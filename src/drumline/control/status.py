@@ -3,13 +3,13 @@
 from collections.abc import Callable
 from statistics import median_high, median_low
 
-from drumline.control.demand import Demand
 from drumline.control.generations import GangRun
 from drumline.control.history import summary_of
 from drumline.control.jobs import Job
+from drumline.control.scheduling.demand import Demand
+from drumline.control.scheduling.step_model import Candidate
 from drumline.control.schema import NodeRecord, RunRecord
 from drumline.control.state import ClusterState
-from drumline.control.step_model import Candidate
 from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.status_messages import (
     ControllerStatus,

@@ -11,7 +11,6 @@ from drumline.cgroups import usable_cores
 from drumline.node.attempts import Attempts
 from drumline.node.checkpoint_store import CheckpointStore
 from drumline.node.config import NodeConfig
-from drumline.node.drivers import Drivers
 from drumline.node.folder import NodeFolder
 from drumline.node.forker import Forkers
 from drumline.node.interpreters import Interpreters
@@ -20,6 +19,7 @@ from drumline.node.memory_watch import MemoryWatch
 from drumline.node.paths import states_of
 from drumline.node.processes import Processes
 from drumline.node.profiler import Profiler
+from drumline.node.programs.drivers import Drivers
 from drumline.node.sampler import Sampler
 from drumline.node.store.service import StoreService
 from drumline.node.usage import Usage

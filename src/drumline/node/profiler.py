@@ -9,8 +9,8 @@ from collections.abc import Callable
 
 from drumline import linux
 from drumline.errors import Error
-from drumline.node.drivers import Drivers
 from drumline.node.processes import Process, Processes
+from drumline.node.programs.drivers import Drivers
 from drumline.node.workers import Workers
 from drumline.protocol.insight_messages import PROFILER_WAIT_S, NoteStacks, Profile, TakeStacks
 from drumline.protocol.types import Caller

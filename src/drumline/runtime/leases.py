@@ -10,8 +10,8 @@ from drumline.protocol.control_messages import LeasesChanged, WantLeases
 from drumline.protocol.types import Lease
 from drumline.rpc.connection import Connection
 from drumline.runtime.cluster_link import ClusterLink
-from drumline.runtime.node_health import NodeHealth
-from drumline.runtime.shunning import Shunning
+from drumline.runtime.nodes.health import NodeHealth
+from drumline.runtime.nodes.shunning import Shunning
 from drumline.runtime.worker_links import WorkerLinks
 
 GONE_LEASES_REMEMBERED = 4096

@@ -15,9 +15,9 @@ from drumline.rpc.frames import ConnectionLostError
 from drumline.rpc.retry import attempts
 from drumline.rpc.sockets import LOOPBACK, split_address
 from drumline.runtime.cluster_link import ClusterLink
-from drumline.runtime.drains import Drains
-from drumline.runtime.node_health import NodeHealth
-from drumline.runtime.node_links import NodeLinks
+from drumline.runtime.nodes.drains import Drains
+from drumline.runtime.nodes.health import NodeHealth
+from drumline.runtime.nodes.links import NodeLinks
 from drumline.storage.object_client import Store
 
 T = TypeVar("T")

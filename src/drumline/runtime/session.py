@@ -24,19 +24,19 @@ from drumline.runtime.cluster_link import ClusterLink
 from drumline.runtime.collector import ObjectCollector
 from drumline.runtime.context import WorkerContext
 from drumline.runtime.display import ProgressDisplay
-from drumline.runtime.drains import Drains
 from drumline.runtime.failures import fatal_error, in_one_line, user_traceback
 from drumline.runtime.leases import LeasePools
 from drumline.runtime.loans import Loans
 from drumline.runtime.local_store import LocalStore
 from drumline.runtime.messages import FindModule
 from drumline.runtime.modules import ModuleLibrary
-from drumline.runtime.node_health import NodeHealth
-from drumline.runtime.node_links import NodeLinks
+from drumline.runtime.nodes.drains import Drains
+from drumline.runtime.nodes.health import NodeHealth
+from drumline.runtime.nodes.links import NodeLinks
+from drumline.runtime.nodes.shunning import Shunning
+from drumline.runtime.nodes.slow_links import SlowLinks
 from drumline.runtime.own_libraries import build_on_nodes
 from drumline.runtime.session_calls import CallInSession, answer_call
-from drumline.runtime.shunning import Shunning
-from drumline.runtime.slow_links import SlowLinks
 from drumline.runtime.tasks.client import Client, worker_client
 from drumline.runtime.tasks.manager import Requester, TaskManager
 from drumline.runtime.tasks.messages import ModulesReloaded, WorkerWaiting

@@ -27,7 +27,7 @@ from drumline.rpc.retry import attempts_async
 from drumline.runtime.cluster_link import ClusterLink
 from drumline.runtime.loans import Loans
 from drumline.runtime.messages import Environment, Setup
-from drumline.runtime.node_links import RETRY_INTERVAL_S, NodeLinks
+from drumline.runtime.nodes.links import RETRY_INTERVAL_S, NodeLinks
 from drumline.runtime.tasks.messages import Define, Resume, RunCalls
 from drumline.runtime.tasks.numbered import Numbered
 

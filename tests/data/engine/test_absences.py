@@ -17,7 +17,7 @@ from drumline.data.scheduler.absences import Absences
 from drumline.data.scheduler.stage import Needs, Span, Stage
 from drumline.protocol.store_messages import SILENT_SOURCE_S
 from drumline.rpc.frames import ConnectionLostError
-from drumline.runtime.node_health import NodeHealth
+from drumline.runtime.nodes.health import NodeHealth
 from tests.data.engine.test_recovery import go, scans, start
 from tests.data.engine.test_scheduler import World, output
 from tests.support.machines import SPINS_ON_A_SIGNAL

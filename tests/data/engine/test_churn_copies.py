@@ -1,6 +1,6 @@
 """While machines keep being lost, a shuffle's maps get second copies."""
 
-from drumline.runtime.node_health import ABSENCE_MEMORY_S, NodeHealth
+from drumline.runtime.nodes.health import ABSENCE_MEMORY_S, NodeHealth
 from tests.data.engine.test_recovery import go, start
 from tests.training.restarting import answer_of
 

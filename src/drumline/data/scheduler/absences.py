@@ -12,7 +12,7 @@ from drumline.protocol.store_messages import SILENT_SOURCE_S, ObjectInfo, ReadRa
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.retry import attempts_async
 from drumline.rpc.sockets import refuses
-from drumline.runtime.node_health import RETURN_S, Trouble, crowd_s
+from drumline.runtime.nodes.health import RETURN_S, Trouble, crowd_s
 from drumline.runtime.session import Session
 
 RETRY_S = 1.0  # How soon a node that did not answer the driver is asked again.

@@ -12,7 +12,7 @@ from drumline.data.scheduler.ready_queue import ReadyQueue, blockers_of, stages_
 from drumline.data.scheduler.stage import NOWHERE, Span, Stage, TaskId
 from drumline.data.scheduler.stragglers import OVERDUE_FACTOR, Stragglers, patience_s
 from drumline.errors import DataLostError, WorkerCrashedError
-from drumline.runtime.node_health import NodeHealth, Setback, Trouble
+from drumline.runtime.nodes.health import NodeHealth, Setback, Trouble
 
 IDLE_S = 1.0  # An executor waits this long for the next stage or query.
 # In a large cluster, a stage's last tasks and the next one's planning take longer than that, and a new

@@ -12,7 +12,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from drumline.data.operators.work import Output, Part
-from drumline.runtime.node_health import Setback
+from drumline.runtime.nodes.health import Setback
 
 # The holder of an output that has no objects, and so cannot be lost.
 NOWHERE = ""

@@ -29,7 +29,7 @@ from drumline.protocol.store_messages import (
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.frames import ConnectionLostError, R, Request
 from drumline.runtime.context import is_submitted
-from drumline.runtime.node_health import RETURN_S, Trouble
+from drumline.runtime.nodes.health import RETURN_S, Trouble
 from drumline.runtime.session import Session
 
 GROUP_PREFIX = "data-"

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import NamedTuple
 
-from drumline.runtime.node_health import NodeHealth, Setback, Trouble, is_patient
+from drumline.runtime.nodes.health import NodeHealth, Setback, Trouble, is_patient
 from drumline.runtime.tasks.references import TaskRecord
 
 BATCH_S = 0.002

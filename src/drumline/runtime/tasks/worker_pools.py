@@ -15,7 +15,7 @@ from drumline.protocol.node_messages import FITS_NOWHERE, Overuse
 from drumline.protocol.types import PLAIN, Lease, Preload
 from drumline.rpc.failure import Failure
 from drumline.runtime.leases import LeasePool, LeasePools
-from drumline.runtime.node_health import Trouble
+from drumline.runtime.nodes.health import Trouble
 from drumline.runtime.tasks import dispatch
 from drumline.runtime.tasks.actor_calls import ActorCalls
 from drumline.runtime.tasks.dispatch import Dispatcher, Fault

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from drumline.errors import Error
 from drumline.protocol.move_messages import CouldSpread
 from drumline.runtime.groups import admission
-from drumline.runtime.node_health import Trouble
+from drumline.runtime.nodes.health import Trouble
 from drumline.runtime.session import Session
 from drumline.training.driver.replicas.messages import SpreadOut
 

@@ -16,7 +16,7 @@ from drumline.errors import Error
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.connection import Connection
 from drumline.rpc.retry import every
-from drumline.runtime.node_health import Trouble
+from drumline.runtime.nodes.health import Trouble
 from drumline.runtime.session import Session
 from drumline.training.loader import chunks
 from drumline.training.loader.locator import Locator

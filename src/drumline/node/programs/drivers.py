@@ -16,12 +16,13 @@ from pathlib import Path
 
 from drumline import libc_shim, linux, seccomp
 from drumline.errors import Error
-from drumline.node import disk, log_copy, program_files, program_log
+from drumline.node import disk
 from drumline.node.config import NodeConfig
 from drumline.node.environment import driver_environment, path_for
 from drumline.node.folder import NodeFolder
 from drumline.node.interpreters import Interpreters
 from drumline.node.processes import Exit, Process, Processes
+from drumline.node.programs import log_copy, program_files, program_log
 from drumline.node.wards import Wards
 from drumline.protocol import sealed_variables
 from drumline.protocol.control_messages import DriverEnded

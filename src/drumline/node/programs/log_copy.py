@@ -6,7 +6,8 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from drumline.errors import Error
-from drumline.node import disk, program_log
+from drumline.node import disk
+from drumline.node.programs import program_log
 from drumline.protocol.insight_messages import NoteOutput
 from drumline.protocol.types import Caller
 

@@ -4,9 +4,9 @@ from collections.abc import Callable
 from typing import Any
 
 from drumline.control import resuming
-from drumline.control.backup_contents import by_name, version_of, wanted_of
-from drumline.control.backup_failures import LONGEST_RETRY_S, RETRY_S
-from drumline.control.backups import KEYS, OLD_COPIES, STRAY, Backups, View
+from drumline.control.backup.backups import KEYS, OLD_COPIES, STRAY, Backups, View
+from drumline.control.backup.contents import by_name, version_of, wanted_of
+from drumline.control.backup.failures import LONGEST_RETRY_S, RETRY_S
 from drumline.control.effects import NotYet, RequestId
 from drumline.control.schema import BackupRecord, RunRecord, number_of
 from drumline.control.state import ClusterState

@@ -5,9 +5,9 @@ from collections.abc import Callable
 from functools import partial
 
 from drumline.control.generations import GangRun
-from drumline.control.pools import TURN_S
+from drumline.control.scheduling.pools import TURN_S
+from drumline.control.scheduling.slots import Machine
 from drumline.control.schema import number_of
-from drumline.control.slots import Machine
 from drumline.control.state import ClusterState
 from drumline.protocol.control_messages import YIELD_REPEAT_S, YieldWanted
 

@@ -11,7 +11,7 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple, TypeVar
 
-from drumline.control.step_model import (
+from drumline.control.scheduling.step_model import (
     TYPICAL_LOAD,
     Candidate,
     StepLoad,

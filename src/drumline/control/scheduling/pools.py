@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from drumline.control.effects import Notify
 from drumline.control.outbox import Outbox
-from drumline.control.slots import HeldLease, Machine, SlotTable
+from drumline.control.scheduling.slots import HeldLease, Machine, SlotTable
 from drumline.protocol.control_messages import LeasesChanged, WantLeases
 from drumline.protocol.types import Lease
 

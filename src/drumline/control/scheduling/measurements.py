@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from statistics import fmean, median, median_low
 from typing import NamedTuple
 
-from drumline.control.step_model import Candidate
+from drumline.control.scheduling.step_model import Candidate
 from drumline.protocol.control_messages import Processor, SpeedSample, TakeSpeedSample
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.sockets import split_address

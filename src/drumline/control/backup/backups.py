@@ -7,9 +7,9 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from drumline.control import schema
-from drumline.control.backup_claim import ADVICE, Claim, new_record, recognise
-from drumline.control.backup_contents import Contents, by_name, version_of, wanted_of
-from drumline.control.backup_failures import RETRY_S, Failures
+from drumline.control.backup.claim import ADVICE, Claim, new_record, recognise
+from drumline.control.backup.contents import Contents, by_name, version_of, wanted_of
+from drumline.control.backup.failures import RETRY_S, Failures
 from drumline.control.effects import NotYet
 from drumline.control.schema import BackupRecord, Restored, RunRecord, number_of
 from drumline.control.state import ClusterState

@@ -12,7 +12,7 @@ from drumline.protocol.health_messages import LINK_TEST_S, LinkIsBusy, LinkTime,
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.sockets import split_address
 from drumline.runtime.cluster_link import ClusterLink
-from drumline.runtime.node_health import NodeHealth, Trouble
+from drumline.runtime.nodes.health import NodeHealth, Trouble
 
 TIMES_SLOWER = 8
 # In a shuffle every link is busy. Once one has passed, those that carry at least half as much are not timed.

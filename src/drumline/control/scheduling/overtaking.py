@@ -6,7 +6,7 @@ It must not count on a holder that may be waiting for one of those requests: bot
 from collections import Counter
 from collections.abc import Iterable, Mapping
 
-from drumline.control.slots import HeldLease, Machine
+from drumline.control.scheduling.slots import HeldLease, Machine
 
 # A holder that may be waiting is counted on while its age is below this share of the gang's wait.
 # So it is held back for a bounded time, and a stream of such holders cannot shut the gang out.

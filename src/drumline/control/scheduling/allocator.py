@@ -2,11 +2,11 @@
 
 import math
 
-from drumline.control.gang_queue import GANG_GRACE_S, GangQueue
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
-from drumline.control.pools import UNCLAIMED_S, Pools
-from drumline.control.slots import HeldLease, Machine, SlotTable
+from drumline.control.scheduling.gang_queue import GANG_GRACE_S, GangQueue
+from drumline.control.scheduling.pools import UNCLAIMED_S, Pools
+from drumline.control.scheduling.slots import HeldLease, Machine, SlotTable
 
 
 class Allocator:

@@ -8,11 +8,11 @@ from dataclasses import dataclass, field
 from drumline.control.effects import RequestId
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
-from drumline.control.overtaking import coming_free
-from drumline.control.placement import GangNeeds, crowding, left_out, place
-from drumline.control.pools import TURN_S, ActorBar, Pools
-from drumline.control.slots import Machine, SlotTable
-from drumline.control.step_model import TYPICAL_LOAD
+from drumline.control.scheduling.overtaking import coming_free
+from drumline.control.scheduling.placement import GangNeeds, crowding, left_out, place
+from drumline.control.scheduling.pools import TURN_S, ActorBar, Pools
+from drumline.control.scheduling.slots import Machine, SlotTable
+from drumline.control.scheduling.step_model import TYPICAL_LOAD
 from drumline.protocol.control_messages import NODE_RETURN_S, AdmitGang
 from drumline.protocol.needs import Need, megabytes
 from drumline.protocol.types import NodeInfo

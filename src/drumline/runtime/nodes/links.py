@@ -10,7 +10,7 @@ from drumline.rpc.connection import Connection, connect
 from drumline.rpc.frames import ConnectionLostError, R, Request
 from drumline.rpc.retry import every
 from drumline.runtime.cluster_link import ClusterLink
-from drumline.runtime.node_health import NodeHealth
+from drumline.runtime.nodes.health import NodeHealth
 
 PROBE_INTERVAL_S = 2.0
 SILENT_PROBES = 4

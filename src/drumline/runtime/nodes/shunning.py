@@ -11,8 +11,8 @@ from drumline.protocol.store_messages import FULL_DISK_TIMEOUT_S, SILENT_SOURCE_
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.retry import attempts_async
 from drumline.runtime.cluster_link import ClusterLink
-from drumline.runtime.drains import Drains
-from drumline.runtime.node_health import NodeHealth, Trouble
+from drumline.runtime.nodes.drains import Drains
+from drumline.runtime.nodes.health import NodeHealth, Trouble
 
 LOOK_S = 1.0
 # Each time that a node fills up, its running tasks are lost. So it returns later each time, but before the

@@ -1,0 +1,1 @@
+"""The controller's decisions about the backup. The backup agent carries them out."""

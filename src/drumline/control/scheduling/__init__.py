@@ -1,0 +1,1 @@
+"""Which job gets which slots, and on which nodes."""

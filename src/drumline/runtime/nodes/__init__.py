@@ -1,0 +1,1 @@
+"""What a program does about nodes that are sick, out of reach, absent or draining."""
