@@ -1,6 +1,6 @@
 """The versions of a run's record. A resumed run makes its blocks as the version that it began with did.
 
-Old versions have their own fingerprints, stage keys and joins, all in `old_records.py`.
+Old versions have their own fingerprints, stage keys and joins, all in `old/records.py`.
 Elsewhere, a planner or operator asks its query's `Version`, and skips the newer ways that would alter blocks.
 """
 
