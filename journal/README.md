@@ -101,6 +101,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Questions about the step that only real machines answer](step-on-machines.md)
 - [The step between machines, against its floor](the-steps-floor.md)
 - [What a member's step costs, and what exists once](member-tidying.md)
+- [One meaning for "piece", "replica" and "copy"](one-name-each.md)
 - [A gang's idle cores](cores.md)
 - [Sharing a node's work in pieces](pieces.md)
 - [A member's further slots compute its pieces](helpers.md)
