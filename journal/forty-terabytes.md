@@ -57,7 +57,7 @@ After 150 s, 6,544 of the 8,144 scans had been made again, for 18 tasks of rows.
 The simulator says that a fifth of `fleet`'s bytes still cross the network twice, but it cannot say what that costs.
 
 Both ran once, side by side, on 0c268f73, which has [the shuffle by bucket](shuffle-by-bucket.md), [the freeing](room.md) and [the larger tasks after it](after-the-shuffle.md). It lacks zones and the default second copies.
-**Both ended with a saved checkpoint and an exact epoch.** [Real machines](../docs/machines.md#eleven-terabytes-on-300-machines) has the figures. Neither had a clean run to compare its bits with.
+**Both ended with a saved checkpoint and an exact epoch.** [Real machines](../docs/machines.md#forty-terabytes-on-300-machines) has the figures. Neither had a clean run to compare its bits with.
 
 | `fleet`'s stage | Before, s | Now, s | What is left |
 |---|---|---|---|

@@ -80,3 +80,69 @@ Earlier commits gave these, beyond [the earlier entry](steps.md):
 | 64 plain workers on 48 machines | aac2f06 | 22.5 ms against 0.3.0's 23.0, so the earlier loss of a third did not recur |
 | A fifth of the rows, 12 machines | ab0bb96 | 11.0 and 10.5 ms, against 7.8 and 9.75 with no rows |
 | 4 MB | aac2f06, 246e466 | [In the entry on relays](relays.md#hubs-on-spare-machines) |
+
+## The figures that its manual gave
+
+### A terabyte on 48 machines
+
+536 hard-linked copies of 1.9 GB make 1.0 TB of logs, and 2.0 billion rows of 154 GB. Every run had each row once in each epoch, and all runs of one form ended with the same weights.
+A step is the training time over the steps, pauses included.
+
+```sh
+python examples/nightly/generate.py DATA --gb 2.15 --seed 23          # on every machine
+python benchmarks/programs/link_copies.py DATA 536 --reference        # likewise
+python benchmarks/programs/nightly_job.py DATA --copies 536 --workers 256 --batch 2048 --epochs 2 --pieces
+```
+
+The plain form leaves out `--pieces`. The releases took turns, and the plain form ended with 0.3.0's weights.
+
+| | Runs | First step, s | Step, ms | Median, ms | p99, ms | Whole job, s |
+|---|---|---|---|---|---|---|
+| 0.3.0 | 2 | 65, 68 | 13.8, 14.0 | 12.1, 11.8 | 30, 24 | 172, 176 |
+| Plain | 1 | 38 | 13.8 | 11.3 | 43 | 145 |
+| With `map_reduce` | 1 | 41 | 14.1 | 11.3 | 38 | 150 |
+
+In one more run of each, a machine with members and rows was destroyed about halfway. Each ended with its clean run's weights.
+
+| | First step, s | Training stood still, s | Steps repeated | Step, with all that, ms | Whole job, s |
+|---|---|---|---|---|---|
+| 0.3.0 | 59 | 10.0 | About 700 | 16.8 | 189 |
+| Plain | 38 | 8.7 | About 700 | 16.0 | 162 |
+| With `map_reduce` | 37 | 9.4 | About 1,200 | 17.6 | 174 |
+
+### The step with no rows
+
+```sh
+python -m benchmarks.training.turns workers=256 workers=256,pieces
+```
+
+| One turn each, on 256 workers | Mean, ms | Median, ms | p99, ms |
+|---|---|---|---|
+| MPICH 5.0 (`benchmarks/peers/mpi_step.py`) | 23.0 | 21.3 | 41 |
+| 0.3.0 | 11.7 | 10.6 | 22 |
+| `all_reduce` | 11.0 | 10.4 | 18 |
+| `map_reduce` | 13.3 | 8.8 | 162 |
+
+### Harder sizes
+
+These are of commits shortly before the release, with one or two runs each.
+
+| Case | Commit | Step, ms |
+|---|---|---|
+| 64 workers, no rows | aac2f06 | 22.5 |
+| A 4 MB gradient, 256 workers, no rows | aac2f06 | 59, with a p99 of 111. 0.3.0 took 51 |
+| 12 machines and 64 workers, whose nodes keep a fifth of the rows | ab0bb96 | 10.5 to 11.0, against 7.8 to 9.8 with no rows |
+
+### Reading the logs
+
+This and the next section were measured [before release 0.4.0](steps.md).
+`benchmarks/preprocessing/scan.py` scanned 7.5 GB. From four SeaweedFS servers, seven machines took 1.25 and 1.39 times as long as plain downloading.
+From its cold disk, one machine took 0.9 to 1.3 times as long as the slower of plain reading and parsing from memory.
+
+### Faults
+
+| Fault | What happened |
+|---|---|
+| A machine becomes four times slower, with no rows | It was replaced after 4 s. The longest step took 114 ms |
+| The same, with replicas | The pace did not change |
+| A machine is destroyed, with replicas and no rows | No restart. The longest step took 1.1 s |
