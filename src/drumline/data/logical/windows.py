@@ -9,6 +9,7 @@ import re
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
+from itertools import cycle
 
 import polars as pl
 
@@ -180,7 +181,8 @@ class _Lifter:
         order = []
         match body["order_by"]:
             case [{"Function": {"input": by, "function": {"RowEncode": {"variant": {"Ordered": ways}}}}}, _]:
-                order = [(each, ways["descending"][0], ways["nulls_last"][0]) for each in by]
+                # `over` gives one direction for all columns, and SQL gives one for each.
+                order = list(zip(by, cycle(ways["descending"]), cycle(ways["nulls_last"])))
             case [by, ways]:
                 order = [(by, ways["descending"], ways["nulls_last"])]
         over = _Over(
