@@ -299,3 +299,15 @@ def test_a_version_that_the_program_still_names_stays():
 def test_an_absurd_number_of_blocks_is_refused_at_once(build):
     with pytest.raises(dl.PlanError, match="can be at most"):
         build()
+
+
+@pytest.mark.parametrize("by_explode", [True, False])
+def test_one_long_text_in_many_rows_is_stored_in_small_blocks(by_explode):
+    text = "w" * 50_000
+    if by_explode:
+        rows = dl.from_polars(pl.DataFrame({"id": [list(range(2000))], "text": text})).explode("id")
+    else:
+        rows = dl.range(2000).with_columns(text=pl.lit(text))
+    stored = rows.materialize()
+    assert max(ref.part.size for ref in stored.plan.result.stored.refs) <= 16 * 2**20
+    assert stored.filter(c("text") == text).select("id").collect()["id"].to_list() == list(range(2000))
