@@ -81,7 +81,7 @@ A static program's forks stay open, as do a fork in a program's own assembly and
 | `SIGKILL` for the node's group | The node leads that group, and would lose its store to every long pause |
 | Move to a tied group before each `exec`, and move back as the library loads | It needs no test for a static program, but a signal to the node's group would miss such programs |
 
-## Why those forks stay open
+## Why only a group closes those forks
 
 A fork inherits a blocked, ignored or handled signal, and the filter has tied only the parent that set it. With the search turned off, a static program's fork wrote late in each of those three cases, so the bug is wider than the blocked signals by which it was found.
 It did not if the signal was left alone. With `start_new_session=True` it did not in any of the four cases, since that group is tied by `SIGKILL`. Each was run once.
@@ -95,7 +95,18 @@ So only `SIGKILL` closes the whole kind. A pipe sends it to a pid, which is not 
 | `SIGKILL` for the node's group, confined to a worker's descendants by Landlock | It killed a worker and its fork and spared the node, all in one group. But the worker was then refused a signal to a process outside, as a user's program would be, and it needs Linux 6.12 |
 | `SIGSTOP` for the group (on paper) | The `SIGCONT` that ends a pause would undo it |
 | `SIGKILL` for the node's group only while a fork is untied (on paper) | It needs the held fork, and a pause at that moment would cost the node |
-| A group for each worker, tied by `SIGKILL` (built, not merged) | The static case passed, and it deleted the real-time signal and the library's ties. But `SIGSTOP` for a node's group no longer paused its workers |
+| A group for each worker, tied by `SIGKILL` | The static case passed, and it deleted the real-time signal and the library's ties. But `SIGSTOP` for a node's group no longer paused its workers |
 
-The last is the one to take, since it alone closes the kind on every kernel, and it is less code. It changes the manual's promise that a node's group holds all of its processes, so it needs an upgrade step.
-The fault tests' and benchmarks' pauses rely on that promise. All must first learn to pause a node's other groups, or they would go on passing while workers ran. That was not finished and checked for 0.6.0, so the known issue and its expected failure stay.
+We took the last, since it alone closes the kind on every kernel, and it is less code. It changes the manual's promise that a node's group holds all of its processes, so it needs an upgrade step.
+
+## A group for each worker
+
+On several hosts, each worker and program now leads a group that its warden's end kills. The filter still holds `setsid` and `setpgid`. The real-time signal, its held `sigaction` and the library's ties are gone.
+A worker that began on a lone host has no such group, and needs none: the leader is on its host, and kills all below its node.
+
+In the first version the node tied the group, by a pipe whose reading end it held itself. A review (a model) found that a killed node closes that end before its warden ends, so no signal came, and a submitted program and two tasks' processes outlived the node.
+So the worker makes its own tie, with both ends armed, and sends it down its link to the warden. Whoever holds the link holds the tie, so the group also ends if the node dies before it has a warden.
+The first version refused only a move into the node's group. The supervisor now refuses any group that is not tied, such as that of the shell which started the node.
+
+Tests know a machine by its session, and `signal_machines` is how they and the benchmarks pause one. It lists the groups first, so that the signals follow each other at once, and then looks for new ones.
+The node stops first and wakes last, since it kills a worker that it finds stopped. A cgroup's freezer would be one step, but needs a delegated cgroup, which CI may not have.

@@ -8,7 +8,6 @@ after the first quarter so is every controller but one. It exits with an error f
 import argparse
 import contextlib
 import json
-import os
 import random
 import shutil
 import signal
@@ -23,6 +22,7 @@ from pathlib import Path
 import psutil
 
 from benchmarks.harness import PROGRAMS, cli, local_cluster, print_figures, status
+from tests.support.machines import signal_machines
 
 PROGRAM = PROGRAMS / "mixed_jobs.py"
 WORK = [
@@ -101,10 +101,10 @@ def strike(rng: random.Random, may_unseat: bool) -> str:
     controllers = now["controllers"] if may_unseat else followers[-1:]
     victim = rng.choice(controllers if controllers and rng.random() < 0.3 else now["nodes"])
     fault = "pause" if victim["id"] in SPARED_NODES else rng.choice(["pause", "kill", "wipe"])
-    os.killpg(victim["pid"], signal.SIGSTOP if fault == "pause" else signal.SIGKILL)
+    signal_machines([victim["pid"]], signal.SIGSTOP if fault == "pause" else signal.SIGKILL)
     time.sleep(rng.uniform(1, 5))
     if fault == "pause":
-        os.killpg(victim["pid"], signal.SIGCONT)
+        signal_machines([victim["pid"]], signal.SIGCONT)
     elif fault == "wipe":
         shutil.rmtree(victim["dir"])
     cli("up")

@@ -32,7 +32,7 @@ def fit(gang):
         time.sleep(0.01)
     for epoch in gang.epochs(epochs):
         for batch in epoch.batches(512):
-            time.sleep(0.012 if os.path.exists(f"{folder}/slow-{os.getpgrp()}") else 0.004)
+            time.sleep(0.012 if os.path.exists(f"{folder}/slow-{os.getsid(0)}") else 0.004)
             total += gang.all_reduce(np.full(100, float(batch["id"].sum())))
             if gang.rank == 0:
                 print("step", gang.step, time.time(), flush=gang.step % 16 == 0)

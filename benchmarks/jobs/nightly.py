@@ -6,7 +6,6 @@ its own, since a second run finds the stores' pages already touched.
 
 import argparse
 import contextlib
-import os
 import shutil
 import signal
 import sys
@@ -20,6 +19,7 @@ from typing import NamedTuple
 
 from benchmarks.harness import PROGRAMS, local_cluster, nightly_logs, print_figures, status
 from benchmarks.marks import follow_job
+from tests.support.machines import signal_machines
 
 JOB = PROGRAMS / "nightly_job.py"
 PAUSE_S = 10
@@ -47,11 +47,11 @@ def strike(fault: str) -> float:
     members = next(gang for gang in now["gangs"] if gang["state"] == "running")["members"]
     node = next(node for node in now["nodes"] if node["id"] == members[len(members) // 2]["node"])
     struck = time.time()
-    os.killpg(node["pid"], signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
+    signal_machines([node["pid"]], signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
     if fault == "kill":
         threading.Thread(target=shutil.rmtree, args=(node["dir"], True)).start()
     else:
-        waking = threading.Timer(PAUSE_S, os.killpg, (node["pid"], signal.SIGCONT))
+        waking = threading.Timer(PAUSE_S, signal_machines, ([node["pid"]], signal.SIGCONT))
         waking.daemon = True  # A short run is over by then, and its cluster gone.
         waking.start()
     return struck

@@ -20,6 +20,7 @@ import psutil
 
 from benchmarks.harness import PROGRAMS, cli, local_cluster, nightly_logs, print_figures, status
 from benchmarks.marks import follow_job
+from tests.support.machines import signal_machines
 
 JOB = PROGRAMS / "nightly_job.py"
 IDLE_S = 5
@@ -99,8 +100,7 @@ def kill_nodes(count: int) -> set[str]:
     victims += random.sample(others, count - len(victims))
     pids = [node["pid"] for node in now["nodes"] if node["id"] in victims]
     for number in signal.SIGSTOP, signal.SIGKILL:
-        for pid in pids:
-            os.killpg(pid, number)
+        signal_machines(pids, number)
     return set(victims)
 
 

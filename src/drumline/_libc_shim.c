@@ -2,14 +2,11 @@
 
 A signal can fail any call while it waits for a seccomp supervisor, so such a call is made again. And the
 filter lets tests of paths pass, since Python makes so many, so those of other code are told to the watcher.
-Each new process also has itself tied to the warden.
 */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
-#include <pthread.h>
-#include <sched.h>
 #include <signal.h>
 #include <stdarg.h>
 #include <stdlib.h>
@@ -23,7 +20,6 @@ Each new process also has itself tied to the warden.
 #define TELLING 020000000
 /* As a sixth argument, which no test has, it says that the filter need not ask. */
 #define TOLD 0x746F6C64
-#define GROUP_SIGNAL 64
 
 typedef long (*function)(long, ...);
 
@@ -58,24 +54,6 @@ static function bare_call(void) {
 }
 
 function drumline_bare_call(void) { return bare_call(); }
-
-/* The filter holds this call until SIGKILL is tied to the caller, and the kernel then refuses it. If nobody
-   answers, the warden may have ended, so a process that its signal has not been able to end does so itself. */
-static void tie(void) {
-    int before = errno;
-    while (bare_call()(SYS_rt_sigaction, (long)GROUP_SIGNAL, 1L, 0L, 0L) < 0 && errno == EINTR) continue;
-    unsigned long action[4] = {0};
-    sigset_t pending;
-    if (errno == ENOSYS && !sigpending(&pending)) {
-        bare_call()(SYS_rt_sigaction, (long)GROUP_SIGNAL, 0L, action, 8L);
-        if (action[0] || sigismember(&pending, GROUP_SIGNAL)) kill(getpid(), SIGKILL);
-    }
-    errno = before;
-}
-
-static pid_t tied; /* `vfork` runs no handler, so its child is tied as it starts a program. */
-static void tie_new(void) { tie(), tied = getpid(); }
-__attribute__((constructor)) static void tie_all(void) { tie_new(), pthread_atfork(NULL, NULL, tie_new); }
 
 /* In a worker and its forks, Python's own tests are watched in Python, which knows whom they serve. */
 void drumline_set_python(unsigned long start, unsigned long end) { python_start = start, python_end = end; }
@@ -176,36 +154,6 @@ void drumline_expect_own_connection(void) { is_own_connection = 1; }
 
 WRAP(connect, if (!is_own_connection) drumline_has_connected = 1; is_own_connection = 0; CALL)
 
-/* These ways to fork run no handlers. */
-static long tying_child(long pid) {
-    if (!pid) tie_new();
-    return pid;
-}
-
-WRAP(_Fork, result = tying_child((int)CALL))
-
-static function next_clone;
-__attribute__((constructor)) static void find_clone(void) { next_clone = next("clone"); }
-
-struct start { int (*run)(void *); void *argument; };
-
-static int start_tied(void *given) {
-    struct start start = *(struct start *)given;
-    return tie_new(), start.run(start.argument);
-}
-
-int clone(int (*run)(void *), void *stack, int flags, void *argument, ...) {
-    va_list given;
-    va_start(given, argument);
-    long parent_id = va_arg(given, long), storage = va_arg(given, long), child_id = va_arg(given, long);
-    va_end(given);
-    struct start start = {run, argument};
-    /* The child needs its own copy of `start` and of `errno`. */
-    if (run && !(flags & (CLONE_VM | CLONE_SETTLS))) run = start_tied, argument = &start;
-    if (!next_clone) find_clone();
-    return next_clone((long)run, stack, flags, argument, parent_id, storage, child_id);
-}
-
 /* A ring counts as having tested any path. Each event loop of libuv asks for one, but works without it. */
 static int is_in_libuv(void *address) {
     Dl_info found;
@@ -231,11 +179,6 @@ long syscall(long number, ...) {
     case 425: /* io_uring_setup */
         if (is_in_libuv(__builtin_return_address(0))) return errno = ENOSYS, -1;
         break;
-#ifdef SYS_fork
-    case SYS_fork:
-#endif
-    case SYS_clone: case 435: /* clone3 */
-        return tying_child(bare_call()(number, a, b, c, d, e, f));
     default:
         return bare_call()(number, a, b, c, d, e, f);
     }
@@ -279,7 +222,7 @@ static int is_missing_from(const char *preloads) {
         strcpy(stpcpy(stpcpy(stpcpy(entry, VARIABLE), others), *others ? ":" : ""), own_path);           \
         entries[kept++] = entry, entries[kept] = NULL, environment = (long)entries;                      \
     }
-#define RUNS(name, environment) WRAP(name, if (tied != getpid()) tie(); KEEPING_LIBRARY(environment) CALL)
+#define RUNS(name, environment) WRAP(name, KEEPING_LIBRARY(environment) CALL)
 #define RUNS_SHELL(name)                                                                                 \
     WRAP(name, f = (long)environ; KEEPING_LIBRARY(f)                                                     \
          if (kept) setenv("LD_PRELOAD", entry + strlen(VARIABLE), 1); CALL)

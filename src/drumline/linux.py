@@ -64,22 +64,24 @@ def check_kernel() -> None:
         ) from None
 
 
-def end_group_with_this_process() -> None:
+def end_group_with_this_process() -> tuple[int, int]:
     """Lead a process group that the kernel kills when this process ends, however it ends.
 
     Closing one end of a pipe signals the owner of the other end. The owner is made the group, and the
-    signal SIGKILL. Both ends are armed, since they close in no promised order.
+    signal SIGKILL. Both ends are armed, since they close in no promised order. They are returned, and the
+    group ends with whoever holds them last.
     """
     if os.getpgrp() != os.getpid():
         os.setpgid(0, 0)
-    for end in os.pipe():
+    for end in (pipe := os.pipe()):
         kill_when_closed(end, -os.getpid())
+    return pipe
 
 
-def kill_when_closed(end: int, pid: int, number: int = signal.SIGKILL) -> None:
+def kill_when_closed(end: int, pid: int) -> None:
     """Have the kernel kill a process, or a group if `pid` is negative, when the pipe's other end closes."""
     fcntl.fcntl(end, fcntl.F_SETOWN, pid)
-    fcntl.fcntl(end, fcntl.F_SETSIG, number)
+    fcntl.fcntl(end, fcntl.F_SETSIG, signal.SIGKILL)
     fcntl.fcntl(end, fcntl.F_SETFL, os.O_ASYNC)
 
 

@@ -14,10 +14,11 @@ import socket
 import struct
 import sys
 from collections.abc import Mapping
+from errno import EPERM
 from typing import Any, NamedTuple
 
-from drumline import libc_shim
-from drumline.ties import GROUP_SIGNAL, Ties
+from drumline import libc_shim, linux
+from drumline.ties import Ties
 
 _X86_CALLS = {
     "open": 2,
@@ -68,6 +69,7 @@ _libc = ctypes.CDLL(None, use_errno=True)
 
 _Rules = list[tuple[int, int, int, int]]
 _warden: socket.socket | None = None  # While that is this process's supervisor.
+_wards_groups: set[int] = set()  # Those that a process has left, and may go back to.
 _escaped = Ties()  # In a supervisor.
 
 
@@ -140,11 +142,17 @@ def _load(rules: _Rules) -> int:
 
 
 def hold_escapes(warden: socket.socket) -> None:
-    """From now on, no descendant escapes the signal to the node's group until it is tied to the warden."""
+    """Lead a group that ends with the warden. No descendant can leave it for one that does not."""
     global _warden
+    tie = linux.end_group_with_this_process()
+    try:  # The link holds the tie until the warden takes it, so the group also ends if the node does first.
+        socket.send_fds(warden, [b"%d" % -os.getpid()], tie)
+    finally:
+        for end in tie:
+            os.close(end)
     try:
         listener = _load(_asking_about_escapes())
-    except OSError:  # The warden's search is all that is left.
+    except OSError:  # Only the warden's search finds those that leave.
         return warden.close()
     socket.send_fds(warden, [b"."], [listener])
     os.close(listener)
@@ -153,15 +161,8 @@ def hold_escapes(warden: socket.socket) -> None:
 
 
 def _asking_about_escapes() -> _Rules:
-    ask, allow = (_RETURN, 0, 0, _ASK), (_RETURN, 0, 0, _ALLOW)
-    if_handling = [(_LOAD, 0, 0, _ARGUMENTS_AT), (_JUMP_IF_EQUAL, 0, 5, GROUP_SIGNAL)]
-    if_handling += [(_LOAD, 0, 0, _ARGUMENTS_AT + 8), (_JUMP_IF_EQUAL, 0, 2, 0)]  # With NULL, it only looks.
-    if_handling += [(_LOAD, 0, 0, _ARGUMENTS_AT + 12), (_JUMP_IF_EQUAL, 1, 0, 0), ask, allow]
-    rules: _Rules = []
-    for number, call in _ESCAPES.items():
-        verdict = if_handling if call == "sigaction" else [ask]
-        rules += [(_JUMP_IF_EQUAL, 0, len(verdict), number), *verdict]
-    return rules
+    numbers = [number for number, call in _ESCAPES.items() if call != "sigaction"]
+    return [rule for number in numbers for rule in [(_JUMP_IF_EQUAL, 0, 1, number), (_RETURN, 0, 0, _ASK)]]
 
 
 def _take_over_escapes(supervisor: int) -> _Rules:
@@ -182,14 +183,28 @@ def _tie_escaping(question: Question) -> None:
             return
         pid = named
     _escaped.release_ended()
+    if question.call == "setpgid":
+        _check_move(pid, ctypes.c_int(question.arguments[1]).value)
     _escaped.add(pid)
-    if question.call != "sigaction":
-        _escaped.add(-pid)
+    _escaped.add(-pid)
+
+
+def _check_move(pid: int, group: int) -> None:
+    """Refuses a move into a group that is not tied, such as the node's, since forks would be born there."""
+    if -(present := os.getpgid(pid)) not in _escaped.pids:
+        _wards_groups.add(present)
+    is_tied = group <= 0 or group == pid or group in _wards_groups or -group in _escaped.pids
+    if not is_tied and len(_numbers_of(pid, b"NSpid")) < 2:  # An inner pid namespace can name only its own.
+        raise PermissionError(EPERM, "that group would outlive the warden")
 
 
 def _status_of(pid: int, field: bytes) -> int:
+    return _numbers_of(pid, field)[0]
+
+
+def _numbers_of(pid: int, field: bytes) -> list[int]:
     with open(f"/proc/{pid}/status", "rb") as status:
-        return int(status.read().partition(b"\n%b:" % field)[2].split()[0])
+        return [*map(int, status.read().partition(b"\n%b:" % field)[2].partition(b"\n")[0].split())]
 
 
 def libc_span() -> tuple[int, int]:
@@ -294,9 +309,8 @@ def receive(listener: int) -> Question:
         with contextlib.suppress(OSError, OverflowError, struct.error):
             if arguments[1] and arguments[3] and bypasses_libc(pid, address):
                 _protect_or_end(pid, arguments[1])
-        if not arguments[1] or arguments[0] & 0xFFFFFFFF != GROUP_SIGNAL:
-            answer(listener, id)
-            raise InterruptedError
+        answer(listener, id)
+        raise InterruptedError
     if number in _ESCAPES:
         error = 0
         try:

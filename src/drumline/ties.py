@@ -2,20 +2,16 @@
 
 import contextlib
 import os
-import signal
+from collections.abc import Sequence
 
 from drumline import linux
-
-# A warden's end sends it to the node's process group. Only the node handles it. Any other process ends of
-# it, and a paused one does so before it runs again.
-GROUP_SIGNAL = signal.SIGRTMAX
 
 
 class Ties:
     """Each is to a process, or to a process group if its number is negative."""
 
     def __init__(self) -> None:
-        self._pipes: dict[int, tuple[int, int]] = {}
+        self._pipes: dict[int, Sequence[int]] = {}
 
     @property
     def pids(self) -> set[int]:
@@ -27,6 +23,12 @@ class Ties:
             self._pipes[pid] = os.pipe()
         for end in self._pipes[pid]:  # They close in no promised order.
             linux.kill_when_closed(end, pid)
+
+    def adopt(self, pid: int, pipe: Sequence[int]) -> None:
+        """Hold a tie that another process has made."""
+        if pid in self._pipes:  # The number has been reused.
+            self.release(pid)
+        self._pipes[pid] = pipe
 
     def release(self, pid: int) -> None:
         for end in (pipe := self._pipes.pop(pid)):

@@ -4,7 +4,6 @@ import contextlib
 import heapq
 import itertools
 import math
-import os
 import random
 import shutil
 import signal
@@ -19,6 +18,7 @@ from tests.faults.hosts import CLIENT
 from tests.faults.record import Began, Called, Copied, Shown, Stepped
 from tests.faults.schedule import END, MOVE, NODES, REPLICAS, THROTTLED_FROM_STEP
 from tests.faults.sickness import SICKNESSES
+from tests.support.machines import signal_machines
 from tests.support.processes import is_running, kill_group
 from tests.support.throttle import throttled
 from tests.support.waiting import wait_for
@@ -321,10 +321,7 @@ class Injector:
         return id, copy
 
     def _signal(self, ids, number):
-        for id in ids:
-            pid = self._cluster.pid(id)
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(pid, number)
+        signal_machines([self._cluster.pid(id) for id in ids], number)
 
 
 def _wake(process):

@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import json
-import os
 import shutil
 import signal
 import sys
@@ -11,7 +10,8 @@ import textwrap
 from pathlib import Path
 
 from drumline.launch.processes import Daemon
-from tests.support.processes import Program, clean_environment, group_of, hold_lifelines, kill_group, stop_all
+from tests.support.machines import processes_of, signal_machines
+from tests.support.processes import Program, clean_environment, hold_lifelines, kill_group, stop_all
 from tests.support.waiting import PATIENCE_S, wait_for
 
 NO_PID = 2**22 + 1  # Above the largest that Linux gives.
@@ -111,8 +111,12 @@ class Cluster:
         """Stop them as machines of their own, or with `in_reach` as nodes on the leader's host."""
         if not in_reach:
             self.hide_from_leader(*ids)
-        for id in ids:
-            os.killpg(self.pid(id), signal.SIGSTOP)
+        self._signal(ids, signal.SIGSTOP)
+
+    def _signal(self, ids, number):
+        pids = {self.pid(id) for id in ids}
+        if ended := pids - signal_machines(pids, number):
+            raise ProcessLookupError(f"of {ids}, the groups {ended} have ended")
 
     def freeze(self, id):
         """Pause a node as a virtual machine whose clock stops too, so that all of its processes wake."""
@@ -126,8 +130,7 @@ class Cluster:
                 mark.unlink(missing_ok=True)
 
     def resume(self, *ids):
-        for id in ids:
-            os.killpg(self.pid(id), signal.SIGCONT)
+        self._signal(ids, signal.SIGCONT)
 
     def wipe(self, *ids):
         """Kill the machines and remove their disks."""
@@ -138,7 +141,7 @@ class Cluster:
     def copy_disk(self, id):
         """Return a copy of a running machine's disk at one instant, for `roll_back`."""
         copy = self.work / f"disk-{id}-{next(self._serials)}"
-        stop_all(lambda: group_of(self.pid(id)))
+        stop_all(lambda: processes_of([self.pid(id)]))
         try:
             shutil.copytree(self.disk(id), copy, ignore=_sockets)
         finally:

@@ -13,6 +13,7 @@ import psutil
 
 from drumline.launch.processes import occupied_groups
 from drumline.linux import stat_of
+from tests.support.machines import signal_machines
 from tests.support.waiting import PATIENCE_S, wait_for
 
 SHOWN_CHARACTERS = 8000
@@ -64,19 +65,10 @@ def _has_running_threads(pid):
         return os.path.exists(f"/proc/{pid}")
 
 
-def group_of(leader):
-    members = []
-    for pid in psutil.pids():
-        with contextlib.suppress(ProcessLookupError):
-            members += [pid] if os.getpgid(pid) == leader else []
-    return members
-
-
 def kill_group(pid):
-    """Return once no process of the group is left."""
-    with contextlib.suppress(ProcessLookupError):
-        os.killpg(pid, signal.SIGKILL)
-    wait_for(lambda: not occupied_groups([pid]), f"process group {pid} to end")
+    """With the other groups of its session. Return once no process of them is left."""
+    groups = signal_machines([pid], signal.SIGKILL, signal_machines([pid], signal.SIGSTOP, [pid]))
+    wait_for(lambda: not occupied_groups(groups), f"process group {pid} to end")
 
 
 def hold_lifelines(node):

@@ -22,7 +22,7 @@ class _Escapes:
     """The other side of each ward's `seccomp.hold_escapes`."""
 
     def __init__(self, poller: "select.poll") -> None:
-        self._poller, self._supervisors = poller, Ties()
+        self._poller, self._ties = poller, Ties()
         self._links: dict[int, socket.socket] = {}
         self._listeners: dict[int, socket.socket] = {}  # Each with the link that it came by.
 
@@ -40,15 +40,17 @@ class _Escapes:
                 seccomp.receive(end)
 
     def _hear(self, link: socket.socket) -> None:
-        """First comes a listener, and then perhaps the pid of a supervisor that takes over."""
-        supervisor, listeners, _, _ = socket.recv_fds(link, MAX_MESSAGE_BYTES, 1)
-        if listeners:
-            self._listeners[listeners[0]] = link
-            return self._poller.register(listeners[0], select.POLLIN)
-        if supervisor:
+        """First comes its group's tie, then a listener, and then perhaps a supervisor that takes over."""
+        pid, files, _, _ = socket.recv_fds(link, MAX_MESSAGE_BYTES, 2)
+        self._ties.release_ended()
+        if pid.startswith(b"-"):
+            return self._ties.adopt(int(pid), files)
+        if files:
+            self._listeners[files[0]] = link
+            return self._poller.register(files[0], select.POLLIN)
+        if pid:
             with contextlib.suppress(OSError):  # Then the listener stays, and the kernel refuses a second.
-                self._supervisors.release_ended()
-                self._supervisors.add(int(supervisor))
+                self._ties.add(int(pid))
                 for listener in [each for each, source in self._listeners.items() if source is link]:
                     self._close(listener)
         self._poller.unregister(link)

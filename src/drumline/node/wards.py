@@ -12,7 +12,6 @@ from drumline import linux
 from drumline.node.processes import Process, Processes
 from drumline.node.warden import MAX_MESSAGE_BYTES
 from drumline.protocol.control_messages import MIN_WARD_LEASE_S, WARD_RENEWAL_S
-from drumline.ties import GROUP_SIGNAL
 
 IDLE_WARDEN_S = 10.0
 DOUBT_S = 2.5  # With less of its lease left, a node may have been silent for long enough to be declared dead.
@@ -31,10 +30,8 @@ class Wards:
         self.lease_s = MIN_WARD_LEASE_S  # The leader makes it longer on a busy host.
         self._processes, self._loop = processes, asyncio.get_running_loop()
         self._warden: tuple[Process, socket.socket] | None = None
-        self.guards_all = False  # Tasks and actors too, so nothing in the group is to outlive the warden.
+        self.guards_all = False  # Tasks and actors too.
         self.is_told = asyncio.Event()  # Whether to guard all.
-        self._group_line: int | None = None
-        self._loop.add_signal_handler(GROUP_SIGNAL, lambda: None)
         self._wards: set[Process] = set()
         self._needed_at, self._turn = 0.0, asyncio.Lock()
         self._alive_at = 0.0  # From when the lease counts.
@@ -50,13 +47,9 @@ class Wards:
                 return
             ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
             ours.setblocking(False)
-            if self._group_line is not None:
-                os.close(self._group_line)
-                self._group_line = None
-            self._group_line, held = os.pipe()
-            with theirs, open(held, "wb"):
+            with theirs:
                 command = [sys.executable, "-P", "-m", _WARDEN, str(theirs.fileno()), str(self.lease_s)]
-                warden = self._processes.start(command, pass_fds=[theirs.fileno(), held])
+                warden = self._processes.start(command, pass_fds=[theirs.fileno()])
             if not await self._loop.sock_recv(ours, MAX_MESSAGE_BYTES):
                 raise OSError("its warden did not start; see the node's log")
             self._warden, self._needed_at = (warden, ours), self._loop.time()
@@ -74,7 +67,6 @@ class Wards:
         ours, theirs = os.pipe()
         process.ended.add_done_callback(lambda _: self._release(process, ours))
         self._wards.add(process)
-        self._tie_group()
         try:
             with contextlib.suppress(ProcessLookupError):
                 linux.kill_when_closed(ours, process.pid)
@@ -89,21 +81,12 @@ class Wards:
             if warden := self._warden:
                 self._renew(warden[1])
 
-    def _tie_group(self) -> None:
-        if self._group_line is None:
-            return
-        if self.guards_all and self._wards:
-            linux.kill_when_closed(self._group_line, -os.getpid(), GROUP_SIGNAL)
-        else:
-            linux.spare_when_closed(self._group_line)
-
     def _release(self, process: Process, lifeline: int) -> None:
         os.close(lifeline)
         self._wards.discard(process)
         self._needed_at = self._loop.time()
 
     def _keep(self, warden: Process, link: socket.socket) -> None:
-        self._tie_group()
         if warden.ended.done() or (not self._wards and self._loop.time() > self._needed_at + IDLE_WARDEN_S):
             if self._warden == (warden, link):
                 self._warden = None

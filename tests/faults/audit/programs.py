@@ -22,7 +22,7 @@ def in_record(name):
 
 
 def note(kind, **fields):
-    entry = {"kind": kind, "machine": os.environ.get("AUDIT_NODE"), "pid": os.getpid(), "group": os.getpgrp()}
+    entry = {"kind": kind, "machine": os.environ.get("AUDIT_NODE"), "pid": os.getpid(), "group": os.getsid(0)}
     os.makedirs(in_record(""), exist_ok=True)
     with open(in_record(f"{os.getpid()}.jsonl"), "a") as file:
         file.write(json.dumps(entry | {"at": time.time(), **fields}) + "\n")

@@ -12,7 +12,7 @@ import pytest
 
 from drumline.protocol.control_messages import MIN_WARD_LEASE_S
 from tests.support.machines import EACH_NODE_A_MACHINE, SPINS_ON_A_SIGNAL
-from tests.support.processes import WARDEN, is_running, stop_all
+from tests.support.processes import WARDEN, hold_lifelines, is_running, stop_all
 from tests.support.waiting import wait_for
 
 # The first process to come to `save` stays there. Any other tells whether that one is still alive.
@@ -121,7 +121,7 @@ def start_late_child(cluster):
         cluster.work / "first",
     )
     child = int(wait_for(lambda: first.exists() and first.read_text(), "the child"))
-    node = next(node["id"] for node in cluster.status()["nodes"] if node["pid"] == os.getpgid(child))
+    node = next(node["id"] for node in cluster.status()["nodes"] if node["pid"] == os.getsid(child))
     return job, psutil.Process(child), node
 
 
@@ -133,7 +133,7 @@ def start(cluster, who):
     else:
         job = cluster.start_cli("submit", path, "--", cluster.work, who)
     pid = int(wait_for(lambda: first.exists() and first.read_text(), "the first to save"))
-    return job, next(node["id"] for node in cluster.status()["nodes"] if node["pid"] == os.getpgid(pid))
+    return job, next(node["id"] for node in cluster.status()["nodes"] if node["pid"] == os.getsid(pid))
 
 
 @pytest.mark.parametrize("who", ["member", "program"])
@@ -194,7 +194,7 @@ def warden_of(node):
 @pytest.mark.parametrize("who", ["member's child", "program's child"])
 def test_a_child_process_has_ended_before_its_successor_runs(cluster, who):
     job, node = start(cluster, who)
-    wait_for(lambda: pipes_of(warden_of(cluster.pid(node))) >= 6, "two lifelines, and both ends of two more")
+    wait_for(lambda: pipes_of(warden_of(cluster.pid(node))) >= 5, "a lifeline, and both ends of two more")
     cluster.pause(node)
     job.wait()
     cluster.resume(node)
@@ -361,11 +361,15 @@ def test_a_child_that_begins_while_its_warden_is_stopped_never_runs_again(make_c
     job = cluster.start_cli("submit", cluster.write(AWAITS_ITS_CUE), "--", cluster.work)
     first = cluster.work / "first"
     program = int(wait_for(lambda: first.exists() and first.read_text(), "the program"))
-    node = next(node for node in cluster.status()["nodes"] if node["pid"] == os.getpgid(program))
-    stop_all(lambda: [node["pid"], warden_of(node["pid"])])
-    (cluster.work / "go").touch()
-    [child] = wait_for(psutil.Process(program).children, "its child")
-    cluster.pause(node["id"], in_reach=in_reach)
+    node = next(node for node in cluster.status()["nodes"] if node["pid"] == os.getsid(program))
+    with hold_lifelines(node["pid"]):  # Neither the lease nor the leader may end it before it has a child.
+        cluster.pause("c0")
+        stopping = [node["pid"], warden_of(node["pid"])]
+        stop_all(lambda: stopping)
+        (cluster.work / "go").touch()
+        [child] = wait_for(psutil.Process(program).children, "its child")
+        cluster.pause(node["id"], in_reach=in_reach)
+    cluster.resume("c0")
     job.wait()
     if not in_reach:
         with contextlib.suppress(psutil.NoSuchProcess):
@@ -432,7 +436,7 @@ def test_children_that_escape_the_group_end_without_being_searched_for(make_clus
     first = (cluster := with_hook(make_cluster, EACH_NODE_A_MACHINE + NO_SEARCH)).work / "first"
     job = cluster.start_cli("submit", cluster.write(ESCAPING_CHILDREN), "--", cluster.work, who)
     parent, *_ = wait_for(lambda: first.exists() and first.read_text(), "the children").split()
-    node = next(node["id"] for node in cluster.status()["nodes"] if node["pid"] == os.getpgid(int(parent)))
+    node = next(node["id"] for node in cluster.status()["nodes"] if node["pid"] == os.getsid(int(parent)))
     cluster.pause(node)
     job.wait()
     cluster.resume(node)
@@ -478,15 +482,18 @@ int main(void) {
     return FORK ? sleep(600) : child(NULL);
 }
 """
-ONLY_SEARCHED_FOR = pytest.mark.xfail(raises=AssertionError, reason="a static program loads no library")
 
 
 @pytest.mark.parametrize(
     "flags",
     [
-        pytest.param(["-static", "-DFORK=fork()"], id="static", marks=ONLY_SEARCHED_FOR),
+        pytest.param(["-static", "-DFORK=fork()"], id="static"),
         pytest.param(["-DFORK=syscall(SYS_clone,SIGCHLD,0L)"], id="bare"),
         pytest.param(["-DFORK=clone(child,stack+sizeof(stack),SIGCHLD,NULL)"], id="clone"),
+        pytest.param(["-DFORK=clone(child,stack+sizeof(stack),CLONE_VM|SIGCHLD,NULL)"], id="shared memory"),
+        pytest.param(
+            ["-static", "-DFORK=(setpgid(0,getsid(0)),syscall(SYS_clone,SIGCHLD,0L))"], id="rejoins"
+        ),
     ],
 )
 def test_nor_does_one_that_was_forked_past_the_library(make_cluster, flags):
@@ -494,7 +501,7 @@ def test_nor_does_one_that_was_forked_past_the_library(make_cluster, flags):
     subprocess.run(["cc", *flags, "-xc", "-", "-o", work / "tool"], input=DEAF_FORK.encode(), check=True)
     job = cluster.start_cli("submit", cluster.write(f"import os; os.system('cd {work}; ./tool')"))
     child = int(wait_for(lambda: (work / "first").exists() and (work / "first").read_text(), "the child"))
-    node = next(node["id"] for node in cluster.status()["nodes"] if node["pid"] == os.getpgid(child))
+    node = next(node["id"] for node in cluster.status()["nodes"] if node["pid"] == os.getsid(child))
     cluster.pause(node)
     job.wait()
     (work / "go").touch()
