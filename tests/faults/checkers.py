@@ -5,6 +5,7 @@ the disks, and which processes ran.
 """
 
 import math
+from bisect import bisect
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 from functools import cached_property
@@ -173,6 +174,17 @@ def all_or_nothing(evidence):
     yield from _lasting_reservations(evidence.record)
 
 
+def _whole_steps(evidence):
+    """For each generation, the times of the steps that all of its ranks recorded."""
+    steps, times = defaultdict(dict), defaultdict(list)
+    for entry in sorted(evidence.record[Stepped], key=lambda entry: entry.at):
+        steps[entry.generation, entry.step].setdefault(entry.rank, entry.at)
+    for (generation, _), by_rank in steps.items():
+        if len(by_rank) == evidence.workers:
+            times[generation].append(min(by_rank.values()))
+    return times
+
+
 def _members_without_the_rest(evidence):
     """A rank is there while any of its copies is."""
     record, members, partial_s = evidence.record, defaultdict(dict), Counter()
@@ -190,6 +202,7 @@ def _members_without_the_rest(evidence):
     harms = (fault.at for fault in record[Injected] if not all(id.startswith("n") for id in fault.machines))
     harmed_at = min(harms, default=math.inf)
     leaderless = [(a, b) for a, b in pairwise(answers) if b - a > LEADERLESS_S and b > harmed_at]
+    whole_at = _whole_steps(evidence)
     seen_at = {}  # When each generation was last seen partial. On a crowded host a sample takes seconds.
     for sample in record[Sampled]:
         # Nobody can take back what a machine holds while it is out of reach.
@@ -198,6 +211,10 @@ def _members_without_the_rest(evidence):
         in_reach = running.difference(*(pids for node, pids in sample.running.items() if node in away))
         is_led = not any(start < sample.at < end for start, end in leaderless)
         for generation, rank_of in members.items():
+            # Every sample may find a throttled member stopped, although it runs between them.
+            steps = bisect(whole_at[generation], sample.at)
+            if steps and (last := whole_at[generation][steps - 1]) > seen_at.get(generation, math.inf):
+                partial_s[generation], seen_at[generation] = 0, last
             own = {pid for pid in rank_of if sample.born_at.get(pid, 0) <= began_at[generation, pid]}
             reached, working, alive = (
                 {rank_of[pid] for pid in own & pids}

@@ -6,6 +6,7 @@ import time
 from collections import defaultdict
 
 import pytest
+from msgspec.structs import replace
 
 from tests.faults import checkers, outside
 from tests.faults.record import (
@@ -105,6 +106,15 @@ def test_one_late_sample_of_a_starting_gang_shows_no_lasting_hold():
     seen = [({}, 1), ({"n0": [10]}, 12), ({"n0": [10], "n1": [11]}, 24)]
     slow = [Sampled(running, [], {}, {}, {}, at=at) for running, at in seen]
     assert found(checkers.all_or_nothing, *GANG, *slow) == []
+
+
+@pytest.mark.parametrize(
+    ("ranks", "times", "is_whole"), [((0, 1), (2, 9), True), ((0,), (2, 9), False), ((0, 1), (2,), False)]
+)
+def test_only_steps_of_all_ranks_show_that_a_member_runs_between_samples(ranks, times, is_whole):
+    steps = [replace(stepped(0), rank=rank, step=at, at=at) for at in times for rank in ranks]
+    entries = *GANG, *steps, *samples({"n0": [10]}, [11])
+    assert (not found(checkers.all_or_nothing, *entries)) == is_whole
 
 
 def test_a_machine_that_is_cut_off_is_excused_until_its_last_cut_heals():
