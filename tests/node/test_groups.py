@@ -31,9 +31,7 @@ async def busy_node(rig):
 
     def hear(request, usual=node.hear):
         answer = usual(request)
-        return (
-            replace(answer, has_other_hosts=True, ward_lease_s=90) if isinstance(answer, Heard) else answer
-        )
+        return replace(answer, has_other_hosts=True, ward_lease_s=90) if isinstance(answer, Heard) else answer
 
     node.hear = hear
     await node.start()

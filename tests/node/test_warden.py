@@ -15,7 +15,7 @@ from drumline import linux, seccomp
 node, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
 subprocess.Popen([sys.executable, "-m", "drumline.node.warden", "0", "600"], stdin=theirs)
 theirs.close(), node.recv(64)
-supervisor = subprocess.Popen(["cat"], stdin=subprocess.PIPE)
+supervisor = subprocess.Popen(["cat"], stdin=subprocess.PIPE, process_group=0)
 link, far_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
 socket.send_fds(node, [f"{linux.boot_s() + 600} 0".encode()], [os.pipe()[1], far_end.fileno()])
 far_end.close()
@@ -32,7 +32,7 @@ os.close(go)
 os._exit(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
 """
 MOVING_CHILD = """
-own, outer = os.getpgrp(), os.getpgid(os.getppid())
+own, outer = os.getpgrp(), supervisor.pid
 sibling = subprocess.Popen(["cat"], stdin=subprocess.PIPE, process_group=0).pid
 if not (child := os.fork()):
     for group in 0, sibling, own, outer:
