@@ -42,6 +42,7 @@ if not (child := os.fork()):
             print("refused", flush=True)
     os._exit(0)
 os.waitpid(child, 0)
+os._exit(0)  # An orderly end would close `node` first, and the warden would take this process along.
 """
 # The node ends before it has passed the link on.
 WITHOUT_A_WARDEN = """
