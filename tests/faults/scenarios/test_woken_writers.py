@@ -17,15 +17,20 @@ from tests.support.waiting import wait_for
 
 # The first process to come to `save` stays there. Any other tells whether that one is still alive.
 PROGRAM = """
-import os, pathlib, subprocess, sys, threading, time
+import os, pathlib, signal, subprocess, sys, threading, time
 import psutil
 import drumline as dl
 
 HERE = pathlib.Path(sys.argv[1])
 
+def fate_of(pid):
+    # One that has SIGKILL runs no more code, but needs a turn on a core to become a zombie.
+    pending = pathlib.Path(f"/proc/{pid}/status").read_text().partition("ShdPnd:")[2].split()[0]
+    return "zombie" if int(pending, 16) >> (signal.SIGKILL - 1) & 1 else psutil.Process(pid).status()
+
 def save():
     if (first := HERE / "first").exists():
-        (HERE / "seen").write_text(psutil.Process(int(first.read_text())).status())
+        (HERE / "seen").write_text(fate_of(int(first.read_text())))
         return
     first.write_text(str(os.getpid()))
     while not (HERE / "go").exists():
