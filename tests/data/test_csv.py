@@ -5,7 +5,7 @@ import io
 import lzma
 import random
 import zipfile
-from datetime import date
+from datetime import date, time
 
 import polars as pl
 import pyarrow as pa
@@ -287,3 +287,22 @@ def test_a_column_may_be_named_like_a_pattern(tmp_path, separator, value, option
 
     found, plain = rows("^c.*$"), rows("c")
     assert (found.columns, found.dtypes, found.rows()) == (["a", "^c.*$"], plain.dtypes, plain.rows())
+
+
+@pytest.mark.parametrize("option", ["schema", "schema_overrides"])
+@pytest.mark.parametrize("format", ["csv", "ndjson", "parquet"])
+def test_categorical_needs_no_parentheses(tmp_path, option, format):
+    rows = pl.DataFrame({"a": ["x", "y"]}, {"a": pl.Categorical()})
+    getattr(rows, f"write_{format}")(path := tmp_path / f"a.{format}")
+    assert_frame_equal(read(getattr(dl, f"read_{format}")(path, **{option: {"a": pl.Categorical}})), rows)
+
+
+def test_a_text_that_is_no_time_of_day_is_a_bad_value_like_any_other(tmp_path):
+    def times(text, **options):
+        path = write(tmp_path / "a.csv", f"a\n{text}\n")
+        return read(dl.read_csv(path, schema_overrides={"a": pl.Time}, **options))["a"].to_list()
+
+    assert times("03:04:05\n-", null_values="-") == [time(3, 4, 5), None]
+    assert times("25:00:00", ignore_errors=True) == [None]
+    with pytest.raises(dl.InputError, match="`25:00:00` in the column 'a' is no Time"):
+        times("25:00:00")

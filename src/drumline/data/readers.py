@@ -86,6 +86,7 @@ def read_csv(
     alone, the first lines decide them, and a title is skipped. Where that is unclear, it raises `InputError`.
     """
     _refuse("read_csv", unsupported)
+    schema, schema_overrides, hive_schema = map(_specified, (schema, schema_overrides, hive_schema))
     for option, count in (("skip_lines", skip_lines), ("skip_rows", skip_rows)):
         check_count("read_csv", option, count, least=0)
     if infer_schema_length not in (None, "auto"):
@@ -177,6 +178,7 @@ def read_parquet(
 ) -> Dataset:
     """Reads Parquet files from a path, folder, glob, list or `s3://` URL."""
     _refuse("read_parquet", unsupported)
+    schema, schema_overrides, hive_schema = map(_specified, (schema, schema_overrides, hive_schema))
     format = ParquetFormat(ColumnRules(missing_columns, extra_columns))
     options = SchemaOptions(
         schema, schema_overrides, infer_schema_files, hive_partitioning, hive_schema, include_file_paths
@@ -206,6 +208,7 @@ def read_ndjson(
 ) -> Dataset:
     """Reads files of JSON lines, compressed or not, from a path, folder, glob, list or `s3://` URL."""
     _refuse("read_ndjson", unsupported)
+    schema, schema_overrides, hive_schema = map(_specified, (schema, schema_overrides, hive_schema))
     if infer_schema_length not in (None, "auto"):
         check_count("read_ndjson", "infer_schema_length", infer_schema_length, least=1)
     chosen = dict(pl.Schema(schema_overrides if isinstance(schema_overrides, Mapping) else schema or {}))
@@ -240,6 +243,15 @@ def range(n: int, blocks: int | None = None) -> Dataset:
     if blocks is not None:
         check_count("range", "blocks", blocks, least=1, most=MAX_BLOCKS)
     return Dataset(Scan((), RangeSource(int(n), blocks and int(blocks))))
+
+
+def _specified(types: Any) -> Any:
+    """Polars' readers take `pl.Categorical` without parentheses, but its `Schema` does not."""
+    if isinstance(types, Mapping):
+        return {name: _specified(each) for name, each in types.items()}
+    if isinstance(types, list | tuple):
+        return list(map(_specified, types))
+    return pl.Categorical() if types is pl.Categorical else types
 
 
 def _from_frame(operator: str, data: pl.DataFrame | pl.Series) -> Dataset:

@@ -158,6 +158,9 @@ def parse(texts: pl.Series, dtype: Any, notation: Notation) -> tuple[pl.Series, 
         present = present.select(plain.str.replace(r"\.(0{0,2}|0{4,})$", "") if dtype.is_integer() else plain)
     if dtype.is_integer() or dtype.is_float():
         values = present["text"].cast(dtype, strict=False)
+    elif dtype == pl.Time:  # Polars' guess of the format raises for a stretch of texts without a time.
+        as_times = (pl.col("text").str.to_time(format, strict=False) for format in ("%T%.f", "%R"))
+        values = present.select(pl.coalesce(as_times))["text"]
     else:
         rows = present.write_csv().encode()
         values = pl.read_csv(rows, schema={"text": dtype}, ignore_errors=True)["text"]
