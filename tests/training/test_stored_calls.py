@@ -82,12 +82,18 @@ def test_a_timing_in_a_module_is_no_other_call_unless_it_changes_the_steps(clust
     assert "cannot go on with run 'held'" in found[0] if is_used else found == [4, 4950]
 
 
-def test_a_drawn_float_that_the_first_steps_do_not_use_is_no_timing(cluster):
-    program = """decay, inner = float(np.random.default_rng(int(again)).uniform(0.003, 0.009)), summing()
+DRAWN = "np.random.default_rng(int(again)).uniform(0.003, 0.009)"
+FEW_BITS = pytest.mark.xfail(strict=True, reason="it has as few bits as a difference of clock readings")
+DECAYS = f"float({DRAWN})", "0.25 * again", pytest.param(f"float(np.float32({DRAWN}))", marks=FEW_BITS)
+
+
+@pytest.mark.parametrize("decay", DECAYS, ids=["uniform", "round", "float32"])
+def test_a_drawn_float_that_the_first_steps_do_not_use_is_no_timing(cluster, decay):
+    program = f"""decay, inner = {decay}, summing()
 fit = lambda gang: (inner(gang), decay)
 answer_refusals(), answer(*train_and_lose_machine(dl.range(100), fit))
 """
-    assert "cannot go on with run 'held': decay is not the same" in answer_of(cluster, program)[0]
+    assert "cannot go on with run 'held': decay is not the same" in str(answer_of(cluster, program)[0])
 
 
 def test_the_log_holds_no_value_of_a_call_in_clear(shared_cluster, tmp_path):

@@ -260,6 +260,14 @@ def test_a_job_fails_if_another_process_may_have_repeated_its_append(submitter, 
     assert "may have been made twice" in said and "total 2000" not in said
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a child counts only until its own end")
+def test_so_it_does_if_that_process_has_outlived_the_child_that_started_it(submitter):
+    before = 'COMMAND[-1] = "import os; os.fork() and os._exit(0)" + COMMAND[-1]'
+    call = 'p = subprocess.Popen(COMMAND, stdin=-1, stdout=-1); p.wait(), p.communicate(b"2")'
+    said = submitter(CHILD + APPENDED_BY_ANOTHER.format(before, call, 'print("total", total(read()))'))()
+    assert "may have been made twice" in said
+
+
 @BOTH_KINDS
 def test_a_restarted_program_ends_well_while_others_append(submitter, kind):
     said = submitter(UNSEEN + ONLY_READ, kind=kind, check=True)()

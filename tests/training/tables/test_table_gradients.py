@@ -71,6 +71,9 @@ def test_dropped_gradients_and_skipped_or_frozen_steps_leave_a_table_alone(way):
     check_against_pytorch(f"skips-{way}", dl.train(fit, rows(), workers=2, name=f"skips-{way}").values)
 
 
+UNSEEN = pytest.mark.xfail(strict=True, reason="PyTorch writes to a read-only array, and counts that apart")
+
+
 @pytest.mark.parametrize(
     ("calls", "why"),
     [
@@ -83,6 +86,7 @@ def test_dropped_gradients_and_skipped_or_frozen_steps_leave_a_table_alone(way):
         ("backward clip_array step", None),
         ("backward average clip_view step", None),
         ("backward assign_array step", None),
+        pytest.param("backward clamp_wrapped step", "cannot follow clipping", marks=UNSEEN),
         ("backward average step schedule", "does not follow a change of the `lr`"),
         ("backward step set_lr", "does not follow a change of the `lr`"),
         ("backward", "cannot accumulate"),
@@ -103,6 +107,7 @@ def test_what_cannot_reach_a_table_is_refused(calls, why):
             "clip_array": lambda: (array := model.anchor.grad.numpy()).clip(-1, 1, out=array),
             "clip_view": lambda: np.clip(a := model.anchor.grad.data.view(-1).cpu().numpy(), -1, 1, out=a),
             "assign_array": lambda: setitem(a := model.anchor.grad.detach().numpy(), ..., a.clip(-1, 1)),
+            "clamp_wrapped": lambda: torch.from_numpy(model.anchor.grad.numpy()).clamp_(-1, 1),
             "average": partial(dt.average_gradients, gang, model),
             "clip": lambda: torch.nn.utils.clip_grad_norm_(model.parameters(), 1e9),
             "clamp": lambda: torch.nn.utils.clip_grad_value_(model.parameters(), 1),

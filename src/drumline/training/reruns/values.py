@@ -116,6 +116,8 @@ def difference(old: Value, new: Value, before: Interval, now: Interval, may_be_r
         return Difference.MOVED
     if is_text and _LONG_ID.sub("\0", masked[0]) == _LONG_ID.sub("\0", masked[1]):
         return Difference.ID
+    if type(value) is float and all(round(each, 3) == each for each in (was, value)):
+        return Difference.OTHER  # Settings such as 0.5 and 2.0 lack low bits too.
     return Difference.TIMING if _is_timing(was, before) and _is_timing(value, now) else Difference.OTHER
 
 
