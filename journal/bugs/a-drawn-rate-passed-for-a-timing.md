@@ -4,7 +4,10 @@ A random search drew a decay that its loop applied once an epoch. After a lost m
 in seconds could be a timing, and the first three steps agreed, so the run went on with the first decay while the program reported the second. 0.5.0 had refused this, along with all timings.
 
 The difference of two readings of a clock has lost its low bits: every float from 16 up is a multiple of 2⁻⁴⁸, and so are their differences and the sums of those.
-A float must now be such a multiple in both attempts. Two draws between 0.5 and 1 are so once in 1,024 times, and smaller ones more rarely still. 0.9 and 0.01 never pass, but 0.5 and most float32 values do.
+A float must now be such a multiple in both attempts. Two draws between 0.5 and 1 are so once in 1,024 times, and smaller ones more rarely still. 0.9 and 0.01 never pass, but most float32 values do.
 
 This narrows a guess and does not remove it. The price is that a rounded or averaged timing is refused, as in 0.5.0. Refusing every float would be exact, but would again
 stop any program that keeps timings in a module.
+
+An independent check (a model) found that a choice between 0 and 0.25 passed too. Two floats of at most three decimals are now settings.
+It also computed 20,000 timings for each of several uptimes. None was refused from 16 s after boot, but half were at 10 s. So `time.process_time` gives no sure timing, since it starts at zero.
