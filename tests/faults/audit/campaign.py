@@ -335,12 +335,18 @@ class Audit:
             last = max(each["step"] for each in self.record.refresh()["got"] if each["pid"] == twin)
             return sum(each["step"] > last + 1 for each in self.record["spoilt"]) > 1
 
+        def is_right_again():
+            got = self.record.refresh()["got"]
+            return max(each["step"] for each in got) > max(each["step"] for each in self.record["spoilt"]) + 1
+
         twin, *_, replica = wait_for(copies, f"two copies of rank {rank}")
         os.kill(twin, signal.SIGSTOP)
-        (self.record.folder / f"spoil-{replica}").touch()
+        (switch := self.record.folder / f"spoil-{replica}").touch()
         time.sleep(stop_s)
         if must_count:
             wait_for(has_counted, "a step with only the wrong numbers")
+            switch.unlink()  # Or two hubs might take different twins' numbers, and the run would stop.
+            wait_for(is_right_again, "a step with the right numbers")
         with contextlib.suppress(ProcessLookupError):
             os.kill(twin, ending)
         if ending == signal.SIGKILL:  # The next copy must have time to differ before the loop ends.
