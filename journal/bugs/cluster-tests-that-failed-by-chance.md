@@ -6,7 +6,7 @@ some runs, one node in three also started its workers 2 s late.
 | Cause | Evidence | Change |
 |---|---|---|
 | Linux shares the CPU between sessions, and all of pytest's workers were in one. They inject the faults and watch the clocks | At a load of 95, five busy processes had 1.6 cores together in one session, and 4.2 in their own. Their longest stall fell from 240 ms to 30 ms | Each worker has a session |
-| A test lost a node by name, and took it to have an even share of the work | It had spilled nothing in 3 runs of 12. Beside a late node it had 21 of 48 scans to repeat, against a limit of 18 | The test looks which node has such a share. The limits stay |
+| A test lost a node by name, and took it to have an even share of the work | It had spilled nothing in 3 runs of 12. Beside a late node it had 21 of 48 scans to repeat, against a limit of 18 | The test looks which node has such a share. Where none has, the limit follows the node's own share, and for an even share it is as before |
 | A program's start counted against a short wait | Loading Lightning three times took 46 of 60 s, and a small program 10 of 15 s | Each step has its own wait, and the small programs have the usual one |
 | A node had 4 s to return, and the test spent some on `drumline events` | One `drumline status` took 4.2 s | The absence counts from the event's time |
 | A ratio of CPU times included the collector | One pass over all tests' objects takes 0.7 s | It is off meanwhile |

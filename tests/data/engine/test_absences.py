@@ -18,7 +18,7 @@ from drumline.data.scheduler.stage import Needs, Span, Stage
 from drumline.protocol.store_messages import SILENT_SOURCE_S
 from drumline.rpc.frames import ConnectionLostError
 from drumline.runtime.nodes.health import NodeHealth
-from tests.data.engine.test_recovery import go, scans, start
+from tests.data.engine.test_recovery import go, most_redone, scans, start
 from tests.data.engine.test_scheduler import World, output
 from tests.support.machines import SPINS_ON_A_SIGNAL
 from tests.support.waiting import wait_for
@@ -149,12 +149,13 @@ def test_a_store_that_is_slow_again_and_again_costs_only_time(make_cluster):
 def test_a_disk_that_hangs_gets_its_node_shunned_by_name_and_none_of_its_readers(make_cluster):
     cluster = make_cluster(nodes=4, slots=1, memory="16MB")
     program, before = held_shuffle(cluster), scans(cluster)
-    with stalled_disk(cluster, node := spillers(cluster)[-1]):
+    most = most_redone(cluster, node := spillers(cluster)[-1], before)
+    with stalled_disk(cluster, node):
         go(cluster)
         wait_for(lambda: troubles(cluster), "an event")
     program.wait()
     assert troubles(cluster) == [("node shunned", node)]
-    assert scans(cluster) - before <= before / 2
+    assert scans(cluster) - before <= most
 
 
 def test_a_node_whose_loop_computes_for_seconds_stays_alive_with_its_gang(make_cluster):

@@ -5,7 +5,16 @@ import json
 import pytest
 
 from tests.data.engine.fleet import MERGED, Fleet
-from tests.data.engine.test_recovery import COLLECTED, PRELUDE, TRAINED, go, scans, usual_node
+from tests.data.engine.test_recovery import (
+    COLLECTED,
+    PRELUDE,
+    TRAINED,
+    go,
+    most_redone,
+    scans,
+    scans_by_node,
+    usual_node,
+)
 from tests.data.engine.test_shuffles import scans_when_held
 from tests.support.waiting import wait_for
 
@@ -44,6 +53,7 @@ def test_a_loss_after_the_second_pass_has_gone_splits_only_a_few_buckets_again()
 
 
 MAPS = 48
+RACED = MAPS / 8  # Slow tasks may run twice.
 SHUFFLE = f"""
 from drumline.data.planner import sizes
 
@@ -78,10 +88,11 @@ def test_a_node_lost_between_buckets_costs_only_its_own_maps(make_cluster, fault
     cluster = make_cluster(nodes=4, slots=1)
     program = cluster.start(PRELUDE + COLLECTED + SHUFFLE + STORED + CHECK, cluster.work, "hold")
     before = scans_when_held(cluster)
-    getattr(cluster, fault)(usual_node(cluster))
+    own = scans_by_node(cluster)[node := usual_node(cluster)]
+    getattr(cluster, fault)(node)
     go(cluster)
     program.wait()
-    assert 0 < scans(cluster) - before <= 1.5 * MAPS / 4
+    assert 0 < scans(cluster) - before <= own + RACED
 
 
 @pytest.mark.parametrize("after", ["", STORED], ids=["for the gang", "stored"])
@@ -91,10 +102,11 @@ def test_a_successor_goes_on_with_the_buckets_that_are_left(make_cluster, after)
     submit = cluster.start_cli("submit", path, "--", cluster.work, "hold")
     before = scans_when_held(cluster)
     [job] = cluster.status()["jobs"]
+    most = most_redone(cluster, job["node"], MAPS)
     cluster.wipe(job["node"])
     go(cluster)
     submit.wait()
-    assert scans(cluster) - before <= MAPS * 2 / 4
+    assert scans(cluster) - before <= most
 
 
 KEPT = """
@@ -115,10 +127,11 @@ def test_only_the_first_pass_stays_and_lost_blocks_come_back_the_same(make_clust
         return size < sum(node["store_bytes"] for node in cluster.status()["nodes"]) < 1.3 * size
 
     wait_for(is_kept_once, "the second pass to be deleted")
-    cluster.wipe(usual_node(cluster))
+    own = scans_by_node(cluster)[node := usual_node(cluster)]
+    cluster.wipe(node)
     go(cluster)
     program.wait()
-    assert 0 < scans(cluster) - before <= 1.5 * MAPS / 4
+    assert 0 < scans(cluster) - before <= own + RACED
 
 
 MERGED_MAPS = """

@@ -75,6 +75,11 @@ def usual_node(cluster):
     return min(+counts, key=lambda node: abs(counts[node] - counts.total() / len(counts)))
 
 
+def most_redone(cluster, node, maps):
+    """Twice an even share of four, unless the node made nearly so many itself because others began late."""
+    return max(maps / 2, scans_by_node(cluster)[node] + maps / 8)
+
+
 @pytest.mark.parametrize("fault", ["wipe", "pause"])
 def test_lost_blocks_come_back_the_same_for_a_share_of_the_input(make_cluster, fault):
     cluster = make_cluster(nodes=4, slots=1)
@@ -89,10 +94,11 @@ def test_lost_blocks_come_back_the_same_for_a_share_of_the_input(make_cluster, f
     )
     program.wait_for_output("ready")
     before = scans(cluster)
-    getattr(cluster, fault)(usual_node(cluster))
+    most = most_redone(cluster, node := usual_node(cluster), 48)
+    getattr(cluster, fault)(node)
     go(cluster)
     program.wait()
-    assert 0 < scans(cluster) - before <= 48 * 2 / 4
+    assert 0 < scans(cluster) - before <= most
 
 
 def test_windows_and_an_asof_join_give_the_same_bits_when_a_node_is_lost_during_or_after_them(make_cluster):
@@ -345,10 +351,11 @@ assert rows.select("block", "f").n_unique() == 48, "two versions of a block were
         lambda status: [j for j in status["jobs"] if j["stages"][1:2] and j["stages"][1]["done"] == 11]
     )
     before = scans(cluster)
+    most = most_redone(cluster, job["node"], 48)
     cluster.wipe(job["node"])
     go(cluster)
     submit.wait()
-    assert scans(cluster) - before <= 48 * 2 / 4 if use is TRAINED else scans(cluster) - before >= 48
+    assert scans(cluster) - before <= most if use is TRAINED else scans(cluster) - before >= 48
 
 
 def test_one_remade_block_of_materialized_rows_brings_back_the_others(make_cluster):

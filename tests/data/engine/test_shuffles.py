@@ -23,7 +23,7 @@ from drumline.data.scheduler.locations import ShuffleLocations
 from drumline.data.scheduler.stage import Span, Stage
 from drumline.data.versions import CURRENT
 from drumline.storage.object_reader import Found
-from tests.data.engine.test_recovery import COLLECTED, PRELUDE, TRAINED, go, scans, usual_node
+from tests.data.engine.test_recovery import COLLECTED, PRELUDE, TRAINED, go, most_redone, scans, usual_node
 from tests.support.waiting import wait_for
 
 MIB, GIB = 2**20, 2**30
@@ -240,10 +240,11 @@ def test_a_sort_keeps_its_input_once_and_a_loss_still_costs_a_share(make_cluster
         return size < sum(node["store_bytes"] for node in cluster.status()["nodes"]) < 1.7 * size
 
     wait_for(is_kept_once, "the sort's input to be deleted")
-    cluster.wipe(usual_node(cluster))
+    most = most_redone(cluster, node := usual_node(cluster), before)
+    cluster.wipe(node)
     go(cluster)
     program.wait()
-    assert 0 < scans(cluster) - before <= before * 2 / 4
+    assert 0 < scans(cluster) - before <= most
 
 
 MAPS = 96
@@ -293,10 +294,11 @@ def test_a_node_lost_around_a_second_pass_costs_only_its_own_maps(make_cluster, 
     cluster = make_cluster(nodes=4, slots=1)
     program = cluster.start(PRELUDE + COLLECTED + SHUFFLE, cluster.work, point)
     before = scans_when_held(cluster)
-    getattr(cluster, fault)(usual_node(cluster))
+    most = most_redone(cluster, node := usual_node(cluster), MAPS)
+    getattr(cluster, fault)(node)
     go(cluster)
     program.wait()
-    assert 0 < scans(cluster) - before <= MAPS * 2 / 4
+    assert 0 < scans(cluster) - before <= most
 
 
 @pytest.mark.parametrize("use", [TRAINED, COLLECTED], ids=["trained", "collected"])
@@ -305,7 +307,8 @@ def test_a_successor_adopts_the_outputs_of_both_passes(make_cluster, use):
     submit = cluster.start_cli("submit", cluster.write(PRELUDE + use + SHUFFLE), "--", cluster.work, "read")
     before = scans_when_held(cluster)
     [job] = cluster.status()["jobs"]
+    most = most_redone(cluster, job["node"], MAPS)
     cluster.wipe(job["node"])
     go(cluster)
     submit.wait()
-    assert scans(cluster) - before <= MAPS * 2 / 4 if use is TRAINED else scans(cluster) - before >= MAPS
+    assert scans(cluster) - before <= most if use is TRAINED else scans(cluster) - before >= MAPS
