@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.processes import is_running
+from tests.support.processes import is_running, kill_group
 from tests.support.waiting import wait_for
 
 pytestmark = pytest.mark.usefixtures("only_loopback")
@@ -211,7 +211,7 @@ def test_up_reports_its_own_clusters_backup(make_cluster, tmp_path):
 
 def test_the_next_leader_goes_on_copying_and_an_agent_ends_with_its_controller(make_cluster, tmp_path):
     cluster = make_cluster(controllers=3, backup=tmp_path)
-    pid = cluster.pid(leader := cluster.leader())
+    pid = cluster.pid(cluster.leader())
     with open(f"/proc/{pid}/task/{pid}/children") as file:
         children = [int(child) for child in file.read().split()]
     maps = {child: Path(f"/proc/{child}/maps").read_text() for child in children}
@@ -219,7 +219,7 @@ def test_the_next_leader_goes_on_copying_and_an_agent_ends_with_its_controller(m
     assert "numpy" not in maps[agent] and "polars" not in maps[agent]
     os.kill(pid, signal.SIGKILL)
     wait_for(lambda: not is_running(agent), "the agent to end")
-    cluster.kill(leader)
+    kill_group(pid)  # It may be empty already.
     train(cluster, "monday").wait()
     assert list(tmp_path.glob("runs/r1.*.ended.*/run-*"))
 
