@@ -48,7 +48,9 @@ class Cluster:
         return self
 
     def down(self):
+        starts = {self._start_of(file.stem) for file in self.dir.glob("run/*.pid")}
         self.cli("down")
+        self._killed |= starts
 
     def status(self):
         return self.json("status")
