@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import threading
 import time
 from types import SimpleNamespace
@@ -25,23 +26,22 @@ KEY = b"key"
 def heard_during(monkeypatch):
     """Runs `turn(heard)` on a loop that sends no heartbeats. Returns when the leader heard from its node.
 
-    Time is what `clock` says, by default the loop's CPU time, so the host's load does not count.
+    Time is what `clock` says, so the host's load does not count. `fakes` replace more of the `time` module.
     """
 
     async def lead(note):
         (routes := Routes()).add(StillAlive, lambda *_: not note())
         return serve(Gate(KEY, "127.0.0.1"), routes)
 
-    def heard_during(turn, clock=lambda: time.clock_gettime(own_cpu)):
+    def heard_during(turn, clock, **fakes):
         async def be_node():
             (sign := pulse.Pulse(KEY, lambda _: None)).follow(server.address, "n0", 1)
-            began_at = clock()
             await turn(heard)
             sign.close()
-            return [at - began_at for at in heard]
+            return list(heard)
 
         heard = []
-        monkeypatch.setattr(pulse, "time", SimpleNamespace(**vars(time) | {"monotonic": clock}))
+        monkeypatch.setattr(pulse, "time", SimpleNamespace(**vars(time) | {"monotonic": clock} | fakes))
         server = asyncio.run_coroutine_threadsafe(lead(lambda: heard.append(clock())), leader).result()
         try:
             return uvloop.run(be_node())
@@ -49,24 +49,49 @@ def heard_during(monkeypatch):
             leader.call_soon_threadsafe(server.close)
 
     monkeypatch.setattr(pulse, "PING_TIMEOUT_S", PATIENCE_S)
-    own_cpu, leader = time.pthread_getcpuclockid(threading.get_ident()), uvloop.new_event_loop()
+    leader = uvloop.new_event_loop()
     threading.Thread(target=leader.run_forever, daemon=True).start()
     yield heard_during
     leader.call_soon_threadsafe(leader.stop)
 
 
-async def compute(seconds, turn_s):
-    for _ in range(round(seconds / turn_s)):
-        ends_at = time.thread_time() + turn_s
-        while time.thread_time() < ends_at:
-            pass
-        await asyncio.sleep(0)
+class BusyLoop:
+    """It computes for 4 s in equal turns. Time passes only while the pulse waits, and by just that much."""
+
+    def __init__(self, turn_s):
+        self.now, self.ended = 0, threading.Event()
+        self._turn_s, self._turn_ends_at, self._callback = turn_s, math.inf, None
+
+    def call_soon_threadsafe(self, callback):
+        self._turn_ends_at, self._callback = (self.now // self._turn_s + 1) * self._turn_s, callback
+
+    def sleep(self, seconds):
+        self.now = min(self.now + seconds, self._turn_ends_at, 4)
+        if self.now == self._turn_ends_at:
+            self._turn_ends_at = math.inf
+            self._callback()
+
+    def event(self):
+        def wait(seconds):
+            self.sleep(seconds)
+            if self.now == 4:
+                self.ended.set()
+            return event.is_set() or self.ended.is_set()
+
+        (event := threading.Event()).wait = wait
+        return event
 
 
 @pytest.mark.parametrize("turn_s", [0.4, 4], ids=["many long turns", "one very long turn"])
-def test_a_busy_node_is_heard(heard_during, turn_s):
-    heard = [0, *heard_during(lambda _: compute(4, turn_s)), 4]
-    assert max(later - earlier for earlier, later in itertools.pairwise(heard)) < SILENCE_S
+def test_a_busy_node_is_heard(heard_during, monkeypatch, turn_s):
+    async def work(_):
+        assert loop.ended.wait(PATIENCE_S)
+
+    loop = BusyLoop(turn_s)
+    monkeypatch.setattr(pulse, "asyncio", SimpleNamespace(get_running_loop=lambda: loop))
+    monkeypatch.setattr(pulse, "threading", SimpleNamespace(**vars(threading) | {"Event": loop.event}))
+    heard = heard_during(work, lambda: loop.now, sleep=loop.sleep, clock_gettime=lambda _: loop.now)
+    assert max(later - earlier for earlier, later in itertools.pairwise([0, *heard, 4])) < SILENCE_S
 
 
 def test_a_node_whose_loop_is_blocked_is_silent(heard_during):
@@ -89,7 +114,9 @@ def test_a_node_whose_loop_spins_for_ever_falls_silent(heard_during):
         signs, deadline = heard, time.monotonic() + PATIENCE_S
         while len(heard) < 2:
             assert time.monotonic() < deadline
-        await compute(2, 2)
+        ends_at = time.thread_time() + 2
+        while time.thread_time() < ends_at:
+            pass
 
     def clock():
         """The turn is too long after two signs."""
