@@ -6,6 +6,12 @@ import signal
 import pytest
 
 
+def error_within(seconds, job):
+    """Counted from a rank's wait, since a busy host may take as long to start the program."""
+    job.wait_for_output("waiting\n")
+    return job.wait(seconds, check=False).stderr
+
+
 def test_a_rank_that_waits_for_its_own_gangs_slots_times_out_with_the_cause(shared_cluster):
     program = """
     import drumline as dl
@@ -13,11 +19,12 @@ def test_a_rank_that_waits_for_its_own_gangs_slots_times_out_with_the_cause(shar
     def fit(gang):
         for epoch in gang.epochs(1):
             for _ in epoch.batches(1):
+                print("waiting", flush=True)
                 gang.rank or dl.get(Scorer.remote().score.remote())
     slots = sum(node.slots for node in dl.connect().nodes.values())
     dl.train(fit, dl.range(slots), workers=slots, step_timeout=4, max_restarts=0)
     """
-    error = shared_cluster.run(program, check=False).stderr
+    error = error_within(40, shared_cluster.start(program))
     assert "step_timeout passed" in error and "and none has them free" in error
 
 
@@ -86,6 +93,7 @@ def test_a_rank_times_out_too_behind_a_group_or_a_task_that_waits(cluster, group
     def fit(gang):
         for epoch in gang.epochs(1):
             for _ in epoch.batches(1):
+                print("waiting", flush=True)
                 if gang.rank == 0:
                     ref = Scorer.remote().score.remote()
                     dl.get(ref if {grouped} else dl.remote(lambda refs: dl.get(refs)).remote([ref]))
@@ -93,7 +101,7 @@ def test_a_rank_times_out_too_behind_a_group_or_a_task_that_waits(cluster, group
     held = {grouped} and Scorer.options(lease=(group := dl.reserve(1)).leases[0]).remote()
     dl.train(fit, dl.range(slots), workers=slots, step_timeout=2, max_restarts=0)
     """
-    assert "step_timeout passed" in cluster.run(program, check=False).stderr
+    assert "step_timeout passed" in error_within(20, cluster.start(program))
 
 
 def test_a_wait_for_a_call_that_has_its_slots_is_no_stall(shared_cluster):
@@ -116,11 +124,12 @@ def test_a_rank_times_out_behind_a_group_without_actors(make_cluster):
     def fit(gang):
         for epoch in gang.epochs(1):
             for _ in epoch.batches(1):
+                print("waiting", flush=True)
                 dl.get(Idle.options(slots=1).remote().ask.remote())
     with dl.reserve(1):
         dl.train(fit, dl.range(1), workers=1, step_timeout=2, max_restarts=0)
     """
-    assert "step_timeout passed" in make_cluster(nodes=2, slots=1).run(program, check=False).stderr
+    assert "step_timeout passed" in error_within(15, make_cluster(nodes=2, slots=1).start(program))
 
 
 def test_two_gangs_whose_ranks_wait_for_each_others_slots_time_out(make_cluster):
@@ -139,5 +148,4 @@ def test_two_gangs_whose_ranks_wait_for_each_others_slots_time_out(make_cluster)
     dl.train(fit, dl.range(1), workers=1, step_timeout=2, max_restarts=0)
     """
     jobs = [c.start(program) for _ in range(2)]
-    jobs[0].wait_for_output("waiting")
-    assert any("step_timeout passed" in job.wait(check=False).stderr for job in jobs)
+    assert any("step_timeout passed" in error_within(15, job) for job in jobs)
