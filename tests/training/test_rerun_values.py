@@ -2,12 +2,14 @@
 
 import datetime as dt
 import json
+import os
 import time
 from types import SimpleNamespace
 
 import pytest
 
-from drumline.runtime.reruns import fresh
+from drumline.data.logical.set_variables import without_clock_readings
+from drumline.runtime.reruns import fresh, places
 from tests.training.restarting import PRELUDE, answer_of
 
 TOTAL = sum(range(100))
@@ -380,3 +382,13 @@ answer_refusals(), answer(*train_and_lose_machine(dl.range(100), fit, before_los
 """
     found = answer_of(cluster, program)
     assert found == [4, 4950] if goes_on else "label is not the same" in found[0]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="it passes for a setting")
+def test_a_modules_reading_on_a_whole_millisecond_is_a_reading():
+    assert without_clock_readings({"START": round(time.time() - 0.01, 3)}) == {"START": None}
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="it passes for the process id")
+def test_a_number_inside_a_loops_variable_may_equal_the_process_id():
+    assert places._plain(("shard", os.getpid())) == ["shard", str(os.getpid())]

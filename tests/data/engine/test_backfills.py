@@ -54,6 +54,17 @@ for day in [day for day in "abc" if not (HERE / f"done {day}").exists()]:
     assert rows_in(tmp_path) == [1, 2, 3]
 
 
+def test_a_round_whose_number_is_the_programs_process_id_is_not_repeated(shared_cluster, tmp_path):
+    program = """
+for shard in dl.once("pid", os.getpid), 0:
+    append(dl.range(1).select(v=c("id") + int(shard > 0)), "out")
+    point("written")
+"""
+    job = run(shared_cluster, tmp_path, program, "loss", "written")
+    assert not job.returncode, job.output
+    assert rows_in(tmp_path) == [0, 1]
+
+
 def run_on_inbox(cluster, folder, steps, stop):
     arrive(folder, a=[1, 2])
     pl.DataFrame({"v": [0]}).write_parquet(folder / "out/first.parquet", mkdir=True)

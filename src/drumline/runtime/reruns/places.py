@@ -239,7 +239,10 @@ def _value_of(name: str, frame: FrameType) -> Any:
 
 
 def _values_of(names: list[str], frame: FrameType) -> list[Any]:
-    return [found for name in names if (found := _plain(_value_of(name, frame))) is not None]
+    """No loop goes over its own process id, but in a container a counter soon passes it."""
+    values = (_value_of(name, frame) for name in names)
+    plain = (str(each) if type(each) is int and each == os.getpid() else _plain(each) for each in values)
+    return [each for each in plain if each is not None]
 
 
 def _plain(value: Any, depth: int = 3) -> Any:
