@@ -18,11 +18,12 @@ from tests.support.waiting import PATIENCE_S, wait_for
 
 SHOWN_CHARACTERS = 8000
 WARDEN = "drumline.node.warden"
+ENDED = psutil.STATUS_ZOMBIE, psutil.STATUS_DEAD  # The second, while it is being reaped.
 
 
 def is_running(pid):
     try:
-        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE and not _was_passed_on(pid)
+        return psutil.Process(pid).status() not in ENDED and not _was_passed_on(pid)
     except psutil.NoSuchProcess:
         return False
 

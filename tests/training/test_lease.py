@@ -93,7 +93,7 @@ def test_a_leader_that_is_paused_in_mid_write_does_not_finish_it_over_its_twins(
 def has_ended(pid):
     try:
         return stat_of(pid).ended
-    except FileNotFoundError:
+    except (FileNotFoundError, ProcessLookupError):  # The second, if it is reaped before the read.
         return True
 
 

@@ -95,7 +95,8 @@ def pause_a_holder(trial, walk):
 
 
 def kill_a_member(trial, walk):
-    os.kill(walk.members[0], signal.SIGKILL)
+    with contextlib.suppress(ProcessLookupError):  # Its node has killed it if the commit was given up.
+        os.kill(walk.members[0], signal.SIGKILL)
     walk.stop_only()
 
 
