@@ -238,6 +238,12 @@ def test_a_retry_keeps_the_snapshot_of_a_finished_append(submitter):
     assert "total 400" in submit()
 
 
+@pytest.mark.xfail(strict=True, reason="a retry that sends anything new reads the newest snapshot")
+def test_a_retry_with_another_variable_keeps_the_snapshot_of_a_finished_append(submitter):
+    assert "planned" in submitter(ADDED, "--key", "varied")()
+    assert "total 400" in submitter(ADDED, "--key", "varied", "--env", "VERBOSE=1")()
+
+
 def test_a_run_does_not_resume_on_other_rows_with_its_versions_number(submitter):
     submit = submitter(RESTORED)
     assert "planned" in submit()

@@ -1,0 +1,84 @@
+"""One night: lake tables, an append, a gang that shares slots, and a sharded table whose run is extended."""
+
+import hashlib
+import os
+import secrets
+import sys
+import time
+import uuid
+
+import fern
+import numpy as np
+import polars as pl
+from recorder import note
+
+import drumline as dl
+
+ROOT, NIGHT, STOPS = sys.argv[1:]
+
+
+def features(rows):
+    import fern
+
+    return rows.select("id", "stop", value=pl.col("delay") * fern.FACTOR + pl.col("toll"))
+
+
+def census(gang):
+    history = []  # Untracked on purpose.
+    model = np.zeros(1, np.int64)
+    gang.track(model=model)
+    note(ROOT, "begin", run=f"{NIGHT}-census", generation=gang.generation, rank=gang.rank, step=gang.step)
+    for epoch in gang.epochs(3):
+        for batch in epoch.batches(40):
+            mine = np.zeros(gang.size + 1, np.int64)
+            mine[gang.rank], mine[-1] = secrets.randbits(40), batch["value"].sum()
+            where = {"night": NIGHT, "generation": gang.generation, "rank": gang.rank, "step": gang.step}
+            note(ROOT, "sent", **where, nonce=int(mine[gang.rank]))
+            total = gang.all_reduce(mine)
+            dealt = gang.all_to_all([int(mine[gang.rank]) + to for to in range(gang.size)])
+            note(ROOT, "got", **where, nonces=total[:-1].tolist(), dealt=dealt)
+            model[0] = (model[0] * 31 + total[-1]) % 1_000_000_007
+            history.append([epoch.index, batch["id"].tolist(), batch["value"].tolist(), total.tolist()])
+            time.sleep(0.12)
+    return history
+
+
+def embed(gang, steps):
+    table = gang.table("stops", rows=5000, width=2, ids="stop", optimiser=dl.RowAdagrad(0.3))
+    counts = gang.table("counts", rows=5000, width=1, ids="stop", optimiser=dl.RowSGD(1.0), init=0.0)
+    noise, mean = np.random.default_rng(gang.rank), 0.0
+    note(ROOT, "begin", run=f"{NIGHT}-embed", generation=gang.generation, rank=gang.rank, step=gang.step)
+    for epoch in gang.epochs(2, max_steps=steps):
+        for batch in epoch.batches(50):
+            error = table.lookup(batch).sum(1) - batch["value"] / 500 + noise.normal() + np.random.rand()
+            table.update(np.repeat(error[:, None], 2, 1))
+            counts.update(-np.ones_like(counts.lookup(batch)))
+            mean = 0.9 * mean + float(error.sum())
+            time.sleep(0.1)
+        mean /= 2
+    mean += 1000  # The code below the loop is not carried into the longer run.
+    return mean.hex()
+
+
+dl.connect()
+note(ROOT, "attempt", night=NIGHT, once=dl.once("id", lambda: uuid.uuid4().hex), factor=fern.FACTOR)
+# A night that is retried with another variable states its version, as docs/known-issues.md advises.
+trips = dl.read_delta(f"{ROOT}/{NIGHT}/trips", version=1 if "GIVE_UP" in os.environ else None)
+rows = trips.join(dl.read_iceberg(STOPS), on="stop").map_batches(features)
+ledger = f"{ROOT}/{NIGHT}/ledger"
+dl.concat([dl.read_parquet(ledger), trips.select("id")]).write_parquet(ledger, overwrite=True)
+note(ROOT, "written", night=NIGHT)
+counted = dl.train(
+    census, rows, workers=7, min_workers=3, name=f"{NIGHT}-census", deterministic=False, checkpoint_every=4
+)
+model = int(dl.load_checkpoint(f"{NIGHT}-census").state["model"][0])
+note(ROOT, "census", night=NIGHT, histories=counted.values, model=model)
+if os.environ.get("GIVE_UP") == "1":
+    sys.exit(7)
+options = {"workers": 3, "checkpoint_every": 4, "name": f"{NIGHT}-embed"}
+if NIGHT != "clean":
+    dl.train(lambda gang: embed(gang, 27), rows, **options)
+result = dl.train(lambda gang: embed(gang, 1000), rows, resume=NIGHT != "clean", **options)
+tables = dl.load_checkpoint(f"{NIGHT}-embed").tables
+bits = [hashlib.sha1(tables["stops"].to_numpy().tobytes()).hexdigest(), *result.values]
+note(ROOT, "embed", night=NIGHT, bits=bits, counts=tables["counts"].to_numpy()[::50, 0].tolist())
