@@ -11,3 +11,6 @@ stop any program that keeps timings in a module.
 
 An independent check (a model) found that a choice between 0 and 0.25 passed too. Two floats of at most three decimals are now settings.
 It also computed 20,000 timings for each of several uptimes. None was refused from 16 s after boot, but half were at 10 s. So `time.process_time` gives no sure timing, since it starts at zero.
+
+A drawn float32, long id or date is still open, since a value does not show where it came from. Floats that fit a float32 cannot be refused: `time.time`
+has a grain of 2⁻²², so every difference of its readings under 4 s fits one. Refusing all such values would stop programs that only log a timing, an id or the date.

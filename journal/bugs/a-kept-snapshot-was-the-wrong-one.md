@@ -8,4 +8,6 @@ An independent check (a model) found three programs that ended well with a wrong
 
 Guards on `deltalake` and `pyiceberg` later refused the job's own second append, but a child process or Spark still made it in silence. To refuse every child after a kept snapshot would stop a reader that runs `git`. To match commits by their rows would miss an append with a fresh id. So the table is looked at when a means begins, when a child ends and when the program ends, and a commit in between fails the job. That comes after the repeat, and also hits a reader whose connection was followed by another's commit. Workers first reported their means at a call's end, which missed a rank, whose call never returns.
 
+A child counted only until its own end, which missed a writer that a shell had started with `&`. The program adopts such orphans, so children now count until the kernel says that it has none. Nobody reaps an orphan, so one counts to the program's end.
+
 The bound that stands for a text which Delta's log may have cut short was below a text with three U+10FFFF in a row. Such a bound now prunes nothing.

@@ -114,7 +114,8 @@ connect()
 rows = read()
 append_unseen(1)
 die_once()
-subprocess.run("true")
+with subprocess.Popen("true"):
+    subprocess.run("true")
 append_unseen(1)
 is_first("fault")
 result = dl.train(fit, rows, workers=1)
@@ -266,7 +267,6 @@ def test_a_job_fails_if_another_process_may_have_repeated_its_append(submitter, 
     assert "may have been made twice" in said and "total 2000" not in said
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a child counts only until its own end")
 def test_so_it_does_if_that_process_has_outlived_the_child_that_started_it(submitter):
     before = 'COMMAND[-1] = "import os; os.fork() and os._exit(0)" + COMMAND[-1]'
     call = 'p = subprocess.Popen(COMMAND, stdin=-1, stdout=-1); p.wait(), p.communicate(b"2")'

@@ -38,7 +38,7 @@ class _KeptTable:
         self._table, self._kept, self._newest = table, state, newest
         self._clear: str | None = table.state  # The commits from the read up to this one were others'.
         self._open: dict[object, str] = {}  # The means in use. Only a child's end can be seen.
-        self._children = 0
+        self._ended: set[object] = set()
         self._found = ""
         self._earlier_child = own_marks.running_child()
 
@@ -48,11 +48,15 @@ class _KeptTable:
         self._open[key] = means
 
     def end(self, key: object) -> None:
-        if key in self._open and self._children < _MOST_CHILDREN:
-            self._children += 1
+        if key in self._open and len(self._ended) < _MOST_CHILDREN:
+            self._ended.add(key)
+            ended = list(self._ended)
+            if own_marks.running_child():  # The program adopts whatever its children leave behind.
+                return
             if not self._is_at(self._clear):
                 self._found = self._open.get(key, self._found)
-            self._open.pop(key, None)
+            for each in ended:
+                self._open.pop(each, None)
 
     def check(self) -> None:
         table = self._table
