@@ -9,3 +9,5 @@ The time of change alone would have cost nothing. But it differs between hosts' 
 Releases before 0.6.0 noted only the size and time, so their runs are still compared by those.
 
 **Tests.** `tests/cli/test_libraries.py` and `tests/runtime/test_marks.py`.
+
+**Open.** So `train` waits until all outputs are read, which took 14 s for 6 GiB. The inputs' cap cannot simply be applied to them: outputs are also compared with their copies and with a repeated ending's files, which have other inodes.
