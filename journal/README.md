@@ -7,6 +7,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [The baseline, and what changed since](baseline.md)
 - [The night at full size](night.md)
 - [The step of 0.6.0 on 48 machines](night-0.6.0.md)
+- [0.6.0 on one host, beside earlier versions](one-host-0.6.0.md)
 - [The night at its real size](forty-terabytes.md)
 - [What the first step of `night` waited for](first-step.md)
 - [The night under churn](storm.md)

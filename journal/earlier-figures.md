@@ -335,3 +335,242 @@ more trainer, whose four members span two machines for about 25 s.
 
 The gang that moved left a busy machine. Moves away from a distant one, DDP, boosting, writes to a shared folder and the packet
 capture were not part of these two runs.
+
+## One host, as the manual of 0.5.0 had it
+
+### Hardware and method
+
+The hosts were virtual machines with 32 AMD EPYC cores and 128 GB, running nothing else. The nodes are logical, and talk over loopback.
+
+A single figure is the median, and a ratio is one of medians. Every run of a whole job checks each epoch's rows, and each run with a fault
+ended with the clean run's bits.
+
+The figures of 0.4.0 are of commit cde90f3, from three rounds of `python -m benchmarks.jobs.nightly --seed 41 --size SIZE --epochs N`.
+[`one-host-0.4.0.jsonl`](../benchmarks/results/one-host-0.4.0.jsonl) has the runs, and [the journal](one-host-0.4.0.md) compares them with 0.3.0's.
+
+Release 0.3.0 (commit beafbb8), the first working version (7914183) and the [peers](../benchmarks/peers/README.md) ran in turn, with default
+settings, on the same newly generated logs. The order was reversed in the second round.
+
+A machine's speed drifts by a tenth or more, so these runs cannot show a difference of a few percent. The ratios to Spark and Ray also
+depend on what gloo's all-reduce costs on the machine, and were [a quarter lower on another one](#on-a-second-machine).
+
+[`one-host.jsonl`](../benchmarks/results/one-host.jsonl) has
+those runs with their commits. The runs of 0.1.0 are in
+[`one-host-0.1.0.jsonl`](../benchmarks/results/one-host-0.1.0.jsonl). [The journal](#one-host-030-against-its-targets) compares releases and targets.
+
+### The nightly job
+
+The `host` size has 8 GB of logs, 8 nodes of 4 slots with 2 GB stores, 16 workers and 20 epochs. The logs gave 17.5 M feature rows.
+Release 0.4.0 ran in turn with the first working version, which went first in each round.
+
+| | 0.4.0 | Its worst round | Commit 7914183 |
+|---|---|---|---|
+| Seconds in each round | 64.5, 59.9, 57.9 | | 69.8, 60.0, 59.3 |
+| The first step | After 3.9 s | 4.3 s | 5.5 s |
+| A step | 1.33 ms | 1.39 ms | 1.19 ms |
+| A step's p99 | 1.86 ms | 1.96 ms | 4.86 ms |
+| Waiting for rows after the first epoch | 1.0% | 1.1% | 4.5% |
+| `drumline up` with 8 nodes | 0.72 s | 0.93 s | 0.71 s |
+
+Waiting counts every gap of over 0.5 ms between steps. It includes snapshots, and leaves out the making of batches.
+
+Shortly before its release, 0.5.0 took 57 to 60 s clean and 59 to 65 s with a machine killed, which is [within the range of 0.4.0's runs beside it](cost-of-0.5.0.md).
+
+#### Beside the peers
+
+These figures are of 0.3.0, on another machine of the same kind.
+
+| Case | | Seconds in each round | Over Drumline's | Preprocessing, s |
+|---|---|---|---|---|
+| `host`, `prep` | **Drumline** | 61.6, 59.9, 59.2 | | 2.69, 2.69 |
+| `host` | With a machine killed halfway | 65.3, 55.6, 61.9 | 1.03x | |
+| `mpi` | Polars and MPICH on shared memory, with no fault tolerance | 59.1, 43.8, 61.5 | 0.99x | 3.44, 3.15, 3.11 |
+| `spark` | Spark, tuned | 165, 176 | 2.8x | 10.4, 10.1 |
+| `ray` | Ray, tuned | 199, 205 | 3.4x | 11.8, 11.3 |
+| `polars` | One Polars process on all cores | | | 2.85, 2.77 |
+
+Do not read the MPI row as a tie: in the worst round Drumline took 1.37 times as long. The whole time includes starting Python and importing, and the
+preprocessing time does not. With those it is 3.3 s, or 1.17 times Polars'. Spark and Ray spend over 60% of their time in all-reduces.
+
+| One machine in 8 killed, on 0.3.0 | Median | Worst round |
+|---|---|---|
+| From the kill to the next step | 0.78 s | 0.84 s |
+| Input read again | 14% | 14% |
+
+The largest cost in both Drumline and the MPI script is [waiting for the slowest core](slow-cores.md), which `map_reduce` addresses.
+
+### Tight memory, pauses and checkpoints
+
+`tight` and `rough` have 256 MB stores. `rough` is two jobs whose gangs do not fit at once, with a machine paused for 10 s.
+
+| Case | What | Measured |
+|---|---|---|
+| `tight` with 4 epochs, on 0.4.0 | Seconds in each round | 16.8, 16.5, 15.3 |
+| `tight` with `--peak --epochs 1`, on 0.3.0 | Most bytes stored or spilled | 2.38 GB, or 1.9 times the feature rows' |
+| `rough` with 2 epochs, on 0.4.0 | Seconds for both jobs | 23.0, 25.8 and 22.9, or 1.13, 1.34 and 1.21 times two clean runs in a row |
+| The same | Seconds from the pause to the next step | 3.2, 3.2, 2.7 |
+| `small_model`, on 0.1.0 | Checkpoints of 84 KB, share of training | 0.3% |
+| `large_model`, on 0.1.0 | Checkpoints of 100 MB | 1.5%, and 4.0% in the worst of three rounds |
+
+The small model's figure compares steps during and after saving in one run, since whole runs differ by more than the cost.
+The large model's compares whole runs of 22 s, with two checkpoints each.
+
+### All-reduce
+
+`python -m benchmarks.network.all_reduce --ranks 16 --seconds 1` times a float32 sum in a tight loop, with one rank on each node.
+The table gives milliseconds on 0.3.0, from three rounds. The peers are the cases `mpich` and `gloo`, and [ran on another day](#all-reduce-and-tasks-beside-the-peers), beside 0.1.0.
+
+| Size | Median | The worst round's median | p99 | MPICH over TCP | gloo |
+|---|---|---|---|---|---|
+| 42 KB | 0.183 | 0.187 | 0.477 | 0.405 | 15 |
+| 1 MB | 1.80 | 1.90 | 2.14 | 2.28 | 25.7 |
+| 16 MB | 34.9 | 39.7 | 38.0 | 47.3 | 46.2 |
+
+### Tasks and actors
+
+`python -m benchmarks.scale.tasks` counts the no-op calls a second that one program makes on 8 nodes. The table is of three rounds on 0.3.0.
+Ray is the case `ray_tasks`, and ran beside 0.1.0, on another machine of the same kind.
+
+| | Median | Worst round | Ray |
+|---|---|---|---|
+| Tasks, one at a time | 2,310 | 2,260 | 309 |
+| Tasks, 2,000 at once | 51,600 | 44,000 | 5,230 |
+| Actor calls, one at a time | 2,670 | 2,580 | 719 |
+| Actor calls, 2,000 at once | 53,200 | 49,200 | 3,440 |
+| From nothing to the first result | 0.53 s | 0.69 s | 11.0 s |
+
+### A job of another shape
+
+`second_job` joins 48 M clicks on a key with a third of the rows, aggregates them, and trains for one epoch with a 4 MB
+gradient, on 4 nodes of 4 slots with 8 workers. With 0.1.0 it took 7.3, 10.3 and 7.9 s, with a median step of 7.2 ms and a p99 of 11.7 ms.
+Its stages took 3.8 s beside training. That is 2.4 times one Polars process (1.6 s), which had 32 cores to their 16 slots.
+
+## Scaling, as the manual of 0.5.0 had it
+
+The hosts were virtual machines with 32 AMD EPYC cores and 128 GB, running Python 3.11. **Each figure names the release that it was measured on.**
+Those of 0.4.0 are of commit cde90f3, on a host that ran nothing else, and [`one-host-0.4.0.jsonl`](../benchmarks/results/one-host-0.4.0.jsonl) has their runs.
+A figure is from one run unless it is a range. Every script checks its answers and exits with an error if one is wrong.
+
+### 1,000 nodes
+
+`drumline up --nodes 1000 --slots 1 --memory 32MB`, measured by `python -m benchmarks.scale.many_nodes --gb 0.25 --gangs 8`.
+The figures are of 0.4.0, from three runs. A single figure is the median.
+
+| | |
+|---|---|
+| `up` returns | 5.4 to 5.6 s |
+| The largest idle node, resident | 23.8 MB |
+| The idle leader, with its etcd member | 0.08 cores |
+| All idle nodes together | 0.29 cores |
+| `drumline status`, the worst of three | 0.42 s |
+| A small job with 8 workers: first step | 5.8 to 6.5 s, since each worker starts cold |
+| Its whole run | 9.2 to 10.2 s |
+| Host memory, with that job | 15 GB |
+| With `--controllers 3`, from killing the leader until every node has reported to the next | 3.0 to 3.4 s, in two runs of 0.2.0 |
+
+From 32 nodes, `up` forks them from one process, so each takes only 7 MB of the host's memory, and all have the same command line: `drumline status` gives their pids. A node that starts by itself
+has 29 MB resident, of which about 16 are its own. A node with a store of 128 MB or more also
+keeps a process ready to fork workers from, which takes another 47 MB of its own. Most of `status` is Python starting.
+
+![Start-up time, idle cores and idle memory, from 10 to 1,000 nodes](many-nodes-0.2.0.png)
+
+The chart is of 0.2.0, on 24 cores that other work sometimes shared. Each size is `python -m benchmarks.scale.many_nodes --nodes N --gb 0.25 --gangs 8`.
+[`many-nodes-0.2.0.jsonl`](../benchmarks/results/many-nodes-0.2.0.jsonl) has their output. The first step comes later up to 100 nodes because more executors start cold.
+
+#### The nightly job there
+
+These figures are of 0.2.0, on those 24 cores. `python -m benchmarks.scale.many_nodes --kill 30` trains for 20 epochs on 8 GB of logs, clean and then with a fault. Halfway
+through, 30 nodes are killed at the same instant: at least 15 with members, and all holders of the checkpoint but one.
+
+| Gang | Killed | First step | Median step | From the kill to the next step | Whole run | Host memory, with the nodes |
+|---|---|---|---|---|---|---|
+| 64 | 0 | 7.8 s | 7.8 ms | | 90 s | 28 GB |
+| 64 | 30 | 8.5 s | 7.3 ms | 2.2 s | 97 s | 34 GB |
+| 256 | 0 | 18 s | 25 ms | | 92 s | 45 GB |
+| 256 | 30 | 17 s | 24 ms | 12.2 s | 108 s | 60 GB |
+
+With three controllers the whole runs took 89 to 129 s. All runs of each gang ended with the same bits, and no node that was not killed was declared dead.
+The steps are slow because the members outnumber the cores. The memory is the fall in what the host had available, so it counts other work too.
+
+Tasks, actors and gangs may use every slot. Each worker on a node of its own costs about 90 MB, so 1,000 at once need
+about 90 GB.
+
+### Task counts
+
+`python -m benchmarks.scale.task_counts --tasks 10000 5000` runs the counts of a 40 TB job with 16 rows in each split: 160,000
+splits in 10,000 maps, a shuffle, and 100,000 blocks from 5,000 reducers into a gang of 64. It uses 16 nodes of 5 slots
+on 8 cores of a busy host. Reads and writes are the kernel's counts, and memory is the peak. The figures are of 0.3.0.
+
+| | A tenth | The whole | Growth |
+|---|---|---|---|
+| Maps x reducers | 1,000 x 500 | 10,000 x 5,000 | 100 |
+| **Time** | 4.5 s | 29.8 s | **6.6** |
+| **Driver:** memory | 130 MB | 229 MB | **1.8** |
+| CPU | 1.2 s | 7.4 s | 6.1 |
+| Reads and writes | 6,900 (10 MB) | 41,700 (60 MB) | 6.0 |
+| **Controller:** CPU | 0.09 s | 0.37 s | 4.1 |
+| Reads and writes | 770 (0.4 MB) | 2,860 (1.1 MB) | 3.7 |
+| **All nodes:** CPU | 5.7 s | 31 s | 5.4 |
+| Memory of their own | 279 MB | 402 MB | 1.4 |
+| Their stores | 15 MB | 225 MB | 15 |
+| **All workers:** CPU | 11 s | 81 s | 7.1 |
+| Memory of their own | 5.8 GB | 6.1 GB | 1.1 |
+
+The pairs grow 100 times, and no process's work or memory more than 8, because the [shuffle](#shuffles) takes two passes. The
+stores grow more because at the whole size fewer rows share a parcel's header.
+
+One case still costs a reducer a step for each map: neighbouring maps whose columns differ in type, as when a function
+returns a column that is only sometimes all null. Give such a column a type.
+
+Without `--tasks`, tiny splits and blocks share about 1,024 tasks a stage, and the two sizes take 2.8 and 7.3 s.
+With `--task-per-block`, going from 10,000 tasks to 100,000 takes the time from 5.6 to 40.4 s, and the driver from 135
+to 271 MB. The driver is then the limit, at 3,000 tasks a second.
+
+`python -m benchmarks.scale.many_blocks --shuffled` trains on 800,000 tiny blocks, with 160,000 files among its inputs. On 0.4.0, from the first step on, the driver's loop stood still for at most 0.06 s,
+and after the first epoch a checkpoint sends 68 KB. The first step came after 20 s. The gang then waited up to 46 s for rows to be made in the first epoch, and no later step took over 0.8 s.
+
+Telling 256 ranks where 62 million rows a second are took the driver 0.12 of a core on 0.4.0 or earlier (`python -m benchmarks.scale.row_service`).
+
+### Shuffles
+
+A map stores its rows as one *parcel* for each bucket. Where that would make over 8,192 parcels of under 8 KB, maps write fewer
+buckets: at most 256, or up to 1,000 for terabytes. A second pass, the stage `split buckets`, divides each of those. It also follows if the buckets turn
+out larger than 14 MiB. A node takes a bucket whenever it has a free slot, and splits and reduces it. Others help only once no bucket is left, so most rows cross the network once.
+Where a scan writes over 512 buckets, the stage `merge maps` joins the parcels of 16 maps at a time on their node, while the scan goes on.
+Reading a parcel from a spill file that is not in the page cache took about 0.5 ms on 0.4.0 or earlier.
+
+Parcels and stored blocks are compressed, unless the cluster is one host and they fill less than half of its stores. The first pass
+stays, so that a lost machine costs only its share of the input. In `repartition(by=)` without a count, in a window over keys, and in a `group_by`
+with a median, a variance or the like, each bucket's second pass is deleted as soon as it is reduced. Joins, sorts, other aggregates and
+a shuffle whose reducers make a gang's rows keep both passes.
+
+[The journal](shuffle-by-bucket.md) has the counts for 40 TB, and the limits that the cores and the network set.
+
+### 20 jobs at once
+
+`python -m benchmarks.scale.many_jobs --seed N` starts twelve gangs of 2 to 32, four batch jobs and four jobs of plain tasks, on
+8 nodes of 4 slots. Their steps and tasks sleep, so this measures the sharing of slots. All finished.
+
+These figures are of 0.4.0, from three runs with seed 31.
+
+| | |
+|---|---|
+| All done | 42.6 to 42.8 s |
+| Slots held while a job waited | 100% |
+| Slot time in the users' code | 93% |
+| A gang's wait | A median of 1.9 to 4.6 s, and at worst 33.2 s |
+| The wait of a job of batch work or tasks | A median of 9.9 to 13.0 s, and at worst 13.6 s |
+
+A job's wait is all the time in which its gang was queued, or it had batch work and no slot, from `status` read every
+50 ms. The waits are long because the jobs bring about 40 s of work for the whole cluster. They also depend on the order in which the programs happen to ask.
+
+### An hour of jobs and faults
+
+`python -m benchmarks.faults.soak` runs training, batch, task and failing jobs, two at a time, on three controllers and four nodes
+of 2 slots. Each minute it lets the cluster rest, deletes the checkpoints, and measures every daemon from outside.
+
+In one hour on 8 cores, version 0.2.0 ran 3,844 jobs: 1,491 were submitted, and 392 were given 0.5 to 2.5 s before their program was
+killed. There were 368 pauses, kills and wiped disks. Every other job gave the clean run's answer, and at each rest no slot, store byte
+or spilled byte was left. The leader's own memory stayed at 34 MB and each node's at about 21 MB, with no growth in descriptors or disk. An etcd member
+took up to 97 MB, and had not clearly levelled. Its memory rises between snapshots, 10,000 writes apart, and its log took 128 MB.
+[The journal](#the-soak-020) has each daemon's figures.

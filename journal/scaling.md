@@ -1,6 +1,6 @@
 # What limited one host at 1,000 nodes, and what leaked in an hour
 
-Figures are single runs on a 32-core host, half of which was busy with other work. `docs/scaling.md` has today's.
+Figures are single runs on a 32-core host, half of which was busy with other work. `docs/performance.md` has today's.
 
 ## What did not need fixing
 

@@ -1,4 +1,4 @@
-"""Draw docs/performance.png from results/one-host.jsonl: a bar for each median, and a dot for each run."""
+"""Draw docs/performance.png from the runs beside the peers: a bar for each median, and a dot for each run."""
 
 import json
 from statistics import median
@@ -10,19 +10,19 @@ from benchmarks.harness import ROOT
 # Each bar is a case, a version and a fault.
 BARS = {
     "MPI script, no fault tolerance": ("mpi", None, None),
-    "Drumline 0.3.0": ("host", "0.3.0", None),
-    "Drumline 0.3.0, a machine killed": ("host", "0.3.0", "kill"),
-    "Drumline, first version": ("host", "baseline", None),
+    "Drumline 0.6.0": ("host", "0.6.0", None),
+    "Drumline 0.6.0, a machine killed": ("host", "0.6.0", "kill"),
     "Spark, tuned": ("spark", None, None),
     "Ray, tuned": ("ray", None, None),
 }
 
-runs = [json.loads(line) for line in (ROOT / "benchmarks/results/one-host.jsonl").read_text().splitlines()]
+lines = (ROOT / "benchmarks/results/one-host-0.6.0.jsonl").read_text().splitlines()
+runs = [run for run in map(json.loads, lines) if run["series"] == 1]  # Each series had its own machine.
 figure, axes = plt.subplots(figsize=(8, 3.8), layout="constrained")
 for label, wanted in BARS.items():
     chosen = [run for run in runs if (run["case"], run.get("version"), run.get("fault")) == wanted]
     seconds = [run["total_s"] for run in chosen]
-    axes.barh(label, median(seconds), color="tab:blue" if wanted[1] == "0.3.0" else "silver")
+    axes.barh(label, median(seconds), color="tab:blue" if wanted[1] == "0.6.0" else "silver")
     axes.plot(seconds, [label] * len(seconds), "k.")
     axes.text(max(seconds) + 3, label, f"{median(seconds):.0f} s", va="center")
 axes.set_title("The nightly job on 32 cores: 8 GB of logs, 20 epochs")
