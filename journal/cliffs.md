@@ -91,3 +91,9 @@ With the cold start taken out of the first size, seven cases miss 12 times for r
 
 **Spilling is not the cause.** Nor is the growth quadratic, or the ratio would rise with the first size. Something costs about half as much again for each row
 with every tenfold step. Shuffle pieces, which grow more numerous and smaller, are the next suspect. We have no profile of that.
+
+## Written, but not in the product
+
+Two pieces of work are in the history only, since wrong answers were still open when features had to stop, and neither has run under the fault suite.
+Commit 80e3218a has `map_batches(batch_size=, concurrency=)`, more of SQL's expressions, and cheaper wide plans. Its first form, f7639ddd, also had finer Parquet splits.
+Commit 51cde156 has `rows.keep` and `dl.kept`. It returns the old rows for a name that is taken, which needs a second look.

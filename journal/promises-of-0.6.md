@@ -63,7 +63,7 @@ with an expected failure in `tests/data/lake/test_changed_tables.py`. In the lat
 **Two random seeds exceeded the memory bound** of 331 MB, on four overloaded cores and with stores of 16 MB. `--tables` seed 91000 reached 337 MB,
 in 4 of 2,852 samples. `--resizes` seed 91010 reached 367 MB, in 6 of 832, on a node of two slots that ran four ranks. Their rows and bits were right.
 The known issues already allow a few dozen MB, and the manual says that ranks which share slots need more memory. Neither seed was run again.
-CI's own seed 3, with and without tables, peaked at 328 MB, so it has only 1% to spare. Its run with tables was spoiled by the same update.
+CI's own seed 3, with and without tables, records about 328 MB, but that counts shared pages once for each fork. Its exact peak was 246 to 288 MB in eight runs. Its run with tables was spoiled by the same update.
 
 ## What was not covered
 

@@ -19,3 +19,6 @@ up to 1.8 s. That found two more. Reading found the rest:
 Two of pytest's workers also died once without a trace. We did not prove why. The machine had 32,768 process ids and
 used them up in half a minute, so a late signal can hit a stranger, and a thread's id is enough. The scripts now run
 pytest in a PID namespace, which has four million.
+
+The `epochs` case of `test_rerun_values.py` raced with the trial of the new value. That trial has a second epoch, and is stopped at its first step.
+If its ten tiny steps end first, it writes the loop's file for another model, and the run is rightly trained again. The test now holds the trial before that write.

@@ -51,7 +51,8 @@ UNFINISHED = {
     ),
     "a time that is not compared": ("time.time()", {}, "deterministic=False", True),
     "first state": (UUID, {"set_up": f"total += {MATTERS} - 1"}, "", True),
-    "epochs": (UUID, {"epochs": MATTERS}, "", True),
+    # A trial of the new value must be stopped before it logs a second epoch, or the run is trained again.
+    "epochs": (UUID, {"epochs": MATTERS, "factor": "1 if gang.step < 19 else time.sleep(600)"}, "", True),
     "later steps": (UUID, {"factor": f"{MATTERS} if gang.step > 3 else 1"}, "shuffle=False", True),
     "a number": ("value", {"epochs": "2", "factor": "value ** epoch.index"}, "", False),
     "a text": ("f'schedule {value}'", {}, "", False),
