@@ -9,6 +9,7 @@ from drumline.cli import (
     checkpoints,
     cluster,
     dashboard,
+    datasets,
     demo,
     drain,
     hosts,
@@ -72,6 +73,18 @@ _checkpoints.command()(checkpoints.export)
 _checkpoints.command()(checkpoints.salvage)
 _checkpoints.command()(checkpoints.restore)
 _checkpoints.command()(checkpoints.delete)
+
+
+_datasets = typer.Typer()
+app.add_typer(_datasets, name="datasets", help="List and delete kept datasets.")
+_datasets.command("list")(datasets.list_datasets)
+_datasets.command()(datasets.delete)
+
+
+@_datasets.callback(invoke_without_command=True)
+def _list_by_default(context: typer.Context, dir: Dir = None) -> None:
+    if not context.invoked_subcommand:
+        datasets.list_datasets(dir=dir)
 
 
 _backup = typer.Typer(no_args_is_help=True)

@@ -264,6 +264,8 @@ class Controller:
         self._moves.give_way()
         self._draining.review()
         self._state.jobs.place_drivers()
+        if self._is_current:
+            self._state.datasets.review()
         self._state.copies.repair()
         self._state.generations.start_ready(self._state.runs.all)
         pools.grant()

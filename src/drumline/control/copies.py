@@ -77,19 +77,19 @@ class Copies:
 
     def holders(self, artifact: Artifact) -> list[NodeInfo]:
         """There are none if one of its volumes has none."""
-        own, *volumes = map(self._own_holders, artifact.with_volumes())
+        own, *volumes = map(self.own_holders, artifact.with_volumes())
         return own if all(volumes) else []
 
     def located(self, artifact: Artifact) -> SavedCheckpoint:
-        volumes = list(map(self._own_holders, artifact.with_volumes()[1:]))
+        volumes = list(map(self.own_holders, artifact.with_volumes()[1:]))
         return SavedCheckpoint(artifact, self.holders(artifact), volumes)
 
     def nodes_of(self, artifact: Artifact) -> list[str]:
         """Those that hold any of it, if together they hold all."""
-        found = list(map(self._own_holders, artifact.with_volumes()))
+        found = list(map(self.own_holders, artifact.with_volumes()))
         return list(dict.fromkeys(node.id for nodes in found for node in nodes)) if all(found) else []
 
-    def _own_holders(self, artifact: Artifact) -> list[NodeInfo]:
+    def own_holders(self, artifact: Artifact) -> list[NodeInfo]:
         replicas = self._replica_sets.get(artifact.owner)
         return (
             [member.info for member in replicas.holders.values()]

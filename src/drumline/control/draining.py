@@ -11,6 +11,7 @@ from drumline.control.state import ClusterState
 from drumline.errors import Error
 from drumline.protocol.control_messages import YIELD_REPEAT_S, YieldWanted
 from drumline.protocol.drain_messages import Drain, EndProgram, Remainder, Vacate, Vacating
+from drumline.protocol.kept_messages import writer_of
 from drumline.protocol.types import Artifact
 
 STOPPING_PATIENCE_S = 10.0  # For rows to move and members to be replaced. Then a checkpoint matters more.
@@ -110,7 +111,8 @@ class Draining:
             else:
                 yield from (each for each in held if not each.is_stuck)
         if owners := self._copies.depending_on(node):
-            names = [f"run {id}" if id in self._runs.all else "a submitted program" for id in owners]
+            kinds = {id: "a kept dataset" if writer_of(id) else "a submitted program" for id in owners}
+            names = [f"run {id}" if id in self._runs.all else kind for id, kind in kinds.items()]
             text = f"checkpoint copies of {', '.join(list(dict.fromkeys(names))[:3])}"
             if self._copies.are_enough(self._membership.live.keys() - self._membership.draining):
                 yield Remainder(node, text)

@@ -14,6 +14,7 @@ from drumline.errors import ClusterUnavailableError
 from drumline.protocol import control_messages as messages
 from drumline.protocol.control_messages import NodesChanged, NotLeaderError, Register, Replica
 from drumline.protocol.insight_messages import NoteOutput, NoteStacks
+from drumline.protocol.kept_messages import writer_of
 from drumline.protocol.node_messages import Assign, UnnotedCopies
 
 NODES_TOLD_PER_TICK = 100
@@ -116,6 +117,8 @@ class NodeService:
                 is_over = gang.record.state != "open" and not gang.owns_checkpoint
             elif is_run_id(owner):
                 is_over = self._runs.is_deleted(owner)
+            elif writer_of(owner):
+                is_over = self._state.datasets.is_abandoned(owner, noted=copy.revision is not None)
             else:
                 is_over = self._jobs.is_abandoned(owner, noted=copy.revision is not None)
             if is_over:

@@ -213,6 +213,27 @@ class CallRecord(Record):
     note: bytes
 
 
+class KeptDatasetRecord(Record):
+    """Its id is its artifact's owner."""
+
+    folder = "dataset"
+    name: str
+    artifact: Artifact
+    rows: int
+    size: int
+    job: str
+    kept_at: float
+    expires_at: float
+    readers: dict[str, int]  # By job: the first attempt that opened it.
+    is_deleted: bool = False
+
+
+class DroppedDatasetRecord(Record):
+    """Lets a node that was away delete its copies of the kept dataset with this id."""
+
+    folder = "dropped"
+
+
 class EventRecord(Record):
     folder = "event"
     time: float

@@ -30,6 +30,7 @@ from drumline.protocol import (
     drain_messages,
     health_messages,
     insight_messages,
+    kept_messages,
     move_messages,
     node_messages,
     status_messages,
@@ -53,6 +54,7 @@ _MESSAGE_MODULES = (
     drain_messages,
     health_messages,
     insight_messages,
+    kept_messages,
     move_messages,
     status_messages,
 )

@@ -13,6 +13,7 @@ from drumline.control.state import ClusterState
 from drumline.control.status import StatusBoard
 from drumline.errors import Error
 from drumline.protocol import control_messages as messages
+from drumline.protocol import kept_messages as kept
 from drumline.protocol import status_messages as status
 from drumline.protocol.backup_messages import AwaitBackup, NextBackupOrder, RestoreRun
 from drumline.protocol.call_messages import ListCalls, NoteCall, ReturnRun
@@ -103,6 +104,12 @@ class ProgramService:
             ReturnRun: answering(lambda request: runs.note_returned(run_of(request))),
             ListCalls: answering(state.calls.list),
             messages.DeleteCheckpoint: answering(lambda request: runs.delete_checkpoint(request.run)),
+            kept.OpenKept: state.datasets.open,
+            kept.CommitKept: state.datasets.commit,
+            kept.AbandonKept: answering(state.datasets.abandon),
+            kept.LocateKept: answering(state.datasets.locate),
+            kept.ListKept: answering(state.datasets.listed),
+            kept.DeleteKept: answering(state.datasets.delete),
             messages.RemoveNode: answering(self._remove_node),
             messages.ListNodes: answering(self._list_nodes),
             status.ReportProgress: answering(board.report),

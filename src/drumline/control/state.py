@@ -11,6 +11,7 @@ from drumline.control.copies import Copies
 from drumline.control.generations import Generations
 from drumline.control.history import EventLog
 from drumline.control.jobs import Jobs
+from drumline.control.kept_datasets import KeptDatasets
 from drumline.control.kept_logs import KeptLogs
 from drumline.control.keys import Keys
 from drumline.control.membership import Membership
@@ -54,6 +55,8 @@ class ClusterState:
         self.confirming = Confirming(outbox, events, nodes, self.generations, copies, self.archive, self.runs)
         copies.confirm = self.confirming.confirm
         self.calls = CallNotes(outbox, jobs, self.runs, schema.load(stored, schema.CallRecord))
+        kept = schema.load(stored, schema.KeptDatasetRecord), schema.load(stored, schema.DroppedDatasetRecord)
+        self.datasets = KeptDatasets(outbox, events, nodes, copies, jobs, *kept)
         jobs.on_attempt_over, jobs.on_forgotten = self._attempt_over, self._forget_job
         self.allocator.pools.priority_of = jobs.priority_of
         jobs.on_retry = self._prepare_retry

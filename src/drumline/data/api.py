@@ -4,7 +4,7 @@ from drumline.data import readers
 from drumline.data.dataset import Dataset, GroupBy, concat
 from drumline.data.encoders import Scaler, Vocabulary
 from drumline.data.lake.readers import read_delta, read_iceberg
-from drumline.data.readers import from_arrow, from_pandas, from_polars, range
+from drumline.data.readers import from_arrow, from_pandas, from_polars, kept, range
 from drumline.data.stated_options import keeps_options
 
 read_csv = keeps_options(readers.read_csv)
@@ -20,6 +20,7 @@ __all__ = [
     "from_arrow",
     "from_pandas",
     "from_polars",
+    "kept",
     "range",
     "read_csv",
     "read_delta",

@@ -21,6 +21,7 @@ from polars._typing import (
 
 from drumline.data import actions as engine
 from drumline.data import advice, summary
+from drumline.data.kept import names as kept_names
 from drumline.data.logical import nested_splits, regrouping, subsets, unseeded, windows
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.expressions import parse_expressions, plan_errors
@@ -432,6 +433,13 @@ class Dataset:
     def materialize(self) -> "Dataset":
         """Runs the plan now, and keeps its rows in the cluster for the datasets built on the result."""
         return Dataset(engine.materialize(self.plan))
+
+    def keep(self, name: str, *, days: float) -> "Dataset":
+        """Leaves the rows on the nodes' disks for `days` from now, where any job finds them with `dl.kept`.
+
+        If a dataset has that name already, nothing runs, and that one is returned.
+        """
+        return Dataset(kept_names.keep(self.plan, name, days))
 
     def write_parquet(
         self,

@@ -23,6 +23,7 @@ from drumline.data.io.ndjson import NdjsonFormat
 from drumline.data.io.numbers import is_text
 from drumline.data.io.parquet import ParquetFormat
 from drumline.data.io.text import Decoder, SampledRows
+from drumline.data.kept import names as kept_names
 from drumline.data.logical.plan import Scan
 from drumline.data.planner.record import version_of_new_queries
 from drumline.data.planner.sizes import MAX_SPLIT_BYTES
@@ -240,6 +241,11 @@ def range(n: int, blocks: int | None = None) -> Dataset:
     if blocks is not None:
         check_count("range", "blocks", blocks, least=1, most=MAX_BLOCKS)
     return Dataset(Scan((), RangeSource(int(n), blocks and int(blocks))))
+
+
+def kept(name: str) -> Dataset:
+    """The rows that a job of this cluster left with `Dataset.keep`. Raises `InputError` if there are none."""
+    return Dataset(kept_names.kept(name))
 
 
 def _from_frame(operator: str, data: pl.DataFrame | pl.Series) -> Dataset:

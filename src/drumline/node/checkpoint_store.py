@@ -11,6 +11,7 @@ import contextlib
 import errno
 import itertools
 import logging
+import shutil
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
@@ -23,6 +24,7 @@ import xxhash
 from drumline.errors import DataLostError, Error, OutOfSpaceError
 from drumline.node.disk import off_loop
 from drumline.protocol.control_messages import Replica
+from drumline.protocol.kept_messages import writer_of
 from drumline.protocol.node_messages import (
     ArtifactPart,
     CopyArtifact,
@@ -48,6 +50,7 @@ FIRST_RECHECK_S, LONGEST_RECHECK_S = 0.5, 10.0
 COPY_SILENCE_S = 10.0
 READER_SILENCE_S, KEPT_FOR_READERS = 3.0, 2
 SMALL_PARTS_AT_ONCE = 16
+SPARED_SHARE, MOST_SPARED_BYTES = 0.05, 8 * 2**30  # Of the disk, which kept datasets leave free.
 
 # Yields a part's bytes, unchecked. Each chunk lasts until the next is asked for.
 Source = Callable[[], AsyncIterator[bytes | memoryview]]
@@ -80,6 +83,7 @@ class CheckpointStore:
         self._has_doubts = asyncio.Event()
         self._users: Counter[Path] = Counter()  # Of each file: held or doubted artifacts, and new ones.
         self._naming = asyncio.Lock()  # Orders renames and deletions, which run on several threads.
+        self._arriving_bytes = 0  # Of kept datasets.
         self._draft_numbers = itertools.count()
 
     @property
@@ -288,7 +292,8 @@ class CheckpointStore:
         is_published = False
         try:
             with self._disk_errors():
-                await self._write_drafts(layout, sources, drafts)
+                async with self._room_for(manifest):
+                    await self._write_drafts(layout, sources, drafts)
                 await off_loop(files.sync_all, drafts.values())
                 async with self._naming:
                     if layout.artifact not in self._held:  # A repeat of the request may have overtaken this.
@@ -303,6 +308,23 @@ class CheckpointStore:
             if not is_published:
                 async with self._naming:
                     await self._release(list(layout.files), also_remove=list(drafts.values()))
+
+    @contextlib.asynccontextmanager
+    async def _room_for(self, manifest: ArtifactManifest) -> AsyncIterator[None]:
+        """Kept rows must not take the last room, which checkpoints need."""
+        size = sum(manifest.sizes.values()) if writer_of(manifest.artifact.run) else 0
+        self._arriving_bytes += size
+        try:
+            if size:
+                disk = await off_loop(shutil.disk_usage, self._folder)
+                spared = min(int(disk.total * SPARED_SHARE), MOST_SPARED_BYTES)
+                if disk.free - self._arriving_bytes < spared:
+                    raise OutOfSpaceError(
+                        f"{self._folder} has {disk.free:,} bytes free, and {spared:,} must stay free"
+                    )
+            yield
+        finally:
+            self._arriving_bytes -= size
 
     async def _write_drafts(
         self, layout: ArtifactLayout, sources: dict[str, list[Source]], drafts: dict[Path, Path]

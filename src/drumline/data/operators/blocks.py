@@ -15,12 +15,14 @@ from drumline.data.io.files import FileSource
 from drumline.data.io.listing import cut_pieces
 from drumline.data.io.read_ahead import ReadAhead
 from drumline.data.io.source import PLAIN_SCAN, KeyRange, ScanOptions, Source, Split
+from drumline.data.kept.format import encode_block
 from drumline.data.operators import codec
 from drumline.data.operators.batching import batched, rebatched
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.work import Chunking, Part, part_key
 from drumline.data.planner import sizes
 from drumline.protocol.store_messages import Keep
+from drumline.storage.artifact_client import digest_of
 from drumline.storage.object_client import Buffer
 
 # Gives a block's stored buffers, which must depend on its values alone, and a small note on their layout.
@@ -189,6 +191,14 @@ class Broadcast:
         if self.group is None:
             return coder.empty
         return context.shared(self.group, lambda data: coder.decode([data]))
+
+
+def write_kept(context: Context, frames: Frames) -> None:
+    """An object for each block, as a kept dataset's holders store it."""
+    for frame in rebatched(frames, sizes.BLOCK_BYTES):
+        data, raw_bytes = encode_block(frame)
+        part = Part(frame.height, len(data), digest_of(data), codec.codec_for(frame).id, 1, b"%d" % raw_bytes)
+        context.emit(part, [data], Keep.INTERMEDIATE)
 
 
 def count_rows(context: Context, frames: Frames) -> None:
