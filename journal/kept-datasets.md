@@ -20,3 +20,9 @@ A volume's identity includes the root's digest, so storing begins only once ever
 - A reader is a job, not a connection, so it survives a change of leader and its own restart.
 - A node deletes a committed copy only if a record says that it was dropped. Records that merely lack it may be old.
 - The notes on splits and codes that written Parquet carries are in the root too, so the same checks see through `keep`.
+- Kept rows are far larger than checkpoints, and must not delay them. So they get half of the turns for repairs and a scrub of their own, and a node does not hash them as it starts.
+
+## Measured
+
+This is one run, with three nodes on two cores of a heavily loaded host. Keeping 12 million rows (480 MB, and 295 MB stored) took 2.7 s, and a scan 1.6 s.
+A second job's first step came after 1.2 s. Nothing larger has been measured.

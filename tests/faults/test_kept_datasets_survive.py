@@ -162,3 +162,28 @@ def test_rows_that_do_not_fit_are_refused_and_leave_nothing(make_cluster):
         assert cluster.json("datasets", "list") == []
         wait_for(lambda: os.listdir(vault) == ["filler"], "the copies to go")
         cluster.down()
+
+
+def test_a_run_resumes_on_its_kept_rows_and_on_no_others(cluster):
+    program = """
+        import sys
+        import numpy as np
+        import polars as pl
+        import drumline as dl
+
+        def fit(gang):
+            total = np.zeros(1)
+            gang.track(total=total)
+            for epoch in gang.epochs(epochs):
+                for batch in epoch.batches(100):
+                    total += gang.all_reduce(np.array([float(batch["id"].sum())]))
+            return total[0]
+
+        epochs, factor = map(int, sys.argv[1:])
+        rows = dl.range(1000).select(pl.col("id") * factor).keep("rows", days=1)
+        assert dl.train(fit, rows, workers=2, name="run", resume=epochs > 1).values[0] == 499_500 * epochs
+    """
+    cluster.run(program, 1, 1)
+    assert "resumes from step" in cluster.run(program, 2, 1).stderr
+    cluster.cli("datasets", "delete", "rows")
+    assert "ResumeError" in cluster.run(program, 3, 2, check=False).stderr

@@ -11,6 +11,7 @@ from drumline.control.schema import is_run_id
 from drumline.control.slots import SlotTable
 from drumline.errors import DataLostError
 from drumline.protocol.control_messages import Replica, SavedCheckpoint
+from drumline.protocol.kept_messages import writer_of
 from drumline.protocol.node_messages import CopyArtifact, DropCopies, NoteCommit, PruneArtifacts
 from drumline.protocol.separation import separation
 from drumline.protocol.types import Artifact, NodeInfo
@@ -316,7 +317,9 @@ class Copies:
             while replicas.waiters and replicas.waiters[0][1] < now:
                 error = DataLostError("it could not be saved on two machines: too few of them are alive")
                 self._outbox.at_once(Refuse(replicas.waiters.pop(0)[0].call, error))
-            if owner in self._copying or now < replicas.retry_at or len(self._copying) >= MAX_REPAIRS_AT_ONCE:
+            # Kept datasets have many volumes, which must leave turns for checkpoints.
+            most = MAX_REPAIRS_AT_ONCE // 2 if writer_of(replicas.artifact.run) else MAX_REPAIRS_AT_ONCE
+            if owner in self._copying or now < replicas.retry_at or len(self._copying) >= most:
                 continue
             if target := self._target(replicas):
                 self._copying[owner] = target, now + COPY_TIMEOUT_S

@@ -195,8 +195,12 @@ class CheckpointStore:
 
     async def scrub_forever(self) -> None:
         """Find damage while other copies can still replace this one."""
+        await asyncio.gather(self._scrub(kept_rows=False), self._scrub(kept_rows=True))
+
+    async def _scrub(self, kept_rows: bool) -> None:
+        """A round over kept rows can take days, which checkpoints must not wait for."""
         async for _ in every(SCRUB_INTERVAL_S):
-            for held in list(self._held.values()):
+            for held in [held for each, held in self._held.items() if bool(writer_of(each.run)) == kept_rows]:
                 await asyncio.sleep(sum(part.size for part in held.layout.parts.values()) / SCRUB_BYTES_PER_S)
                 await self._verify(held)
 

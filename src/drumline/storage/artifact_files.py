@@ -13,6 +13,7 @@ import xxhash
 
 from drumline.durable import make_folder, sync
 from drumline.errors import Error
+from drumline.protocol.kept_messages import writer_of
 from drumline.protocol.types import Artifact
 from drumline.storage.artifact_client import digest_of
 
@@ -117,6 +118,13 @@ def is_intact(layout: ArtifactLayout) -> bool:
     )
 
 
+def _is_complete(layout: ArtifactLayout) -> bool:
+    """For kept datasets, since hashing them would hold up a node's start. Readers and the scrub do that."""
+    with _damage_suppressed():
+        return all(each.path.stat().st_size >= each.offset + each.size for each in layout.parts.values())
+    return False
+
+
 @contextlib.contextmanager
 def _damage_suppressed() -> Iterator[None]:
     """Only a file that is gone or unreadable fails a check. Other errors, such as EMFILE, are raised."""
@@ -196,7 +204,8 @@ def scan(folder: Path) -> Scan:
     for path in sorted(path for path in files if path.suffix == ".bundle"):
         revision = revisions.get(path.stem)
         if layout := read_layout(path):
-            (found.intact if is_intact(layout) else found.doubted).append(ScannedArtifact(layout, revision))
+            is_sound = _is_complete(layout) if writer_of(layout.artifact.run) else is_intact(layout)
+            (found.intact if is_sound else found.doubted).append(ScannedArtifact(layout, revision))
             files -= layout.files | (set() if revision is None else {layout.commit_note(revision)})
         else:
             found.unknown[path] = revision
