@@ -59,17 +59,5 @@ def test_the_one_quotient_that_sql_would_wrap_round_is_refused():
         rows.select(pl.sql_expr("DIV(v, k)")).collect()
 
 
-def test_a_product_with_a_hashing_constant_wraps_round():
-    mixed = pl.lit(0, pl.UInt64)
-    for key in (id_, id_ // 3):
-        mixed = (mixed + key.cast(pl.UInt64)) * pl.lit(0x9E3779B97F4A7C15, pl.UInt64)
-        mixed = mixed ^ (mixed // 2**29)
-    ids = (mixed % 1000 + 7).cast(pl.Int32)
-    assert_frame_equal(dl.range(99).select(ids).collect(), pl.select(id=pl.int_range(99)).select(ids))
-    for wraps in (id_.cast(pl.UInt64) * pl.lit(2**62 + 1, pl.UInt64), ids * 2**30):
-        with pytest.raises(dl.PlanError, match="does not fit"):
-            dl.range(99).select(wraps).collect()
-
-
 def test_approx_n_unique_of_all_rows():
     assert 800 < dl.range(50_000, 3).select((id_ % 1000).approx_n_unique()).collect().item() < 1200

@@ -78,11 +78,6 @@ class Version(IntEnum):
         return self >= Version.V0_6
 
     @property
-    def spreads_small_inputs(self) -> bool:
-        """Whether a few megabytes of columns are cut into many partitions for a function."""
-        return self >= Version.V0_6
-
-    @property
     def weighs_repeated_texts(self) -> bool:
         """Whether one long text that a step repeats counts for each row. Earlier, it counted once."""
         return self >= Version.V0_6

@@ -45,14 +45,6 @@ def test_no_more_calls_overlap_than_were_allowed(most):
     assert max(((found["began"] <= at) & (at < found["ended"])).sum() for at in found["began"]) <= most
 
 
-def test_narrow_files_reach_a_function_in_many_tasks(tmp_path):
-    for part in range(16):
-        pl.select(id=pl.int_range(100_000).shuffle(part)).write_parquet(tmp_path / f"{part}.parquet")
-    stored = dl.read_parquet(tmp_path).map_batches(lambda rows: rows).materialize()
-    assert stored.count() == 1_600_000
-    assert len({ref.task for ref in stored.plan.result.stored.refs}) >= 8
-
-
 def test_the_options_are_in_a_fingerprint_only_where_given():
     options = {}, {"batch_size": 2}, {"batch_size": 3}, {"concurrency": 2}
     plans = [dl.range(9).map_batches(noted, **each).plan for each in options]

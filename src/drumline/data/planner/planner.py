@@ -273,8 +273,6 @@ class _Operators(NodePlanner):
                 target = sizes.columnar_split_bytes(
                     total, len(node.columns or source.schema), len(source.schema)
                 )
-            elif source.is_columnar and self.query.version.spreads_small_inputs:
-                target = sizes.fine_split_bytes(total)
             target = self.choose("split bytes", target)
             if target != longest and not source.fixed_blocks:
                 splits = pruned.splits(pinned, target)
