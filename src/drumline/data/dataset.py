@@ -168,6 +168,8 @@ class Dataset:
         fn_constructor_args: Sequence[Any] = (),
         fn_constructor_kwargs: Mapping[str, Any] | None = None,
         memory: int | str | None = None,
+        batch_size: int | None = None,
+        concurrency: int | None = None,
     ) -> "Dataset":
         """Calls `fn` on each block. It takes a `pl.DataFrame`, and returns one or yields several.
 
@@ -175,7 +177,18 @@ class Dataset:
         `fn` must give the same rows in the same order each time, since a lost block is made again. With
         `schema`, the steps that follow are checked at once, and not only when `fn` has run.
         With `memory`, such as "4GB", each executor that runs `fn` takes enough slots to have that much.
+        With `batch_size`, each call gets that many rows, or what is left of a block.
+        With `concurrency`, at most that many tasks run `fn` at once, and a small input is dealt to as many.
         """
+        if concurrency is not None:
+            check_count("map_batches", "concurrency", concurrency, least=1, most=MAX_BLOCKS)
+        if batch_size is not None:
+            check_count("map_batches", "batch_size", batch_size, least=1, most=2**32 - 1)
+            if regrouping.pending_groupings(self.plan):
+                raise PlanError(
+                    "map_batches: batch_size would cut the keys that repartition(by=) keeps whole. "
+                    "Leave one out, or call iter_slices() in the function."
+                )
         if not callable(fn):
             raise PlanError(f"map_batches: needs a function or a class, not {type(fn).__name__}.")
         if not isinstance(fn_constructor_args, tuple | list):
@@ -188,6 +201,7 @@ class Dataset:
             fn = Constructor(fn, *fn_constructor_args, **(fn_constructor_kwargs or {}))
         declared = None if schema is None else pl.Schema(schema)
         node = partial(nodes.MapBatches, fn=fn, declared=declared, memory=memory_bytes(memory))
+        node = partial(node, batch_size=batch_size, concurrency=concurrency)
         return Dataset(regrouping.map_batches(self.plan, node))
 
     # Across blocks

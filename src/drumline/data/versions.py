@@ -78,6 +78,11 @@ class Version(IntEnum):
         return self >= Version.V0_6
 
     @property
+    def spreads_small_inputs(self) -> bool:
+        """Whether a few megabytes of columns are cut into many partitions for a function."""
+        return self >= Version.V0_6
+
+    @property
     def reads_by_task(self) -> bool:
         """Whether a partition of large stored rows is all that one task made. Earlier, it was a block."""
         return self >= Version.V0_6

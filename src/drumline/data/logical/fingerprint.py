@@ -54,6 +54,8 @@ NODE_FORMS: dict[type[Plan], tuple[str, tuple[str, ...]]] = {
     Validated: ("validated", ("side", "validate")),
     Materialized: ("materialized", ("columns", "version")),
 }
+# These count, with their names, only where they are given, so that earlier plans keep their fingerprints.
+_LATER_SETTINGS: dict[type[Plan], tuple[str, ...]] = {nodes.MapBatches: ("batch_size", "concurrency")}
 
 
 def fingerprint(plan: Plan, pins: Sequence[bytes]) -> str:
@@ -88,7 +90,9 @@ def plan_form(plan: Plan, settings: Callable[[Plan], Any]) -> list[tuple[str, li
 
 
 def settings_of(node: Plan) -> dict[str, Any]:
-    return {name: getattr(node, name) for name in NODE_FORMS[type(node)][1]}
+    given = (name for name in _LATER_SETTINGS.get(type(node), ()) if getattr(node, name) is not None)
+    settings = {name: getattr(node, name) for name in NODE_FORMS[type(node)][1]}
+    return settings | {name: (name, getattr(node, name)) for name in given}
 
 
 def source_form(source: Source) -> Any:

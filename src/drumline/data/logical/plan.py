@@ -211,6 +211,8 @@ class MapBatches(Plan):
     # The `partitions` and `by` of a repartition that the optimiser puts before it. They follow from the plan.
     regroups: tuple[int | None, tuple[str, ...]] | None = None
     memory: int = 0  # In bytes, for each executor. It changes no row.
+    batch_size: int | None = None
+    concurrency: int | None = None
 
     operator = "map_batches"
 

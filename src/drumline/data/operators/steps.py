@@ -106,6 +106,8 @@ class CallFunction:
     keep_frames: bool
     rejoins: bool = False  # What it makes of one frame is one frame, if that is not too large.
     memory: int = 0
+    batch_size: int | None = None
+    concurrency: int | None = None
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
         if not self.rejoins:
@@ -131,6 +133,7 @@ class CallFunction:
             row_bytes, start = codec.size_of(frame) / max(frame.height, 1), 0
             while start < frame.height:
                 rows = frame.height if self.keep_frames else max(int(allowed_bytes / row_bytes), 1)
+                rows = self.batch_size or rows
                 given, largest = frame.slice(start, rows), 1
                 for result in self._call(given):
                     largest = max(largest, codec.size_of(result))

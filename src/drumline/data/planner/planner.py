@@ -118,9 +118,8 @@ async def plan_last_stage(
             flow = old_draws.with_draws(query, node, keys[node], inputs[0], by_values)
         elif isinstance(node, nodes.MapBatches):
             # Slices of a frame with no fixed order have other rows each time, and draws go by frames.
-            flow = _call(
-                node, inputs[0], rejoins=node in before_draws and not unordered.isdisjoint(walk(node))
-            )
+            rejoins = node in before_draws and not unordered.isdisjoint(walk(node))
+            flow = _call(node, await planner.spread(inputs[0], node.concurrency or 1), rejoins)
         else:
             flow = await planner.build(inputs, schema)
         flow = replace(flow, schema=schema, properties=known[node])
@@ -246,6 +245,16 @@ class _Operators(NodePlanner):
     def joining(self, node: nodes.Join) -> JoinPlanner:
         return (OldJoinPlanner if self.query.version.is_old else JoinPlanner)(self, node)
 
+    async def spread(self, flow: Flow, tasks: int) -> Flow:
+        """Deals out rows that may be too few for so many tasks, unless the user has chosen their blocks."""
+        if tasks == 1 or flow.keep_frames:
+            return flow
+        is_small = flow.partitions < tasks or flow.estimated_bytes < tasks * sizes.BLOCK_BYTES
+        if not self.choose("deals rows", is_small):
+            return flow
+        stored = await self.store_input(0, flow)
+        return stored.evenly(tasks * max(sizes.ceil_div(stored.size, tasks * sizes.BLOCK_BYTES), 1))
+
     async def _read(self, node: Read) -> Flow:
         source, pinned = node.source, self.query.pinned.pins[node.source]
 
@@ -262,6 +271,8 @@ class _Operators(NodePlanner):
                 target = sizes.columnar_split_bytes(
                     total, len(node.columns or source.schema), len(source.schema)
                 )
+            elif source.is_columnar and self.query.version.spreads_small_inputs:
+                target = sizes.fine_split_bytes(total)
             target = self.choose("split bytes", target)
             if target != longest and not source.fixed_blocks:
                 splits = pruned.splits(pinned, target)
@@ -442,7 +453,11 @@ class _Operators(NodePlanner):
 
 def _call(node: nodes.MapBatches, flow: Flow, rejoins: bool) -> Flow:
     label, is_whole = function_label(node), flow.keep_frames
-    step = steps.CallFunction(label, node.fn, node.declared, is_whole, rejoins and not is_whole, node.memory)
+    # Later steps and the stores pay for each frame, so the results of small batches are joined.
+    rejoins = (rejoins and not is_whole) or node.batch_size is not None
+    step = steps.CallFunction(
+        label, node.fn, node.declared, is_whole, rejoins, node.memory, node.batch_size, node.concurrency
+    )
     return flow.with_whole_blocks(label).then(label, step, may_grow=True)
 
 

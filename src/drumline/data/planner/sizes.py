@@ -51,6 +51,11 @@ def split_bytes(input_bytes: int) -> int:
     return min(max(2 * input_bytes // PARTS, 4 * MIB), MAX_SPLIT_BYTES)
 
 
+def fine_split_bytes(input_bytes: int) -> int:
+    """For columns that a function may get. A megabyte can hold a million rows, and each may be costly."""
+    return min(split_bytes(input_bytes), max(input_bytes // COARSE_PARTS, MIB // 4))
+
+
 def long_split_bytes(input_bytes: int) -> int:
     """Twice as long where the slots would finish tasks faster than one driver can record them."""
     return LONG_SPLIT_BYTES * (2 if input_bytes > MOST_LONG_SPLITS * LONG_SPLIT_BYTES else 1)

@@ -3,7 +3,7 @@
 import heapq
 import itertools
 from collections import Counter, defaultdict, deque
-from collections.abc import Container, Hashable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Hashable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from drumline.data.scheduler.stage import Site, Span, Stage, TaskId
@@ -37,6 +37,7 @@ class ReadyQueue:
         awaited: Container[TaskId] = (),
         staffed: Container[str] = (),
         is_urgent: bool = False,
+        attempts_of: Callable[[Stage], int] = lambda _: 0,
     ) -> None:
         """The `awaited` outputs may yet come back, so neither they nor their inputs are made.
 
@@ -60,6 +61,18 @@ class ReadyQueue:
         self._backlogs: Counter[str | None] = Counter()  # How many of those have not been taken.
         self._helped: dict[str, str | None] = {}  # By node: the one whose tasks it last took.
         self._lazy_reads: dict[Stage, Counter[range]] = defaultdict(Counter)  # By tasks not yet started.
+        # For stages with a `concurrency`: ready tasks that await a turn, and how many have one but wait.
+        self._attempts_of = attempts_of
+        self._parked: dict[Stage, list[_Entry]] = defaultdict(list)
+        self._admitted: Counter[Stage] = Counter()
+
+    @property
+    def unparked(self) -> int:
+        """The waiting tasks for which an executor is worth having."""
+        return self.waiting - sum(map(len, self._parked.values()))
+
+    def has_room(self, stage: Stage) -> bool:
+        return not stage.concurrency or self._admitted[stage] + self._attempts_of(stage) < stage.concurrency
 
     @property
     def has_ready(self) -> bool:
@@ -78,6 +91,10 @@ class ReadyQueue:
     def fill(self) -> None:
         while self._cursors and self._ready_count < self._window:
             self._advance()
+        for stage, parked in self._parked.items():
+            while parked and self.has_room(stage):
+                self._admitted[stage] += 1
+                self._admit(heapq.heappop(parked))
 
     def take(self, node: str, may_steal: bool, only: Stage | None = None) -> TaskId | None:
         """A task whose input is on that node or nowhere in particular, unless another has waited long."""
@@ -123,6 +140,8 @@ class ReadyQueue:
 
     def _begin(self, task: TaskId) -> None:
         self.waiting -= 1
+        if task[0].concurrency:
+            self._admitted[task[0]] -= 1
         for span in task[0].needs[task[1]].lazy_spans():
             (reads := self._lazy_reads[span.stage])[span.tasks] -= 1
             if reads[span.tasks] <= 0:
@@ -236,11 +255,19 @@ class ReadyQueue:
             self._queue(entry)
 
     def _queue(self, entry: _Entry) -> None:
+        if entry.task[0].concurrency:
+            heapq.heappush(self._parked[entry.task[0]], entry)
+        else:
+            self._admit(entry)
+
+    def _admit(self, entry: _Entry) -> None:
         stage, index = entry.task
         if index in stage.setbacks:
             return self.retries.append(entry.task)
         near = next((source.holders[task] for source, task in stage.needs[index].tasks), None)
-        if stage.outputs[index] is None:  # Lost outputs are made again wherever is soonest.
+        if stage.concurrency:  # An executor that has built the function's class beats one near the rows.
+            near = None
+        elif stage.outputs[index] is None:  # Lost outputs are made again wherever is soonest.
             entry.site = stage.needs[index].site
         self._ready_count += 1
         heapq.heappush(self._ready, entry)

@@ -76,6 +76,7 @@ class _Executor:
     backups: int = 0  # How many its task has had, with this attempt.
     needless_since: float | None = None
     revoked: bool = False
+    had_turn: bool = False  # Its last task was of a stage with a `concurrency`.
 
 
 class Scheduler:
@@ -378,7 +379,7 @@ class Scheduler:
     def executors_wanted(self) -> int:
         unsuited = len(self._idle) if self._seeks_other_node else self._held_back
         busy = len(self._executors) - len(self._idle) + unsuited
-        waiting = self._queue.waiting if self._queue else 0
+        waiting = self._queue.unparked if self._queue else 0
         return max(min(busy + waiting + len(self._overdue), self.slots), len(self._executors))
 
     @property
@@ -397,7 +398,7 @@ class Scheduler:
     def tick(self, now: float) -> None:
         """Call several times a second while there are executors."""
         # One that waiting tasks call for would only be started again. A backup may need one on another node.
-        wanted = self._queue.waiting if self._queue and not self._overdue else 0
+        wanted = self._queue.unparked if self._queue and not self._overdue else 0
         idle_s = self._longest_idle_s(running := {stage for stage, _ in self._attempts}, now)
         may_stop = not (self._held_back or self._seeks_other_node)
         for executor, state in list(self._executors.items()):
@@ -501,7 +502,7 @@ class Scheduler:
     ) -> None:
         """Only far from the end of the stage and of the demand, so that no executor is left without work."""
         wanted = min(len(self._executors) // EXECUTORS_FED_SINGLY + 1, stage.unknown // (2 * self.slots))
-        if wanted < 2 or not stage.durations or stage.runs_singly:
+        if wanted < 2 or not stage.durations or stage.runs_singly or stage.concurrency:
             return
         state, usual_s = self._executors[executor], statistics.median(stage.durations)
         longest_s = max(LONGEST_BATCH_S, len(self._executors) / CALLS_PER_S)
@@ -529,7 +530,13 @@ class Scheduler:
     def _new_queue(self) -> ReadyQueue:
         is_urgent = self._feeds_gang()
         awaited = () if is_urgent else set().union(*self._awaited.values())
-        return ReadyQueue(self._demands, self._attempts, 2 * self.slots, awaited, self._staffed, is_urgent)
+        window = 2 * self.slots
+        return ReadyQueue(
+            self._demands, self._attempts, window, awaited, self._staffed, is_urgent, self._attempts_of
+        )
+
+    def _attempts_of(self, stage: Stage) -> int:
+        return sum(len(executors) for task, executors in self._attempts.items() if task[0] is stage)
 
     def _policy_in_force(self) -> PlacementPolicy | None:
         """A policy leaves executors idle, so it applies only while no other demand has work for them."""
@@ -560,9 +567,8 @@ class Scheduler:
     def _idle_by_pace(self) -> list[str]:
         if self._queue and self._queue.remakes_rows:
             return self._idle_for_recovery()
-        return sorted(
-            self._idle, key=lambda executor: self._executors[executor].node in self._stragglers.slow
-        )
+        states, slow = self._executors, self._stragglers.slow
+        return sorted(self._idle, key=lambda each: (states[each].node in slow, not states[each].had_turn))
 
     def _retry(self, queue: ReadyQueue, now: float) -> None:
         at_work = self._nodes_at_work()
@@ -582,6 +588,8 @@ class Scheduler:
             stage, index = task
             attempts = self._attempts.get(task, [])
             if not attempts or index not in stage.missing or stage not in self._stages:
+                continue
+            if stage.concurrency and not (self._queue and self._queue.has_room(stage)):
                 continue
             if not self._idle or (rival := self._rival_for(task)) is None:
                 waiting.append(task)
@@ -616,6 +624,7 @@ class Scheduler:
         self._idle.pop(executor, None)
         state = self._executors[executor]
         state.tasks.append(task)
+        state.had_turn = task[0].concurrency is not None
         state.since, state.batch_size, state.backups = now, len(state.tasks), backups
         self._attempts.setdefault(task, []).append(executor)
         self._running[state.node] += 1

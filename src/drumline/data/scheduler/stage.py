@@ -74,6 +74,7 @@ class Stage:
         self.visited: set[str] = set()  # Nodes that may hold objects of the group.
         self.version = 0  # Rises whenever a holder changes.
         self.moved_at = array("q", [0]) * len(needs)  # By task: the version since which it has its holder.
+        self.concurrency: int | None = None  # The most attempts that may run at once.
         self.is_urgent = False  # A gang reads it, and cannot wait to see whether a lost node returns.
         self.is_lazy = False  # Its outputs are made when their readers are due, and deleted after those.
         # Of a measured map stage: the position of each task's first object, and then their count.
