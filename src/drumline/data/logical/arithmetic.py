@@ -2,13 +2,15 @@
 
 A run of `+`, `-` and `*` is computed in 128 bits. A comparison, division or cast takes that result as it is.
 Anything else gets it in Polars' type, by a cast that fails if it does not fit. Hashing code is left alone:
-what is computed from `hash()`, and what lies within a `cast(dtype, wrap_numerical=True)`.
+what is computed from `hash()`, and what lies within a `cast(dtype, wrap_numerical=True)` or a product with
+an odd UInt64 constant of 64 bits.
 """
 
 import copy
 import json
 import re
 from collections.abc import Callable, Collection, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import reduce
 from typing import TypeVar
@@ -60,7 +62,8 @@ _MAY_WRAP = re.compile(
 )
 # The lowest integer over -1 wraps round, so only a divisor that is plainly not -1 needs no check.
 _DIVISION = r'"FloorDivide",(?! ?"right": ?\{"Literal": ?\{"Dyn": ?\{"\w+": ?\d)'
-_MAY_WRAP_AT_ALL = re.compile(f"{_MAY_WRAP.pattern}|{_DIVISION}|{wrapping_functions.PATTERN}")
+_SQL_PRODUCT = r'"Binary": ?"Mul"'
+_MAY_WRAP_AT_ALL = re.compile(f"{_MAY_WRAP.pattern}|{_DIVISION}|{_SQL_PRODUCT}|{wrapping_functions.PATTERN}")
 _SUMS = re.compile(r'\{"(?:Sum|CumSum)":')
 _FAILED_CAST = re.compile(r"(?s)conversion from `i128` to `([iu])(\d+)` failed.*?values: \[(-?\d+)")
 _FAILED_PRODUCT = re.compile(r"(?s)conversion from `i16` to `i8` failed.*?values: \[31415\b")
@@ -138,6 +141,8 @@ def _checked(expression: pl.Expr, checker: "_Checker", is_window: bool = False) 
         checker.refuse_what_may_wrap(finite_tree(expression.meta.serialize(format="json")))
         return expression
     given = rewrite(given, with_kept_name)
+    if checker.version.checks_all_arithmetic:
+        given = rewrite(given, checker.as_plain_product)
     tree = with_operands(given, checker.window_call) if is_window else checker.exact(given)
     if tree == given:
         return expression
@@ -224,6 +229,19 @@ class _Checker:
 
     def _may_wrap(self, node: Tree) -> bool:
         return bool(_pattern(self.version).search(json.dumps(node)))
+
+    def as_plain_product(self, node: Tree) -> Tree:
+        """SQL's products of integers, and those of hashing code, in the forms that `exact` knows."""
+        match node:
+            case {"Function": {"function": {"Sql": {"Binary": "Mul"}}, "input": [left, right]}}:
+                with suppress(pl.exceptions.PolarsError):  # Polars cannot tell within a list.
+                    if self._type(node).is_integer():
+                        return {"BinaryExpr": {"left": left, "op": "Multiply", "right": right}}
+            case {"BinaryExpr": {"op": "Multiply", "left": left, "right": right}}:
+                with suppress(pl.exceptions.PolarsError):
+                    if (_mixes_bits(left) or _mixes_bits(right)) and self._type(node) == pl.UInt64:
+                        return to_tree(from_deep_tree(node).cast(pl.UInt64, wrap_numerical=True))
+        return node
 
     def exact(self, node: Tree) -> Tree:
         """With the node's own type."""
@@ -569,6 +587,16 @@ class _Checker:
         expression = from_deep_tree(node)
         rows = without_rows(narrowed(self.schema, expression) or pl.Schema())
         return rows.select(expression).collect_schema().dtypes()[0]
+
+
+def _mixes_bits(node: Tree) -> bool:
+    """Whether it is a factor that hashing uses. Only its products with 0 and 1 would fit."""
+    match node:
+        case {"Literal": {"Scalar": {"UInt64": int(value)}} | {"Dyn": {"Int": int(value)}}}:
+            return 2**63 < value < 2**64 and value % 2 == 1
+        case {"Cast": {"expr": values, "dtype": {"Literal": "UInt64"}}}:
+            return _mixes_bits(values)
+    return False
 
 
 def _is_link(node: Tree) -> bool:

@@ -191,6 +191,11 @@ def has_function(expression: pl.Expr) -> bool:
     return '"AnonymousFunction"' in expression.meta.serialize(format="json")
 
 
+def has_sql(node: Tree) -> bool:
+    """An aggregate of SQL's operators is left whole, since the blocks of saved runs depend on that."""
+    return '{"Sql":' in json.dumps(node)
+
+
 def spelled_out(rows: pl.LazyFrame) -> pl.LazyFrame:
     """Polars keeps a constant column as one value, and would call a function on that once for each frame."""
     return rows.map_batches(lambda frame: pl.DataFrame(frame.get_columns()), predicate_pushdown=False)
@@ -261,6 +266,11 @@ def _is_row_wise_function(call: Tree) -> bool:
     name = function_name(call["function"])
     if name in _TAKE_COLLECTIONS or name in ("StructExpr.SelectFields", "StringExpr.Strptime"):
         return True
+    match call:  # Polars knows what these are only once it has types.
+        case {"function": {"Sql": {"Binary": "Mul" | "Div" | "IntDiv" | "Rem"}}}:
+            return True
+        case {"function": {"Sql": {"IsIn": _}}, "input": [_, values]}:
+            return tagged(values)[0] == "Literal"
     inputs = [
         node if position and tagged(node)[0] == "Literal" else {"Column": str(position)}
         for position, node in enumerate(call["input"])

@@ -17,6 +17,7 @@ from drumline.data.logical.determinism import RefusedError, check_rewritable, ma
 from drumline.data.logical.expressions import (
     check_row_wise,
     check_row_wise_tree,
+    has_sql,
     is_constant,
     plan_errors,
     refusals,
@@ -40,11 +41,18 @@ from drumline.errors import PlanError
 
 _MAY_LOOK_ACROSS = re.compile(
     r'"(?:Over|Agg|Len|Shift|ShiftAndFill|PctChange|Diff|Rolling\w+|FillNullWithStrategy|Cum\w+|Rank|'
+    r"ApproxNUnique|HasNulls|Bitwise|IsDuplicated|IsUnique|Is(?:First|Last)Distinct|"
     r"Quantile|NullCount|Any|All|Correlation|Skew|Kurtosis|Product|M(?:in|ax)By|ArgM(?:in|ax))\""
 )
 _IN_ANY_ORDER = {"Sum", "Min", "Max", "Mean", "Median", "Std", "Var", "NUnique", "Count", "Len", "Quantile"}
 _IN_ANY_ORDER |= {"NullCount", "Boolean.Any", "Boolean.All", "Correlation", "Skew", "Kurtosis"}
 _AGGREGATE_FUNCTIONS = _IN_ANY_ORDER | {"Product", "MinBy", "MaxBy", "ArgMin", "ArgMax"}
+_AGGREGATE_FUNCTIONS |= {"ApproxNUnique", "Boolean.HasNulls"}
+# Within an aggregate, `group_by` takes these as they are. Saved runs' fingerprints depend on that.
+_LEFT_TO_GROUP_BY = re.compile(
+    r'"(?:function|Boolean)": "(?:ApproxNUnique|HasNulls|IsDuplicated|IsUnique|Is(?:First|Last)Distinct)"'
+    r'|"Bitwise": "(?:And|Or|Xor)"|\{"Sql":'
+)
 
 
 def select(plan: Plan, expressions: Sequence[pl.Expr]) -> Plan:
@@ -107,6 +115,7 @@ class _Lifter:
         self._layers: list[_Layer] = []
         self._totals = _Layer(Totals, _Over())
         self._is_deep = False  # Of the expression that is being lifted.
+        self._aggregates = 0  # How many enclose the node that is being lifted.
 
     def lift_all(self, expressions: Sequence[pl.Expr], may_be_one_row: bool = False) -> Sequence[pl.Expr]:
         is_across = [self._looks_across(each) for each in expressions]
@@ -201,7 +210,7 @@ class _Lifter:
             nonlocal is_plain
             if tagged(values)[0] == "Filter":
                 return with_inputs(values, operand)
-            if not _is_scalar(values):
+            if not (_is_scalar(values) or _LEFT_TO_GROUP_BY.search(json.dumps(values))):
                 before = [replace(layer, calls=dict(layer.calls)) for layer in self._layers]
                 try:
                     return self._operand(values, over)
@@ -210,7 +219,9 @@ class _Lifter:
             is_plain &= is_constant(values)
             return values
 
+        self._aggregates += 1
         call = with_inputs(node, operand)
+        self._aggregates -= 1
         if is_one_row:
             self._totals.calls[name := f"__drumline_total_{len(self._totals.calls)}"] = call
             return {"Column": name}
@@ -246,6 +257,10 @@ class _Lifter:
             case {"FillNullWithStrategy": "Min" | "Max" | "Mean" as strategy}:
                 values = from_deep_tree(self._operand(operand, over))
                 same = values.fill_null(getattr(values, strategy.lower())().cast(pl.dtype_of(values)))
+            case {"Boolean": "IsDuplicated" | "IsUnique" | "IsFirstDistinct" | "IsLastDistinct" as test}:
+                operand = self._operand(operand, over)
+                over = replace(over, keys=(*over.keys, *[operand] * (operand not in over.keys)))
+                same = _among_equals(from_deep_tree(operand), test)
             case {"Rank": {"options": {"method": method, "descending": descending}}} if method != "Random":
                 operand = self._operand(operand, over)
                 ties = over.order if method == "Ordinal" else ()
@@ -256,11 +271,17 @@ class _Lifter:
         return self._lift(to_tree(same), over)
 
     def _lift_row_numbers(self, node: Tree, over: _Over) -> Tree | None:
-        """`int_range(len())` or `int_range(1, len() + 1)` within `over`."""
+        """`int_range(len())` or `int_range(1, len() + 1)`."""
         bounds = node["Function"]["input"]
         ends = [to_tree(pl.len()), to_tree(pl.len() + 1)]
+        columns = [*over.keys, *(key for key, _, _ in over.order)]
+        if not self._aggregates:  # There, `group_by` takes these further forms.
+            match bounds:
+                case [start, {"Cast": {"expr": "Len", "dtype": {"Literal": "Int64"}}}]:  # As SQL writes it.
+                    bounds = [start, "Len"]
+            columns = columns or [{"Column": name} for name in self._plan.schema or ()]
         starts = [at for at, end in enumerate(ends) if bounds == [to_tree(pl.lit(at)), end]]
-        if not starts or not (columns := [*over.keys, *(key for key, _, _ in over.order)]):
+        if not starts or not columns:
             return None
         column = from_deep_tree(columns[0])
         ones = column.is_null().cast(pl.Int64) + column.is_not_null()  # A literal would be a single value.
@@ -285,6 +306,13 @@ class _Lifter:
         return {"Column": name}
 
 
+def _among_equals(values: pl.Expr, test: str) -> pl.Expr:
+    """For a window whose rows have one value."""
+    if test in ("IsDuplicated", "IsUnique"):
+        return values.len() > 1 if test == "IsDuplicated" else values.len() == 1
+    return values.is_null().cum_count(reverse=test == "IsLastDistinct") == 1
+
+
 def _rank_of_sorted(values: pl.Expr, method: str) -> pl.Expr:
     """For values in order, with the nulls last."""
     place, is_first = values.cum_count(), values.ne_missing(values.shift(1))
@@ -306,6 +334,8 @@ def _aggregate_name(node: Tree) -> str | None:
     if kind == "Agg":
         return None if "Implode" in body else tagged(body)[0]
     name = function_name(body["function"]) if kind == "Function" else kind
+    if name == "Bitwise" and body["function"][name] in ("And", "Or", "Xor"):
+        return name
     return name if name in _AGGREGATE_FUNCTIONS else None
 
 
@@ -331,7 +361,7 @@ def ignores_order(aggregate: pl.Expr) -> bool:
 
     with deep_recursion():
         tree = finite_tree(aggregate.meta.serialize(format="json"))
-        return _is_scalar(tree) and treats_rows_alike(tree)
+        return _is_scalar(tree) and not has_sql(tree) and treats_rows_alike(tree)
 
 
 def _is_row_wise(expression: pl.Expr) -> bool:

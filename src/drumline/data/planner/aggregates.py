@@ -10,7 +10,7 @@ import polars as pl
 
 from drumline.data.logical import overflow, selectors
 from drumline.data.logical.determinism import RefusedError
-from drumline.data.logical.expressions import check_row_wise, narrowed
+from drumline.data.logical.expressions import check_row_wise, has_sql, narrowed
 from drumline.data.logical.trees import Tree, from_tree, rewrite, tagged, to_tree
 from drumline.errors import PlanError
 
@@ -372,6 +372,8 @@ class _Splitter:
         return from_tree(node)
 
     def _check_row_wise(self, nodes: Sequence[Tree]) -> None:
+        if has_sql(nodes):
+            raise _IndivisibleError
         operands = [from_tree(node) for node in nodes]
         try:
             if len(check_row_wise("group_by", operands, self._schema)) < len(operands):

@@ -11,7 +11,7 @@ from typing import NamedTuple, TypeVar
 import polars as pl
 import polars._plr as plr
 
-from drumline.data.logical.expressions import check_row_wise, narrowed
+from drumline.data.logical.expressions import check_row_wise, has_sql, narrowed
 from drumline.data.logical.trees import NOT_FINITE, Scope, Tree, from_tree, rewrite, to_tree
 from drumline.errors import PlanError
 
@@ -137,6 +137,8 @@ def _can_rewrite(expression: pl.Expr) -> bool:
 
 
 def _is_row_wise(node: Tree, schema: pl.Schema) -> bool:
+    if has_sql(node):
+        return False
     try:
         values = from_tree(node)
         return set(values.meta.root_names()) <= set(schema) and bool(check_row_wise("agg", [values], schema))
